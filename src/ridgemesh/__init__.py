@@ -1,0 +1,1 @@
+"""Serverless messaging mesh for mountain search and rescue."""

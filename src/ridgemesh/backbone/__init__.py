@@ -1,0 +1,1 @@
+"""The Reticulum wire protocol, LXMF and the hub."""

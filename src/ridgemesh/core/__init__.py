@@ -1,0 +1,1 @@
+"""The state arena and the interfaces between protocol logic and its drivers."""

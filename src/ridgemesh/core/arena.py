@@ -1,0 +1,40 @@
+"""Start-up allocation of all long-lived relay and gateway state from one budget."""
+
+from ridgemesh.core.errors import InputError
+
+DEFAULT_STATE_BUDGET_BYTES = 65_536
+
+
+class Arena:
+    """Hands out named, fixed-size buffers whose total never exceeds `budget_bytes`."""
+
+    def __init__(self, budget_bytes: int) -> None:
+        self.budget_bytes = budget_bytes
+        # An exported view makes any attempt to resize the bytearray raise BufferError.
+        self._views: dict[str, memoryview] = {}
+
+    @property
+    def allocated_bytes(self) -> int:
+        return sum(map(len, self._views.values()))
+
+    @property
+    def remaining_bytes(self) -> int:
+        return self.budget_bytes - self.allocated_bytes
+
+    def allocate_buffer(self, name: str, size_bytes: int) -> bytearray:
+        """Return `size_bytes` zeroed bytes that cannot be resized."""
+        assert name not in self._views, f"buffer {name!r} is already allocated"
+        if not 0 <= size_bytes <= self.remaining_bytes:
+            raise InputError(
+                f"state_budget_bytes={self.budget_bytes} is too small: table {name!r} requires "
+                f"{size_bytes} bytes and {self.remaining_bytes} remain"
+            )
+        buffer = bytearray(size_bytes)
+        self._views[name] = memoryview(buffer)
+        return buffer
+
+    def get_buffer_sizes(self) -> dict[str, int]:
+        return {name: len(view) for name, view in self._views.items()}
+
+    def copy_buffer(self, name: str) -> bytes:
+        return bytes(self._views[name])

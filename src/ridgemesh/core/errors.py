@@ -1,0 +1,13 @@
+"""Error types, distinguished by who erred."""
+
+
+class InputError(ValueError):
+    """A user's argument, file or configuration is invalid. The message names the value and the limit."""
+
+
+class MalformedPacketError(ValueError):
+    """Bytes from a peer failed parsing or authentication. They are dropped without a reply."""
+
+
+class StorageError(OSError):
+    """A durable write failed, so nothing that depends on it may be confirmed."""

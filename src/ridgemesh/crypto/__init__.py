@@ -1,0 +1,1 @@
+"""Identities, rosters, envelopes and proofs."""

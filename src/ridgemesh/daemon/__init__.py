@@ -1,0 +1,1 @@
+"""The driver that runs one node with real sockets, clocks and disks."""

@@ -1,0 +1,1 @@
+"""The boundary between backbone and radio: filter, whitelist, journal and catch-up."""

@@ -1,0 +1,1 @@
+"""Durable outbox and inbox, retries and proofs."""

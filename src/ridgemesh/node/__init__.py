@@ -1,0 +1,1 @@
+"""Node roles composed from the protocol layers, and their configuration."""

@@ -1,0 +1,1 @@
+"""The compact radio protocol: frames, channel access, retransmission and routing."""

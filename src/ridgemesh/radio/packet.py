@@ -1,0 +1,28 @@
+"""The unit that the radio network carries between short addresses."""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+UPLINK_ADDRESS = 0  # As a destination, the nearest gateway; as a source, the gateway or its backbone.
+PAYLOAD_BYTES_MAX = 560  # Holds the largest packet of an outsider; the network fragments long payloads.
+
+
+class PacketKind(IntEnum):
+    """Selects the payload format. Values have 4 bits."""
+
+    ATTACH = 0  # Routing: short addresses that are reachable through the source.
+    FRAGMENT = 1  # Part of a longer packet; never passed to the layer above.
+    MESSAGE = 2  # Member envelope.
+    PROOF = 3  # Member's signed proof.
+    GATEWAY_CONTROL = 4  # Between handheld and gateway: announces, path requests, refusals.
+    OUTSIDER_DATA = 5  # Opportunistic LXMF packet.
+    OUTSIDER_PROOF = 6  # Proof of such a packet.
+    LINK = 7  # Reticulum link request or link traffic.
+
+
+class Packet(NamedTuple):
+    kind: PacketKind
+    source: int
+    destination: int
+    payload: bytes
+    is_emergency: bool = False

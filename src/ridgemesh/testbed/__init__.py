@@ -1,0 +1,1 @@
+"""Scenarios, the radio model, the simulator, the process cluster and the promise checker."""
