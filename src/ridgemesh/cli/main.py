@@ -1,0 +1,50 @@
+"""The `ridgemesh` command. A subcommand's module is imported only when it is used."""
+
+from importlib import import_module
+from typing import Any
+
+import click
+
+from ridgemesh.core.errors import InputError, StorageError
+
+# Each name is a module of this package that defines a click command named `command`.
+SUBCOMMAND_NAMES = (
+    "demo",
+    "run",
+    "hub",
+    "send",
+    "inbox",
+    "outbox",
+    "status",
+    "scenario",
+    "sim",
+    "cluster",
+    "capacity",
+)
+
+
+class _CommandError(click.ClickException):
+    exit_code = 2  # Exit status 1 is reserved for a failed message or a broken promise.
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(SUBCOMMAND_NAMES)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in SUBCOMMAND_NAMES:
+            return None
+        command: click.Command = import_module(f"ridgemesh.cli.{cmd_name}").command
+        return command
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except (InputError, StorageError) as error:
+            raise _CommandError(str(error)) from error
+
+
+@click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
+@click.version_option(package_name="ridgemesh")
+def main() -> None:
+    """Serverless messaging mesh for mountain search and rescue."""
