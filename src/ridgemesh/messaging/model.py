@@ -1,0 +1,106 @@
+"""Messages and events as users, drivers and the store see them."""
+
+from dataclasses import dataclass
+from enum import StrEnum
+
+from ridgemesh.core.errors import InputError
+
+TEXT_BYTES_MAX = 4096
+DEFAULT_EXPIRY_S = 3600
+ALTITUDE_M_MAX = 1_000_000
+ACCURACY_M_MAX = 1_000_000
+
+
+@dataclass(frozen=True, slots=True)
+class Location:
+    """A position in WGS 84 degrees. It is sent exact to 1e-5 degrees and 1 m."""
+
+    lat: float
+    lon: float
+    altitude_m: float = 0
+    accuracy_m: float = 0
+
+    def __post_init__(self) -> None:
+        for name, minimum, maximum in (
+            ("lat", -90, 90),
+            ("lon", -180, 180),
+            ("altitude_m", -ALTITUDE_M_MAX, ALTITUDE_M_MAX),
+            ("accuracy_m", 0, ACCURACY_M_MAX),
+        ):
+            value = getattr(self, name)
+            if type(value) not in (int, float) or not minimum <= value <= maximum:
+                raise InputError(f"{name}={value!r} is not a number from {minimum} to {maximum}")
+
+
+Content = str | Location
+
+
+class MessageStatus(StrEnum):
+    """State of an outbox message. Every state but `PENDING` is final."""
+
+    PENDING = "pending"
+    DELIVERED = "delivered"  # The recipient saved the message, then signed.
+    RECEIVED = "received"  # A client outside the roster signed, which it may do before saving.
+    FAILED = "failed"  # No proof arrived before the expiry.
+
+
+class PendingReason(StrEnum):
+    """Why a message is still pending."""
+
+    QUEUED = "queued"  # Behind other messages in the outbox.
+    NO_ROUTE = "no_route"  # Not attached to the mesh, or no uplink.
+    AWAITING_KEY = "awaiting_key"  # The recipient's public key is being looked up.
+    TRANSMITTING = "transmitting"  # In the radio queue.
+    AWAITING_PROOF = "awaiting_proof"
+    RETRY_BACKOFF = "retry_backoff"  # An attempt timed out and the next is not due yet.
+    REFUSED = "refused"  # The gateway's whitelist is full and it named a retry time.
+
+
+@dataclass(frozen=True, slots=True)
+class OutboxMessage:
+    """A submitted message. Times are Unix seconds.
+
+    With a proof, `signature` is the signature of `signed_bytes` by the 32-byte Ed25519 `public_key`.
+    A failed message can have a proof too, if it arrived late.
+    """
+
+    row_id: int
+    message_id: bytes
+    recipient: bytes
+    content: Content
+    created_at_s: float
+    expires_at_s: float
+    is_emergency: bool
+    status: MessageStatus
+    proven_at_s: float | None = None
+    signature: bytes | None = None
+    signed_bytes: bytes | None = None
+    public_key: bytes | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class InboxMessage:
+    """An authenticated, saved message. Times are Unix seconds; `created_at_s` is by the sender's clock."""
+
+    row_id: int
+    message_id: bytes
+    sender: bytes
+    content: Content
+    created_at_s: float
+    received_at_s: float
+    is_emergency: bool
+
+
+class EventKind(StrEnum):
+    SHOWN = "shown"
+    DELIVERED = "delivered"
+    RECEIVED = "received"
+    FAILED = "failed"
+
+
+@dataclass(frozen=True, slots=True)
+class MessageEvent:
+    """A committed change. `message` is an `InboxMessage` for `SHOWN` and an `OutboxMessage` otherwise."""
+
+    kind: EventKind
+    message: InboxMessage | OutboxMessage
