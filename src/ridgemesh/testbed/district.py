@@ -1,0 +1,52 @@
+"""The keys and the roster of a scenario's district, derived from its seed. For tests only."""
+
+from dataclasses import dataclass
+from random import Random
+
+from ridgemesh.crypto.identity import KEY_BYTES, Identity, generate_identity
+from ridgemesh.crypto.roster import NAME_BYTES_MAX, Role, Roster, create_member, sign_roster
+from ridgemesh.node.base import Membership
+from ridgemesh.testbed.scenario import Scenario
+
+
+def create_random(seed: int, purpose: str) -> Random:
+    """Return a generator that is independent of those for other values of `purpose`."""
+    return Random(f"{seed}/{purpose}")
+
+
+@dataclass(frozen=True, slots=True)
+class District:
+    authority: Identity
+    district_key: bytes
+    roster_bytes: bytes
+    roster: Roster
+    identities: dict[str, Identity]  # By node name.
+    short_addresses: dict[str, int]  # By node name; outsiders have none.
+
+    def get_membership(self, name: str) -> Membership | None:
+        if name not in self.short_addresses:
+            return None
+        return Membership(self.roster, self.district_key, self.short_addresses[name])
+
+
+def create_district(scenario: Scenario) -> District:
+    random = create_random(scenario.seed, "district")
+    authority = generate_identity(random)
+    district_key = random.randbytes(KEY_BYTES)
+    identities = {name: generate_identity(random) for name in scenario.roles}
+    member_names = [name for name, role in scenario.roles.items() if role is not Role.OUTSIDER]
+    # Scenario files list teammates together; the roster must not reveal who is near whom.
+    random.shuffle(member_names)
+    short_addresses = {name: index for index, name in enumerate(member_names, 1)}
+    members = [
+        create_member(
+            short_address,
+            identities[name].public_key,
+            scenario.roles[name],
+            call_sign=name.encode()[:NAME_BYTES_MAX].decode(errors="ignore"),
+        )
+        for name, short_address in short_addresses.items()
+    ]
+    roster_bytes = sign_roster(authority, 1, members)
+    roster = Roster(roster_bytes, authority.public_key)
+    return District(authority, district_key, roster_bytes, roster, identities, short_addresses)

@@ -1,0 +1,274 @@
+"""The radio model: one shared half-duplex channel and a KISS modem for each radio node.
+
+docs/testbed.md states its five rules. Every capacity figure rests on them.
+"""
+
+from collections import Counter, deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from random import Random
+from typing import NamedTuple, Protocol
+
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.testbed.scheduler import Scheduler
+
+QUEUE_FRAMES_MAX = 8
+DEFAULT_PERSISTENCE = 63
+DEFAULT_SLOT_S = 0.1
+REPORTED_MARGIN_DB_MAX = 31
+
+# Margins are decimal fractions, so a difference of exactly `capture_db` is subject to rounding.
+_MARGIN_TOLERANCE_DB = 1e-9
+
+
+class Link(NamedTuple):
+    """A symmetric radio link between the nodes named `a` and `b`."""
+
+    a: str
+    b: str
+    margin_db: float
+    loss: float
+
+
+class ModemHost(Protocol):
+    """The computer that a modem is attached to."""
+
+    def receive_frame(self, frame: bytes, margin_db: float | None) -> None:
+        """Handle a frame; `margin_db` is a multiple of 0.25, or None from a plain TNC."""
+
+    def handle_ready(self) -> None:
+        """Handle the report that a frame has left."""
+
+
+@dataclass(slots=True, eq=False)
+class _Signal:
+    """One transmission as it arrives at one linked modem."""
+
+    sensed_at_s: float
+    end_s: float
+    margin_db: float
+    loss: float
+    failure: str | None
+
+
+@dataclass(slots=True, eq=False)
+class _Transmission:
+    frame: bytes
+    start_s: float
+    end_s: float
+    signals: dict["Modem", _Signal] = field(default_factory=dict)
+
+
+class Modem:
+    """A modem, initially powered off. It implements `ModemPort`.
+
+    `counters` holds the outcome of each frame that reached it (`received`, `collision`, `half_duplex`,
+    `link_loss`, `powered_off`) or that its host submitted (`transmitted`, `oversized`, `queue_full`).
+    """
+
+    def __init__(self, medium: "Medium", name: str) -> None:
+        self.name = name
+        self.persistence = DEFAULT_PERSISTENCE
+        self.slot_s = DEFAULT_SLOT_S
+        self.full_duplex = False
+        self.links: dict[Modem, Link] = {}
+        self.counters: Counter[str] = Counter()
+        self._medium = medium
+        self._scheduler = medium.scheduler
+        self._parameters = medium.parameters
+        self._host: ModemHost | None = None
+        self._queue: deque[bytes] = deque()  # Includes the frame on the air.
+        self._transmission: _Transmission | None = None
+        self._signals: list[_Signal] = []
+        self._is_deferring = False
+        self._received: deque[tuple[bytes, float | None]] = deque()
+        self._last_delivery_s = 0.0
+        self._power_cycle_count = 0  # Invalidates callbacks scheduled before a power loss.
+
+    def power_on(self, host: ModemHost) -> None:
+        self._host = host
+
+    def power_off(self) -> None:
+        """Cut off any transmission and discard queued frames and settings."""
+        self._host = None
+        self._power_cycle_count += 1
+        self._is_deferring = False
+        self._queue.clear()
+        self._received.clear()
+        self.configure_access(DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, False)
+        for signal in self._signals:
+            signal.failure = "powered_off"
+        if self._transmission:
+            for signal in self._transmission.signals.values():
+                signal.failure = "powered_off"
+            self._end_transmission(self._transmission)
+
+    def configure_access(self, persistence: int, slot_s: float, full_duplex: bool) -> None:
+        """Apply the settings with the range and resolution of their one-byte KISS commands."""
+        self.persistence = min(max(persistence, 0), 255)
+        self.slot_s = min(max(round(slot_s * 100), 0), 255) / 100
+        self.full_duplex = full_duplex
+        if full_duplex:
+            self._resume_access()
+
+    def transmit_frame(self, frame: bytes) -> None:
+        if self._host is None:
+            return
+        if len(frame) > self._parameters.mtu_bytes:
+            self.counters["oversized"] += 1
+        elif len(self._queue) >= QUEUE_FRAMES_MAX:
+            self.counters["queue_full"] += 1
+        else:
+            self._queue.append(bytes(frame))
+            if len(self._queue) == 1:
+                self._schedule_access(0)
+
+    def _schedule_access(self, delay_s: float) -> None:
+        self._scheduler.call_at(
+            self._scheduler.now_s + delay_s, self._attempt_access, self._power_cycle_count
+        )
+
+    def _resume_access(self) -> None:
+        if self._is_deferring:
+            self._is_deferring = False
+            self._schedule_access(0)
+
+    def _attempt_access(self, power_cycle_count: int) -> None:
+        if power_cycle_count != self._power_cycle_count:
+            return
+        now_s = self._scheduler.now_s
+        if not self.full_duplex and any(s.sensed_at_s <= now_s < s.end_s for s in self._signals):
+            self._is_deferring = True
+        elif self._medium.random.random() * 256 < self.persistence + 1:
+            self._start_transmission(now_s)
+        else:
+            self._schedule_access(self.slot_s)
+
+    def _start_transmission(self, now_s: float) -> None:
+        frame = self._queue[0]
+        transmission = _Transmission(frame, now_s, now_s + self._parameters.get_airtime_s(len(frame)))
+        self._transmission = transmission
+        for signal in self._signals:
+            if signal.end_s > now_s:
+                signal.failure = signal.failure or "half_duplex"
+        for receiver, link in self.links.items():
+            receiver._add_signal(transmission, link, now_s)
+        self.counters["transmitted"] += 1
+        self._medium.record_transmission(self.name, frame)
+
+    def _add_signal(self, transmission: _Transmission, link: Link, now_s: float) -> _Signal:
+        failure = None
+        if self._host is None:
+            failure = "powered_off"
+        elif self._transmission and self._transmission.end_s > now_s:
+            failure = "half_duplex"
+        for other in self._signals:
+            if other.end_s > now_s:
+                capture_db = self._parameters.capture_db - _MARGIN_TOLERANCE_DB
+                if link.margin_db - other.margin_db < capture_db:
+                    failure = failure or "collision"
+                if other.margin_db - link.margin_db < capture_db:
+                    other.failure = other.failure or "collision"
+        sensed_at_s = transmission.start_s + self._parameters.sense_delay_s
+        signal = _Signal(sensed_at_s, transmission.end_s, link.margin_db, link.loss, failure)
+        self._signals.append(signal)
+        transmission.signals[self] = signal
+        return signal
+
+    def _update_signals(self) -> None:
+        """Apply changed links to the frame on the air. A new neighbor has missed its start."""
+        transmission = self._transmission
+        if transmission is None:
+            return
+        previous_signals, transmission.signals = transmission.signals, {}
+        for receiver, signal in previous_signals.items():
+            receiver._signals.remove(signal)
+            receiver._resume_access()
+        for receiver, link in self.links.items():
+            signal = receiver._add_signal(transmission, link, self._scheduler.now_s)
+            previous = previous_signals.get(receiver)
+            signal.failure = signal.failure or (previous.failure if previous else "link_loss")
+
+    def _end_transmission(self, transmission: _Transmission) -> None:
+        if transmission is not self._transmission:
+            return
+        self._transmission = None
+        for receiver, signal in transmission.signals.items():
+            receiver._finish_reception(transmission.frame, signal)
+        if self._host is None:
+            return
+        self._queue.popleft()
+        if self._queue:
+            self._schedule_access(0)
+        if not self._medium.is_plain_tnc:
+            self._host.handle_ready()
+
+    def _finish_reception(self, frame: bytes, signal: _Signal) -> None:
+        self._signals.remove(signal)
+        if self._is_deferring:
+            self._resume_access()
+        random = self._medium.random
+        if signal.failure or random.random() < signal.loss:
+            self.counters[signal.failure or "link_loss"] += 1
+            return
+        self.counters["received"] += 1
+        margin_db = int(min(signal.margin_db, REPORTED_MARGIN_DB_MAX) * 4) / 4
+        self._received.append((frame, None if self._medium.is_plain_tnc else margin_db))
+        delivery_s = signal.end_s + self._parameters.latency_s + random.random() * self._parameters.jitter_s
+        self._last_delivery_s = max(delivery_s, self._last_delivery_s)
+        self._scheduler.call_at(self._last_delivery_s, self._deliver_frame, self._power_cycle_count)
+
+    def _deliver_frame(self, power_cycle_count: int) -> None:
+        if self._host is not None and power_cycle_count == self._power_cycle_count:
+            frame, margin_db = self._received.popleft()
+            self._medium.record_reception(self.name, frame)
+            self._host.receive_frame(frame, margin_db)
+
+
+def _ignore_frame(name: str, frame: bytes) -> None:
+    pass
+
+
+class Medium:
+    """The channel and its `modems`, by node name.
+
+    `record_transmission(name, frame)` is called when a frame starts, and `record_reception(name, frame)`
+    just before a host gets one. With `is_plain_tnc`, modems send neither READY nor signal reports.
+    """
+
+    def __init__(
+        self,
+        parameters: RadioParameters,
+        names: Iterable[str],
+        links: Iterable[Link],
+        scheduler: Scheduler,
+        random: Random,
+        *,
+        is_plain_tnc: bool = False,
+        record_transmission: Callable[[str, bytes], None] = _ignore_frame,
+        record_reception: Callable[[str, bytes], None] = _ignore_frame,
+    ) -> None:
+        self.parameters: RadioParameters = parameters
+        self.scheduler: Scheduler = scheduler
+        self.random = random
+        self.is_plain_tnc = is_plain_tnc
+        self.record_transmission = record_transmission
+        self.record_reception = record_reception
+        self.modems = {name: Modem(self, name) for name in names}
+        self._add_links(links)
+
+    def set_links(self, name: str, links: Iterable[Link]) -> None:
+        """Replace every link of node `name`."""
+        modem = self.modems[name]
+        previous_neighbors = list(modem.links)
+        for neighbor in previous_neighbors:
+            del neighbor.links[modem]
+        modem.links.clear()
+        self._add_links(links)
+        for sender in dict.fromkeys([modem, *previous_neighbors, *modem.links]):
+            sender._update_signals()
+
+    def _add_links(self, links: Iterable[Link]) -> None:
+        for link in links:
+            a, b = self.modems[link.a], self.modems[link.b]
+            a.links[b] = b.links[a] = link

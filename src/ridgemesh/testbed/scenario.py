@@ -1,0 +1,281 @@
+"""Loading and validation of scenario files (format 1)."""
+
+import gzip
+import json
+import math
+import zlib
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, fields
+from pathlib import Path
+from typing import Any, Literal, NamedTuple, cast, get_args
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.crypto.roster import Role
+from ridgemesh.testbed.medium import Link
+
+FORMAT_VERSION = 1
+FILE_BYTES_MAX = 256 * 2**20
+PACKET_RATE_MAX = 1_000_000
+DESTINATION_COUNT_MAX = 1_000_000
+
+RADIO_ROLES = (Role.HANDHELD, Role.RELAY, Role.GATEWAY)
+ROUTER_ROLES = (Role.RELAY, Role.GATEWAY)
+UPLINK_ROLES = (Role.GATEWAY, Role.COORDINATOR, Role.OUTSIDER)
+ENDPOINT_ROLES = (Role.HANDHELD, Role.COORDINATOR, Role.OUTSIDER)
+
+Disk = Literal["keep", "empty", "stale"]
+FaultType = Literal["crash", "pause", "uplink_outage"]
+FloodKind = Literal["announce", "data", "path_request", "link_request", "proof", "garbage"]
+
+
+class BackboneParameters(NamedTuple):
+    destinations: int
+    announces_per_s: float
+    latency_s: float
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    index: int  # Position in the scenario's `events`.
+    at_s: float
+
+
+@dataclass(frozen=True, slots=True)
+class SendEvent(Event):
+    sender: str
+    recipient: str
+    content: str | dict[str, float]  # A text, or `lat`, `lon`, `altitude_m` and `accuracy_m`.
+    expiry_s: float
+    is_emergency: bool
+
+
+@dataclass(frozen=True, slots=True)
+class FaultEvent(Event):
+    type: FaultType
+    node: str
+    duration_s: float
+    disk: Disk = "keep"
+
+
+@dataclass(frozen=True, slots=True)
+class SetLinksEvent(Event):
+    node: str
+    links: list[Link]
+
+
+@dataclass(frozen=True, slots=True)
+class BurstEvent(Event):
+    count: int
+    duration_s: float
+
+
+@dataclass(frozen=True, slots=True)
+class FloodEvent(Event):
+    kind: FloodKind
+    rate_per_s: float
+    duration_s: float
+    target: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class Scenario:
+    seed: int
+    warmup_s: float
+    duration_s: float
+    drain_s: float
+    expiry_s: float
+    radio: RadioParameters
+    backbone: BackboneParameters
+    state_budget_bytes: int
+    roles: dict[str, Role]  # By node name, in file order.
+    links: list[Link]
+    events: list[Event]
+
+    @property
+    def end_s(self) -> float:
+        return self.warmup_s + self.duration_s + self.drain_s
+
+    def is_measured(self, time_s: float) -> bool:
+        return self.warmup_s <= time_s < self.warmup_s + self.duration_s
+
+    def get_names(self, *roles: Role) -> list[str]:
+        return [name for name, role in self.roles.items() if role in roles]
+
+
+class _ObjectReader:
+    """Reads the fields of the JSON object at `path`, which every error names."""
+
+    def __init__(self, value: object, path: str) -> None:
+        if not isinstance(value, dict):
+            raise InputError(f"{path} is {value!r:.60}, expected an object")
+        self.values: dict[str, Any] = value
+        self.path = path
+
+    def create_error(self, key: str, expected: str) -> InputError:
+        found = f"{self.values[key]!r:.60}" if key in self.values else "missing"
+        return InputError(f"{self.path}.{key} is {found}, expected {expected}")
+
+    def has_value(self, key: str) -> bool:
+        return self.values.get(key) is not None
+
+    def read_object(self, key: str) -> "_ObjectReader":
+        if not isinstance(self.values.get(key), dict):
+            raise self.create_error(key, "an object")
+        return _ObjectReader(self.values[key], f"{self.path}.{key}")
+
+    def read_items(self, key: str) -> list[tuple[Any, str]]:
+        """Return each element of the list at `key` with its path."""
+        if not isinstance(self.values.get(key), list):
+            raise self.create_error(key, "a list")
+        return [(item, f"{self.path}.{key}[{index}]") for index, item in enumerate(self.values[key])]
+
+    def read_number(self, key: str, minimum: float = 0, maximum: float = 1e9) -> float:
+        value = self.values.get(key)
+        if isinstance(value, bool) or not isinstance(value, int | float) or not minimum <= value <= maximum:
+            raise self.create_error(key, f"a number from {minimum:g} to {maximum:g}")
+        return value
+
+    def read_integer(self, key: str, minimum: float = 0, maximum: float = 1e9) -> int:
+        value = self.read_number(key, minimum, maximum)
+        if value % 1:
+            raise self.create_error(key, "an integer")
+        return int(value)
+
+    def read_string(self, key: str) -> str:
+        value = self.values.get(key)
+        if not isinstance(value, str) or value.encode(errors="replace").decode() != value:
+            raise self.create_error(key, "a string of valid Unicode")
+        return value
+
+    def read_choice(self, key: str, choices: Collection[str], default: str | None = None) -> str:
+        value = str(self.values[key] if self.has_value(key) else default).lower()
+        if value not in choices:
+            raise self.create_error(key, f"one of {', '.join(choices)}")
+        return value
+
+    def read_node(self, key: str, roles: Mapping[str, Role], allowed_roles: Collection[Role]) -> str:
+        name = self.read_string(key)
+        if roles.get(name) not in allowed_roles:
+            role_names = " or ".join(role.name.lower() for role in allowed_roles)
+            raise self.create_error(key, f"the name of a {role_names} in nodes")
+        return name
+
+
+def _parse_links(reader: _ObjectReader, roles: Mapping[str, Role], node: str | None = None) -> list[Link]:
+    """Read `links`, each of which must include `node` if that is given."""
+    links: dict[frozenset[str], Link] = {}
+    for item, path in reader.read_items("links"):
+        if not isinstance(item, list | tuple) or len(item) != len(Link._fields):
+            raise InputError(f"{path} is {item!r:.60}, expected [a, b, margin_db, loss]")
+        entry = _ObjectReader(dict(zip(Link._fields, item, strict=True)), path)
+        a, b = (entry.read_node(key, roles, RADIO_ROLES) for key in "ab")
+        link = Link(a, b, entry.read_number("margin_db", -32, 1000), entry.read_number("loss", 0, 1))
+        if a == b:
+            raise InputError(f"{path} links {a!r} to itself")
+        if node not in (None, a, b):
+            raise InputError(f"{path} links {a!r} and {b!r}, expected one of them to be {node!r}")
+        if links.setdefault(frozenset((a, b)), link)[2:] != link[2:]:
+            raise InputError(f"{path} repeats the link between {a!r} and {b!r} with other values")
+    return list(links.values())
+
+
+def _parse_content(reader: _ObjectReader) -> str | dict[str, float]:
+    if reader.has_value("text") == reader.has_value("location"):
+        raise InputError(f"{reader.path} must have exactly one of text and location")
+    if reader.has_value("text"):
+        return reader.read_string("text")
+    location = reader.read_object("location")
+    ranges = {"lat": (-90, 90), "lon": (-180, 180), "altitude_m": (-(10**6), 10**6), "accuracy_m": (0, 10**6)}
+    return {key: location.read_number(key, *limits) for key, limits in ranges.items()}
+
+
+def parse_event(value: object, index: int, roles: Mapping[str, Role], default_expiry_s: float) -> Event:
+    reader = _ObjectReader(value, f"scenario.events[{index}]")
+    at_s = reader.read_number("at_s")
+    event_types = ("send", *get_args(FaultType), "set_links", "announce_burst", "backbone_flood")
+    event_type = reader.read_choice("type", event_types)
+    if event_type == "send":
+        sender, recipient = (reader.read_node(key, roles, ENDPOINT_ROLES) for key in ("from", "to"))
+        expiry_s = reader.read_number("expiry_s") if reader.has_value("expiry_s") else default_expiry_s
+        is_emergency = reader.read_choice("priority", ("normal", "emergency"), "normal") == "emergency"
+        return SendEvent(index, at_s, sender, recipient, _parse_content(reader), expiry_s, is_emergency)
+    if event_type == "set_links":
+        node = reader.read_node("node", roles, RADIO_ROLES)
+        return SetLinksEvent(index, at_s, node, _parse_links(reader, roles, node))
+    duration_s = reader.read_number("duration_s")
+    if event_type == "announce_burst":
+        return BurstEvent(index, at_s, reader.read_integer("count", 0, DESTINATION_COUNT_MAX), duration_s)
+    if event_type == "backbone_flood":
+        kind = cast(FloodKind, reader.read_choice("kind", get_args(FloodKind)))
+        target = reader.read_node("target", roles, tuple(Role)) if reader.has_value("target") else None
+        rate_per_s = reader.read_number("rate_per_s", 0, PACKET_RATE_MAX)
+        return FloodEvent(index, at_s, kind, rate_per_s, duration_s, target)
+    node = reader.read_node("node", roles, UPLINK_ROLES if event_type == "uplink_outage" else tuple(Role))
+    disks = get_args(Disk) if event_type == "crash" and roles[node] in ROUTER_ROLES else ("keep",)
+    disk = cast(Disk, reader.read_choice("disk", disks, "keep"))
+    return FaultEvent(index, at_s, cast(FaultType, event_type), node, duration_s, disk)
+
+
+def _parse_roles(reader: _ObjectReader) -> dict[str, Role]:
+    roles: dict[str, Role] = {}
+    for item, path in reader.read_items("nodes"):
+        node = _ObjectReader(item, path)
+        name = node.read_string("name")
+        if not name or name in roles:
+            raise node.create_error("name", "a unique, non-empty name")
+        roles[name] = Role[node.read_choice("role", [role.name.lower() for role in Role]).upper()]
+    return roles
+
+
+def _parse_radio(reader: _ObjectReader) -> RadioParameters:
+    values: dict[str, Any] = {field.name: reader.read_number(field.name) for field in fields(RadioParameters)}
+    values["bitrate_bps"] = reader.read_number("bitrate_bps", 1)
+    values["mtu_bytes"] = reader.read_integer("mtu_bytes", 1)
+    return RadioParameters(**values)
+
+
+def parse_scenario(document: object) -> Scenario:
+    """Validate a decoded scenario file. An `InputError` names the first invalid field."""
+    reader = _ObjectReader(document, "scenario")
+    if reader.values.get("format") != FORMAT_VERSION:
+        raise reader.create_error("format", str(FORMAT_VERSION))
+    roles = _parse_roles(reader)
+    expiry_s = reader.read_number("expiry_s")
+    backbone = reader.read_object("backbone")
+    return Scenario(
+        seed=reader.read_integer("seed", -math.inf, math.inf),
+        warmup_s=reader.read_number("warmup_s"),
+        duration_s=reader.read_number("duration_s"),
+        drain_s=reader.read_number("drain_s"),
+        expiry_s=expiry_s,
+        radio=_parse_radio(reader.read_object("radio")),
+        backbone=BackboneParameters(
+            backbone.read_integer("destinations", 0, DESTINATION_COUNT_MAX),
+            backbone.read_number("announces_per_s", 0, PACKET_RATE_MAX),
+            backbone.read_number("latency_s"),
+        ),
+        state_budget_bytes=reader.read_integer("state_budget_bytes", 1),
+        roles=roles,
+        links=_parse_links(reader, roles),
+        events=[
+            parse_event(item, index, roles, expiry_s)
+            for index, (item, _) in enumerate(reader.read_items("events"))
+        ],
+    )
+
+
+def load_scenario(path: Path) -> Scenario:
+    """Read a `.json` or `.json.gz` scenario file."""
+    try:
+        with gzip.open(path) if path.suffix.lower() == ".gz" else path.open("rb") as file:
+            data = file.read(FILE_BYTES_MAX + 1)
+        if len(data) > FILE_BYTES_MAX:
+            raise InputError(f"scenario exceeds {FILE_BYTES_MAX} bytes")
+        return parse_scenario(json.loads(data))
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"{path} is not valid JSON: {error}") from error
+    except (OSError, EOFError, zlib.error) as error:
+        raise InputError(f"cannot read {path}: {error}") from error
