@@ -1,0 +1,256 @@
+"""The life cycle of a node's connection to a hub, in scalar state.
+
+The probe is a path request for the node's own address. An unmodified hub answers it with the stored
+announce, on this connection only. That one exchange shows that the uplink is alive, gives the hub's
+transport id, and tells whether the hub restored the tunnel.
+
+The hub list is a priority order. Every reconnection starts at index 0, and a session on a later hub
+returns to index 0 periodically, so nodes with the same list converge on its first working hub.
+"""
+
+import math
+from collections.abc import Callable
+from enum import StrEnum
+from random import Random
+from typing import Any
+
+from ridgemesh.backbone.announce import create_announce, parse_announce
+from ridgemesh.backbone.framing import encode_frame
+from ridgemesh.backbone.packet import (
+    BackbonePacket,
+    DestinationType,
+    PacketType,
+    create_path_request,
+    create_tunnel_synthesis,
+)
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.ports import UplinkPort
+from ridgemesh.crypto.identity import Identity
+
+CONNECT_TIMEOUT_S = 5.0
+BACKOFF_MIN_S = 0.5
+BACKOFF_MAX_S = 8.0
+# A stock hub answers a path request within 1.4 s, or 2.9 s in roaming mode.
+PROBE_TIMEOUT_S = 3.0
+PROBE_IDLE_S = 8.0
+SILENCE_TIMEOUT_S = 18.0
+PATH_CHECK_INTERVAL_S = 60.0
+PROBE_COUNT_MAX = 6
+# Longer than the 65 s for which a tripped ingress limit blocks a new destination.
+REGISTRATION_TIMEOUT_S = 75.0
+# A hub needs 0.58 s between a connection's first two announces. The rest is margin for network jitter.
+ANNOUNCE_INTERVAL_S = 0.7
+REANNOUNCE_INTERVAL_S = 6 * 3600.0
+FAILBACK_MIN_S = 60.0
+FAILBACK_MAX_S = 300.0
+
+
+class UplinkState(StrEnum):
+    DISCONNECTED = "disconnected"
+    CONNECTING = "connecting"
+    REGISTERING = "registering"  # Connected, but the hub has not confirmed a path to this node.
+    READY = "ready"
+
+
+class UplinkSession:
+    """Keeps `identity` reachable through one of the hubs of `uplink`. It connects on construction.
+
+    The owner forwards the driver's connection events and timer, calls `record_activity` for all received
+    bytes, and passes announces for its own address to `receive_own_announce`.
+
+    `handle_ready(is_tunnel_restored, now_s)` is called each time `is_ready` becomes true. If
+    `is_tunnel_restored` is false, the owner must replay every announce that it made for others.
+
+    `get_emission_time_s` returns Unix time, or any counter on a node without a clock. The session raises
+    it above every emission time that it has sent or that a hub has returned.
+    """
+
+    def __init__(
+        self,
+        *,
+        identity: Identity,
+        uplink: UplinkPort,
+        random: Random,
+        handle_ready: Callable[[bool, float], None],
+        now_s: float,
+        get_emission_time_s: Callable[[], float] = lambda: 0,
+        app_data: bytes = b"",
+    ) -> None:
+        self.state = UplinkState.DISCONNECTED
+        self.hub_index = 0
+        self.hub_id: bytes | None = None  # That of the last hub at which the session was ready.
+        self.connection_count = 0
+        self._identity = identity
+        self._uplink = uplink
+        self._random = random
+        self._handle_ready = handle_ready
+        self._get_emission_time_s = get_emission_time_s
+        self._app_data = app_data
+        self._emission_time_s = 0
+        self._has_announced = False  # Since the current registration began.
+        self._probe_count = 0  # Consecutive probes without an answer.
+        self._backoff_s = BACKOFF_MIN_S
+        self._failback_interval_s = FAILBACK_MIN_S
+        self._deadline_s = math.inf  # End of the backoff, connect timeout, registration timeout or failback.
+        self._received_at_s = self._probed_at_s = self._announced_at_s = now_s
+        self._next_announce_s = now_s
+        if uplink.hub_count:
+            self._open_connection(now_s)
+
+    @property
+    def is_ready(self) -> bool:
+        return self.state is UplinkState.READY
+
+    @property
+    def is_connected(self) -> bool:
+        return self.state is UplinkState.READY or self.state is UplinkState.REGISTERING
+
+    @property
+    def next_announce_s(self) -> float:
+        """The earliest time at which `send_announce` succeeds, or infinity while not ready."""
+        return self._next_announce_s if self.is_ready else math.inf
+
+    def handle_connected(self, now_s: float) -> None:
+        self.connection_count += 1
+        self._received_at_s = now_s
+        self._write_packet(create_tunnel_synthesis(self._identity, self._random))
+        self._start_registration(now_s)
+        self._send_probe(now_s)
+
+    def handle_closed(self, now_s: float) -> None:
+        if self.state is UplinkState.DISCONNECTED:
+            return
+        self.hub_index = 0 if self.is_ready else (self.hub_index + 1) % self._uplink.hub_count
+        self.state = UplinkState.DISCONNECTED
+        self._deadline_s = now_s
+        if self.hub_index == 0:
+            self._deadline_s += self._backoff_s * self._random.uniform(0.5, 1)
+            self._backoff_s = min(2 * self._backoff_s, BACKOFF_MAX_S)
+
+    def record_activity(self, now_s: float) -> None:
+        """Record that bytes arrived from the hub, whatever they hold."""
+        self._received_at_s = now_s
+
+    def receive_own_announce(self, packet: BackbonePacket, now_s: float) -> None:
+        """Handle an announce for this node's address. An unsolicited one costs no signature check."""
+        if not self.is_connected or not self._probe_count or packet.transport_id is None:
+            return
+        try:
+            announce = parse_announce(packet)
+        except MalformedPacketError:
+            return
+        if announce.address != self._identity.address:
+            return
+        self._emission_time_s = max(self._emission_time_s, announce.emission_time_s)
+        if packet.hop_count != 1:
+            return  # The path leads through another hub. The next announce is newer and moves it.
+        self._probe_count = 0
+        if self.is_ready:
+            return
+        is_tunnel_restored = not self._has_announced and self.hub_id in (None, packet.transport_id)
+        if not self._has_announced and self.hub_id != packet.transport_id:
+            self._send_own_announce(now_s)  # Other hubs may hold an obsolete path or obsolete app_data.
+        self.hub_id = packet.transport_id
+        self.state = UplinkState.READY
+        self._backoff_s = BACKOFF_MIN_S
+        if self.hub_index == 0:
+            self._failback_interval_s = FAILBACK_MIN_S
+            self._deadline_s = math.inf
+        else:
+            self._deadline_s = now_s + self._failback_interval_s * self._random.uniform(0.75, 1)
+        self._handle_ready(is_tunnel_restored, now_s)
+
+    def send_packet(self, packet: BackbonePacket) -> bool:
+        """Send anything but an announce, with HEADER_2 where the hub needs it. Return False if not ready."""
+        if not self.is_ready:
+            return False
+        is_routed = packet.destination_type == DestinationType.SINGLE and packet.packet_type in (
+            PacketType.DATA,
+            PacketType.LINK_REQUEST,
+        )
+        self._write_packet(packet._replace(transport_id=self.hub_id if is_routed else None))
+        return True
+
+    def send_announce(self, packet: BackbonePacket, now_s: float) -> bool:
+        """Send an announce or a path response. Return False, sending nothing, before `next_announce_s`."""
+        if now_s < self.next_announce_s:
+            return False
+        self._write_announce(packet, now_s)
+        return True
+
+    def announce_self(self, now_s: float, is_path_response: bool = False) -> bool:
+        """Sign and send a new announce for this node. Return False before `next_announce_s`."""
+        if now_s < self.next_announce_s:
+            return False
+        self._send_own_announce(now_s, is_path_response)
+        return True
+
+    def get_timer(self) -> float:
+        if not self.is_connected:
+            return self._deadline_s
+        return min(self._deadline_s, self._received_at_s + SILENCE_TIMEOUT_S, self._get_probe_time_s())
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s < self.get_timer():
+            return
+        if self.state is UplinkState.DISCONNECTED:
+            self._open_connection(now_s)
+        elif self.is_ready and now_s >= self._deadline_s:
+            self._failback_interval_s = min(2 * self._failback_interval_s, FAILBACK_MAX_S)
+            self.hub_index = 0
+            self._open_connection(now_s)
+        elif now_s >= min(self._deadline_s, self._received_at_s + SILENCE_TIMEOUT_S):
+            self._uplink.close_connection()
+            self.handle_closed(now_s)
+        else:
+            if self.is_ready and self._probe_count >= PROBE_COUNT_MAX:
+                self._start_registration(now_s)  # The hub is sending, but has lost the path to this node.
+            if not self.is_ready:
+                self._send_own_announce(now_s)
+            elif now_s >= self._announced_at_s + REANNOUNCE_INTERVAL_S:
+                self.announce_self(now_s)
+            self._send_probe(now_s)
+
+    def get_status(self) -> dict[str, Any]:
+        return {
+            "state": self.state.value,
+            "hub_index": self.hub_index,
+            "hub_id": self.hub_id.hex() if self.hub_id and self.is_ready else None,
+            "connection_count": self.connection_count,
+        }
+
+    def _get_probe_time_s(self) -> float:
+        if self._probe_count:
+            return self._probed_at_s + PROBE_TIMEOUT_S
+        return min(self._received_at_s + PROBE_IDLE_S, self._probed_at_s + PATH_CHECK_INTERVAL_S)
+
+    def _open_connection(self, now_s: float) -> None:
+        self.state = UplinkState.CONNECTING
+        self._deadline_s = now_s + CONNECT_TIMEOUT_S
+        self._uplink.open_connection(self.hub_index)
+
+    def _start_registration(self, now_s: float) -> None:
+        self.state = UplinkState.REGISTERING
+        self._deadline_s = now_s + REGISTRATION_TIMEOUT_S
+        self._has_announced = False
+        self._probe_count = 0
+
+    def _send_probe(self, now_s: float) -> None:
+        self._probe_count += 1
+        self._probed_at_s = now_s
+        self._write_packet(create_path_request(self._identity.address, self._random))
+
+    def _send_own_announce(self, now_s: float, is_path_response: bool = False) -> None:
+        self._emission_time_s = max(self._emission_time_s + 1, int(self._get_emission_time_s()))
+        self._has_announced = True
+        if not is_path_response:
+            self._announced_at_s = now_s
+        announce = create_announce(self._identity, self._emission_time_s, self._app_data)
+        self._write_announce(announce.to_packet(is_path_response=is_path_response), now_s)
+
+    def _write_announce(self, packet: BackbonePacket, now_s: float) -> None:
+        self._next_announce_s = now_s + ANNOUNCE_INTERVAL_S
+        self._write_packet(packet)
+
+    def _write_packet(self, packet: BackbonePacket) -> None:
+        self._uplink.send_bytes(encode_frame(packet.encode()))

@@ -1,0 +1,91 @@
+"""Reticulum tokens: AES-CBC then HMAC-SHA256, with keys from X25519 and HKDF."""
+
+import hmac
+from collections.abc import Iterable
+from enum import IntEnum
+from random import Random
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+from cryptography.hazmat.primitives.padding import PKCS7
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.identity import KEY_BYTES, Identity, compute_identity_hash, exchange_keys
+
+BLOCK_BYTES = 16
+MAC_BYTES = 32
+TOKEN_BYTES_MIN = 2 * BLOCK_BYTES + MAC_BYTES
+
+
+class TokenMode(IntEnum):
+    """The AES key length. The values are the mode numbers of link signalling."""
+
+    AES_128 = 0
+    AES_256 = 1
+
+
+def derive_token_key(secret: bytes, salt: bytes, mode: TokenMode) -> bytes:
+    """Return the HMAC key followed by the AES key, which have equal length."""
+    return HKDF(SHA256(), 64 if mode == TokenMode.AES_256 else 32, salt, b"").derive(secret)
+
+
+def encrypt_token(key: bytes, plaintext: bytes, random: Random) -> bytes:
+    initialization_vector = random.randbytes(BLOCK_BYTES)
+    padder = PKCS7(8 * BLOCK_BYTES).padder()
+    encryptor = _create_cipher(key, initialization_vector).encryptor()
+    ciphertext = encryptor.update(padder.update(plaintext) + padder.finalize()) + encryptor.finalize()
+    return initialization_vector + ciphertext + _compute_mac(key, initialization_vector + ciphertext)
+
+
+def decrypt_token(key: bytes, token: bytes) -> bytes:
+    """Return the plaintext of `token`, or raise `MalformedPacketError`."""
+    if not _verify_mac(key, token):
+        raise MalformedPacketError(f"token of {len(token)} bytes failed authentication")
+    decryptor = _create_cipher(key, token[:BLOCK_BYTES]).decryptor()
+    unpadder = PKCS7(8 * BLOCK_BYTES).unpadder()
+    try:
+        padded = decryptor.update(token[BLOCK_BYTES:-MAC_BYTES]) + decryptor.finalize()
+        return unpadder.update(padded) + unpadder.finalize()
+    except ValueError as error:
+        raise MalformedPacketError(f"token of {len(token)} bytes has invalid padding") from error
+
+
+def encrypt_to_identity(
+    public_key: bytes, plaintext: bytes, mode: TokenMode, random: Random, ratchet: bytes | None = None
+) -> bytes:
+    """Return the body of a single DATA packet for the 64-byte `public_key`, or for its announced `ratchet`."""
+    ephemeral_key = X25519PrivateKey.from_private_bytes(random.randbytes(KEY_BYTES))
+    secret = exchange_keys(ephemeral_key, ratchet or public_key)
+    key = derive_token_key(secret, compute_identity_hash(public_key), mode)
+    return ephemeral_key.public_key().public_bytes_raw() + encrypt_token(key, plaintext, random)
+
+
+def decrypt_with_identity(
+    identity: Identity, body: bytes, ratchet_keys: Iterable[X25519PrivateKey] = ()
+) -> tuple[bytes, TokenMode]:
+    """Return the plaintext of a single DATA packet and its sender's mode, or raise `MalformedPacketError`."""
+    salt = compute_identity_hash(identity.public_key)
+    token = body[KEY_BYTES:]
+    for private_key in (*ratchet_keys, identity.exchange_key):
+        secret = exchange_keys(private_key, body)
+        for mode in TokenMode:
+            key = derive_token_key(secret, salt, mode)
+            if _verify_mac(key, token):
+                return decrypt_token(key, token), mode
+    raise MalformedPacketError(f"body of {len(body)} bytes is not encrypted to {identity.address.hex()}")
+
+
+def _create_cipher(key: bytes, initialization_vector: bytes) -> Cipher[modes.CBC]:
+    return Cipher(algorithms.AES(key[len(key) // 2 :]), modes.CBC(initialization_vector))
+
+
+def _compute_mac(key: bytes, data: bytes) -> bytes:
+    return hmac.digest(key[: len(key) // 2], data, "sha256")
+
+
+def _verify_mac(key: bytes, token: bytes) -> bool:
+    return len(token) >= TOKEN_BYTES_MIN and hmac.compare_digest(
+        token[-MAC_BYTES:], _compute_mac(key, token[:-MAC_BYTES])
+    )
