@@ -1,0 +1,185 @@
+"""The plaintext of member envelopes: messages, fragments, and queries with their reports.
+
+The top three bits of a record's first byte give its type. docs/messaging.md has the layouts.
+"""
+
+import struct
+from enum import IntEnum
+from typing import NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.envelope import TAG_BYTES
+from ridgemesh.messaging.compression import compress_text, decompress_text
+from ridgemesh.messaging.model import TEXT_BYTES_MAX, Content, Location
+
+ENVELOPE_BYTES_MAX = 120  # The radio carries a payload of this size without fragmenting it.
+SEQUENCE_COUNT = 1 << 11
+ROUND_COUNT = 1 << 4
+ID_PREFIX_BYTES = 6
+CREATED_AT_S_MAX = 2**32 - 1
+
+_MESSAGE_HEADER = struct.Struct(">HI")  # type 3, emergency 1, variant 1, sequence 11 bits; creation time
+_CONTROL_HEADER = struct.Struct(f">B{ID_PREFIX_BYTES}s")  # type 3, flag 1, round 4 bits; message id prefix
+_WIDE_LOCATION = struct.Struct(">iiii")
+
+FRAGMENT_DATA_BYTES = ENVELOPE_BYTES_MAX - TAG_BYTES - _CONTROL_HEADER.size - 2
+FRAGMENT_COUNT_MAX = -(-(_MESSAGE_HEADER.size + TEXT_BYTES_MAX) // FRAGMENT_DATA_BYTES)
+
+_UNITS_PER_DEGREE = 100_000
+_COMPACT_LOCATION_BYTES = 9
+# Mixed-radix digits: latitude, longitude, altitude, accuracy. The product of the radixes is below 2**72.
+_COMPACT_LOCATION_RANGES = (
+    range(-9_000_000, 9_000_001),
+    range(-18_000_000, 18_000_001),
+    range(-500, 9_500),
+    range(728),
+)
+
+
+class _RecordType(IntEnum):
+    LOCATION = 0
+    TEXT = 1
+    COMPRESSED_TEXT = 2
+    FRAGMENT = 3
+    QUERY = 4
+    REPORT = 5
+
+
+class MessageRecord(NamedTuple):
+    created_at_s: int
+    sequence: int
+    is_emergency: bool
+    content: Content
+    variant: int = 0  # One bit outside the message id that changes the envelope's bytes.
+
+
+class FragmentRecord(NamedTuple):
+    """Part of an encoded `MessageRecord`."""
+
+    id_prefix: bytes
+    round_number: int
+    requests_report: bool
+    fragment_index: int
+    fragment_count: int
+    data: bytes
+
+
+class QueryRecord(NamedTuple):
+    """Requests the proof of a message, or a `ReportRecord` if the message is not saved."""
+
+    id_prefix: bytes
+    round_number: int
+
+
+class ReportRecord(NamedTuple):
+    """States that a message is not saved. Bit i of `received_mask` is set if fragment i is held."""
+
+    id_prefix: bytes
+    round_number: int
+    received_mask: int
+
+
+Record = MessageRecord | FragmentRecord | QueryRecord | ReportRecord
+
+
+def encode_canonical_message(message: MessageRecord) -> bytes:
+    """Return the bytes that the message id covers: no compression, and variant 0."""
+    message = message._replace(variant=0)
+    if isinstance(message.content, Location):
+        return _encode_message_header(_RecordType.LOCATION, message) + _encode_location(message.content)
+    return _encode_message_header(_RecordType.TEXT, message) + message.content.encode()
+
+
+def set_variant(encoded_message: bytes, variant: int) -> bytes:
+    """Return `encoded_message` with its variant set to the low bit of `variant`."""
+    return bytes([encoded_message[0] & 0xF7 | (variant & 1) << 3]) + encoded_message[1:]
+
+
+def encode_record(record: Record) -> bytes:
+    match record:
+        case MessageRecord(content=str(text)) if compressed := compress_text(text):
+            return _encode_message_header(_RecordType.COMPRESSED_TEXT, record) + compressed
+        case MessageRecord():
+            return set_variant(encode_canonical_message(record), record.variant)
+        case FragmentRecord():
+            flags = _RecordType.FRAGMENT << 5 | record.requests_report << 4
+            body = bytes([record.fragment_index, record.fragment_count]) + record.data
+        case QueryRecord():
+            flags, body = _RecordType.QUERY << 5, b""
+        case ReportRecord():
+            flags = _RecordType.REPORT << 5
+            body = record.received_mask.to_bytes((record.received_mask.bit_length() + 7) // 8)
+    return _CONTROL_HEADER.pack(flags | record.round_number, record.id_prefix) + body
+
+
+def parse_record(plaintext: bytes) -> Record:
+    try:
+        record_type = _RecordType(plaintext[0] >> 5)
+        if record_type < _RecordType.FRAGMENT:
+            return _parse_message(record_type, plaintext)
+        return _parse_control_record(record_type, plaintext)
+    except (IndexError, ValueError, struct.error) as error:
+        raise MalformedPacketError(f"invalid record of {len(plaintext)} bytes: {error}") from error
+
+
+def _encode_message_header(record_type: _RecordType, message: MessageRecord) -> bytes:
+    flags = record_type << 13 | message.is_emergency << 12 | message.variant << 11 | message.sequence
+    return _MESSAGE_HEADER.pack(flags, message.created_at_s)
+
+
+def _parse_message(record_type: _RecordType, plaintext: bytes) -> MessageRecord:
+    flags, created_at_s = _MESSAGE_HEADER.unpack_from(plaintext)
+    body = plaintext[_MESSAGE_HEADER.size :]
+    content: Content
+    if record_type is _RecordType.LOCATION:
+        content = _parse_location(body)
+    else:
+        content = body.decode() if record_type is _RecordType.TEXT else decompress_text(body)
+        if len(content.encode()) > TEXT_BYTES_MAX:
+            raise ValueError(f"text exceeds {TEXT_BYTES_MAX} bytes")
+    return MessageRecord(
+        created_at_s, flags % SEQUENCE_COUNT, bool(flags >> 12 & 1), content, flags >> 11 & 1
+    )
+
+
+def _parse_control_record(record_type: _RecordType, plaintext: bytes) -> Record:
+    flags, id_prefix = _CONTROL_HEADER.unpack_from(plaintext)
+    round_number, body = flags % ROUND_COUNT, plaintext[_CONTROL_HEADER.size :]
+    if record_type is _RecordType.QUERY:
+        return QueryRecord(id_prefix, round_number)
+    if record_type is _RecordType.REPORT:
+        return ReportRecord(id_prefix, round_number, int.from_bytes(body))
+    index, count, data = body[0], body[1], body[2:]
+    if not index < count <= FRAGMENT_COUNT_MAX or len(data) > FRAGMENT_DATA_BYTES:
+        raise ValueError(f"fragment {index=}, {count=} or size {len(data)} is out of range")
+    return FragmentRecord(id_prefix, round_number, bool(flags >> 4 & 1), index, count, data)
+
+
+def _encode_location(location: Location) -> bytes:
+    values = (
+        round(location.lat * _UNITS_PER_DEGREE),
+        round(location.lon * _UNITS_PER_DEGREE),
+        round(location.altitude_m),
+        round(location.accuracy_m),
+    )
+    number = 0
+    for value, value_range in zip(values, _COMPACT_LOCATION_RANGES, strict=True):
+        if value not in value_range:
+            return _WIDE_LOCATION.pack(*values)
+        number = number * len(value_range) + value_range.index(value)
+    return number.to_bytes(_COMPACT_LOCATION_BYTES)
+
+
+def _parse_location(body: bytes) -> Location:
+    values: list[int] = []
+    if len(body) == _COMPACT_LOCATION_BYTES:
+        number = int.from_bytes(body)
+        for value_range in reversed(_COMPACT_LOCATION_RANGES):
+            number, digit = divmod(number, len(value_range))
+            values.insert(0, value_range[digit])
+        if number:
+            raise ValueError("latitude exceeds 90 degrees")
+    else:
+        values += _WIDE_LOCATION.unpack(body)
+    lat, lon, altitude_m, accuracy_m = values
+    return Location(lat / _UNITS_PER_DEGREE, lon / _UNITS_PER_DEGREE, altitude_m, accuracy_m)

@@ -1,0 +1,305 @@
+"""The SQLite inbox, outbox and outsider keys. Every write is durable when its method returns."""
+
+import sqlite3
+from dataclasses import astuple
+from os import PathLike
+from typing import Any, NamedTuple
+
+from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.messaging.model import Content, InboxMessage, Location, MessageStatus, OutboxMessage
+
+PAGE_SIZE_DEFAULT = 100
+
+_CONTENT_COLUMNS = ("text", "lat", "lon", "altitude_m", "accuracy_m")
+_MESSAGE_COLUMNS = """
+    row_id INTEGER PRIMARY KEY,
+    message_id BLOB NOT NULL UNIQUE,
+    text TEXT, lat REAL, lon REAL, altitude_m NUMERIC, accuracy_m NUMERIC,
+    created_at_s REAL NOT NULL,
+    is_emergency INTEGER NOT NULL"""
+
+# Entry i upgrades schema version i to i + 1. Append to this list; never edit a released entry.
+_MIGRATIONS = (
+    f"""
+    CREATE TABLE inbox ({_MESSAGE_COLUMNS}, sender BLOB NOT NULL, received_at_s REAL NOT NULL);
+    CREATE INDEX inbox_by_sender ON inbox (sender);
+    CREATE TABLE outbox (
+        {_MESSAGE_COLUMNS},
+        recipient BLOB NOT NULL,
+        expires_at_s REAL NOT NULL,
+        is_lxmf INTEGER NOT NULL,
+        plaintext BLOB,
+        idempotency_key TEXT,
+        status TEXT NOT NULL DEFAULT 'pending',
+        proven_at_s REAL, signature BLOB, signed_bytes BLOB, public_key BLOB
+    );
+    CREATE INDEX outbox_by_recipient ON outbox (recipient);
+    CREATE INDEX outbox_by_status ON outbox (status);
+    CREATE INDEX outbox_unproven ON outbox (message_id) WHERE signature IS NULL;
+    CREATE UNIQUE INDEX outbox_by_key ON outbox (idempotency_key) WHERE idempotency_key IS NOT NULL;
+    CREATE TABLE peers (
+        address BLOB PRIMARY KEY,
+        public_key BLOB NOT NULL,
+        ratchet BLOB,
+        emitted_at_s INTEGER NOT NULL,
+        fetched_at_s REAL NOT NULL,
+        token_key_bytes INTEGER
+    ) WITHOUT ROWID;
+    CREATE TABLE lxmf_attempts (
+        packet_hash BLOB PRIMARY KEY,
+        message_id BLOB NOT NULL,
+        token_key_bytes INTEGER NOT NULL
+    ) WITHOUT ROWID;
+    CREATE INDEX lxmf_attempts_by_message ON lxmf_attempts (message_id);
+    CREATE TRIGGER delete_proven_attempts AFTER UPDATE OF signature ON outbox BEGIN
+        DELETE FROM lxmf_attempts WHERE message_id = NEW.message_id;
+    END;
+    """,
+)
+SCHEMA_VERSION = len(_MIGRATIONS)
+
+
+class EncodedMessage(NamedTuple):
+    """A message in its wire format before encryption. `content` is as the recipient will decode it."""
+
+    message_id: bytes
+    content: Content
+    created_at_s: float
+    is_lxmf: bool
+    plaintext: bytes
+
+
+class VerifiedProof(NamedTuple):
+    signature: bytes
+    signed_bytes: bytes
+    public_key: bytes
+
+
+class Peer(NamedTuple):
+    """An LXMF correspondent's announced keys, and the token key length that it last used or proved."""
+
+    address: bytes
+    public_key: bytes
+    ratchet: bytes | None
+    emitted_at_s: int
+    fetched_at_s: float
+    token_key_bytes: int | None
+
+
+class LxmfAttempt(NamedTuple):
+    """One encryption of an LXMF message. The recipient's proof signs `packet_hash`."""
+
+    packet_hash: bytes
+    message_id: bytes
+    token_key_bytes: int
+
+
+def open_database(path: str | PathLike[str]) -> sqlite3.Connection:
+    """Open or create the message database at `path` (or ":memory:") and upgrade its schema."""
+    try:
+        database = sqlite3.connect(path, isolation_level=None)
+        try:
+            _prepare_database(database, path)
+        except BaseException:
+            database.close()
+            raise
+    except sqlite3.Error as error:
+        raise StorageError(f"cannot open message database {path}: {error}") from error
+    return database
+
+
+def _prepare_database(database: sqlite3.Connection, path: str | PathLike[str]) -> None:
+    (version,) = database.execute("PRAGMA user_version").fetchone()
+    if version > SCHEMA_VERSION:
+        raise InputError(f"{path} has schema version {version}; this release reads up to {SCHEMA_VERSION}")
+    database.executescript("PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; PRAGMA cache_size=-512;")
+    for next_version, script in enumerate(_MIGRATIONS[version:], version + 1):
+        database.executescript(f"BEGIN IMMEDIATE; {script} PRAGMA user_version={next_version}; COMMIT;")
+
+
+class MessageStore:
+    """Queries on a connection from `open_database`. Any SQLite failure raises `StorageError`."""
+
+    def __init__(self, database: sqlite3.Connection) -> None:
+        self._database = database
+
+    def list_inbox(
+        self,
+        *,
+        limit: int = PAGE_SIZE_DEFAULT,
+        before_row_id: int | None = None,
+        after_row_id: int | None = None,
+        sender: bytes | None = None,
+    ) -> list[InboxMessage]:
+        """Return one page: newest first, or oldest first if `after_row_id` is given."""
+        rows = self._select_page("inbox", limit, before_row_id, after_row_id, {"sender = ?": sender})
+        return list(map(_parse_inbox_row, rows))
+
+    def list_outbox(
+        self,
+        *,
+        limit: int = PAGE_SIZE_DEFAULT,
+        before_row_id: int | None = None,
+        after_row_id: int | None = None,
+        recipient: bytes | None = None,
+        status: MessageStatus | None = None,
+    ) -> list[OutboxMessage]:
+        """Return one page, ordered as in `list_inbox`."""
+        filters = {"recipient = ?": recipient, "status = ?": status}
+        rows = self._select_page("outbox", limit, before_row_id, after_row_id, filters)
+        return list(map(_parse_outbox_row, rows))
+
+    def get_outbox_message(self, message_id: bytes) -> OutboxMessage | None:
+        rows = self._execute("SELECT * FROM outbox WHERE message_id = ?", message_id)
+        return _parse_outbox_row(rows[0]) if rows else None
+
+    def find_by_idempotency_key(self, idempotency_key: str) -> OutboxMessage | None:
+        rows = self._execute("SELECT * FROM outbox WHERE idempotency_key = ?", idempotency_key)
+        return _parse_outbox_row(rows[0]) if rows else None
+
+    def list_pending_messages(self) -> list[tuple[OutboxMessage, bool, bytes]]:
+        """Return each pending message with its `is_lxmf` and `plaintext`, oldest first."""
+        rows = self._execute("SELECT * FROM outbox WHERE status = 'pending' ORDER BY row_id")
+        return [(_parse_outbox_row(row), bool(row["is_lxmf"]), row["plaintext"]) for row in rows]
+
+    def list_unproven_failures(
+        self, first_byte_min: int, first_byte_max: int, limit: int
+    ) -> list[OutboxMessage]:
+        """Return the newest failed member messages with no proof, by the first byte of the message id."""
+        rows = self._execute(
+            "SELECT * FROM outbox INDEXED BY outbox_unproven WHERE message_id BETWEEN ? AND ?"
+            " AND signature IS NULL AND status = 'failed' AND NOT is_lxmf ORDER BY row_id DESC LIMIT ?",
+            bytes([first_byte_min]),
+            _get_upper_bound(bytes([first_byte_max])),
+            limit,
+        )
+        return list(map(_parse_outbox_row, rows))
+
+    def add_outbox_message(
+        self,
+        encoded: EncodedMessage,
+        recipient: bytes,
+        expires_at_s: float,
+        is_emergency: bool,
+        idempotency_key: str | None,
+    ) -> OutboxMessage:
+        values = encoded._asdict()
+        values |= _encode_content(values.pop("content"))
+        values |= {"recipient": recipient, "expires_at_s": expires_at_s}
+        values |= {"is_emergency": is_emergency, "idempotency_key": idempotency_key}
+        return _parse_outbox_row(self._write_row("INSERT INTO outbox", values)[0])
+
+    def mark_failed(self, message_id: bytes) -> OutboxMessage:
+        """End the pending message `message_id` as failed."""
+        rows = self._execute(
+            "UPDATE outbox SET plaintext = NULL, status = iif(status = 'pending', 'failed', status)"
+            " WHERE message_id = ? RETURNING *",
+            message_id,
+        )
+        return _parse_outbox_row(rows[0])
+
+    def save_proof(self, message_id: bytes, proof: VerifiedProof, proven_at_s: float) -> OutboxMessage:
+        """Store `proof`. A pending message becomes delivered or received; a failed one stays failed."""
+        rows = self._execute(
+            "UPDATE outbox SET signature = ?, signed_bytes = ?, public_key = ?, proven_at_s = ?,"
+            " plaintext = NULL, status = iif(status = 'pending', iif(is_lxmf, 'received', 'delivered'), status)"
+            " WHERE message_id = ? RETURNING *",
+            *proof,
+            proven_at_s,
+            message_id,
+        )
+        return _parse_outbox_row(rows[0])
+
+    def add_inbox_message(self, message: InboxMessage) -> InboxMessage | None:
+        """Save `message` and return it with its assigned `row_id`, or None if it is a duplicate."""
+        if self.find_inbox_id(message.sender, message.message_id):
+            return None
+        names = ("message_id", "sender", "created_at_s", "received_at_s", "is_emergency")
+        values = {name: getattr(message, name) for name in names} | _encode_content(message.content)
+        return _parse_inbox_row(self._write_row("INSERT INTO inbox", values)[0])
+
+    def find_inbox_id(self, sender: bytes, id_prefix: bytes) -> bytes | None:
+        """Return the id of a saved message from `sender` that starts with `id_prefix`."""
+        # The unary plus excludes the sender index, which is the less selective one.
+        rows = self._execute(
+            "SELECT message_id FROM inbox WHERE message_id BETWEEN ? AND ? AND +sender = ? LIMIT 1",
+            id_prefix,
+            _get_upper_bound(id_prefix),
+            sender,
+        )
+        return rows[0][0] if rows else None
+
+    def get_peer(self, address: bytes) -> Peer | None:
+        rows = self._execute("SELECT * FROM peers WHERE address = ?", address)
+        return Peer(*rows[0]) if rows else None
+
+    def save_peer(self, peer: Peer) -> None:
+        self._write_row("REPLACE INTO peers", peer._asdict())
+
+    def add_lxmf_attempt(self, attempt: LxmfAttempt) -> None:
+        self._write_row("REPLACE INTO lxmf_attempts", attempt._asdict())
+
+    def find_lxmf_attempt(self, hash_prefix: bytes) -> LxmfAttempt | None:
+        query = "SELECT * FROM lxmf_attempts WHERE packet_hash BETWEEN ? AND ? LIMIT 1"
+        rows = self._execute(query, hash_prefix, _get_upper_bound(hash_prefix))
+        return LxmfAttempt(*rows[0]) if rows else None
+
+    def _select_page(
+        self,
+        table: str,
+        limit: int,
+        before_row_id: int | None,
+        after_row_id: int | None,
+        filters: dict[str, Any],
+    ) -> list[sqlite3.Row]:
+        for name, number in (
+            ("limit", limit),
+            ("before_row_id", before_row_id),
+            ("after_row_id", after_row_id),
+        ):
+            if number is not None and not 0 <= number < 2**63:
+                raise InputError(f"{name}={number} is not from 0 to 2**63 - 1")
+        filters = filters | {"row_id < ?": before_row_id, "row_id > ?": after_row_id}
+        filters = {condition: value for condition, value in filters.items() if value is not None}
+        order = "DESC" if after_row_id is None else "ASC"
+        query = f"SELECT * FROM {table} WHERE {' AND '.join(filters) or 1} ORDER BY row_id {order} LIMIT ?"
+        return self._execute(query, *filters.values(), limit)
+
+    def _write_row(self, command: str, values: dict[str, Any]) -> list[sqlite3.Row]:
+        placeholders = ", ".join("?" * len(values))
+        statement = f"{command} ({', '.join(values)}) VALUES ({placeholders}) RETURNING *"
+        return self._execute(statement, *values.values())
+
+    def _execute(self, statement: str, *parameters: object) -> list[sqlite3.Row]:
+        """Run `statement` as its own transaction, which commits when the last row is fetched."""
+        try:
+            cursor = self._database.cursor()
+            cursor.row_factory = sqlite3.Row
+            return cursor.execute(statement, parameters).fetchall()
+        except sqlite3.Error as error:
+            raise StorageError(f"message database failed: {error}") from error
+
+
+def _get_upper_bound(hash_prefix: bytes) -> bytes:
+    return hash_prefix.ljust(32, b"\xff")
+
+
+def _encode_content(content: Content) -> dict[str, Any]:
+    values = (content, None, None, None, None) if isinstance(content, str) else (None, *astuple(content))
+    return dict(zip(_CONTENT_COLUMNS, values, strict=True))
+
+
+def _parse_message_row(row: sqlite3.Row, *extra_columns: str) -> dict[str, Any]:
+    text, *location = (row[name] for name in _CONTENT_COLUMNS)
+    fields = {name: row[name] for name in ("row_id", "message_id", "created_at_s", *extra_columns)}
+    content = Location(*location) if text is None else text
+    return fields | {"content": content, "is_emergency": bool(row["is_emergency"])}
+
+
+def _parse_inbox_row(row: sqlite3.Row) -> InboxMessage:
+    return InboxMessage(**_parse_message_row(row, "sender", "received_at_s"))
+
+
+def _parse_outbox_row(row: sqlite3.Row) -> OutboxMessage:
+    fields = _parse_message_row(row, "recipient", "expires_at_s", "proven_at_s", *VerifiedProof._fields)
+    return OutboxMessage(status=MessageStatus(row["status"]), **fields)
