@@ -17,6 +17,7 @@ NAME_BYTES_MAX = 48
 _MAGIC = b"ridgemesh roster"
 _HEADER = struct.Struct(">16sBIH")  # magic, format version, roster number, member count
 _RECORD = struct.Struct(f">16s64sB?{NAME_BYTES_MAX}s{NAME_BYTES_MAX}s")
+_ROLE_OFFSET = 80
 _INDEX_ENTRY = struct.Struct(">16sH")  # address, short address; sorted
 
 
@@ -26,6 +27,9 @@ class Role(IntEnum):
     GATEWAY = 3
     COORDINATOR = 4
     OUTSIDER = 5  # Never listed in a roster.
+
+
+_ROLES = {role.value: role for role in Role}
 
 
 class Member(NamedTuple):
@@ -92,6 +96,13 @@ class Roster:
             return None
         member = self._read_record(short_address)
         return None if member.is_revoked else member
+
+    def get_role(self, short_address: int) -> Role | None:
+        """Return the role of `get_member(short_address)`, at a cost fit for every received frame."""
+        if not 1 <= short_address <= self._member_count:
+            return None
+        offset = _HEADER.size + (short_address - 1) * _RECORD.size + _ROLE_OFFSET
+        return None if self._data[offset + 1] else _ROLES[self._data[offset]]
 
     def find_member(self, address: bytes) -> Member | None:
         """Return the member with the 16-byte `address`, or None if it is unlisted or revoked."""

@@ -1,0 +1,25 @@
+"""Construction of a node by role. Each process imports only the layers that its role uses."""
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.node.base import Node, NodeContext
+
+
+def create_node(context: NodeContext, now_s: float) -> Node:
+    """Boot a node. It may call its ports before this function returns."""
+    match context.role:
+        case Role.RELAY:
+            from ridgemesh.node.relay import RelayNode
+
+            return RelayNode(context, now_s)
+        case Role.GATEWAY:
+            from ridgemesh.node.gateway import GatewayNode
+
+            return GatewayNode(context, now_s)
+        case Role.HANDHELD:
+            from ridgemesh.node.handheld import HandheldNode
+
+            return HandheldNode(context, now_s)
+        case Role.COORDINATOR | Role.OUTSIDER:
+            from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
+
+            return BackboneEndpointNode(context, now_s)

@@ -1,0 +1,65 @@
+"""The relay role, and the base class of every role with a radio."""
+
+from collections.abc import Callable
+from typing import Any
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.node.base import Node, NodeContext
+from ridgemesh.radio.network import RadioNetwork
+from ridgemesh.radio.packet import Packet
+
+
+class RadioNode(Node):
+    def __init__(
+        self,
+        context: NodeContext,
+        arena: Arena,
+        deliver_packet: Callable[[Packet, float], bool],
+        now_s: float,
+    ) -> None:
+        assert context.membership is not None and context.modem is not None
+        self.context = context
+        self.arena = arena
+        self.radio = RadioNetwork(
+            role=context.role,
+            short_address=context.membership.short_address,
+            roster=context.membership.roster,
+            district_key=context.membership.district_key,
+            parameters=context.radio_parameters,
+            modem=context.modem,
+            arena=arena,
+            random=context.random,
+            deliver_packet=deliver_packet,
+            now_s=now_s,
+        )
+
+    def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
+        self.radio.receive_frame(frame, margin_db, now_s)
+
+    def handle_modem_ready(self, now_s: float) -> None:
+        self.radio.handle_modem_ready(now_s)
+
+    def get_timer(self) -> float:
+        return self.radio.get_timer()
+
+    def handle_timer(self, now_s: float) -> None:
+        self.radio.handle_timer(now_s)
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        return {
+            "role": self.context.role.name.lower(),
+            "address": self.context.identity.address.hex(),
+            "radio": self.radio.get_status(now_s),
+            "state": {
+                "budget_bytes": self.arena.budget_bytes,
+                "allocated_bytes": self.arena.allocated_bytes,
+                "tables": self.arena.get_buffer_sizes(),
+            },
+        }
+
+
+class RelayNode(RadioNode):
+    """Forwards between radio neighbors. No packet leaves the radio network here."""
+
+    def __init__(self, context: NodeContext, now_s: float) -> None:
+        super().__init__(context, Arena(context.state_budget_bytes), lambda packet, now_s: False, now_s)

@@ -1,0 +1,72 @@
+"""Frame tags. A tag covers the mesh time without carrying it, so a recorded frame soon becomes invalid."""
+
+import hmac
+from enum import Enum, auto
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.radio.beacon import Beacon
+from ridgemesh.radio.clock import MeshClock
+from ridgemesh.radio.frame import TAG_BYTES
+from ridgemesh.radio.tables import RecentKeys
+
+_PERIOD_S = 16.0
+_DELAY_MAX_S = 10.0  # Channel access, airtime and latency.
+_LEAD_MAX_S = 2.0  # How far a sender's clock may be ahead.
+_REPLAY_TAG_COUNT = 128  # The shortest frames, back to back, for the sum of the three durations.
+
+
+class Freshness(Enum):
+    CURRENT = auto()  # Recent in this node's timebase, and not seen before.
+    UNKNOWN = auto()  # Made with the district key, but possibly a recording.
+    INVALID = auto()
+
+
+class FrameAuthenticator:
+    def __init__(self, district_key: bytes, clock: MeshClock, arena: Arena, time_scale: float) -> None:
+        self._key = hmac.digest(district_key, b"ridgemesh radio frame 1", "sha256")
+        self._clock = clock
+        self._time_scale = time_scale
+        lifetime_s = (_PERIOD_S + _DELAY_MAX_S + _LEAD_MAX_S) * time_scale
+        self._seen_tags = RecentKeys(arena, "radio_replay_filter", _REPLAY_TAG_COUNT, lifetime_s)
+
+    def seal_frame(self, body: bytes, now_s: float) -> bytes:
+        return body + self._compute_tag(body, self._get_period(self._clock.get_mesh_time_s(now_s)))
+
+    def seal_untimed_frame(self, body: bytes) -> bytes:
+        """Seal a frame that nodes of any timebase can verify: a solicitation, or one with a beacon."""
+        return body + self._compute_tag(body, None)
+
+    def check_frame(self, frame: bytes, now_s: float) -> Freshness:
+        body, tag = frame[:-TAG_BYTES], frame[-TAG_BYTES:]
+        mesh_time_s = self._clock.get_mesh_time_s(now_s)
+        newest_period = self._get_period(mesh_time_s + _LEAD_MAX_S * self._time_scale)
+        oldest_period = self._get_period(mesh_time_s - _DELAY_MAX_S * self._time_scale)
+        for period in range(newest_period, oldest_period - 1, -1):
+            if hmac.compare_digest(tag, self._compute_tag(body, period)):
+                return self._record_tag(tag, now_s)
+        return Freshness.INVALID
+
+    def check_untimed_frame(self, frame: bytes, beacon: Beacon | None, now_s: float) -> Freshness:
+        """Check a frame from `seal_untimed_frame`, which is current only if its `beacon` says so."""
+        body, tag = frame[:-TAG_BYTES], frame[-TAG_BYTES:]
+        if not hmac.compare_digest(tag, self._compute_tag(body, None)):
+            return Freshness.INVALID
+        oldest_time_s = self._clock.get_mesh_time_s(now_s) - _DELAY_MAX_S * self._time_scale
+        if beacon and beacon.timebase_id == self._clock.timebase_id and beacon.mesh_time_s >= oldest_time_s:
+            return self._record_tag(tag, now_s)
+        return Freshness.UNKNOWN
+
+    def _record_tag(self, tag: bytes, now_s: float) -> Freshness:
+        if self._seen_tags.contains_key(tag, now_s):
+            return Freshness.INVALID
+        self._seen_tags.add_key(tag, now_s)
+        return Freshness.CURRENT
+
+    def _get_period(self, mesh_time_s: float) -> int:
+        return int(mesh_time_s // (_PERIOD_S * self._time_scale))
+
+    def _compute_tag(self, body: bytes, period: int | None) -> bytes:
+        prefix = (
+            b"\0" if period is None else b"\1" + self._clock.timebase_id + period.to_bytes(4, signed=True)
+        )
+        return hmac.digest(self._key, prefix + body, "sha256")[:TAG_BYTES]

@@ -1,0 +1,81 @@
+"""Bodies of the beacon and solicitation items, and of ATTACH packets."""
+
+import struct
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+
+NONCE_BYTES = 4
+DEPTH_MAX = 15
+ANY_RELAY = 0
+
+_BEACON = struct.Struct(">4s5sBBB")  # timebase id, mesh time, route epoch, cost, uplink flag and depth
+_SOLICITATION = struct.Struct(">H4s")
+_TICKS_PER_S = 200
+_COST_STEPS_PER_HOP = 8
+_UPLINK_FLAG = 0x80
+
+
+class Beacon(NamedTuple):
+    """`ancestors` runs from the sender's parent to the root; `nonces` echoes solicitations."""
+
+    timebase_id: bytes
+    mesh_time_s: float
+    route_epoch: int
+    cost: float
+    has_uplink: bool
+    ancestors: tuple[int, ...]
+    nonces: tuple[bytes, ...]
+
+
+class Solicitation(NamedTuple):
+    target: int
+    nonce: bytes
+
+
+def encode_addresses(addresses: Sequence[int]) -> bytes:
+    return struct.pack(f">{len(addresses)}H", *addresses)
+
+
+def parse_addresses(data: bytes) -> tuple[int, ...]:
+    return struct.unpack_from(f">{len(data) // 2}H", data)
+
+
+def encode_beacon(beacon: Beacon) -> bytes:
+    header = _BEACON.pack(
+        beacon.timebase_id,
+        int(beacon.mesh_time_s * _TICKS_PER_S).to_bytes(5),
+        beacon.route_epoch,
+        min(round(beacon.cost * _COST_STEPS_PER_HOP), 255),
+        _UPLINK_FLAG * beacon.has_uplink | len(beacon.ancestors),
+    )
+    return header + encode_addresses(beacon.ancestors) + b"".join(beacon.nonces)
+
+
+def parse_beacon(body: bytes) -> Beacon:
+    if len(body) < _BEACON.size:
+        raise MalformedPacketError(f"beacon has {len(body)} bytes, fewer than {_BEACON.size}")
+    timebase_id, ticks, route_epoch, cost, flags = _BEACON.unpack_from(body)
+    nonce_offset = _BEACON.size + 2 * (flags & DEPTH_MAX)
+    if len(body) < nonce_offset or (len(body) - nonce_offset) % NONCE_BYTES:
+        raise MalformedPacketError(f"beacon of depth {flags & DEPTH_MAX} cannot have {len(body)} bytes")
+    return Beacon(
+        timebase_id,
+        int.from_bytes(ticks) / _TICKS_PER_S,
+        route_epoch,
+        cost / _COST_STEPS_PER_HOP,
+        bool(flags & _UPLINK_FLAG),
+        parse_addresses(body[_BEACON.size : nonce_offset]),
+        tuple(body[offset : offset + NONCE_BYTES] for offset in range(nonce_offset, len(body), NONCE_BYTES)),
+    )
+
+
+def encode_solicitation(solicitation: Solicitation) -> bytes:
+    return _SOLICITATION.pack(*solicitation)
+
+
+def parse_solicitation(body: bytes) -> Solicitation:
+    if len(body) != _SOLICITATION.size:
+        raise MalformedPacketError(f"solicitation has {len(body)} bytes, expected {_SOLICITATION.size}")
+    return Solicitation(*_SOLICITATION.unpack(body))

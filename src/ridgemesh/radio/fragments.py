@@ -1,0 +1,95 @@
+"""Splitting of long packets where they enter the radio network, and reassembly where they leave it."""
+
+import struct
+from typing import NamedTuple
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.queue import PacketQueue, compute_digest
+
+_HEADER = struct.Struct(">B2sB")  # packet kind, transfer id, index and count - 1 in 4 bits each
+_REASSEMBLY_BYTES = 1200  # Two of the largest packets, less their last fragments.
+
+
+class Fragment(NamedTuple):
+    kind: PacketKind
+    transfer_id: bytes
+    fragment_index: int
+    fragment_count: int
+    data: bytes
+
+
+def _compute_transfer_id(packet: Packet) -> bytes:
+    return compute_digest(packet, is_upward=False)[:2]
+
+
+def fragment_packet(packet: Packet, payload_bytes_max: int) -> list[Packet]:
+    """Return `packet` if its payload fits `payload_bytes_max`, or else fragments of similar size."""
+    if len(packet.payload) <= payload_bytes_max:
+        return [packet]
+    fragment_count = -(-len(packet.payload) // (payload_bytes_max - _HEADER.size))
+    size_bytes = -(-len(packet.payload) // fragment_count)
+    assert fragment_count <= 16
+    transfer_id = _compute_transfer_id(packet)
+    return [
+        packet._replace(
+            kind=PacketKind.FRAGMENT,
+            payload=_HEADER.pack(packet.kind, transfer_id, index << 4 | fragment_count - 1)
+            + packet.payload[index * size_bytes : (index + 1) * size_bytes],
+        )
+        for index in range(fragment_count)
+    ]
+
+
+def split_fragment(packet: Packet) -> Fragment:
+    try:
+        kind, transfer_id, position = _HEADER.unpack_from(packet.payload)
+        data = packet.payload[_HEADER.size :]
+        return Fragment(PacketKind(kind), transfer_id, position >> 4, (position & 0x0F) + 1, data)
+    except (struct.error, ValueError) as error:
+        raise MalformedPacketError(f"invalid fragment header: {error}") from error
+
+
+class Reassembler:
+    """Keeps the newest fragments. An evicted one returns with the sender's next attempt."""
+
+    def __init__(self, arena: Arena) -> None:
+        self._fragments = PacketQueue(arena, "radio_reassembly", _REASSEMBLY_BYTES)
+
+    def add_fragment(self, packet: Packet) -> Packet | None:
+        """Store `packet`, or return the whole packet if `packet` completes it.
+
+        The stored fragments remain until `discard_transfer`, so a delivery that is refused can be
+        repeated from the last fragment alone.
+        """
+        fragment = split_fragment(packet)
+        parts = {}
+        for entry in self._fragments.list_entries():
+            stored = split_fragment(self._fragments.read_packet(entry))
+            if entry.source == packet.source and stored.transfer_id == fragment.transfer_id:
+                parts[stored.fragment_index] = stored.data
+        is_stored = fragment.fragment_index in parts
+        parts[fragment.fragment_index] = fragment.data
+        if len(parts) >= fragment.fragment_count:
+            payload = b"".join(parts[index] for index in sorted(parts))
+            whole = packet._replace(kind=fragment.kind, payload=payload)
+            if _compute_transfer_id(whole) == fragment.transfer_id:
+                return whole
+            self.discard_transfer(packet)
+        elif not is_stored:
+            while not self._fragments.has_room([packet]):
+                self._fragments.remove_entries(self._fragments.list_entries()[:1])
+            self._fragments.append_packet(packet, is_upward=False, due_s=0)
+        return None
+
+    def discard_transfer(self, packet: Packet) -> None:
+        """Remove every stored fragment of the transfer to which the fragment `packet` belongs."""
+        transfer_id = split_fragment(packet).transfer_id
+        self._fragments.remove_entries(
+            [
+                entry
+                for entry in self._fragments.list_entries()
+                if split_fragment(self._fragments.read_packet(entry)).transfer_id == transfer_id
+            ]
+        )

@@ -1,0 +1,158 @@
+"""Conversion between frame bytes and their items. docs/radio-protocol.md gives the layout."""
+
+from collections import Counter
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+
+HEADER_BYTES = 2
+TAG_BYTES = 4
+FRAME_OVERHEAD_BYTES = HEADER_BYTES + TAG_BYTES
+SEQUENCE_MODULUS = 8
+ACK_BYTES = 2
+ACK_COUNT_MAX = 16
+ITEM_PAYLOAD_BYTES_MAX = 127
+ITEM_HEADER_BYTES_MAX = 8
+
+_ACK_ITEM = 0xE
+_CONTROL_ITEM = 0xF
+_EMERGENCY_FLAG = 0x08
+_NEXT_HOP_FLAG = 0x04
+_DESTINATION_FLAG = 0x80
+_DOWN_FROM_UPLINK, _UP_FROM_SENDER, _DOWN_FROM_SOURCE, _UP_FROM_SOURCE = range(4)
+_PACKET_KINDS = {kind.value: kind for kind in PacketKind}
+_BYTE_CLASSES: dict[int, str] = {
+    PacketKind.ATTACH: "control",
+    PacketKind.GATEWAY_CONTROL: "control",
+    PacketKind.PROOF: "proof",
+    PacketKind.OUTSIDER_PROOF: "proof",
+}
+
+
+class ControlType(IntEnum):
+    """Items that concern only the nodes in range. Values have 4 bits; unknown ones are skipped."""
+
+    BEACON = 0
+    SOLICITATION = 1
+
+
+class Hop(NamedTuple):
+    """A packet on one link. Upward is toward the root of the routing tree."""
+
+    packet: Packet
+    next_hop: int
+    is_upward: bool
+
+
+class Frame(NamedTuple):
+    sender: int
+    sequence: int
+    controls: dict[int, bytes]
+    acks: list[bytes]
+    hops: list[Hop]
+
+
+def encode_header(sender: int, sequence: int) -> bytes:
+    return (sender * SEQUENCE_MODULUS + sequence).to_bytes(HEADER_BYTES)
+
+
+def encode_control(control_type: ControlType, body: bytes) -> bytes:
+    return bytes((_CONTROL_ITEM << 4 | control_type, len(body))) + body
+
+
+def encode_acks(acks: Sequence[bytes]) -> bytes:
+    assert 1 <= len(acks) <= ACK_COUNT_MAX
+    return bytes((_ACK_ITEM << 4 | len(acks) - 1,)) + b"".join(acks)
+
+
+def encode_hop(hop: Hop, sender: int, previous_next_hop: int | None) -> bytes:
+    """Encode `hop`, omitting each address that the frame's `sender` or the previous hop implies."""
+    packet = hop.packet
+    flags = packet.kind << 4 | _EMERGENCY_FLAG * packet.is_emergency
+    length = len(packet.payload)
+    assert length <= ITEM_PAYLOAD_BYTES_MAX
+    addresses = b""
+    if hop.next_hop != previous_next_hop:
+        flags |= _NEXT_HOP_FLAG
+        addresses += hop.next_hop.to_bytes(2)
+    if packet.source == (sender if hop.is_upward else UPLINK_ADDRESS):
+        flags |= _UP_FROM_SENDER if hop.is_upward else _DOWN_FROM_UPLINK
+    else:
+        flags |= _UP_FROM_SOURCE if hop.is_upward else _DOWN_FROM_SOURCE
+        addresses += packet.source.to_bytes(2)
+    if packet.destination != hop.next_hop:
+        length |= _DESTINATION_FLAG
+        addresses += packet.destination.to_bytes(2)
+    return bytes((flags, length)) + addresses + packet.payload
+
+
+def parse_frame(data: bytes) -> Frame:
+    """Parse a whole frame, tag included, without authenticating it."""
+    end = len(data) - TAG_BYTES
+    if end < HEADER_BYTES:
+        raise MalformedPacketError(f"frame has {len(data)} bytes, fewer than {FRAME_OVERHEAD_BYTES}")
+    sender, sequence = divmod(data[0] << 8 | data[1], SEQUENCE_MODULUS)
+    frame = Frame(sender, sequence, {}, [], [])
+    offset = HEADER_BYTES
+    while offset < end:
+        item_type, argument = divmod(data[offset], 16)
+        if item_type == _ACK_ITEM:
+            start, offset = offset + 1, offset + 1 + (argument + 1) * ACK_BYTES
+            frame.acks.extend([data[index : index + ACK_BYTES] for index in range(start, offset, ACK_BYTES)])
+        elif item_type == _CONTROL_ITEM:
+            start, offset = offset + 2, offset + 2 + data[offset + 1]
+            frame.controls[argument] = data[start:offset]
+        else:
+            offset = _parse_hop(data, offset, frame)
+    if offset != end:
+        raise MalformedPacketError(f"last item ends at byte {offset}, but the tag starts at byte {end}")
+    return frame
+
+
+def _parse_hop(data: bytes, offset: int, frame: Frame) -> int:
+    """Append the hop at `offset` to `frame` and return the offset after it."""
+    flags, length = data[offset], data[offset + 1]
+    offset += 2
+    kind = _PACKET_KINDS.get(flags >> 4)
+    if kind is None:
+        raise MalformedPacketError(f"unknown packet kind {flags >> 4}")
+    if flags & _NEXT_HOP_FLAG:
+        next_hop = int.from_bytes(data[offset : offset + 2])
+        offset += 2
+    elif frame.hops:
+        next_hop = frame.hops[-1].next_hop
+    else:
+        raise MalformedPacketError("first packet of the frame names no next hop")
+    source_mode = flags & 3
+    is_upward = source_mode in (_UP_FROM_SENDER, _UP_FROM_SOURCE)
+    source = frame.sender if is_upward else UPLINK_ADDRESS
+    if source_mode >= _DOWN_FROM_SOURCE:
+        source = int.from_bytes(data[offset : offset + 2])
+        offset += 2
+    destination = next_hop
+    if length & _DESTINATION_FLAG:
+        destination = int.from_bytes(data[offset : offset + 2])
+        offset += 2
+    end = offset + (length & ITEM_PAYLOAD_BYTES_MAX)
+    packet = Packet(kind, source, destination, data[offset:end], bool(flags & _EMERGENCY_FLAG))
+    frame.hops.append(Hop(packet, next_hop, is_upward))
+    return end
+
+
+def extract_packets(frame: bytes) -> list[Packet]:
+    return [hop.packet for hop in parse_frame(frame).hops]
+
+
+def measure_frame(frame: bytes) -> dict[str, int]:
+    """Return the frame's byte count by class: payload, proof, header and control."""
+    parsed = parse_frame(frame)
+    sizes = Counter(payload=0, proof=0)
+    sizes["control"] = len(parsed.acks) * ACK_BYTES + sum(map(len, parsed.controls.values()))
+    for packet, _, _ in parsed.hops:
+        kind = packet.payload[0] if packet.kind is PacketKind.FRAGMENT and packet.payload else packet.kind
+        sizes[_BYTE_CLASSES.get(kind, "payload")] += len(packet.payload)
+    sizes["header"] = len(frame) - sizes.total()
+    return dict(sizes)

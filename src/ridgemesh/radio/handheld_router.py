@@ -1,0 +1,116 @@
+"""Routing at a handheld: attaching to a parent, and direct delivery to handhelds in range."""
+
+import math
+
+from ridgemesh.radio.beacon import ANY_RELAY, Beacon, Solicitation, encode_addresses
+from ridgemesh.radio.frame import Frame, Hop
+from ridgemesh.radio.neighbors import Neighbor
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.router import PARENT_SILENCE_TIMEOUT_S, Router, RouterContext
+from ridgemesh.radio.tables import AddressTable
+
+_PEER_COUNT = 64
+_PEER_MARGIN_MIN_DB = 6.0
+_PEER_ATTEMPT_COUNT_MAX = 4
+# Handhelds that react to one event spread over a window that grows with the roster, up to a limit.
+_WINDOW_PER_MEMBER_S = 0.1
+_WINDOW_MAX_S = 40.0
+_POWER_ON_WINDOW_FACTOR = 8
+_PARENT_SELECTION_DELAY_S = 4.0  # Lets the other relays in range answer a solicitation.
+_SOLICITATION_INTERVAL_WITH_TRAFFIC_S = 20.0
+_CONFIRMATION_DELAY_S = 240.0
+_LEASE_REFRESH_INTERVAL_S = 7200.0
+
+
+class HandheldRouter(Router):
+    def __init__(self, context: RouterContext, now_s: float) -> None:
+        self._peers = AddressTable(context.arena, "radio_peers", _PEER_COUNT, "")
+        super().__init__(context, can_be_root=False)
+        self._window_s = min(len(context.roster) * _WINDOW_PER_MEMBER_S, _WINDOW_MAX_S)
+        self._attachment = (0, 0)  # The parent to which the latest ATTACH went, and its route epoch.
+        self._attach_due_s = math.inf
+        self._refresh_due_s = math.inf
+        self._silence_timeout_s = self._draw_delay_s(PARENT_SILENCE_TIMEOUT_S, PARENT_SILENCE_TIMEOUT_S + 90)
+        power_on_delay_s = self._draw_delay_s(self._window_s, _POWER_ON_WINDOW_FACTOR * self._window_s)
+        self._schedule_solicitation(ANY_RELAY, now_s + power_on_delay_s)
+
+    def can_reach(self, destination: int, now_s: float) -> bool:
+        """Return whether a route may exist. Because traffic is waiting, a missing parent is sought now."""
+        if self._peers.get_record(destination):
+            return True
+        if not self.neighbors.parent:
+            latest_s = now_s + _SOLICITATION_INTERVAL_WITH_TRAFFIC_S * self._context.time_scale
+            self._solicitation_allowed_s = min(self._solicitation_allowed_s, latest_s)
+            self._schedule_solicitation(ANY_RELAY, now_s)
+            return False
+        return self.has_uplink or self._is_handheld(destination)
+
+    def get_next_hop(self, destination: int, is_upward: bool) -> int:
+        return destination if self._peers.get_record(destination) else self.neighbors.parent
+
+    def accept_hop(self, hop: Hop, sender: int, now_s: float) -> bool:
+        packet = hop.packet
+        return packet.destination == self._context.own_address and self._deliver_packet(packet, now_s)
+
+    def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
+        if not self._is_handheld(frame.sender):
+            super().observe_frame(frame, margin_db, now_s)
+        elif margin_db is None or margin_db >= _PEER_MARGIN_MIN_DB:
+            self._peers.put_record((frame.sender,))
+
+    def handle_ack_timeout(self, neighbor: int, attempt_count: int, now_s: float) -> None:
+        if attempt_count >= _PEER_ATTEMPT_COUNT_MAX:
+            self._peers.remove_record(neighbor)
+        super().handle_ack_timeout(neighbor, attempt_count, now_s)
+
+    def take_solicitation(self, now_s: float) -> Solicitation:
+        solicitation = super().take_solicitation(now_s)
+        if self.neighbors.is_parent_lost(now_s):
+            self._schedule_solicitation(ANY_RELAY, now_s)
+        return solicitation
+
+    def handle_timer(self, now_s: float) -> None:
+        parent = self.neighbors.get_parent()
+        if parent is None:
+            self.timer_s = self._attach_due_s = math.inf
+            return
+        probe_due_s = parent.heard_s + self._silence_timeout_s
+        if now_s >= min(self._attach_due_s, self._refresh_due_s, probe_due_s):
+            self._send_attach(parent, now_s)
+            probe_due_s = now_s + self._silence_timeout_s
+        self.timer_s = min(self._attach_due_s, self._refresh_due_s, probe_due_s)
+
+    def _send_attach(self, parent: Neighbor, now_s: float) -> None:
+        own_address = self._context.own_address
+        packet = Packet(PacketKind.ATTACH, own_address, UPLINK_ADDRESS, encode_addresses([own_address]))
+        is_queued = self.link.enqueue_packets([packet], True, now_s)
+        # Packets still queued on the path through a former parent can restore that route, so repeat once.
+        needs_confirmation = not is_queued or self._attachment[0] not in (0, parent.address)
+        delay_s = _CONFIRMATION_DELAY_S if needs_confirmation else _LEASE_REFRESH_INTERVAL_S
+        self._refresh_due_s = now_s + self._context.random.uniform(0.5 * delay_s, delay_s)
+        self._attach_due_s = math.inf
+        self._attachment = (parent.address, parent.route_epoch)
+
+    def _update_parent(self, now_s: float) -> None:
+        self.neighbors.select_parent()
+        parent = self.neighbors.get_parent()
+        if parent is None or self._attach_due_s < math.inf:
+            return
+        if (parent.address, parent.route_epoch) != self._attachment:
+            delay_s = self._draw_delay_s(
+                _PARENT_SELECTION_DELAY_S, _PARENT_SELECTION_DELAY_S + self._window_s
+            )
+            self._attach_due_s = now_s + delay_s
+        self.timer_s = min(self.timer_s, self._attach_due_s, now_s + self._silence_timeout_s)
+
+    def _evaluate_timebase(self, beacon: Beacon, sender: Neighbor, now_s: float) -> bool:
+        parent = self.neighbors.get_parent()
+        if parent is None or parent.address == sender.address or self.neighbors.is_parent_lost(now_s):
+            return True
+        return self.neighbors.get_rank(sender) < self.neighbors.get_rank(parent)
+
+    def _handle_timebase_change(self, now_s: float) -> None:
+        self._peers.clear()
+
+    def _get_solicitation_window_s(self) -> float:
+        return self._window_s

@@ -1,0 +1,162 @@
+"""Relays in range, and the choice of a parent among them."""
+
+import math
+from typing import NamedTuple
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.radio.beacon import DEPTH_MAX, Beacon, encode_addresses, parse_addresses
+from ridgemesh.radio.frame import SEQUENCE_MODULUS, Frame
+from ridgemesh.radio.tables import AddressTable
+
+_CAPACITY = 20
+# Costs are in units of one hop over a perfect link.
+_SWITCH_COST = 0.5
+_SILENT_COST = 4.0
+_FAILURE_COST = 0.5
+_FAILURE_COUNT_TOLERATED = 4
+_SILENCE_TIMEOUT_S = 20.0
+_INITIAL_RECEPTION_PERCENT = 70
+_UNKNOWN_MARGIN_DB = -128
+
+Rank = tuple[int, float]  # 0 with an uplink, else the root's address; then the cost. Lower is better.
+
+
+class Neighbor(NamedTuple):
+    address: int
+    heard_s: float
+    sequence: int
+    margin_db: int
+    reception_percent: int
+    failure_count: int  # Consecutive frames to it that it did not acknowledge.
+    route_epoch: int
+    advertised_cost: float
+    has_uplink: bool
+    depth: int
+    encoded_ancestors: bytes
+
+    @property
+    def path(self) -> tuple[int, ...]:
+        """The neighbor and its ancestors, ending with the root."""
+        return (self.address, *parse_addresses(self.encoded_ancestors[: 2 * self.depth]))
+
+    @property
+    def path_cost(self) -> float:
+        if self.margin_db == _UNKNOWN_MARGIN_DB:
+            return self.advertised_cost + (100 / max(self.reception_percent, 25)) ** 2
+        # A weak link loses frames both to noise and to interferers that a strong one would capture over.
+        return self.advertised_cost + 1 + 5 * math.exp(-max(self.margin_db, -5) / 5)
+
+    @property
+    def is_failing(self) -> bool:
+        return self.failure_count > _FAILURE_COUNT_TOLERATED
+
+
+class NeighborTable:
+    """`parent` is 0 while the node is the root of its own tree or, for a handheld, knows no relay."""
+
+    def __init__(self, own_address: int, can_be_root: bool, arena: Arena) -> None:
+        self._own_address = own_address
+        self._root_rank: Rank = (own_address if can_be_root else 0xFFFF, 0.0)
+        self._table = AddressTable(arena, "radio_neighbors", _CAPACITY, f"dBbBBBe?B{2 * DEPTH_MAX}s")
+        self._silent_before_s = -math.inf
+        self.parent = 0
+
+    def __len__(self) -> int:
+        return len(self._table)
+
+    @property
+    def is_full(self) -> bool:
+        return self._table.is_full
+
+    def get_neighbor(self, address: int) -> Neighbor | None:
+        record = self._table.get_record(address)
+        return None if record is None else Neighbor._make(record)
+
+    def get_parent(self) -> Neighbor | None:
+        return self.get_neighbor(self.parent) if self.parent else None
+
+    def list_neighbors(self) -> list[Neighbor]:
+        return list(map(Neighbor._make, self._table))
+
+    def clear(self) -> None:
+        self._table.clear()
+        self.parent = 0
+
+    def record_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> bool:
+        """Update the link estimate of the frame's sender. Return whether it is a known neighbor."""
+        record = self._table.get_record(frame.sender)
+        if record is None:
+            return False
+        _, _, sequence, stored_margin_db, percent = record[:5]
+        missed_count = (frame.sequence - sequence - 1) % SEQUENCE_MODULUS
+        percent = round(percent * 0.94 ** (missed_count + 1) + 6)
+        margin = stored_margin_db if margin_db is None else round(margin_db)
+        self._table.put_record((frame.sender, now_s, frame.sequence, margin, percent, *record[5:]))
+        return True
+
+    def create_neighbor(
+        self, frame: Frame, beacon: Beacon, margin_db: float | None, now_s: float
+    ) -> Neighbor:
+        """Return the record of a beacon's sender, without storing it."""
+        known = self.get_neighbor(frame.sender)
+        return Neighbor(
+            frame.sender,
+            now_s,
+            frame.sequence,
+            _UNKNOWN_MARGIN_DB if margin_db is None else round(margin_db),
+            known.reception_percent if known else _INITIAL_RECEPTION_PERCENT,
+            known.failure_count // 2 if known else 0,
+            beacon.route_epoch,
+            beacon.cost,
+            beacon.has_uplink,
+            len(beacon.ancestors),
+            encode_addresses(beacon.ancestors),
+        )
+
+    def put_neighbor(self, neighbor: Neighbor) -> None:
+        """Store `neighbor`, and forget the neighbors that advertised an uplink which it has lost."""
+        others = [other for other in self.list_neighbors() if other.address != neighbor.address]
+        for other in others:
+            if other.has_uplink and not neighbor.has_uplink and neighbor.address in other.path:
+                self._table.remove_record(other.address)
+        if len(others) == _CAPACITY and self.is_full:
+            worst = max((other for other in others if other.address != self.parent), key=self.get_rank)
+            self._table.remove_record(worst.address)
+        self._table.put_record(neighbor)
+
+    def remove_neighbor(self, address: int) -> None:
+        self._table.remove_record(address)
+
+    def record_success(self, address: int) -> None:
+        neighbor = self.get_neighbor(address)
+        if neighbor and neighbor.failure_count:
+            self._table.put_record(neighbor._replace(failure_count=0))
+
+    def record_failure(self, address: int, now_s: float) -> None:
+        neighbor = self.get_neighbor(address)
+        if neighbor is None:
+            return
+        self._table.put_record(neighbor._replace(failure_count=min(neighbor.failure_count + 1, 255)))
+        if address == self.parent and self.is_parent_lost(now_s):
+            # This node may have moved, so prefer neighbors that were heard after the parent last was.
+            self._silent_before_s = now_s - _SILENCE_TIMEOUT_S
+
+    def is_parent_lost(self, now_s: float) -> bool:
+        """Return whether there is no parent, or it neither acknowledges nor is heard."""
+        parent = self.get_parent()
+        return parent is None or (parent.is_failing and now_s - parent.heard_s > _SILENCE_TIMEOUT_S)
+
+    def get_rank(self, neighbor: Neighbor) -> Rank:
+        path = neighbor.path
+        if self._own_address in path or len(path) > DEPTH_MAX:
+            return (0xFFFF, math.inf)
+        cost = neighbor.path_cost + _FAILURE_COST * max(0, neighbor.failure_count - _FAILURE_COUNT_TOLERATED)
+        if neighbor.heard_s < self._silent_before_s:
+            cost += _SILENT_COST
+        if neighbor.address != self.parent:
+            cost += _SWITCH_COST
+        return (0 if neighbor.has_uplink else path[-1], cost)
+
+    def select_parent(self) -> None:
+        candidates = [(self.get_rank(neighbor), neighbor.address) for neighbor in self.list_neighbors()]
+        self.parent = min([(self._root_rank, 0), *candidates])[1]

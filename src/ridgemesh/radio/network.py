@@ -1,0 +1,144 @@
+"""The radio network as the layers above see it: best-effort packets between short addresses."""
+
+from collections.abc import Callable
+from random import Random
+from typing import Any
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.core.errors import InputError
+from ridgemesh.core.ports import ModemPort, RadioParameters
+from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.radio.access import ChannelAccess
+from ridgemesh.radio.authentication import FrameAuthenticator
+from ridgemesh.radio.clock import MeshClock, compute_time_scale
+from ridgemesh.radio.csma import CsmaAccess
+from ridgemesh.radio.fragments import fragment_packet
+from ridgemesh.radio.frame import FRAME_OVERHEAD_BYTES, ITEM_HEADER_BYTES_MAX, ITEM_PAYLOAD_BYTES_MAX
+from ridgemesh.radio.handheld_router import HandheldRouter
+from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, Packet
+from ridgemesh.radio.queue import QueueEntry
+from ridgemesh.radio.relay_router import RelayRouter
+from ridgemesh.radio.router import Router, RouterContext
+from ridgemesh.radio.transceiver import Transceiver
+
+MTU_BYTES_MIN = 96  # The longest beacon has 82 bytes.
+
+
+class RadioNetwork:
+    """Delivery is acknowledged on each hop, unordered, and on rare occasions duplicated.
+
+    `deliver_packet` gets each packet that leaves the radio network at this node, and returns False to
+    leave it with the previous hop. The transmit queue takes what remains of `arena`.
+    """
+
+    def __init__(
+        self,
+        *,
+        role: Role,
+        short_address: int,
+        roster: Roster,
+        district_key: bytes,
+        parameters: RadioParameters,
+        modem: ModemPort,
+        arena: Arena,
+        random: Random,
+        deliver_packet: Callable[[Packet, float], bool],
+        now_s: float,
+    ) -> None:
+        if parameters.mtu_bytes < MTU_BYTES_MIN:
+            raise InputError(f"mtu_bytes={parameters.mtu_bytes} is below the minimum of {MTU_BYTES_MIN}")
+        self._payload_bytes_max = min(
+            ITEM_PAYLOAD_BYTES_MAX, parameters.mtu_bytes - FRAME_OVERHEAD_BYTES - ITEM_HEADER_BYTES_MAX
+        )
+        self._is_handheld = role is Role.HANDHELD
+        time_scale = compute_time_scale(parameters)
+        clock = MeshClock(random, self._is_handheld, now_s)
+        authenticator = FrameAuthenticator(district_key, clock, arena, time_scale)
+        context = RouterContext(short_address, roster, clock, arena, random, time_scale, deliver_packet)
+        self._router: Router = (HandheldRouter if self._is_handheld else RelayRouter)(context, now_s)
+        self._link = self._router.link
+        self._transceiver = Transceiver(short_address, roster, self._router, authenticator, parameters)
+        self._access: ChannelAccess = CsmaAccess(role, self._transceiver, modem, parameters, random)
+
+    @property
+    def queued_bytes(self) -> int:
+        return self._link.queue.used_bytes
+
+    @property
+    def queue_capacity_bytes(self) -> int:
+        return self._link.queue.capacity_bytes
+
+    def send_packet(self, packet: Packet, now_s: float) -> bool:
+        """Queue `packet`, unless an identical one is queued. Return False if there is no room or route."""
+        assert len(packet.payload) <= PAYLOAD_BYTES_MAX
+        if not self.can_reach(packet.destination, now_s):
+            return False
+        fragments = fragment_packet(packet, self._payload_bytes_max)
+        return self._link.enqueue_packets(fragments, self._is_handheld, now_s)
+
+    def is_queued(self, packet: Packet) -> bool:
+        """Return whether any part of `packet` still awaits the first hop's acknowledgement."""
+        return bool(self._find_entries(packet))
+
+    def cancel_packet(self, packet: Packet) -> None:
+        self._link.remove_entries(self._find_entries(packet))
+
+    def _find_entries(self, packet: Packet) -> list[QueueEntry]:
+        fragments = fragment_packet(packet, self._payload_bytes_max)
+        return [entry for part in fragments for entry in self._link.find_packet(part, self._is_handheld)]
+
+    def can_reach(self, destination: int, now_s: float) -> bool:
+        """Return whether a route may exist. At a handheld with no parent, asking starts the search."""
+        return not isinstance(self._router, HandheldRouter) or self._router.can_reach(destination, now_s)
+
+    def set_uplink_available(self, is_available: bool, now_s: float) -> None:
+        self._get_relay_router().set_uplink_available(is_available, now_s)
+
+    def has_route(self, short_address: int) -> bool:
+        return bool(self._get_relay_router().routes.get_next_hop(short_address))
+
+    def remove_route(self, short_address: int) -> None:
+        self._get_relay_router().routes.remove_route(short_address)
+
+    def _get_relay_router(self) -> RelayRouter:
+        assert isinstance(self._router, RelayRouter)
+        return self._router
+
+    def receive_frame(self, data: bytes, margin_db: float | None, now_s: float) -> None:
+        frame = self._transceiver.receive_frame(data, margin_db, now_s)
+        if frame is not None:
+            self._access.observe_frame(frame, margin_db, now_s)
+
+    def handle_modem_ready(self, now_s: float) -> None:
+        self._access.handle_modem_ready(now_s)
+
+    def get_timer(self) -> float:
+        return min(self._router.timer_s, self._access.get_timer())
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s >= self._router.timer_s:
+            self._router.handle_timer(now_s)
+        self._access.handle_timer(now_s)
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        parent = self._router.neighbors.get_parent()
+        return {
+            "has_uplink": self._router.has_uplink,
+            "path": list(parent.path) if parent else [],
+            "neighbors": [
+                {
+                    "short_address": neighbor.address,
+                    "silent_s": round(now_s - neighbor.heard_s),
+                    "reception_percent": neighbor.reception_percent,
+                    "path_cost": round(neighbor.path_cost, 2),
+                }
+                for neighbor in self._router.neighbors.list_neighbors()
+            ],
+            "queued_bytes": self.queued_bytes,
+            "airtime_s": round(self._access.airtime_s, 2),
+            "frames_sent": self._transceiver.sent_count,
+            "frames_received": self._transceiver.received_count,
+            "frames_rejected": self._transceiver.rejected_count,
+            "retransmissions": self._link.retransmission_count,
+            "packets_dropped": self._link.drop_count,
+        }

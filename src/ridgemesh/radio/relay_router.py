@@ -1,0 +1,186 @@
+"""Routing at a relay or gateway: its position in a tree, its beacons, and forwarding."""
+
+import math
+
+from ridgemesh.radio.beacon import ANY_RELAY, Beacon, Solicitation, encode_addresses, parse_addresses
+from ridgemesh.radio.frame import Hop
+from ridgemesh.radio.neighbors import Neighbor
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.router import PARENT_SILENCE_TIMEOUT_S, Router, RouterContext
+from ridgemesh.radio.routes import RouteTable
+from ridgemesh.radio.tables import AddressTable
+
+_BEACON_INTERVAL_MIN_S = 4.0
+_BEACON_INTERVAL_MAX_S = 120.0
+# Keeps the beacons of all relays in range near 3% of the channel.
+_BEACON_INTERVAL_PER_NEIGHBOR_S = 16.0
+# A full neighbor table hides how many relays are in range.
+_DENSE_BEACON_INTERVAL_MAX_S = 1800.0
+_NONCE_COUNT = 8
+_REPORT_DELAY_S = 3.0
+_REPORT_ADDRESS_COUNT_MAX = 24
+_PARENT_CHECK_INTERVAL_S = 30.0
+_CHILD_ATTEMPT_COUNT_MAX = 5
+_PARENT_FAILURE_COUNT_MAX = 10
+
+
+class RelayRouter(Router):
+    """A gateway with an uplink is a root. Without any, a partition's lowest short address is.
+
+    `_route_epoch` changes whenever nodes nearer the root may lack the routes into this subtree. Each
+    handheld below then attaches again by itself, so that a relay never reports one that has left.
+    """
+
+    def __init__(self, context: RouterContext, now_s: float) -> None:
+        self.routes = RouteTable(context.arena)
+        self._nonces = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "4s")
+        super().__init__(context, can_be_root=True)
+        self._has_own_uplink = False
+        self._route_epoch = context.random.randrange(256)
+        self._position = (0, 0, False)  # parent, its route epoch, whether an uplink is reachable
+        self._beacon_interval_s = _BEACON_INTERVAL_MIN_S
+        self._beacon_sent_s = -math.inf
+        self.beacon_due_s = now_s + self._draw_delay_s(5, 10)
+        self.timer_s = now_s + _PARENT_CHECK_INTERVAL_S
+        self._schedule_solicitation(ANY_RELAY, now_s + self._draw_delay_s(0, 2))
+
+    @property
+    def has_uplink(self) -> bool:
+        return self._has_own_uplink or super().has_uplink
+
+    def set_uplink_available(self, is_available: bool, now_s: float) -> None:
+        if is_available != self._has_own_uplink:
+            self._has_own_uplink = is_available
+            self._update_parent(now_s)
+
+    def get_next_hop(self, destination: int, is_upward: bool) -> int:
+        if is_upward:
+            return self.neighbors.parent
+        # Routes are lost in a restart; until the destination attaches again, it may be in range.
+        return self.routes.get_next_hop(destination) or destination
+
+    def accept_hop(self, hop: Hop, sender: int, now_s: float) -> bool:
+        packet = hop.packet
+        if not hop.is_upward:
+            return self.link.enqueue_packets([packet], False, now_s)
+        if sender == self.neighbors.parent:
+            # Each of the two takes the other for its parent, so one has missed a beacon.
+            self.neighbors.remove_neighbor(sender)
+            self._update_parent(now_s)
+        if packet.kind is PacketKind.ATTACH:
+            for address in filter(self._is_handheld, parse_addresses(packet.payload)):
+                self.routes.add_route(address, sender, needs_report=True)
+            self.timer_s = min(self.timer_s, now_s + (0 if self._has_own_uplink else _REPORT_DELAY_S))
+            return True
+        if self._is_handheld(packet.source):
+            self.routes.add_route(packet.source, sender, needs_report=False)
+        return self._forward_upward(packet, now_s)
+
+    def _forward_upward(self, packet: Packet, now_s: float) -> bool:
+        # Only the root learns of every move, and only a handheld's parent learns of a failed delivery.
+        # A packet that turned at a relay between them could follow an obsolete route for ever.
+        if self.neighbors.parent:
+            is_upward = not self.routes.is_confirmed_child(packet.destination)
+            return self.link.enqueue_packets([packet], is_upward, now_s)
+        if self.routes.get_next_hop(packet.destination):
+            return self.link.enqueue_packets([packet], False, now_s)
+        if self._has_own_uplink:
+            return self._deliver_packet(packet, now_s)
+        if not self._is_handheld(packet.destination):
+            self._request_beacon(now_s)  # The sender has missed that there is no uplink.
+        return True
+
+    def handle_ack_timeout(self, neighbor: int, attempt_count: int, now_s: float) -> None:
+        if attempt_count >= _CHILD_ATTEMPT_COUNT_MAX:
+            self.routes.mark_unconfirmed(neighbor)
+        super().handle_ack_timeout(neighbor, attempt_count, now_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        """Report new routes toward the root, or probe a silent parent with an empty report."""
+        addresses = self.routes.list_unreported()[:_REPORT_ADDRESS_COUNT_MAX]
+        self.timer_s = now_s + (_REPORT_DELAY_S if addresses else _PARENT_CHECK_INTERVAL_S)
+        parent = self.neighbors.get_parent()
+        if not addresses and not (parent and now_s - parent.heard_s > PARENT_SILENCE_TIMEOUT_S):
+            return
+        own_address = self._context.own_address
+        report = Packet(PacketKind.ATTACH, own_address, UPLINK_ADDRESS, encode_addresses(addresses))
+        if parent:
+            is_accepted = self.link.enqueue_packets([report], True, now_s)
+        else:
+            is_accepted = not self._has_own_uplink or self._deliver_packet(report, now_s)
+        if is_accepted:
+            for address in addresses:
+                self.routes.mark_reported(address)
+
+    def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
+        if solicitation.target in (ANY_RELAY, self._context.own_address):
+            self._nonces.put_record((sender, solicitation.nonce))
+            self._request_beacon(now_s)
+
+    def take_beacon(self, now_s: float) -> Beacon:
+        """Return the beacon that was due at `beacon_due_s`, and double the interval to the next."""
+        interval_max_s = max(_BEACON_INTERVAL_MAX_S, _BEACON_INTERVAL_PER_NEIGHBOR_S * len(self.neighbors))
+        if self.neighbors.is_full:
+            interval_max_s = _DENSE_BEACON_INTERVAL_MAX_S
+        interval_s = self._beacon_interval_s = min(2 * self._beacon_interval_s, interval_max_s)
+        self.beacon_due_s = now_s + self._draw_delay_s(0.7 * interval_s, interval_s)
+        self._beacon_sent_s = now_s
+        nonces = tuple(nonce for _, nonce in self._nonces)
+        self._nonces.clear()
+        parent = self.neighbors.get_parent()
+        return Beacon(
+            self._context.clock.timebase_id,
+            self._context.clock.get_mesh_time_s(now_s),
+            self._route_epoch,
+            parent.path_cost if parent else 0.0,
+            self.has_uplink,
+            parent.path if parent else (),
+            nonces,
+        )
+
+    def _request_beacon(self, now_s: float) -> None:
+        """Bring the next beacon forward. The more relays are in range, the more they spread out."""
+        window_s = 2 + len(self.neighbors) ** 2 / 20
+        if self.beacon_due_s > now_s + 2 * window_s * self._context.time_scale:
+            earliest_s = max(now_s, self._beacon_sent_s + window_s * self._context.time_scale)
+            self.beacon_due_s = earliest_s + self._draw_delay_s(0, window_s)
+
+    def _update_parent(self, now_s: float) -> None:
+        parent = self.neighbors.get_parent()
+        if (
+            parent
+            and parent.failure_count > _PARENT_FAILURE_COUNT_MAX
+            and self.neighbors.is_parent_lost(now_s)
+        ):
+            self.neighbors.remove_neighbor(parent.address)
+        if self._has_own_uplink:
+            self.neighbors.parent = 0
+        else:
+            self.neighbors.select_parent()
+        parent = self.neighbors.get_parent()
+        position = (self.neighbors.parent, parent.route_epoch if parent else 0, self.has_uplink)
+        if position != self._position:
+            self._position = position
+            self._start_route_epoch(now_s)
+
+    def _start_route_epoch(self, now_s: float) -> None:
+        self._route_epoch = (self._route_epoch + 1) % 256
+        self._beacon_interval_s = _BEACON_INTERVAL_MIN_S + len(self.neighbors) ** 2 / 20
+        self._request_beacon(now_s)
+
+    def receive_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
+        super().receive_beacon(beacon, sender, now_s)
+        if self.has_uplink and not beacon.has_uplink:
+            self._request_beacon(now_s)
+
+    def _evaluate_timebase(self, beacon: Beacon, sender: Neighbor, now_s: float) -> bool:
+        if self._context.clock.is_superseded_by(beacon.timebase_id, beacon.mesh_time_s, now_s):
+            return True
+        self._request_beacon(now_s)  # The sender will join this node's timebase.
+        return False
+
+    def _handle_timebase_change(self, now_s: float) -> None:
+        self._start_route_epoch(now_s)
+
+    def _get_solicitation_window_s(self) -> float:
+        return 4.0

@@ -1,0 +1,49 @@
+"""A relay's downward routes: the child through which each handheld is reached."""
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.radio.tables import AddressTable
+
+_CAPACITY = 608
+_ADDRESS_MASK = 0x1FFF
+_UNREPORTED_FLAG = 0x8000  # The parent has not been told of the route.
+_UNCONFIRMED_FLAG = 0x4000  # The latest delivery failed, so the handheld may have moved.
+
+
+class RouteTable:
+    """When the table is full, the route that was confirmed longest ago is replaced."""
+
+    def __init__(self, arena: Arena) -> None:
+        self._table = AddressTable(arena, "radio_routes", _CAPACITY, "H")
+
+    def __len__(self) -> int:
+        return len(self._table)
+
+    def get_next_hop(self, destination: int) -> int:
+        """Return the child that leads to `destination`, or 0."""
+        return self._get_value(destination) & _ADDRESS_MASK
+
+    def is_confirmed_child(self, destination: int) -> bool:
+        return self._get_value(destination) & ~_UNREPORTED_FLAG == destination != 0
+
+    def add_route(self, destination: int, next_hop: int, needs_report: bool) -> None:
+        flags = _UNREPORTED_FLAG if needs_report else self._get_value(destination) & _UNREPORTED_FLAG
+        self._table.remove_record(destination)
+        self._table.put_record((destination, next_hop | flags))
+
+    def remove_route(self, destination: int) -> None:
+        self._table.remove_record(destination)
+
+    def mark_unconfirmed(self, destination: int) -> None:
+        if value := self._get_value(destination):
+            self._table.put_record((destination, value | _UNCONFIRMED_FLAG))
+
+    def list_unreported(self) -> list[int]:
+        return [destination for destination, value in self._table if value & _UNREPORTED_FLAG]
+
+    def mark_reported(self, destination: int) -> None:
+        if value := self._get_value(destination):
+            self._table.put_record((destination, value & ~_UNREPORTED_FLAG))
+
+    def _get_value(self, destination: int) -> int:
+        record = self._table.get_record(destination)
+        return 0 if record is None else int(record[1])

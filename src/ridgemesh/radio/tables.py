@@ -1,0 +1,92 @@
+"""Fixed-capacity containers over arena buffers."""
+
+import struct
+from collections.abc import Iterator
+from typing import Any
+
+from ridgemesh.core.arena import Arena
+
+
+def _find_aligned(buffer: bytearray, key: bytes, record_bytes: int, end: int) -> int:
+    """Return the offset of the record before `end` that starts with `key`, or -1."""
+    offset = buffer.find(key, 0, end)
+    while offset > 0 and offset % record_bytes:
+        offset = buffer.find(key, offset + 1, end)
+    return offset
+
+
+class AddressTable:
+    """Records that start with a unique short address, in order of insertion."""
+
+    def __init__(self, arena: Arena, name: str, capacity: int, value_format: str) -> None:
+        self._record = struct.Struct(">H" + value_format)
+        self._buffer = arena.allocate_buffer(name, capacity * self._record.size)
+        self._end = 0
+
+    def __len__(self) -> int:
+        return self._end // self._record.size
+
+    def __iter__(self) -> Iterator[tuple[Any, ...]]:
+        """Iterate over a snapshot of the records."""
+        return self._record.iter_unpack(self._buffer[: self._end])
+
+    @property
+    def is_full(self) -> bool:
+        return self._end == len(self._buffer)
+
+    def get_record(self, address: int) -> tuple[Any, ...] | None:
+        offset = self._find_offset(address)
+        return None if offset < 0 else self._record.unpack_from(self._buffer, offset)
+
+    def put_record(self, record: tuple[Any, ...]) -> None:
+        """Replace or append `record`. Appending to a full table evicts the first record."""
+        offset = self._find_offset(record[0])
+        if offset < 0:
+            if self.is_full:
+                self._remove_at(0)
+            offset = self._end
+            self._end += self._record.size
+        self._record.pack_into(self._buffer, offset, *record)
+
+    def remove_record(self, address: int) -> None:
+        offset = self._find_offset(address)
+        if offset >= 0:
+            self._remove_at(offset)
+
+    def clear(self) -> None:
+        self._end = 0
+
+    def _find_offset(self, address: int) -> int:
+        return _find_aligned(self._buffer, address.to_bytes(2), self._record.size, self._end)
+
+    def _remove_at(self, offset: int) -> None:
+        tail = self._buffer[offset + self._record.size : self._end]
+        self._end -= self._record.size
+        self._buffer[offset : self._end] = tail
+
+
+class RecentKeys:
+    """The 4-byte keys added in the last `lifetime_s` seconds, limited to the newest `capacity`."""
+
+    _RECORD = struct.Struct(">4sH")  # key, time in seconds modulo 2**16
+
+    def __init__(self, arena: Arena, name: str, capacity: int, lifetime_s: float) -> None:
+        self._buffer = arena.allocate_buffer(name, capacity * self._RECORD.size)
+        self._lifetime_s = lifetime_s
+        self._next_offset = 0
+
+    def contains_key(self, key: bytes, now_s: float) -> bool:
+        offset = _find_aligned(self._buffer, key, self._RECORD.size, len(self._buffer))
+        if offset < 0:
+            return False
+        added_s: int = self._RECORD.unpack_from(self._buffer, offset)[1]
+        if (int(now_s) - added_s) & 0xFFFF <= self._lifetime_s:
+            return True
+        # Erase the expired record, so that it cannot hide a later record of the same key.
+        self._RECORD.pack_into(self._buffer, offset, b"", 0)
+        return False
+
+    def add_key(self, key: bytes, now_s: float) -> None:
+        """Add a key for which `contains_key` has just returned False."""
+        self._RECORD.pack_into(self._buffer, self._next_offset, key, int(now_s) & 0xFFFF)
+        self._next_offset = (self._next_offset + self._RECORD.size) % len(self._buffer)
