@@ -1,0 +1,133 @@
+"""The routes of the local API, described in docs/api.md."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterator, Callable
+from contextlib import suppress
+from http import HTTPStatus
+from typing import Any, cast
+
+from microdot import Request, Response
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.daemon.events import EventBroker, Subscription
+from ridgemesh.daemon.http_server import HttpServer, create_error_response
+from ridgemesh.daemon.mailbox import Mailbox
+from ridgemesh.daemon.schema import API_PREFIX, KEEPALIVE_INTERVAL_S, PAGE_SIZE_MAX, OutboxRecord
+from ridgemesh.messaging.model import MessageStatus
+
+SUBSCRIPTION_COUNT_MAX = 16
+
+_ROW_ID_RANGE = range(2**63)
+_PAGE_PARAMETER_RANGES = {
+    "limit": range(1, PAGE_SIZE_MAX + 1),
+    "before_row_id": _ROW_ID_RANGE,
+    "after_row_id": _ROW_ID_RANGE,
+}
+
+
+def _parse_page_parameters(parameters: dict[str, str]) -> dict[str, Any]:
+    for name, text in parameters.items():
+        limits = _PAGE_PARAMETER_RANGES.get(name)
+        if limits is None:
+            raise InputError(f"unknown query parameter {name!r:.80}")
+        if not text.isdecimal() or len(text) > 20 or int(text) not in limits:
+            raise InputError(f"{name} is {text!r:.80}, expected an integer from {limits[0]} to {limits[-1]}")
+    return {name: int(text) for name, text in parameters.items()}
+
+
+def _get_query_parameters(request: Request) -> dict[str, str]:
+    return {name: request.args[name] for name in request.args}
+
+
+async def _close_on_disconnect(reader: asyncio.StreamReader, subscription: Subscription) -> None:
+    with suppress(OSError):
+        await reader.read(1)
+    subscription.close()
+
+
+class NodeApi:
+    """Registers its routes on `server`. `mailbox` is None for relays and gateways."""
+
+    def __init__(
+        self,
+        server: HttpServer,
+        collect_status: Callable[[], dict[str, Any]],
+        mailbox: Mailbox | None,
+        broker: EventBroker,
+    ) -> None:
+        self._server = server
+        self._collect_status = collect_status
+        self._mailbox = mailbox
+        self._broker = broker
+        server.get(f"{API_PREFIX}/status")(self._get_status)
+        server.get(f"{API_PREFIX}/inbox")(self._list_inbox)
+        server.get(f"{API_PREFIX}/outbox")(self._list_outbox)
+        server.post(f"{API_PREFIX}/outbox")(self._send_message)
+        server.get(f"{API_PREFIX}/outbox/<message_id>")(self._get_outbox_message)
+        server.get(f"{API_PREFIX}/events")(self._open_event_stream)
+
+    def _get_mailbox(self) -> Mailbox:
+        if self._mailbox is None:
+            raise InputError("this node is a relay or gateway and has no inbox or outbox")
+        return self._mailbox
+
+    async def _get_status(self, request: Request) -> dict[str, Any]:
+        return self._collect_status()
+
+    async def _list_inbox(self, request: Request) -> dict[str, Any]:
+        mailbox = self._get_mailbox()
+        messages = mailbox.store.list_inbox(**_parse_page_parameters(_get_query_parameters(request)))
+        return {"messages": list(map(mailbox.format_inbox_message, messages))}
+
+    async def _list_outbox(self, request: Request) -> dict[str, Any]:
+        mailbox = self._get_mailbox()
+        parameters = _get_query_parameters(request)
+        name = parameters.pop("status", "").lower()
+        if name and name not in list(MessageStatus):
+            raise InputError(f"status is {name!r:.80}, expected one of {', '.join(MessageStatus)}")
+        status = MessageStatus(name) if name else None
+        messages = mailbox.store.list_outbox(status=status, **_parse_page_parameters(parameters))
+        return {"messages": list(map(mailbox.format_outbox_message, messages))}
+
+    async def _send_message(self, request: Request) -> OutboxRecord:
+        try:
+            body = json.loads(request.body or b"")
+        except (ValueError, RecursionError) as error:
+            raise InputError(f"request body is not valid JSON: {error}") from error
+        return self._get_mailbox().send_message(body)
+
+    async def _get_outbox_message(self, request: Request, message_id: str) -> OutboxRecord | Response:
+        mailbox = self._get_mailbox()
+        try:
+            binary_id = bytes.fromhex(message_id)
+        except ValueError as error:
+            raise InputError(f"message_id {message_id!r:.80} is not hexadecimal") from error
+        message = mailbox.store.get_outbox_message(binary_id)
+        if message is None:
+            return create_error_response(HTTPStatus.NOT_FOUND, f"outbox has no message {message_id:.80}")
+        return mailbox.format_outbox_message(message)
+
+    async def _open_event_stream(self, request: Request) -> Response:
+        if len(self._broker.subscriptions) >= SUBSCRIPTION_COUNT_MAX:
+            message = f"the node has {SUBSCRIPTION_COUNT_MAX} event streams, which is its limit"
+            return create_error_response(HTTPStatus.TOO_MANY_REQUESTS, message)
+        reader, writer = cast(Any, request).sock
+        body = self._generate_events(self._get_mailbox(), reader, writer)
+        return Response(cast(Any, body), headers={"Content-Type": "text/event-stream"})
+
+    async def _generate_events(
+        self, mailbox: Mailbox, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> AsyncIterator[str]:
+        with self._broker.open_subscription() as subscription:
+            monitor = asyncio.create_task(_close_on_disconnect(reader, subscription))
+            try:
+                yield ": subscribed\n\n"
+                while not subscription.is_exhausted:
+                    event = await subscription.wait_for_event(KEEPALIVE_INTERVAL_S)
+                    self._server.restart_timeout(writer)
+                    yield (
+                        f"data: {json.dumps(mailbox.format_event(event))}\n\n" if event else ": keepalive\n\n"
+                    )
+            finally:
+                monitor.cancel()

@@ -1,0 +1,56 @@
+"""A TCP connection with bounded buffers and bounded work per event loop turn."""
+
+import asyncio
+import socket
+from typing import cast
+
+READ_SIZE_BYTES = 4096
+
+_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 3, "TCP_USER_TIMEOUT": 25_000}
+
+
+def enable_keepalive(transport: asyncio.BaseTransport) -> None:
+    """Close the connection about 25 s after its peer loses power, which sends no reset."""
+    connection = transport.get_extra_info("socket")
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in _KEEPALIVE_OPTIONS.items():
+        if hasattr(socket, name):
+            connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+
+class BoundedConnection(asyncio.BufferedProtocol):
+    """Reads at most `READ_SIZE_BYTES` per loop turn, so that one peer cannot starve timers or the radio."""
+
+    def __init__(self, write_buffer_bytes_max: int) -> None:
+        self.transport: asyncio.Transport | None = None
+        self._write_buffer_bytes_max = write_buffer_bytes_max
+        self._read_buffer = memoryview(bytearray(READ_SIZE_BYTES))
+
+    def handle_connected(self, transport: asyncio.Transport) -> None:
+        raise NotImplementedError
+
+    def receive_bytes(self, data: bytes) -> None:
+        raise NotImplementedError
+
+    def send_bytes(self, data: bytes) -> bool:
+        """Write all of `data`, or none of it if the connection is closed or its buffer is full."""
+        if self.transport is None or self.transport.is_closing():
+            return False
+        if self.transport.get_write_buffer_size() >= self._write_buffer_bytes_max:
+            return False
+        self.transport.write(data)
+        return True
+
+    def abort_connection(self) -> None:
+        if self.transport is not None:
+            self.transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self.handle_connected(self.transport)
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._read_buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.receive_bytes(bytes(self._read_buffer[:nbytes]))

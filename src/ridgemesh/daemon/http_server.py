@@ -1,0 +1,119 @@
+"""The loopback HTTP server: authentication, resource limits and error responses."""
+
+import asyncio
+import hmac
+import sqlite3
+from http import HTTPStatus
+from typing import Any, cast
+
+from microdot import Microdot, Request, Response
+
+from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.daemon.schema import API_HOST, REQUEST_BODY_BYTES_MAX
+
+CONNECTION_COUNT_MAX = 64
+REQUEST_HEAD_BYTES_MAX = 16_384
+REQUEST_TIMEOUT_S = 30
+
+Request.max_content_length = Request.max_body_length = REQUEST_BODY_BYTES_MAX
+Request.max_readline = REQUEST_HEAD_BYTES_MAX
+
+
+def create_error_response(status: HTTPStatus, message: str) -> Response:
+    return Response(cast(Any, {"error": message}), status.value, reason=status.phrase)
+
+
+class _RequestReader:
+    """Limits the total size of a request's head; microdot limits only each line."""
+
+    def __init__(self, reader: asyncio.StreamReader) -> None:
+        self.read = reader.read
+        self.readexactly = reader.readexactly
+        self._reader = reader
+        self._head_bytes = 0
+
+    async def readline(self) -> bytes:
+        line = await self._reader.readline()
+        self._head_bytes += len(line)
+        if self._head_bytes > REQUEST_HEAD_BYTES_MAX:
+            raise InputError(f"request head exceeds {REQUEST_HEAD_BYTES_MAX} bytes")
+        return line
+
+
+class HttpServer(Microdot):
+    """Requires `token` on every route. Handlers must be coroutines: microdot runs others in a thread."""
+
+    def __init__(self, token: str) -> None:
+        super().__init__()
+        self._token = token.encode()
+        self._listener: asyncio.Server | None = None
+        self._timeouts: dict[asyncio.StreamWriter, asyncio.TimerHandle] = {}
+        self.before_request(self._authenticate_request)
+        self._register_error(InputError, HTTPStatus.BAD_REQUEST)
+        self._register_error(StorageError, HTTPStatus.INSUFFICIENT_STORAGE)
+        self._register_error(sqlite3.Error, HTTPStatus.INSUFFICIENT_STORAGE)
+        for status, message in (
+            (
+                HTTPStatus.BAD_REQUEST,
+                f"request is malformed or its head exceeds {REQUEST_HEAD_BYTES_MAX} bytes",
+            ),
+            (HTTPStatus.NOT_FOUND, "no such resource"),
+            (HTTPStatus.METHOD_NOT_ALLOWED, "method is not allowed on this resource"),
+            (HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"request body exceeds {REQUEST_BODY_BYTES_MAX} bytes"),
+            (HTTPStatus.INTERNAL_SERVER_ERROR, "internal error; see the node's log"),
+        ):
+            self._register_error(status.value, status, message)
+
+    def _register_error(self, cause: int | type, status: HTTPStatus, message: str = "") -> None:
+        async def handle_error(request: Request, error: Exception | None = None) -> Response:
+            return create_error_response(status, message or str(error))
+
+        self.errorhandler(cause)(handle_error)
+
+    async def _authenticate_request(self, request: Request) -> Response | None:
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        if scheme.lower() == "bearer" and hmac.compare_digest(token.strip().encode(), self._token):
+            return None
+        response = create_error_response(
+            HTTPStatus.UNAUTHORIZED, "expected 'Authorization: Bearer TOKEN' with the content of api.token"
+        )
+        response.headers["WWW-Authenticate"] = "Bearer"
+        return response
+
+    async def start_listening(self, port: int) -> int:
+        """Listen on loopback and return the bound port."""
+        try:
+            listener: asyncio.Server = await cast(Any, self).start_server(API_HOST, port, start_serving=False)
+            await listener.start_serving()
+        except OSError as error:
+            raise InputError(f"cannot listen on api_port={port}: {error.strerror}") from error
+        self._listener = listener
+        return int(listener.sockets[0].getsockname()[1])
+
+    def stop_listening(self) -> None:
+        if self._listener is not None:
+            self._listener.close()
+        for writer in self._timeouts:
+            writer.transport.abort()
+
+    def restart_timeout(self, writer: asyncio.StreamWriter) -> None:
+        """Give the connection `REQUEST_TIMEOUT_S` from now. Streams call this before each write."""
+        if writer in self._timeouts:
+            self._timeouts[writer].cancel()
+        self._timeouts[writer] = asyncio.get_running_loop().call_later(
+            REQUEST_TIMEOUT_S, writer.transport.abort
+        )
+
+    async def handle_request(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        try:
+            self.restart_timeout(writer)
+            if len(self._timeouts) > CONNECTION_COUNT_MAX:
+                message = f"the API has {CONNECTION_COUNT_MAX} open connections, which is its limit"
+                await create_error_response(HTTPStatus.SERVICE_UNAVAILABLE, message).write(writer)
+            else:
+                await super().handle_request(cast(asyncio.StreamReader, _RequestReader(reader)), writer)
+        except (ConnectionError, asyncio.CancelledError):
+            pass  # The client left, or the process is stopping.
+        finally:
+            self._timeouts.pop(writer).cancel()
+            writer.transport.abort()

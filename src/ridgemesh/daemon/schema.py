@@ -1,0 +1,55 @@
+"""The JSON objects of the local API, described in docs/api.md. Byte strings are hexadecimal."""
+
+from typing import Any, NotRequired, TypedDict
+
+API_HOST = "127.0.0.1"
+API_PREFIX = "/api/v1"
+PAGE_SIZE_MAX = 200
+REQUEST_BODY_BYTES_MAX = 32_768
+KEEPALIVE_INTERVAL_S = 15
+
+
+class SendRequest(TypedDict):
+    to: str
+    text: NotRequired[str]
+    location: NotRequired[dict[str, float]]
+    expiry_s: NotRequired[float]
+    is_emergency: NotRequired[bool]
+    idempotency_key: NotRequired[str]
+
+
+class MessageRecord(TypedDict):
+    row_id: int
+    message_id: str
+    call_sign: str | None
+    text: NotRequired[str]
+    location: NotRequired[dict[str, float]]
+    created_at_s: float
+    is_emergency: bool
+
+
+class InboxRecord(MessageRecord):
+    sender: str
+    received_at_s: float
+
+
+class ProofRecord(TypedDict):
+    proven_at_s: float
+    signature: str
+    signed_bytes: str
+    public_key: str
+
+
+class OutboxRecord(MessageRecord):
+    recipient: str
+    expires_at_s: float
+    status: str
+    pending_reason: str | None
+    proof: ProofRecord | None
+
+
+class EventRecord(TypedDict):
+    """`message` is an `InboxRecord` if `kind` is "shown", and an `OutboxRecord` otherwise."""
+
+    kind: str
+    message: Any

@@ -1,0 +1,184 @@
+"""Runs provisioned nodes on real sockets, files and clocks."""
+
+import asyncio
+import logging
+import os
+import resource
+import signal
+import threading
+import time
+from collections.abc import Coroutine, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from pathlib import Path
+from random import SystemRandom
+from typing import TYPE_CHECKING, Any, cast
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.daemon.api import NodeApi
+from ridgemesh.daemon.driver import NodeDriver
+from ridgemesh.daemon.events import EventBroker
+from ridgemesh.daemon.flash import FileFlash
+from ridgemesh.daemon.http_server import HttpServer
+from ridgemesh.daemon.mailbox import Mailbox
+from ridgemesh.daemon.modem import create_modem
+from ridgemesh.daemon.port_file import publish_port
+from ridgemesh.daemon.schema import API_HOST
+from ridgemesh.daemon.uplink import TcpUplink
+from ridgemesh.daemon.watchdog import run_watchdog
+from ridgemesh.node.base import EndpointPorts, NodeContext
+from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES
+from ridgemesh.node.directory import (
+    ProvisionedNode,
+    convert_storage_errors,
+    generate_api_token,
+    load_node,
+    lock_directory,
+    sync_directory,
+    write_private_file,
+)
+from ridgemesh.node.factory import create_node
+from ridgemesh.node.layout import read_api_token
+
+if TYPE_CHECKING:
+    from ridgemesh.node.endpoint import EndpointNode
+
+# Thread stacks count against the memory limit. Threads serve only the watchdog and name lookups.
+THREAD_STACK_BYTES = 2**20
+RESOLVER_THREAD_COUNT = 4
+
+_logger = logging.getLogger(__name__)
+
+
+class NodeService:
+    """One node with its storage, interfaces and API. Construct it inside the event loop."""
+
+    def __init__(self, provisioned: ProvisionedNode) -> None:
+        config = provisioned.config
+        self._provisioned = provisioned
+        self._driver = NodeDriver(SystemRandom())
+        self._boot_time_s = self._driver.get_time_s()
+        self._broker = EventBroker()
+        self._modem = (
+            create_modem(config.modem, config.radio.mtu_bytes, self._driver) if config.modem else None
+        )
+        self._uplink = TcpUplink(config.hubs, self._driver) if config.hubs else None
+
+    async def serve_forever(self) -> None:
+        """Run until cancelled, or raise the exception that stopped the node."""
+        layout, config = self._provisioned.layout, self._provisioned.config
+        with ExitStack() as resources:
+            resources.enter_context(lock_directory(layout.directory))
+            with convert_storage_errors(f"write to {layout.directory}"):
+                layout.state_directory.mkdir(mode=0o700, exist_ok=True)
+                if not layout.api_token.exists():
+                    write_private_file(layout.api_token, generate_api_token())
+                sync_directory(layout.directory)
+            server = HttpServer(read_api_token(layout))
+
+            context = self._open_context(resources)
+            resources.callback(self._driver.stop_node)
+            self._driver.start_node(create_node(context, self._driver.get_time_s()))
+
+            NodeApi(server, self._collect_status, self._create_mailbox(context), self._broker)
+            resources.callback(server.stop_listening)
+            port = await server.start_listening(config.api_port)
+            with convert_storage_errors(f"write {layout.api_port}"):
+                resources.enter_context(publish_port(layout.api_port, port))
+            address = context.identity.address.hex()
+            _logger.info("%s %s is running; API on %s:%d", config.role.name.lower(), address, API_HOST, port)
+            modem_coroutines = [self._modem.maintain_connection()] if self._modem else []
+            await wait_for_first([self._driver.stopped, *modem_coroutines])
+
+    def _open_context(self, resources: ExitStack) -> NodeContext:
+        layout, config = self._provisioned.layout, self._provisioned.config
+        flash = endpoint = None
+        if config.role is Role.GATEWAY:
+            flash = resources.enter_context(closing(FileFlash(layout.flash)))
+        if config.role in ENDPOINT_ROLES:
+            from ridgemesh.messaging.store import open_database
+
+            database = resources.enter_context(closing(open_database(layout.database)))
+            endpoint = EndpointPorts(database, time.time, self._broker.publish_event)
+        if self._uplink is not None:
+            resources.callback(self._uplink.close_connection)
+        return NodeContext(
+            role=config.role,
+            identity=self._provisioned.identity,
+            random=SystemRandom(),
+            membership=self._provisioned.membership,
+            radio_parameters=config.radio,
+            state_budget_bytes=config.state_budget_bytes,
+            modem=self._modem,
+            uplink=self._uplink,
+            flash=flash,
+            endpoint=endpoint,
+        )
+
+    def _create_mailbox(self, context: NodeContext) -> Mailbox | None:
+        if context.endpoint is None:
+            return None
+        roster = context.membership.roster if context.membership else None
+        return Mailbox(cast("EndpointNode", self._driver.node), self._driver, roster)
+
+    def _collect_status(self) -> dict[str, Any]:
+        now_s = self._driver.get_time_s()
+        membership = self._provisioned.membership
+        member = membership.roster.get_member(membership.short_address) if membership else None
+        daemon: dict[str, Any] = {"process_id": os.getpid(), "uptime_s": round(now_s - self._boot_time_s, 1)}
+        if self._modem is not None:
+            daemon["modem"] = str(self._modem.address)
+            daemon["is_modem_connected"] = self._modem.is_connected
+        if self._uplink is not None:
+            daemon["connected_hub"] = self._uplink.get_connected_hub()
+            daemon["dropped_uplink_write_count"] = self._uplink.dropped_write_count
+        call_sign = member.call_sign if member else None
+        return {"call_sign": call_sign, **self._driver.node.get_status(now_s), "daemon": daemon}
+
+
+async def wait_for_first(awaitables: Iterable[Coroutine[Any, Any, Any] | asyncio.Future[Any]]) -> None:
+    """Wait until one of `awaitables` ends, cancel the others, and raise its exception if it has one."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    for task in finished:
+        task.result()
+
+
+async def wait_for_stop_signal() -> None:
+    stop_requested = asyncio.Event()
+    for signal_number in signal.SIGINT, signal.SIGTERM:
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+    await stop_requested.wait()
+
+
+def configure_logging() -> None:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+
+
+def limit_memory(limit_mib: int) -> None:
+    """Limit private writable memory. Shared libraries and the mapped roster do not count."""
+    inherited_limits = set(resource.getrlimit(resource.RLIMIT_DATA)) - {resource.RLIM_INFINITY}
+    limit_bytes = min({limit_mib * 2**20, *inherited_limits})
+    try:
+        resource.setrlimit(resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
+    except (OSError, ValueError) as error:
+        _logger.warning("this system cannot enforce memory_limit_mib=%d: %s", limit_mib, error)
+
+
+async def serve_nodes(directories: Sequence[Path]) -> None:
+    """Make this process the daemon of the nodes in `directories`, until SIGINT, SIGTERM or a failure."""
+    nodes = [load_node(directory) for directory in directories]
+    os.umask(0o077)
+    configure_logging()
+    threading.stack_size(THREAD_STACK_BYTES)
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(RESOLVER_THREAD_COUNT))
+    for node in nodes:
+        if node.config.role in ROUTER_ROLES:
+            limit_memory(node.config.memory_limit_mib)
+    with run_watchdog(min(node.config.watchdog_timeout_s for node in nodes)):
+        await wait_for_first([wait_for_stop_signal(), *(NodeService(node).serve_forever() for node in nodes)])

@@ -1,0 +1,90 @@
+"""The TCP connection to a backbone hub."""
+
+import asyncio
+import logging
+import socket
+from collections.abc import Sequence
+
+from ridgemesh.daemon.connection import BoundedConnection
+from ridgemesh.daemon.driver import NodeDriver
+from ridgemesh.node.config import TcpAddress
+
+# Fixed sizes disable the kernel's autotuning, which would otherwise queue megabytes of a flood.
+SOCKET_BUFFER_BYTES = 32_768
+WRITE_BUFFER_BYTES_MAX = 4096
+
+_logger = logging.getLogger(__name__)
+
+
+class _HubConnection(BoundedConnection):
+    """One connection attempt. After `abandon_connection` it reports nothing to the node."""
+
+    def __init__(self, address: TcpAddress, driver: NodeDriver) -> None:
+        super().__init__(WRITE_BUFFER_BYTES_MAX)
+        self.address = address
+        self.is_abandoned = False
+        self._driver = driver
+        self._connect_task = asyncio.create_task(self._connect_socket())
+
+    async def _connect_socket(self) -> None:
+        try:
+            await asyncio.get_running_loop().create_connection(lambda: self, *self.address)
+        except OSError as error:
+            self.connection_lost(error)
+
+    def abandon_connection(self) -> None:
+        self.is_abandoned = True
+        self._connect_task.cancel()
+        self.abort_connection()
+
+    def handle_connected(self, transport: asyncio.Transport) -> None:
+        if self.is_abandoned:
+            transport.abort()
+            return
+        for option in socket.SO_RCVBUF, socket.SO_SNDBUF:
+            transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, option, SOCKET_BUFFER_BYTES)
+        _logger.info("hub %s connected", self.address)
+        self._driver.call_handler(self._driver.node.handle_uplink_connected)
+
+    def receive_bytes(self, data: bytes) -> None:
+        if not self.is_abandoned:
+            self._driver.call_handler(self._driver.node.receive_uplink_bytes, data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if not self.is_abandoned:
+            self.is_abandoned = True
+            _logger.warning("hub %s is unavailable: %s", self.address, exc or "closed by the hub")
+            self._driver.call_handler(self._driver.node.handle_uplink_closed)
+
+
+class TcpUplink:
+    """An `UplinkPort`. The node decides when to connect, time out and fail over."""
+
+    def __init__(self, hubs: Sequence[TcpAddress], driver: NodeDriver) -> None:
+        self.dropped_write_count = 0
+        self._hubs = hubs
+        self._driver = driver
+        self._connection: _HubConnection | None = None
+
+    @property
+    def hub_count(self) -> int:
+        return len(self._hubs)
+
+    def get_connected_hub(self) -> str | None:
+        connection = self._connection
+        if connection is None or connection.transport is None or connection.is_abandoned:
+            return None
+        return str(connection.address)
+
+    def open_connection(self, hub_index: int) -> None:
+        self.close_connection()
+        self._connection = _HubConnection(self._hubs[hub_index], self._driver)
+
+    def close_connection(self) -> None:
+        if self._connection is not None:
+            self._connection.abandon_connection()
+            self._connection = None
+
+    def send_bytes(self, data: bytes) -> None:
+        if self._connection is None or not self._connection.send_bytes(data):
+            self.dropped_write_count += 1

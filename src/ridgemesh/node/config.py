@@ -1,0 +1,196 @@
+"""A node's `config.toml`. One table of settings drives parsing, validation and the comments."""
+
+import json
+import tomllib
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field, fields
+from difflib import get_close_matches
+from typing import Any, NamedTuple
+from urllib.parse import urlsplit
+
+from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES
+from ridgemesh.core.errors import InputError
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.crypto.roster import Role
+
+FORMAT_VERSION = 1
+
+RADIO_ROLES = (Role.HANDHELD, Role.RELAY, Role.GATEWAY)
+UPLINK_ROLES = (Role.GATEWAY, Role.COORDINATOR, Role.OUTSIDER)
+ENDPOINT_ROLES = (Role.HANDHELD, Role.COORDINATOR, Role.OUTSIDER)
+ROUTER_ROLES = (Role.RELAY, Role.GATEWAY)
+
+
+class TcpAddress(NamedTuple):
+    host: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+
+class ModemAddress(NamedTuple):
+    """`scheme` selects the modem driver, which interprets `target`."""
+
+    scheme: str
+    target: str
+
+    def __str__(self) -> str:
+        return f"{self.scheme}://{self.target}"
+
+
+@dataclass(frozen=True, slots=True)
+class NodeConfig:
+    role: Role
+    modem: ModemAddress | None = None
+    radio: RadioParameters = field(default_factory=RadioParameters)
+    hubs: tuple[TcpAddress, ...] = ()
+    api_port: int = 0
+    state_budget_bytes: int = DEFAULT_STATE_BUDGET_BYTES
+    memory_limit_mib: int = 96
+    watchdog_timeout_s: float = 30
+
+
+def parse_tcp_address(text: object, port_min: int = 1) -> TcpAddress:
+    message = f"{text!r} is not HOST:PORT with a port from {port_min} to 65535"
+    try:
+        parts = urlsplit(f"//{str(text).strip()}")
+        host, port = parts.hostname or "", parts.port
+        host.encode("idna")
+    except ValueError as error:
+        raise InputError(message) from error
+    if not host or port is None or port < port_min or parts.path or parts.query or parts.username:
+        raise InputError(message)
+    return TcpAddress(host, port)
+
+
+_MODEM_TARGET_PARSERS: dict[str, Callable[[str], object]] = {"kiss+tcp": parse_tcp_address}
+
+
+def parse_modem_address(text: object) -> ModemAddress:
+    scheme, _, target = str(text).strip().partition("://")
+    if scheme.lower() not in _MODEM_TARGET_PARSERS:
+        schemes = " or ".join(f"{name}://" for name in _MODEM_TARGET_PARSERS)
+        raise InputError(f"{text!r} does not start with {schemes}")
+    _MODEM_TARGET_PARSERS[scheme.lower()](target)
+    return ModemAddress(scheme.lower(), target)
+
+
+def _parse_role(value: object) -> Role:
+    role = Role.__members__.get(str(value).strip().upper())
+    if role is None:
+        raise InputError(f"{value!r} is not one of {', '.join(Role.__members__).lower()}")
+    return role
+
+
+def _parse_hubs(value: object) -> tuple[TcpAddress, ...]:
+    if value == []:
+        raise InputError('expected at least one "HOST:PORT"')
+    return tuple(map(parse_tcp_address, value if isinstance(value, list) else [value]))
+
+
+class _Range(NamedTuple):
+    """Validates a number. Integer limits require an integer value."""
+
+    minimum: float
+    maximum: float
+
+    def __call__(self, value: Any) -> Any:
+        is_valid_type = type(value) in (int, type(self.minimum))
+        if not is_valid_type or not self.minimum <= value <= self.maximum:
+            kind = "an integer" if isinstance(self.minimum, int) else "a number"
+            raise InputError(f"{value!r} is not {kind} from {self.minimum} to {self.maximum}")
+        return value
+
+
+class _Setting(NamedTuple):
+    """`key` ends with the name of a field of `NodeConfig` or `RadioParameters`."""
+
+    key: str
+    parse_value: Callable[[Any], Any]
+    comment: str
+    roles: tuple[Role, ...] = tuple(Role)
+    is_required: bool = False
+
+
+_RADIO_FIELD_NAMES = frozenset(parameter.name for parameter in fields(RadioParameters))
+_SETTINGS = (
+    _Setting("role", _parse_role, "handheld, relay, gateway, coordinator or outsider.", is_required=True),
+    _Setting("api_port", _Range(0, 65535), "Port of the local API on 127.0.0.1; 0 selects a free port."),
+    _Setting("radio.modem", parse_modem_address, "The modem: kiss+tcp://HOST:PORT.", RADIO_ROLES, True),
+    _Setting("radio.bitrate_bps", _Range(1.0, 1e9), "Bit rate on air.", RADIO_ROLES),
+    _Setting("radio.mtu_bytes", _Range(1, 65535), "Longest frame that the modem accepts.", RADIO_ROLES),
+    _Setting("radio.preamble_s", _Range(0.0, 60.0), "Airtime before a frame's first byte.", RADIO_ROLES),
+    _Setting("radio.latency_s", _Range(0.0, 60.0), "Minimum delay from reception to the host.", RADIO_ROLES),
+    _Setting("radio.jitter_s", _Range(0.0, 60.0), "Maximum addition to latency_s.", RADIO_ROLES),
+    _Setting("radio.capture_db", _Range(0.0, 1e3), "Signal advantage that survives overlap.", RADIO_ROLES),
+    _Setting("radio.sense_delay_s", _Range(0.0, 60.0), "Time to detect a carrier.", RADIO_ROLES),
+    _Setting("backbone.hubs", _parse_hubs, 'Hubs as "HOST:PORT", in failover order.', UPLINK_ROLES, True),
+    _Setting("limits.state_budget_bytes", _Range(1, 2**30), "Size of all routing state.", RADIO_ROLES),
+    _Setting("limits.memory_limit_mib", _Range(64, 2**20), "OS limit on process data memory.", ROUTER_ROLES),
+    _Setting("limits.watchdog_timeout_s", _Range(0.5, 3600.0), "A stall of this length ends the process."),
+)
+
+
+def _flatten_document(document: dict[str, Any]) -> Iterator[tuple[str, Any]]:
+    for name, value in document.items():
+        if isinstance(value, dict):
+            yield from ((f"{name}.{key}", nested_value) for key, nested_value in value.items())
+        else:
+            yield name, value
+
+
+def parse_config(text: str) -> NodeConfig:
+    try:
+        document = dict(_flatten_document(tomllib.loads(text)))
+    except (tomllib.TOMLDecodeError, RecursionError) as error:
+        raise InputError(f"invalid TOML: {error}") from error
+    version = document.pop("format", None)
+    if version != FORMAT_VERSION:
+        raise InputError(f"format is {version!r}, but this release reads format = {FORMAT_VERSION}")
+
+    settings = {setting.key: setting for setting in _SETTINGS}
+    values = {}
+    for key, value in document.items():
+        if key not in settings:
+            (closest_key,) = get_close_matches(key, settings, n=1, cutoff=0)
+            raise InputError(f"unknown setting {key!r}; the closest valid setting is {closest_key!r}")
+        try:
+            values[key.rpartition(".")[2]] = settings[key].parse_value(value)
+        except InputError as error:
+            raise InputError(f"{key}: {error}") from error
+
+    if "role" not in values:
+        raise InputError("role is missing")
+    role = values["role"]
+    for key, setting in settings.items():
+        if key in document and role not in setting.roles:
+            raise InputError(f"{key} does not apply to role {role.name.lower()!r}")
+        if key not in document and role in setting.roles and setting.is_required:
+            raise InputError(f"{key} is required for role {role.name.lower()!r}")
+    radio = RadioParameters(**{name: values.pop(name) for name in _RADIO_FIELD_NAMES & values.keys()})
+    return NodeConfig(radio=radio, **values)
+
+
+def _format_value(value: object) -> str:
+    if isinstance(value, Role):
+        return json.dumps(value.name.lower())
+    if isinstance(value, TcpAddress | ModemAddress):
+        return json.dumps(str(value))
+    if isinstance(value, tuple):
+        return f"[{', '.join(map(_format_value, value))}]"
+    return json.dumps(value)
+
+
+def format_config(config: NodeConfig) -> str:
+    """Return commented TOML with every setting that applies to `config.role`."""
+    lines = ["# ridgemesh node configuration. Restart the node after a change.", f"format = {FORMAT_VERSION}"]
+    for setting in _SETTINGS:
+        table, _, name = setting.key.rpartition(".")
+        value = getattr(config.radio if name in _RADIO_FIELD_NAMES else config, name)
+        if config.role not in setting.roles or value is None:
+            continue
+        if table and f"[{table}]" not in lines:
+            lines += "", f"[{table}]"
+        lines += f"# {setting.comment}", f"{name} = {_format_value(value)}"
+    return "\n".join(lines) + "\n"

@@ -1,0 +1,184 @@
+"""Provisioning, locking and loading of a node directory."""
+
+import fcntl
+import mmap
+import os
+import secrets
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from hashlib import sha256
+from pathlib import Path
+
+from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.crypto.identity import Identity
+from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.node.base import Membership
+from ridgemesh.node.config import NodeConfig, format_config, parse_config
+from ridgemesh.node.layout import NodeLayout, read_text_file
+
+KEY_FORMAT_VERSION = 1
+
+
+@dataclass(frozen=True, slots=True)
+class DistrictCredentials:
+    """What every member is provisioned with. `roster` is the output of `sign_roster`."""
+
+    authority_public_key: bytes
+    district_key: bytes = field(repr=False)
+    roster: bytes = field(repr=False)
+
+
+@dataclass(frozen=True, slots=True)
+class ProvisionedNode:
+    layout: NodeLayout
+    config: NodeConfig
+    identity: Identity
+    membership: Membership | None
+
+
+@contextmanager
+def convert_storage_errors(action: str) -> Iterator[None]:
+    """Raise `StorageError` "cannot `action`" for an operating system error."""
+    try:
+        yield
+    except OSError as error:
+        raise StorageError(f"cannot {action}: {error.strerror or error}") from error
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def write_private_file(path: Path, data: bytes, is_durable: bool = True) -> None:
+    """Atomically replace `path` with a file that only its owner can read."""
+    descriptor, temporary_path = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(data)
+            file.flush()
+            if is_durable:
+                os.fsync(descriptor)
+        os.replace(temporary_path, path)
+    finally:
+        Path(temporary_path).unlink(missing_ok=True)
+    if is_durable:
+        sync_directory(path.parent)
+
+
+def generate_api_token() -> bytes:
+    return f"{secrets.token_hex(32)}\n".encode()
+
+
+def format_key(kind: str, key: bytes) -> str:
+    """Return a key file's content. Any byte string is a valid key, so only a checksum reveals damage."""
+    return f"ridgemesh-{kind} {KEY_FORMAT_VERSION} {key.hex()} {sha256(key).hexdigest()[:8]}\n"
+
+
+def read_key_file(path: Path, kind: str, is_secret: bool = True) -> bytes:
+    words = read_text_file(path).lower().split()
+    if is_secret and (mode := path.stat().st_mode & 0o777) & 0o077:
+        raise InputError(f"{path} has mode {mode:o}, which lets other users access it; run chmod 600 on it")
+    try:
+        key = bytes.fromhex(words[2])
+    except (IndexError, ValueError):
+        key = b""
+    if not key or words != format_key(kind, key).split():
+        raise InputError(
+            f"{path} is corrupt or is not a version {KEY_FORMAT_VERSION} {kind} key file; "
+            "restore it from a backup"
+        )
+    return key
+
+
+def provision_node(
+    directory: Path,
+    config: NodeConfig,
+    identity: Identity,
+    credentials: DistrictCredentials | None,
+    *,
+    is_durable: bool = True,
+) -> None:
+    """Create `directory`, which must be absent or empty, either completely or not at all.
+
+    `credentials` is None for an outsider. `is_durable=False` skips fsync, for temporary districts.
+    """
+    action = f"provision {directory}"
+    with convert_storage_errors(action):
+        if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+            raise InputError(f"cannot {action}: it exists and is not an empty directory")
+        directory.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(prefix=".provision.", dir=directory.parent) as staging_directory:
+            layout = NodeLayout(Path(staging_directory) / "node")
+            layout.directory.mkdir(mode=0o700)
+            contents = {
+                layout.config: format_config(config).encode(),
+                layout.identity_key: format_key("identity", identity.private_key).encode(),
+                layout.api_token: generate_api_token(),
+            }
+            if credentials is not None:
+                contents |= {
+                    layout.district_key: format_key("district", credentials.district_key).encode(),
+                    layout.authority_key: format_key("authority", credentials.authority_public_key).encode(),
+                    layout.roster: credentials.roster,
+                }
+            for path, data in contents.items():
+                write_private_file(path, data, is_durable)
+            load_node(layout.directory)
+            layout.directory.rename(directory)
+        if is_durable:
+            sync_directory(directory.parent)
+
+
+@contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Exclude other processes. The lock is on the directory itself and ends with its process."""
+    with convert_storage_errors(f"open {directory}"):
+        descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(f"another process is already running the node in {directory}") from None
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def load_node(directory: Path) -> ProvisionedNode:
+    """Read and validate the provisioned files. Nothing is written."""
+    layout = NodeLayout(directory)
+    layout.check_provisioned()
+    config_text = read_text_file(layout.config)
+    try:
+        config = parse_config(config_text)
+    except InputError as error:
+        raise InputError(f"{layout.config}: {error}") from error
+    identity = Identity(read_key_file(layout.identity_key, "identity"))
+    membership = None if config.role is Role.OUTSIDER else _load_membership(layout, config.role, identity)
+    return ProvisionedNode(layout, config, identity, membership)
+
+
+def _load_membership(layout: NodeLayout, role: Role, identity: Identity) -> Membership:
+    authority_public_key = read_key_file(layout.authority_key, "authority", is_secret=False)
+    try:
+        with layout.roster.open("rb") as file:
+            roster = Roster(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ), authority_public_key)
+    except OSError as error:
+        raise InputError(f"cannot read {layout.roster}: {error.strerror}") from error
+    except ValueError as error:
+        raise InputError(f"{layout.roster}: {error}") from error
+    member = roster.find_member(identity.address)
+    if member is None:
+        raise InputError(f"{layout.roster}: address {identity.address.hex()} is not listed or is revoked")
+    if member.role is not role:
+        raise InputError(
+            f"{layout.config}: role is {role.name.lower()!r}, but the roster lists "
+            f"{member.call_sign!r} as {member.role.name.lower()!r}"
+        )
+    return Membership(roster, read_key_file(layout.district_key, "district"), member.short_address)
