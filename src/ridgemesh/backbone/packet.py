@@ -133,8 +133,8 @@ def verify_proof(body: bytes, packet_hash: bytes, public_key: bytes) -> bool:
     )
 
 
-def create_path_request(address: bytes, random: Random) -> BackbonePacket:
-    body = address + random.randbytes(_TAG_BYTES)
+def create_path_request(address: bytes, random: Random, transport_id: bytes = b"") -> BackbonePacket:
+    body = address + transport_id + random.randbytes(_TAG_BYTES)
     return BackbonePacket(PacketType.DATA, PATH_REQUEST_ADDRESS, body, DestinationType.PLAIN)
 
 
@@ -146,8 +146,11 @@ def parse_path_request(body: bytes) -> tuple[bytes, bytes]:
     return body[:ADDRESS_BYTES], body[tag_offset : tag_offset + _TAG_BYTES]
 
 
-def create_tunnel_synthesis(identity: Identity, random: Random) -> BackbonePacket:
-    signed_bytes = identity.public_key + _INTERFACE_HASH + random.randbytes(_TAG_BYTES)
+def create_tunnel_synthesis(
+    identity: Identity, random: Random, interface_hash: bytes = _INTERFACE_HASH
+) -> BackbonePacket:
+    """Return the packet that opens or restores the tunnel of `identity` and the 32-byte `interface_hash`."""
+    signed_bytes = identity.public_key + interface_hash + random.randbytes(_TAG_BYTES)
     body = signed_bytes + identity.sign(signed_bytes)
     return BackbonePacket(PacketType.DATA, TUNNEL_SYNTHESIS_ADDRESS, body, DestinationType.PLAIN)
 

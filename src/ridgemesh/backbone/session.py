@@ -4,6 +4,9 @@ The probe is a path request for the node's own address. An unmodified hub answer
 announce, on this connection only. That one exchange shows that the uplink is alive, gives the hub's
 transport id, and tells whether the hub restored the tunnel.
 
+The node's own announce is also a checkpoint. A newer one follows the owner's announces on the same
+stream, so a hub that returns the latest checkpoint has received, and still holds, all of them.
+
 The hub list is a priority order. Every reconnection starts at index 0, and a session on a later hub
 returns to index 0 periodically, so nodes with the same list converge on its first working hub.
 """
@@ -30,7 +33,7 @@ from ridgemesh.crypto.identity import Identity
 CONNECT_TIMEOUT_S = 5.0
 BACKOFF_MIN_S = 0.5
 BACKOFF_MAX_S = 8.0
-# A stock hub answers a path request within 1.4 s, or 2.9 s in roaming mode.
+# A stock hub answers a path request within 1.4 s.
 PROBE_TIMEOUT_S = 3.0
 PROBE_IDLE_S = 8.0
 SILENCE_TIMEOUT_S = 18.0
@@ -88,6 +91,7 @@ class UplinkSession:
         self._app_data = app_data
         self._emission_time_s = 0
         self._has_announced = False  # Since the current registration began.
+        self._needs_replay = False  # The hub may lack announces even if it returns the latest checkpoint.
         self._probe_count = 0  # Consecutive probes without an answer.
         self._backoff_s = BACKOFF_MIN_S
         self._failback_interval_s = FAILBACK_MIN_S
@@ -141,14 +145,18 @@ class UplinkSession:
             return
         if announce.address != self._identity.address:
             return
+        is_latest = announce.emission_time_s >= self._emission_time_s
         self._emission_time_s = max(self._emission_time_s, announce.emission_time_s)
         if packet.hop_count != 1:
             return  # The path leads through another hub. The next announce is newer and moves it.
         self._probe_count = 0
         if self.is_ready:
             return
-        is_tunnel_restored = not self._has_announced and self.hub_id in (None, packet.transport_id)
-        if not self._has_announced and self.hub_id != packet.transport_id:
+        is_tunnel_restored = (
+            is_latest and not self._needs_replay and self.hub_id in (None, packet.transport_id)
+        )
+        self._needs_replay = False
+        if not self._has_announced and not (is_latest and self.hub_id == packet.transport_id):
             self._send_own_announce(now_s)  # Other hubs may hold an obsolete path or obsolete app_data.
         self.hub_id = packet.transport_id
         self.state = UplinkState.READY
@@ -175,6 +183,7 @@ class UplinkSession:
         """Send an announce or a path response. Return False, sending nothing, before `next_announce_s`."""
         if now_s < self.next_announce_s:
             return False
+        self._needs_replay = True
         self._write_announce(packet, now_s)
         return True
 
@@ -206,7 +215,10 @@ class UplinkSession:
             if self.is_ready and self._probe_count >= PROBE_COUNT_MAX:
                 self._start_registration(now_s)  # The hub is sending, but has lost the path to this node.
             if not self.is_ready:
+                self._needs_replay = True
                 self._send_own_announce(now_s)
+            elif self._needs_replay:
+                self._needs_replay = not self.announce_self(now_s, is_path_response=True)
             elif now_s >= self._announced_at_s + REANNOUNCE_INTERVAL_S:
                 self.announce_self(now_s)
             self._send_probe(now_s)

@@ -55,7 +55,7 @@ def decrypt_token(key: bytes, token: bytes) -> bytes:
 def encrypt_to_identity(
     public_key: bytes, plaintext: bytes, mode: TokenMode, random: Random, ratchet: bytes | None = None
 ) -> bytes:
-    """Return the body of a single DATA packet for the 64-byte `public_key`, or for its announced `ratchet`."""
+    """Return the body of a single DATA packet for the 64-byte `public_key` or its announced `ratchet`."""
     ephemeral_key = X25519PrivateKey.from_private_bytes(random.randbytes(KEY_BYTES))
     secret = exchange_keys(ephemeral_key, ratchet or public_key)
     key = derive_token_key(secret, compute_identity_hash(public_key), mode)

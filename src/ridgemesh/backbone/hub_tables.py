@@ -1,0 +1,149 @@
+"""A hub's paths, tunnels, scheduled announces and duplicate filter. Every table is bounded."""
+
+from collections import OrderedDict
+from collections.abc import Container
+from dataclasses import dataclass, replace
+from typing import TypeVar
+
+from ridgemesh.backbone.announce import Announce
+
+PATH_LIFETIME_S = 7 * 86400.0
+PATH_COUNT_MAX = 200_000
+REBROADCAST_INTERVAL_S = 5.5
+
+_Key = TypeVar("_Key")
+_Value = TypeVar("_Value")
+
+
+def insert_bounded(table: OrderedDict[_Key, _Value], key: _Key, value: _Value, count_max: int) -> None:
+    """Insert `key` as the newest entry, evicting the oldest one beyond `count_max`."""
+    table[key] = value
+    table.move_to_end(key)
+    if len(table) > count_max:
+        table.popitem(last=False)
+
+
+class DuplicateFilter:
+    """Remembers between `generation_size` and twice that many keys, with no time limit."""
+
+    def __init__(self, generation_size: int) -> None:
+        self._generation_size = generation_size
+        self._current: set[bytes] = set()
+        self._previous: set[bytes] = set()
+
+    def __contains__(self, key: bytes) -> bool:
+        return key in self._current or key in self._previous
+
+    def add(self, key: bytes) -> None:
+        if len(self._current) >= self._generation_size:
+            self._previous, self._current = self._current, set()
+        self._current.add(key)
+
+
+@dataclass(slots=True)
+class Path:
+    announce: Announce
+    hop_count: int  # As counted at the hub: 1 for a destination that announced with 0.
+    next_hop: bytes
+    connection_id: int
+    expires_at_s: float
+    is_unresponsive: bool = False
+    requested_at_s: float = float("-inf")
+
+    def is_superseded_by(self, other: "Path") -> bool:
+        if other.announce.emission_time_s == self.announce.emission_time_s:
+            return self.is_unresponsive and other.hop_count > self.hop_count
+        return other.announce.emission_time_s > self.announce.emission_time_s
+
+
+class PathTable:
+    """Current paths by address, and the copies that tunnels keep across connections."""
+
+    def __init__(self) -> None:
+        self.paths: OrderedDict[bytes, Path] = OrderedDict()
+        self._tunnels: dict[bytes, dict[bytes, Path]] = {}
+        self._tunnel_path_count = 0
+
+    def install_path(self, path: Path, tunnel_id: bytes | None) -> bool:
+        """Install `path` and return True, unless the current path takes precedence."""
+        address = path.announce.address
+        current_path = self.paths.get(address)
+        if current_path is not None and not current_path.is_superseded_by(path):
+            return False
+        insert_bounded(self.paths, address, path, PATH_COUNT_MAX)
+        if tunnel_id is not None:
+            is_new = address not in self._tunnels.get(tunnel_id, ())
+            if not is_new or self._tunnel_path_count < PATH_COUNT_MAX:
+                self._tunnels.setdefault(tunnel_id, {})[address] = path
+                self._tunnel_path_count += is_new
+        return True
+
+    def restore_tunnel(self, tunnel_id: bytes, connection_id: int) -> None:
+        """Point the tunnel's paths at `connection_id`. Like stock, this ignores emission times."""
+        tunnel = self._tunnels.get(tunnel_id, {})
+        for address, path in list(tunnel.items()):
+            current_path = self.paths.get(address)
+            if current_path is None or path.hop_count <= current_path.hop_count:
+                restored_path = replace(path, connection_id=connection_id)
+                insert_bounded(self.paths, address, restored_path, PATH_COUNT_MAX)
+            else:
+                del tunnel[address]
+                self._tunnel_path_count -= 1
+
+    def cull_paths(self, connection_ids: Container[int], now_s: float) -> None:
+        """Remove expired paths everywhere, and current paths whose connection has closed."""
+        self.paths = OrderedDict(
+            (address, path)
+            for address, path in self.paths.items()
+            if path.connection_id in connection_ids and now_s < path.expires_at_s
+        )
+        self._tunnels = {
+            tunnel_id: live_paths
+            for tunnel_id, tunnel in self._tunnels.items()
+            if (live_paths := {key: path for key, path in tunnel.items() if now_s < path.expires_at_s})
+        }
+        self._tunnel_path_count = sum(map(len, self._tunnels.values()))
+
+
+@dataclass(slots=True)
+class ScheduledAnnounce:
+    frame: bytes
+    due_s: float
+    remaining_count: int
+    connection_id: int | None = None  # None: every connection.
+
+
+class AnnounceSchedule:
+    """One pending announce per address, plus one that a path response has displaced.
+
+    As on a stock hub, only the last two of several simultaneous path requests are therefore answered.
+    """
+
+    def __init__(self) -> None:
+        self._pending: dict[bytes, ScheduledAnnounce] = {}
+        self._displaced: dict[bytes, ScheduledAnnounce] = {}
+
+    def schedule_rebroadcast(self, address: bytes, frame: bytes, due_s: float) -> None:
+        self._pending[address] = ScheduledAnnounce(frame, due_s, 2)
+
+    def schedule_response(self, address: bytes, frame: bytes, due_s: float, connection_id: int) -> None:
+        if address in self._pending:
+            self._displaced[address] = self._pending[address]
+        self._pending[address] = ScheduledAnnounce(frame, due_s, 1, connection_id)
+
+    def cancel_repeat(self, address: bytes) -> None:
+        """Cancel the second rebroadcast of an announce that another hub has relayed."""
+        entry = self._pending.get(address)
+        if entry is not None and entry.connection_id is None and entry.remaining_count == 1:
+            del self._pending[address]
+
+    def pop_due_announces(self, now_s: float) -> list[ScheduledAnnounce]:
+        due_entries = {address: entry for address, entry in self._pending.items() if entry.due_s <= now_s}
+        for address, entry in due_entries.items():
+            entry.due_s = now_s + REBROADCAST_INTERVAL_S
+            entry.remaining_count -= 1
+            if address in self._displaced:
+                self._pending[address] = self._displaced.pop(address)
+            elif not entry.remaining_count:
+                del self._pending[address]
+        return list(due_entries.values())
