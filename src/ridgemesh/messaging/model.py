@@ -54,6 +54,7 @@ class PendingReason(StrEnum):
     AWAITING_PROOF = "awaiting_proof"
     RETRY_BACKOFF = "retry_backoff"  # An attempt timed out and the next is not due yet.
     REFUSED = "refused"  # The gateway's whitelist is full and it named a retry time.
+    STORAGE_FAILED = "storage_failed"  # An attempt cannot be recorded, for example on a full disk.
 
 
 @dataclass(frozen=True, slots=True)

@@ -122,6 +122,13 @@ def parse_record(plaintext: bytes) -> Record:
         raise MalformedPacketError(f"invalid record of {len(plaintext)} bytes: {error}") from error
 
 
+def parse_message_record(plaintext: bytes) -> MessageRecord:
+    record = parse_record(plaintext)
+    if not isinstance(record, MessageRecord):
+        raise MalformedPacketError(f"record is a {type(record).__name__}, expected a MessageRecord")
+    return record
+
+
 def _encode_message_header(record_type: _RecordType, message: MessageRecord) -> bytes:
     flags = record_type << 13 | message.is_emergency << 12 | message.variant << 11 | message.sequence
     return _MESSAGE_HEADER.pack(flags, message.created_at_s)

@@ -43,14 +43,15 @@ _MIGRATIONS = (
         ratchet BLOB,
         emitted_at_s INTEGER NOT NULL,
         fetched_at_s REAL NOT NULL,
-        token_key_bytes INTEGER
+        token_mode INTEGER
     ) WITHOUT ROWID;
     CREATE TABLE lxmf_attempts (
         packet_hash BLOB PRIMARY KEY,
         message_id BLOB NOT NULL,
-        token_key_bytes INTEGER NOT NULL
+        token_mode INTEGER NOT NULL
     ) WITHOUT ROWID;
     CREATE INDEX lxmf_attempts_by_message ON lxmf_attempts (message_id);
+    CREATE TABLE counters (name TEXT PRIMARY KEY, value INTEGER NOT NULL) WITHOUT ROWID;
     CREATE TRIGGER delete_proven_attempts AFTER UPDATE OF signature ON outbox BEGIN
         DELETE FROM lxmf_attempts WHERE message_id = NEW.message_id;
     END;
@@ -76,14 +77,14 @@ class VerifiedProof(NamedTuple):
 
 
 class Peer(NamedTuple):
-    """An LXMF correspondent's announced keys, and the token key length that it last used or proved."""
+    """An LXMF correspondent's announced keys, and the `TokenMode` that it last used or proved."""
 
     address: bytes
     public_key: bytes
     ratchet: bytes | None
     emitted_at_s: int
     fetched_at_s: float
-    token_key_bytes: int | None
+    token_mode: int | None
 
 
 class LxmfAttempt(NamedTuple):
@@ -91,7 +92,7 @@ class LxmfAttempt(NamedTuple):
 
     packet_hash: bytes
     message_id: bytes
-    token_key_bytes: int
+    token_mode: int
 
 
 def open_database(path: str | PathLike[str]) -> sqlite3.Connection:
@@ -202,8 +203,8 @@ class MessageStore:
         """Store `proof`. A pending message becomes delivered or received; a failed one stays failed."""
         rows = self._execute(
             "UPDATE outbox SET signature = ?, signed_bytes = ?, public_key = ?, proven_at_s = ?,"
-            " plaintext = NULL, status = iif(status = 'pending', iif(is_lxmf, 'received', 'delivered'), status)"
-            " WHERE message_id = ? RETURNING *",
+            " status = iif(status = 'pending', iif(is_lxmf, 'received', 'delivered'), status),"
+            " plaintext = NULL WHERE message_id = ? RETURNING *",
             *proof,
             proven_at_s,
             message_id,
@@ -243,6 +244,16 @@ class MessageStore:
         query = "SELECT * FROM lxmf_attempts WHERE packet_hash BETWEEN ? AND ? LIMIT 1"
         rows = self._execute(query, hash_prefix, _get_upper_bound(hash_prefix))
         return LxmfAttempt(*rows[0]) if rows else None
+
+    def advance_counter(self, name: str, minimum: int) -> int:
+        """Return a value of at least `minimum` that exceeds every earlier result for `name`."""
+        rows = self._execute(
+            "INSERT INTO counters VALUES (?, ?)"
+            " ON CONFLICT DO UPDATE SET value = max(value + 1, excluded.value) RETURNING value",
+            name,
+            minimum,
+        )
+        return int(rows[0][0])
 
     def _select_page(
         self,

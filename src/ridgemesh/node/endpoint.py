@@ -2,13 +2,39 @@
 
 from typing import TYPE_CHECKING
 
-from ridgemesh.node.base import Node
+from ridgemesh.node.base import Node, NodeContext
+from ridgemesh.radio.packet import UPLINK_ADDRESS
 
 if TYPE_CHECKING:
     from ridgemesh.messaging.messenger import Messenger
+    from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
 
 
 class EndpointNode(Node):
     """A handheld, coordinator or outsider. After a call to `messenger`, the driver rereads `get_timer`."""
 
     messenger: "Messenger"
+
+
+def create_messenger(
+    context: NodeContext, network: "PacketNetwork", profile: "NetworkProfile", now_s: float
+) -> "Messenger":
+    # Drivers import this module for every role, and relays must not load SQLite.
+    from ridgemesh.messaging.messenger import Messenger
+    from ridgemesh.messaging.network import MessagingContext
+    from ridgemesh.messaging.store import MessageStore
+
+    ports, membership = context.endpoint, context.membership
+    assert ports is not None, f"role {context.role.name} requires endpoint ports"
+    messaging_context = MessagingContext(
+        identity=context.identity,
+        roster=membership.roster if membership else None,
+        short_address=membership.short_address if membership else UPLINK_ADDRESS,
+        network=network,
+        profile=profile,
+        store=MessageStore(ports.database),
+        random=context.random,
+        get_utc_s=ports.get_utc_s,
+        emit_event=ports.emit_event,
+    )
+    return Messenger(messaging_context, now_s)

@@ -1,0 +1,200 @@
+"""The exchange of envelopes and proofs between roster members."""
+
+from functools import lru_cache, partial
+
+from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.crypto.envelope import EnvelopeCipher
+from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
+from ridgemesh.crypto.proof import compute_message_id, create_proof, get_signed_bytes, parse_proof
+from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.messaging.fragments import AttemptPlanner, ReassemblyTable
+from ridgemesh.messaging.model import Content, OutboxMessage, PendingReason
+from ridgemesh.messaging.network import MessagingContext
+from ridgemesh.messaging.outbox import Outbox
+from ridgemesh.messaging.records import (
+    CREATED_AT_S_MAX,
+    ID_PREFIX_BYTES,
+    ROUND_COUNT,
+    SEQUENCE_COUNT,
+    FragmentRecord,
+    MessageRecord,
+    QueryRecord,
+    ReportRecord,
+    encode_canonical_message,
+    encode_record,
+    parse_message_record,
+    parse_record,
+)
+from ridgemesh.messaging.store import EncodedMessage, VerifiedProof
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+
+ENDPOINT_ROLES = (Role.HANDHELD, Role.COORDINATOR)
+
+_CIPHER_CACHE_SIZE = 1024
+_LATE_PROOF_CANDIDATE_COUNT_MAX = 8
+
+
+class MemberTransfer:
+    """The attempts for one message. `recipient` is None if it was revoked after the submission."""
+
+    timeout_extension_s = 0.0
+
+    def __init__(
+        self,
+        exchange: "MemberExchange",
+        recipient: Member | None,
+        planner: AttemptPlanner,
+        is_emergency: bool,
+    ) -> None:
+        self.destination = recipient.short_address if recipient else UPLINK_ADDRESS
+        self.planner = planner
+        self._exchange = exchange
+        self._recipient = recipient
+        self._is_emergency = is_emergency
+
+    def prepare_attempt(self, now_s: float) -> PendingReason | None:
+        return None if self._recipient else PendingReason.NO_ROUTE
+
+    def create_attempt(self, now_s: float) -> list[Packet]:
+        assert self._recipient is not None
+        return [
+            self._exchange.create_envelope_packet(self._recipient, record, self._is_emergency)
+            for record in self.planner.create_records()
+        ]
+
+
+class MemberExchange:
+    def __init__(self, context: MessagingContext, outbox: Outbox) -> None:
+        self._context = context
+        self._outbox = outbox
+        self._reassemblies = ReassemblyTable(context.profile.reassembly_count_max)
+        self._get_cipher = lru_cache(_CIPHER_CACHE_SIZE)(partial(EnvelopeCipher, context.identity))
+
+    def encode_message(self, recipient: bytes, content: Content, is_emergency: bool) -> EncodedMessage:
+        """Encode a new message. The sequence is random, so that no stored counter can be rolled back."""
+        context = self._context
+        utc_s = context.get_utc_s()
+        created_at_s = min(max(round(utc_s), 0), CREATED_AT_S_MAX)
+        first_sequence = context.random.randrange(SEQUENCE_COUNT)
+        for sequence in range(first_sequence, first_sequence + SEQUENCE_COUNT):
+            record = MessageRecord(created_at_s, sequence % SEQUENCE_COUNT, is_emergency, content)
+            message_id = compute_message_id(
+                context.identity.address, recipient, encode_canonical_message(record)
+            )
+            if context.store.get_outbox_message(message_id) is None:
+                plaintext = encode_record(record)
+                return EncodedMessage(
+                    message_id, parse_message_record(plaintext).content, utc_s, False, plaintext
+                )
+        raise InputError(f"more than {SEQUENCE_COUNT} identical messages to {recipient.hex()} in one second")
+
+    def create_transfer(self, message: OutboxMessage, plaintext: bytes) -> MemberTransfer:
+        round_number = self._context.random.randrange(ROUND_COUNT)
+        planner = AttemptPlanner(
+            message.message_id[:ID_PREFIX_BYTES], plaintext, message.is_emergency, round_number
+        )
+        return MemberTransfer(
+            self, self._context.find_member(message.recipient), planner, message.is_emergency
+        )
+
+    def create_envelope_packet(self, recipient: Member, plaintext: bytes, is_emergency: bool) -> Packet:
+        envelope = self._get_cipher(recipient.public_key).encrypt_envelope(plaintext)
+        return Packet(
+            PacketKind.MESSAGE, self._context.short_address, recipient.short_address, envelope, is_emergency
+        )
+
+    def receive_envelope(self, packet: Packet, now_s: float) -> Packet | None:
+        """Handle a MESSAGE packet and return the reply, if it has one."""
+        roster = self._context.roster
+        sender = roster.get_member(packet.source) if roster else None
+        if sender is None or sender.role not in ENDPOINT_ROLES:
+            raise MalformedPacketError(f"source {packet.source} is not a handheld or coordinator")
+        record = parse_record(self._get_cipher(sender.public_key).decrypt_envelope(packet.payload))
+        if isinstance(record, ReportRecord):
+            self._receive_report(sender, record, now_s)
+            return None
+        if isinstance(record, MessageRecord):
+            message_id = self._save_message(sender, record, b"", now_s)
+            return self._create_proof_packet(sender, message_id, record.variant, record.is_emergency)
+        return self._receive_fragment_or_query(sender, record, packet.is_emergency, now_s)
+
+    def receive_proof(self, payload: bytes, now_s: float) -> None:
+        """Verify `payload` against each unproven message with its reference. A duplicate matches none."""
+        reference, signature = parse_proof(payload)
+        transfers = self._outbox.find_transfers((bytes([reference]), bytes([reference + 1])))
+        if not self._apply_proof([message for message, _ in transfers], signature, now_s):
+            store = self._context.store
+            failures = store.list_unproven_failures(reference, reference + 1, _LATE_PROOF_CANDIDATE_COUNT_MAX)
+            self._apply_proof(failures, signature, now_s)
+
+    def _apply_proof(self, candidates: list[OutboxMessage], signature: bytes, now_s: float) -> bool:
+        for message in candidates:
+            recipient = self._context.find_member(message.recipient)
+            signed_bytes = get_signed_bytes(message.message_id)
+            if recipient and verify_signature(recipient.public_key, signature, signed_bytes):
+                proof = VerifiedProof(signature, signed_bytes, recipient.public_key[KEY_BYTES:])
+                self._outbox.complete_message(message.message_id, proof, now_s)
+                return True
+        return False
+
+    def _receive_report(self, sender: Member, report: ReportRecord, now_s: float) -> None:
+        for message, transfer in self._outbox.find_transfers((report.id_prefix,)):
+            if (
+                message.recipient == sender.address
+                and isinstance(transfer, MemberTransfer)
+                and transfer.planner.is_report_current(report)
+            ):
+                self._outbox.continue_transfer(
+                    message.message_id, transfer.planner.apply_report(report), now_s
+                )
+
+    def _receive_fragment_or_query(
+        self, sender: Member, record: FragmentRecord | QueryRecord, is_emergency: bool, now_s: float
+    ) -> Packet | None:
+        requests_reply = isinstance(record, QueryRecord) or record.requests_report
+        message_id = self._context.store.find_inbox_id(sender.address, record.id_prefix)
+        if message_id is None:
+            if isinstance(record, FragmentRecord):
+                self._reassemblies.add_fragment(sender.short_address, record)
+            message_id = self._save_reassembly(sender, record.id_prefix, now_s)
+            requests_reply |= message_id is not None
+        if not requests_reply:
+            return None
+        if message_id:
+            return self._create_proof_packet(sender, message_id, record.round_number, is_emergency)
+        reassembly = self._reassemblies.get_reassembly(sender.short_address, record.id_prefix)
+        report = ReportRecord(
+            record.id_prefix, record.round_number, reassembly.received_mask if reassembly else 0
+        )
+        return self.create_envelope_packet(sender, encode_record(report), is_emergency)
+
+    def _save_reassembly(self, sender: Member, id_prefix: bytes, now_s: float) -> bytes | None:
+        """Save the message if it is complete. After a `StorageError`, the next query tries again."""
+        reassembly = self._reassemblies.get_reassembly(sender.short_address, id_prefix)
+        plaintext = reassembly.join_fragments() if reassembly else None
+        if plaintext is None:
+            return None
+        message_id = self._save_message(sender, parse_message_record(plaintext), id_prefix, now_s)
+        self._reassemblies.remove_reassembly(sender.short_address, id_prefix)
+        return message_id
+
+    def _save_message(self, sender: Member, record: MessageRecord, id_prefix: bytes, now_s: float) -> bytes:
+        context = self._context
+        message_id = compute_message_id(
+            sender.address, context.identity.address, encode_canonical_message(record)
+        )
+        if not message_id.startswith(id_prefix):
+            raise MalformedPacketError(f"fragments with {id_prefix=} form message {message_id.hex()}")
+        if context.accept_message(
+            message_id, sender.address, record.content, record.created_at_s, record.is_emergency
+        ):
+            self._outbox.record_contact(sender.address, now_s)
+        return message_id
+
+    def _create_proof_packet(
+        self, sender: Member, message_id: bytes, variant: int, is_emergency: bool
+    ) -> Packet:
+        proof = create_proof(self._context.identity, message_id, variant)
+        return Packet(
+            PacketKind.PROOF, self._context.short_address, sender.short_address, proof, is_emergency
+        )

@@ -1,0 +1,192 @@
+"""An endpoint's messaging interface: submission, and the dispatch of received packets."""
+
+import math
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
+from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.messaging.members import ENDPOINT_ROLES, MemberExchange
+from ridgemesh.messaging.model import (
+    DEFAULT_EXPIRY_S,
+    TEXT_BYTES_MAX,
+    Content,
+    Location,
+    OutboxMessage,
+    PendingReason,
+)
+from ridgemesh.messaging.network import POLL_INTERVAL_S, MessagingContext
+from ridgemesh.messaging.outbox import Outbox
+from ridgemesh.messaging.outsiders import OutsiderExchange
+from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.payloads import InboundData, InboundProof, PathResponse, Payload, Refusal
+
+EXPIRY_S_MAX = 366 * 86_400
+IDEMPOTENCY_KEY_BYTES_MAX = 256
+
+_REPLY_COUNT_MAX = 256
+_REPLY_LIFETIME_S = 60.0
+
+
+class Messenger:
+    """Construction resumes every pending message in the store. Attempts start from `handle_timer`."""
+
+    def __init__(self, context: MessagingContext, now_s: float) -> None:
+        self.store = context.store
+        self._context = context
+        self._outbox = Outbox(context, now_s)
+        self._members = MemberExchange(context, self._outbox)
+        self._outsiders = OutsiderExchange(context, self._outbox, self._send_reply)
+        self._reply_deadlines_s: dict[Packet, float] = {}  # Replies that the network has not accepted.
+        self._reply_timer_s = math.inf
+        self._rejected_count = 0
+        self._storage_error_count = 0
+        self._last_storage_error: str | None = None
+        for message, is_lxmf, plaintext in self.store.list_pending_messages():
+            # A clock that was set back does not extend the lifetime beyond its original length.
+            lifetime_s = message.expires_at_s - max(context.get_utc_s(), message.created_at_s)
+            transfer = self._get_exchange(is_lxmf).create_transfer(message, plaintext)
+            self._outbox.add_message(message, transfer, lifetime_s, now_s)
+
+    def send_message(
+        self,
+        recipient: bytes,
+        content: Content,
+        now_s: float,
+        *,
+        expiry_s: float = DEFAULT_EXPIRY_S,
+        is_emergency: bool = False,
+        idempotency_key: str | None = None,
+    ) -> OutboxMessage:
+        """Save a message for the 16-byte address `recipient` and return it after the commit.
+
+        A call that repeats `idempotency_key` returns the first call's message in its current state.
+        Raises `InputError` for an invalid argument, and `StorageError` if the message was not saved.
+        """
+        is_lxmf = self._validate_recipient(recipient)
+        if not isinstance(content, Location):
+            _validate_text("text", content, TEXT_BYTES_MAX)
+        if not 0 < expiry_s <= EXPIRY_S_MAX:
+            raise InputError(f"{expiry_s=} must be above 0 and at most {EXPIRY_S_MAX}")
+        exchange = self._get_exchange(is_lxmf)
+        encoded = exchange.encode_message(recipient, content, is_emergency)
+        if idempotency_key is not None:
+            _validate_text("idempotency_key", idempotency_key, IDEMPOTENCY_KEY_BYTES_MAX)
+            if previous := self.store.find_by_idempotency_key(idempotency_key):
+                request = recipient, encoded.content, is_emergency
+                if request != (previous.recipient, previous.content, previous.is_emergency):
+                    raise InputError(f"{idempotency_key=} was already used for a different message")
+                return previous
+        expires_at_s = encoded.created_at_s + expiry_s
+        message = self.store.add_outbox_message(
+            encoded, recipient, expires_at_s, is_emergency, idempotency_key
+        )
+        self._outbox.add_message(
+            message, exchange.create_transfer(message, encoded.plaintext), expiry_s, now_s
+        )
+        return message
+
+    def get_pending_reason(self, message_id: bytes) -> PendingReason | None:
+        """Return why the message is still pending, or None if it is not."""
+        return self._outbox.get_pending_reason(message_id)
+
+    def receive_member_packet(self, packet: Packet, now_s: float) -> None:
+        """Handle a MESSAGE or PROOF packet."""
+        with self._count_errors():
+            if packet.kind == PacketKind.PROOF:
+                self._members.receive_proof(packet.payload, now_s)
+            elif reply := self._members.receive_envelope(packet, now_s):
+                self._send_reply(reply, now_s)
+
+    def receive_payload(self, payload: Payload, now_s: float) -> None:
+        """Handle LXMF traffic or a gateway's answer. Other payload types are ignored."""
+        with self._count_errors():
+            match payload:
+                case InboundData(body):
+                    self._outsiders.receive_data(body, now_s)
+                case InboundProof(hash_prefix, signature):
+                    self._outsiders.receive_proof(hash_prefix, signature, now_s)
+                case PathResponse(public_key):
+                    self._outsiders.receive_key(public_key, None, 0, now_s)
+                case Refusal(_, retry_after_s, prefix):
+                    self._outbox.handle_refusal(prefix, retry_after_s, now_s)
+                    self._outsiders.keys.handle_refusal(prefix, retry_after_s, now_s)
+
+    def is_key_requested(self, address: bytes) -> bool:
+        return self._outsiders.keys.is_requested(address)
+
+    def receive_announced_key(
+        self, public_key: bytes, ratchet: bytes | None, emitted_at_s: int, now_s: float
+    ) -> None:
+        """Handle the contents of a verified announce."""
+        with self._count_errors():
+            self._outsiders.receive_key(public_key, ratchet, emitted_at_s, now_s)
+
+    def get_timer(self) -> float:
+        return min(self._outbox.get_timer(), self._outsiders.get_timer(), self._reply_timer_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s >= self._reply_timer_s:
+            self._reply_deadlines_s = {
+                packet: deadline_s
+                for packet, deadline_s in self._reply_deadlines_s.items()
+                if now_s < deadline_s and not self._offer_reply(packet, now_s)
+            }
+            self._reply_timer_s = now_s + POLL_INTERVAL_S if self._reply_deadlines_s else math.inf
+        self._outsiders.handle_timer(now_s)
+        self._outbox.handle_timer(now_s)
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        return self._outbox.get_status(now_s) | {
+            "rejected_packets": self._rejected_count,
+            "storage_errors": self._storage_error_count,
+            "last_storage_error": self._last_storage_error,
+        }
+
+    def _get_exchange(self, is_lxmf: bool) -> MemberExchange | OutsiderExchange:
+        return self._outsiders if is_lxmf else self._members
+
+    def _validate_recipient(self, recipient: bytes) -> bool:
+        """Return whether `recipient` requires LXMF, or raise `InputError` if it cannot be written to."""
+        if len(recipient) != ADDRESS_BYTES:
+            raise InputError(f"recipient address has {len(recipient)} bytes, expected {ADDRESS_BYTES}")
+        if recipient == self._context.identity.address:
+            raise InputError(f"recipient {recipient.hex()} is this node's own address")
+        member = self._context.find_member(recipient)
+        if member and member.role not in ENDPOINT_ROLES:
+            raise InputError(
+                f"recipient {member.call_sign!r} is a {member.role.name.lower()} and has no inbox"
+            )
+        if member is None and self._context.is_revoked(recipient):
+            raise InputError(f"recipient {recipient.hex()} is revoked")
+        return member is None
+
+    def _send_reply(self, packet: Packet, now_s: float) -> None:
+        if not self._offer_reply(packet, now_s) and len(self._reply_deadlines_s) < _REPLY_COUNT_MAX:
+            self._reply_deadlines_s[packet] = now_s + _REPLY_LIFETIME_S
+            self._reply_timer_s = min(self._reply_timer_s, now_s + POLL_INTERVAL_S)
+
+    def _offer_reply(self, packet: Packet, now_s: float) -> bool:
+        network = self._context.network
+        return network.can_reach(packet.destination, now_s) and network.send_packet(packet, now_s)
+
+    @contextmanager
+    def _count_errors(self) -> Iterator[None]:
+        """Drop a packet that is invalid or cannot be saved. It gets no proof, so its sender retries."""
+        try:
+            yield
+        except MalformedPacketError:
+            self._rejected_count += 1
+        except StorageError as error:
+            self._storage_error_count += 1
+            self._last_storage_error = str(error)
+
+
+def _validate_text(name: str, text: str, size_bytes_max: int) -> None:
+    try:
+        size_bytes = len(text.encode())
+    except UnicodeEncodeError as error:
+        raise InputError(f"{name} has an unpaired surrogate at index {error.start}") from error
+    if size_bytes > size_bytes_max:
+        raise InputError(f"{name} has {size_bytes} bytes, exceeding the limit of {size_bytes_max}")

@@ -1,0 +1,101 @@
+"""What the messaging layer requires of the network below it."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property
+from random import Random
+from typing import Protocol
+
+from ridgemesh.crypto.identity import Identity
+from ridgemesh.crypto.roster import Member, Roster
+from ridgemesh.messaging.model import Content, EventKind, InboxMessage, MessageEvent
+from ridgemesh.messaging.store import MessageStore
+from ridgemesh.radio.packet import Packet
+
+POLL_INTERVAL_S = 1.0
+
+
+class PacketNetwork(Protocol):
+    """Best-effort packet delivery: the radio network, or a backbone endpoint's uplink."""
+
+    def can_reach(self, destination: int, now_s: float) -> bool: ...
+
+    def send_packet(self, packet: Packet, now_s: float) -> bool:
+        """Return False if `packet` was not accepted."""
+
+    def is_queued(self, packet: Packet) -> bool: ...
+
+    def cancel_packet(self, packet: Packet) -> None: ...
+
+
+@dataclass(frozen=True, slots=True)
+class NetworkProfile:
+    """Limits that depend on the kind of network. Windows count messages in flight."""
+
+    window_min: int
+    window_initial: int
+    window_max: int
+    probe_window: int  # Recipients that stopped answering use this window instead.
+    emergency_window: int
+    reassembly_count_max: int
+    unverified_count_max: int  # LXMF messages held until their senders' keys arrive.
+    lookup_timeout_s: float
+    is_lookup_free: bool  # A key lookup uses no airtime.
+
+
+RADIO_PROFILE = NetworkProfile(
+    window_min=4,
+    window_initial=4,
+    window_max=4,
+    probe_window=2,
+    emergency_window=8,
+    reassembly_count_max=32,
+    unverified_count_max=4,
+    lookup_timeout_s=28,  # Radio duplicate filters suppress an identical packet for 25 s.
+    is_lookup_free=False,
+)
+BACKBONE_PROFILE = NetworkProfile(
+    window_min=12,
+    window_initial=24,
+    window_max=96,
+    probe_window=48,
+    emergency_window=64,
+    reassembly_count_max=512,
+    unverified_count_max=256,
+    lookup_timeout_s=4,
+    is_lookup_free=True,
+)
+
+
+@dataclass(frozen=True)
+class MessagingContext:
+    """One endpoint's credentials and ports. An outsider has no `roster` and `short_address` 0."""
+
+    identity: Identity
+    roster: Roster | None
+    short_address: int
+    network: PacketNetwork
+    profile: NetworkProfile
+    store: MessageStore
+    random: Random
+    get_utc_s: Callable[[], float]
+    emit_event: Callable[[MessageEvent], None]
+
+    def find_member(self, address: bytes) -> Member | None:
+        return self.roster.find_member(address) if self.roster else None
+
+    def is_revoked(self, address: bytes) -> bool:
+        return address in self._revoked_addresses
+
+    @cached_property
+    def _revoked_addresses(self) -> frozenset[bytes]:
+        return frozenset(member.address for member in self.roster or () if member.is_revoked)
+
+    def accept_message(
+        self, message_id: bytes, sender: bytes, content: Content, created_at_s: float, is_emergency: bool
+    ) -> bool:
+        """Save and show an authenticated message, which may then be proven. Return False for a duplicate."""
+        message = InboxMessage(0, message_id, sender, content, created_at_s, self.get_utc_s(), is_emergency)
+        if saved_message := self.store.add_inbox_message(message):
+            self.emit_event(MessageEvent(EventKind.SHOWN, saved_message))
+        return saved_message is not None

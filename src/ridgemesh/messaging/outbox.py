@@ -1,0 +1,338 @@
+"""Every state transition of a submitted message.
+
+    waiting -> transmitting -> awaiting proof -> delivered or received
+       ^                             |
+       +--------- timeout -----------+           any of the three -> failed, at expiry
+
+Only `pending` and the final states are stored, so every pending message is waiting after a restart.
+
+Messages with the same recipient and priority form a flow, which has one backoff. Three windows bound the
+messages in flight: emergency, routine, and probe for flows that stopped answering. An unreachable
+recipient therefore costs one attempt per backoff interval, and delays no other recipient for long.
+"""
+
+import heapq
+import math
+from collections import Counter, deque
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from typing import Any, Protocol
+
+from ridgemesh.core.errors import StorageError
+from ridgemesh.messaging.congestion import CongestionController
+from ridgemesh.messaging.model import EventKind, MessageEvent, OutboxMessage, PendingReason
+from ridgemesh.messaging.network import POLL_INTERVAL_S, MessagingContext
+from ridgemesh.messaging.store import VerifiedProof
+from ridgemesh.radio.packet import Packet
+
+FLOW_WINDOW = 3
+PROBE_TIMEOUT_COUNT = 2  # A flow moves to the probe window after this many consecutive timeouts.
+
+_STORAGE_RETRY_S = 5.0
+_DRAIN_JITTER_MAX_S = 20.0
+_DRAIN_JITTER_SHARE = 0.1  # Of the outage's duration.
+# A burst is usually submitted in roster order, which would aim a whole window at one gateway.
+_SHUFFLE_INTERVAL_S = 60.0
+
+
+class Transfer(Protocol):
+    """The envelope-specific part of sending one message."""
+
+    destination: int
+    timeout_extension_s: float
+
+    def prepare_attempt(self, now_s: float) -> PendingReason | None:
+        """Return what prevents an attempt, after starting any work that removes it, or None."""
+
+    def create_attempt(self, now_s: float) -> list[Packet]: ...
+
+
+class _Window(Enum):
+    EMERGENCY = auto()
+    ROUTINE = auto()
+    PROBE = auto()
+
+
+@dataclass(slots=True, eq=False)
+class _Entry:
+    message: OutboxMessage
+    transfer: Transfer
+    flow: "_Flow"
+    dispatch_order: float
+    window: _Window | None = None  # None while waiting.
+    unsent_packets: list[Packet] = field(default_factory=list)
+    queued_packets: list[Packet] = field(default_factory=list)
+    deadline_s: float = math.inf  # In flight: the next poll of the queue, or the timeout.
+    first_sent_at_s: float | None = None
+    timeout_count: int = 0
+    flow_timeout_count: int = 0  # The flow's count when the attempt started.
+
+
+@dataclass(slots=True, eq=False)
+class _Flow:
+    recipient: bytes
+    is_emergency: bool
+    waiting: deque[_Entry] = field(default_factory=deque)
+    in_flight_count: int = 0
+    timeout_count: int = 0
+    resume_at_s: float = -math.inf
+    reason: PendingReason = PendingReason.QUEUED
+    unreachable_since_s: float | None = None
+
+    @property
+    def window(self) -> _Window:
+        if self.is_emergency:
+            return _Window.EMERGENCY
+        return _Window.PROBE if self.timeout_count >= PROBE_TIMEOUT_COUNT else _Window.ROUTINE
+
+    @property
+    def can_start_attempt(self) -> bool:
+        in_flight_max = 1 if self.window is _Window.PROBE else FLOW_WINDOW
+        return bool(self.waiting) and self.in_flight_count < in_flight_max
+
+    def defer_attempts(self, reason: PendingReason, resume_at_s: float) -> None:
+        if resume_at_s >= self.resume_at_s:
+            self.reason, self.resume_at_s = reason, resume_at_s
+
+
+class Outbox:
+    """Schedules attempts for the pending messages until each has a proof or expires."""
+
+    def __init__(self, context: MessagingContext, now_s: float) -> None:
+        self._context = context
+        self._congestion = CongestionController(context.profile, context.random, now_s)
+        self._entries: dict[bytes, _Entry] = {}
+        self._in_flight: dict[bytes, _Entry] = {}
+        self._flows: dict[tuple[bytes, bool], _Flow] = {}
+        self._window_usage: Counter[_Window] = Counter()
+        self._expiry_heap: list[tuple[float, bytes]] = []
+        self._timer_s = self._dispatch_at_s = math.inf
+        self._attempt_count = self._timeout_count = 0
+
+    def add_message(
+        self, message: OutboxMessage, transfer: Transfer, lifetime_s: float, now_s: float
+    ) -> None:
+        """Schedule the saved `message`, which fails after `lifetime_s`."""
+        flow_key = message.recipient, message.is_emergency
+        flow = self._flows.setdefault(flow_key, _Flow(*flow_key))
+        entry = _Entry(message, transfer, flow, now_s + self._context.random.uniform(0, _SHUFFLE_INTERVAL_S))
+        self._entries[message.message_id] = entry
+        flow.waiting.append(entry)
+        heapq.heappush(self._expiry_heap, (now_s + lifetime_s, message.message_id))
+        self.request_dispatch(now_s)
+
+    def find_transfers(self, id_prefixes: tuple[bytes, ...]) -> list[tuple[OutboxMessage, Transfer]]:
+        """Return the pending messages whose ids start with one of `id_prefixes`, those in flight first."""
+        entries = [entry for key, entry in self._entries.items() if key.startswith(id_prefixes)]
+        entries.sort(key=lambda entry: entry.window is None)
+        return [(entry.message, entry.transfer) for entry in entries]
+
+    def complete_message(self, message_id: bytes, proof: VerifiedProof, now_s: float) -> None:
+        """Store `proof` and report the outcome, unless the message has expired."""
+        self._expire_messages(now_s)
+        message = self._context.store.save_proof(message_id, proof, self._context.get_utc_s())
+        if entry := self._entries.get(message_id):
+            # After several timeouts, the elapsed time measures an outage and not queueing.
+            is_sample = entry.timeout_count <= PROBE_TIMEOUT_COUNT and not message.is_emergency
+            if is_sample and entry.first_sent_at_s is not None:
+                is_window_limited = not self._has_room(_Window.ROUTINE)
+                self._congestion.record_proof(now_s - entry.first_sent_at_s, is_window_limited, now_s)
+            self._remove_entry(entry, now_s)
+            self._context.emit_event(MessageEvent(EventKind(message.status), message))
+        self.record_contact(message.recipient, now_s)
+
+    def continue_transfer(self, message_id: bytes, has_progressed: bool, now_s: float) -> None:
+        """Start the next attempt without a timeout, because the recipient reported what it lacks."""
+        entry = self._entries[message_id]
+        entry.first_sent_at_s = None
+        entry.unsent_packets.clear()
+        if has_progressed:
+            entry.timeout_count = entry.flow.timeout_count = 0
+        self._detach_entry(entry, now_s)
+        entry.flow.waiting.appendleft(entry)
+        entry.flow.resume_at_s = now_s
+
+    def record_contact(self, address: bytes, now_s: float) -> None:
+        """End the backoff for `address`, which has just been shown to be reachable."""
+        for is_emergency in False, True:
+            if flow := self._flows.get((address, is_emergency)):
+                flow.timeout_count = 0
+                if flow.reason is not PendingReason.REFUSED:
+                    flow.resume_at_s = now_s
+                self.request_dispatch(now_s)
+
+    def handle_refusal(self, address_prefix: bytes, retry_after_s: float, now_s: float) -> None:
+        """Suspend routine flows to `address_prefix`. Emergencies continue: gateways reserve room for them."""
+        for flow in self._flows.values():
+            if flow.recipient.startswith(address_prefix) and not flow.is_emergency:
+                delay_s = retry_after_s * self._context.random.uniform(1, 1.1)
+                flow.defer_attempts(PendingReason.REFUSED, now_s + delay_s)
+
+    def request_dispatch(self, now_s: float) -> None:
+        self._dispatch_at_s = now_s
+        self._timer_s = min(self._timer_s, now_s)
+
+    def get_pending_reason(self, message_id: bytes) -> PendingReason | None:
+        entry = self._entries.get(message_id)
+        if entry is None:
+            return None
+        if entry.window is None or entry.flow.reason is PendingReason.REFUSED:
+            return entry.flow.reason
+        return PendingReason.TRANSMITTING if entry.queued_packets else PendingReason.AWAITING_PROOF
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        return {
+            "pending": len(self._entries),
+            "pending_reasons": dict(Counter(str(self.get_pending_reason(key)) for key in self._entries)),
+            "in_flight": len(self._in_flight),
+            "window": self._congestion.window,
+            "retry_timeout_s": round(self._congestion.get_timeout_s(now_s), 1),
+            "attempts": self._attempt_count,
+            "timeouts": self._timeout_count,
+        }
+
+    def get_timer(self) -> float:
+        return self._timer_s
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s < self._timer_s:
+            return
+        self._expire_messages(now_s)
+        for entry in [entry for entry in self._in_flight.values() if entry.deadline_s <= now_s]:
+            if entry.queued_packets:
+                self._transmit_packets(entry, now_s)
+            else:
+                self._handle_timeout(entry, now_s)
+        if self._dispatch_at_s <= now_s:
+            self._dispatch_flows(now_s)
+        self._timer_s = min(
+            self._dispatch_at_s,
+            self._expiry_heap[0][0] if self._expiry_heap else math.inf,
+            *(entry.deadline_s for entry in self._in_flight.values()),
+        )
+
+    def _dispatch_flows(self, now_s: float) -> None:
+        flows = [flow for flow in self._flows.values() if flow.waiting and flow.resume_at_s <= now_s]
+        flows.sort(key=lambda flow: (not flow.is_emergency, flow.waiting[0].dispatch_order))
+        for flow in flows:
+            flow.reason = PendingReason.QUEUED
+        while flows:  # Round robin: one attempt per flow in each pass.
+            flows = [flow for flow in flows if self._start_attempt(flow, now_s)]
+        resume_times_s = (flow.resume_at_s for flow in self._flows.values() if flow.resume_at_s > now_s)
+        self._dispatch_at_s = min(resume_times_s, default=math.inf)
+
+    def _has_room(self, window: _Window) -> bool:
+        if window is _Window.ROUTINE:
+            return self._window_usage[window] < self._congestion.window
+        profile = self._context.profile
+        size = profile.probe_window if window is _Window.PROBE else profile.emergency_window
+        return self._window_usage[window] < size
+
+    def _start_attempt(self, flow: _Flow, now_s: float) -> bool:
+        """Move the first waiting entry of `flow` into flight if possible. Return whether it moved."""
+        if not (flow.can_start_attempt and self._has_room(flow.window) and self._check_route(flow, now_s)):
+            return False
+        entry = flow.waiting[0]
+        try:
+            if reason := entry.transfer.prepare_attempt(now_s):
+                flow.defer_attempts(reason, now_s + POLL_INTERVAL_S)
+                return False
+            entry.unsent_packets = entry.unsent_packets or entry.transfer.create_attempt(now_s)
+        except StorageError:
+            flow.defer_attempts(PendingReason.STORAGE_FAILED, now_s + _STORAGE_RETRY_S)
+            return False
+        flow.waiting.popleft()
+        flow.in_flight_count += 1
+        entry.window, entry.flow_timeout_count = flow.window, flow.timeout_count
+        self._window_usage[flow.window] += 1
+        self._in_flight[entry.message.message_id] = entry
+        self._transmit_packets(entry, now_s)
+        is_in_flight = entry.message.message_id in self._in_flight
+        self._attempt_count += is_in_flight
+        return is_in_flight
+
+    def _check_route(self, flow: _Flow, now_s: float) -> bool:
+        """Return whether `flow` may use the network now, and defer it otherwise."""
+        if not self._context.network.can_reach(flow.waiting[0].transfer.destination, now_s):
+            if flow.unreachable_since_s is None:
+                flow.unreachable_since_s = now_s
+            flow.defer_attempts(PendingReason.NO_ROUTE, now_s + POLL_INTERVAL_S)
+            return False
+        if flow.unreachable_since_s is None:
+            return True
+        outage_s = now_s - flow.unreachable_since_s
+        flow.unreachable_since_s, flow.timeout_count = None, 0
+        if flow.is_emergency:
+            return True
+        # All endpoints of a partition regain their route at the same time.
+        jitter_s = min(outage_s * _DRAIN_JITTER_SHARE, _DRAIN_JITTER_MAX_S)
+        flow.defer_attempts(PendingReason.QUEUED, now_s + self._context.random.uniform(0, jitter_s))
+        return flow.resume_at_s <= now_s
+
+    def _transmit_packets(self, entry: _Entry, now_s: float) -> None:
+        """Queue the rest of the attempt, and start its timeout once all of it has left the queue."""
+        network = self._context.network
+        while entry.unsent_packets and network.send_packet(entry.unsent_packets[0], now_s):
+            entry.queued_packets.append(entry.unsent_packets.pop(0))
+        entry.queued_packets = list(filter(network.is_queued, entry.queued_packets))
+        if entry.queued_packets:
+            entry.deadline_s = now_s + POLL_INTERVAL_S
+        elif entry.unsent_packets:
+            self._detach_entry(entry, now_s)
+            entry.flow.waiting.appendleft(entry)
+            entry.flow.defer_attempts(PendingReason.QUEUED, now_s + POLL_INTERVAL_S)
+        else:
+            if entry.first_sent_at_s is None:
+                entry.first_sent_at_s = now_s
+            timeout_s = self._congestion.draw_timeout_s(entry.message.is_emergency, now_s)
+            entry.deadline_s = now_s + timeout_s + entry.transfer.timeout_extension_s
+
+    def _handle_timeout(self, entry: _Entry, now_s: float) -> None:
+        flow = entry.flow
+        self._timeout_count += 1
+        if entry.window is _Window.ROUTINE and not entry.timeout_count:
+            self._congestion.record_timeout()
+        self._detach_entry(entry, now_s)
+        entry.timeout_count += 1
+        if flow.timeout_count == entry.flow_timeout_count:  # Concurrent attempts count once.
+            flow.timeout_count += 1
+        if entry.timeout_count <= PROBE_TIMEOUT_COUNT:
+            flow.waiting.appendleft(entry)
+        else:  # A message that is never proven must not block later ones.
+            entry.dispatch_order = now_s + _SHUFFLE_INTERVAL_S
+            flow.waiting.append(entry)
+        backoff_s = self._congestion.draw_backoff_s(flow.timeout_count, flow.is_emergency)
+        flow.defer_attempts(PendingReason.RETRY_BACKOFF, now_s + backoff_s)
+
+    def _expire_messages(self, now_s: float) -> None:
+        heap = self._expiry_heap
+        while heap and (heap[0][0] <= now_s or heap[0][1] not in self._entries):
+            _, message_id = heapq.heappop(heap)
+            if entry := self._entries.get(message_id):
+                try:
+                    message = self._context.store.mark_failed(message_id)
+                except StorageError:
+                    heapq.heappush(heap, (now_s + _STORAGE_RETRY_S, message_id))
+                    continue
+                self._remove_entry(entry, now_s)
+                self._context.emit_event(MessageEvent(EventKind(message.status), message))
+
+    def _detach_entry(self, entry: _Entry, now_s: float) -> None:
+        """Take `entry` out of its flow's queue, or out of flight."""
+        if entry.window is None:
+            entry.flow.waiting.remove(entry)
+        else:
+            self._window_usage[entry.window] -= 1
+            entry.window = None
+            entry.flow.in_flight_count -= 1
+            del self._in_flight[entry.message.message_id]
+        while entry.queued_packets:
+            self._context.network.cancel_packet(entry.queued_packets.pop())
+        self.request_dispatch(now_s)
+
+    def _remove_entry(self, entry: _Entry, now_s: float) -> None:
+        flow = entry.flow
+        self._detach_entry(entry, now_s)
+        del self._entries[entry.message.message_id]
+        if not flow.waiting and not flow.in_flight_count:
+            del self._flows[flow.recipient, flow.is_emergency]

@@ -1,0 +1,172 @@
+"""A coordinator or an outsider: an endpoint with its own connection to a hub."""
+
+from contextlib import suppress
+from typing import Any
+
+from ridgemesh.backbone.announce import parse_announce
+from ridgemesh.backbone.framing import FrameSplitter
+from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec, Stamp
+from ridgemesh.backbone.packet import (
+    PATH_REQUEST_ADDRESS,
+    BackbonePacket,
+    Context,
+    DestinationType,
+    PacketType,
+    create_path_request,
+    create_proof,
+    parse_packet,
+)
+from ridgemesh.backbone.session import UplinkSession
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.identity import SIGNATURE_BYTES
+from ridgemesh.messaging.network import BACKBONE_PROFILE
+from ridgemesh.node.base import NodeContext
+from ridgemesh.node.endpoint import EndpointNode, create_messenger
+from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.payloads import (
+    InboundData,
+    InboundProof,
+    OutboundData,
+    OutboundProof,
+    PathRequest,
+    parse_payload,
+)
+
+PATH_RESPONSE_INTERVAL_S = 5.0
+
+_ORIGIN_SESSION_COUNT_MAX = 4096
+
+
+class BackboneEndpointNode(EndpointNode):
+    """It is its messenger's `PacketNetwork`, and translates packets to and from the backbone."""
+
+    def __init__(self, context: NodeContext, now_s: float) -> None:
+        assert context.uplink is not None and context.endpoint is not None
+        membership = context.membership
+        self._context = context
+        self._address = context.identity.address
+        self._splitter = FrameSplitter()
+        self._codec = (
+            MemberPacketCodec(membership.district_key, membership.short_address, context.random)
+            if membership
+            else None
+        )
+        self._highest_counters: dict[tuple[int, int], int] = {}
+        self._next_path_response_s = now_s
+        self.messenger = create_messenger(context, self, BACKBONE_PROFILE, now_s)
+        self._session = UplinkSession(
+            identity=context.identity,
+            uplink=context.uplink,
+            random=context.random,
+            handle_ready=lambda is_tunnel_restored, now_s: None,  # The outbox polls `can_reach`.
+            get_emission_time_s=context.endpoint.get_utc_s,
+            now_s=now_s,
+        )
+
+    def handle_uplink_connected(self, now_s: float) -> None:
+        self._splitter.reset()
+        self._session.handle_connected(now_s)
+
+    def handle_uplink_closed(self, now_s: float) -> None:
+        self._session.handle_closed(now_s)
+
+    def receive_uplink_bytes(self, data: bytes, now_s: float) -> None:
+        self._session.record_activity(now_s)
+        for packet_bytes in self._splitter.split_packets(data):
+            with suppress(MalformedPacketError):
+                self._receive_packet(parse_packet(packet_bytes), now_s)
+
+    def get_timer(self) -> float:
+        return min(self._session.get_timer(), self.messenger.get_timer())
+
+    def handle_timer(self, now_s: float) -> None:
+        self._session.handle_timer(now_s)
+        self.messenger.handle_timer(now_s)
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        return {
+            "role": self._context.role.name.lower(),
+            "address": self._address.hex(),
+            "uplink": self._session.get_status(),
+            "messages": self.messenger.get_status(now_s),
+        }
+
+    def can_reach(self, destination: int, now_s: float) -> bool:
+        return self._session.is_ready
+
+    def send_packet(self, packet: Packet, now_s: float) -> bool:
+        return self._session.send_packet(self._translate_packet(packet, now_s))
+
+    def is_queued(self, packet: Packet) -> bool:
+        return False
+
+    def cancel_packet(self, packet: Packet) -> None:
+        """Do nothing: a packet is written to the connection at once."""
+
+    def _translate_packet(self, packet: Packet, now_s: float) -> BackbonePacket:
+        if packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF):
+            assert self._context.membership is not None and self._codec is not None
+            recipient = self._context.membership.roster.get_member(packet.destination)
+            assert recipient is not None
+            is_proof = packet.kind == PacketKind.PROOF
+            member_packet = MemberPacket(is_proof, packet.source, packet.payload, packet.is_emergency)
+            body = self._codec.encode_packet(recipient.address, member_packet, now_s)
+            return BackbonePacket(PacketType.DATA, recipient.address, body)
+        match parse_payload(packet):
+            case PathRequest(address):
+                return create_path_request(address, self._context.random)
+            case OutboundData(address, body):
+                return BackbonePacket(PacketType.DATA, address, body)
+            case OutboundProof(truncated_hash, signature):
+                return create_proof(truncated_hash, signature)
+        raise AssertionError(f"packet kind {packet.kind.name} has no backbone form")
+
+    def _receive_packet(self, packet: BackbonePacket, now_s: float) -> None:
+        if packet.packet_type == PacketType.ANNOUNCE:
+            self._receive_announce(packet, now_s)
+        elif packet.destination == PATH_REQUEST_ADDRESS:
+            is_due = packet.body.startswith(self._address) and now_s >= self._next_path_response_s
+            if is_due and self._session.announce_self(now_s, is_path_response=True):
+                self._next_path_response_s = now_s + PATH_RESPONSE_INTERVAL_S
+        elif packet.destination_type != DestinationType.SINGLE or packet.context != Context.NONE:
+            return
+        elif packet.packet_type == PacketType.PROOF:
+            self.messenger.receive_payload(
+                InboundProof(packet.destination, packet.body[-SIGNATURE_BYTES:]), now_s
+            )
+        elif packet.packet_type == PacketType.DATA and packet.destination == self._address:
+            self._receive_data(packet.body, now_s)
+
+    def _receive_announce(self, packet: BackbonePacket, now_s: float) -> None:
+        if packet.destination == self._address:
+            self._session.receive_own_announce(packet, now_s)
+        elif self.messenger.is_key_requested(packet.destination):
+            announce = parse_announce(packet)
+            self.messenger.receive_announced_key(
+                announce.public_key, announce.ratchet, announce.emission_time_s, now_s
+            )
+
+    def _receive_data(self, body: bytes, now_s: float) -> None:
+        codec, membership = self._codec, self._context.membership
+        if codec and membership and (decoded := codec.decode_packet(self._address, body)):
+            content, stamp = decoded
+            if self._accept_stamp(stamp):
+                kind = PacketKind.PROOF if content.is_proof else PacketKind.MESSAGE
+                packet = Packet(
+                    kind, content.source, membership.short_address, content.payload, content.is_emergency
+                )
+                self.messenger.receive_member_packet(packet, now_s)
+        elif codec and (answer := codec.answer_challenge(self._address, body, now_s)):
+            self._session.send_packet(BackbonePacket(PacketType.DATA, *answer))
+        else:
+            self.messenger.receive_payload(InboundData(body), now_s)
+
+    def _accept_stamp(self, stamp: Stamp) -> bool:
+        """Reject a replayed packet, whose proof would carry a fresh district tag and so use airtime."""
+        counters, key = self._highest_counters, (stamp.origin, stamp.session_id)
+        if stamp.counter <= counters.get(key, -1):
+            return False
+        if counters.pop(key, None) is None and len(counters) >= _ORIGIN_SESSION_COUNT_MAX:
+            del counters[next(iter(counters))]
+        counters[key] = stamp.counter
+        return True

@@ -1,0 +1,62 @@
+"""A member's endpoint on the radio network."""
+
+from contextlib import suppress
+from typing import Any
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.messaging.network import RADIO_PROFILE
+from ridgemesh.node.base import NodeContext
+from ridgemesh.node.endpoint import EndpointNode, create_messenger
+from ridgemesh.node.relay import RadioNode
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.payloads import AnnounceRequest, create_outbound_packet, parse_payload, sign_announce
+
+# The radio field has 32 bits. The margin leaves room to count on from a clock set far ahead.
+_EMISSION_CLOCK_MAX_S = 2**32 - 2**24
+
+
+class HandheldNode(RadioNode, EndpointNode):
+    def __init__(self, context: NodeContext, now_s: float) -> None:
+        assert context.membership is not None and context.endpoint is not None
+        super().__init__(context, Arena(context.state_budget_bytes), self._receive_packet, now_s)
+        self.messenger = create_messenger(context, self.radio, RADIO_PROFILE, now_s)
+        self._identity = context.identity
+        self._short_address = context.membership.short_address
+        self._get_utc_s = context.endpoint.get_utc_s
+        self._emission_time_s = 0
+        self._announce_reply: Packet | None = None
+
+    def get_timer(self) -> float:
+        return min(super().get_timer(), self.messenger.get_timer())
+
+    def handle_timer(self, now_s: float) -> None:
+        self.messenger.handle_timer(now_s)
+        super().handle_timer(now_s)
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        return super().get_status(now_s) | {"messages": self.messenger.get_status(now_s)}
+
+    def _receive_packet(self, packet: Packet, now_s: float) -> bool:
+        if packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF):
+            self.messenger.receive_member_packet(packet, now_s)
+        elif packet.source == UPLINK_ADDRESS:
+            with suppress(MalformedPacketError):
+                payload = parse_payload(packet)
+                if isinstance(payload, AnnounceRequest):
+                    self._send_announce(now_s)
+                else:
+                    self.messenger.receive_payload(payload, now_s)
+        return True
+
+    def _send_announce(self, now_s: float) -> None:
+        """Sign an announce that is newer than every earlier one, even if the clock was set back."""
+        if self._announce_reply and self.radio.is_queued(self._announce_reply):
+            return
+        emission_time_s = max(self._emission_time_s + 1, min(int(self._get_utc_s()), _EMISSION_CLOCK_MAX_S))
+        with suppress(StorageError):  # A handheld with a full disk stays reachable.
+            emission_time_s = self.messenger.store.advance_counter("emission_time_s", emission_time_s)
+        self._emission_time_s = emission_time_s
+        reply = sign_announce(self._identity, emission_time_s)
+        self._announce_reply = create_outbound_packet(self._short_address, reply)
+        self.radio.send_packet(self._announce_reply, now_s)
