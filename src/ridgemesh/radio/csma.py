@@ -20,6 +20,7 @@ _BACKOFF_WINDOW_S = 3.0
 _BACKOFF_GROWTH = 1.4
 _BACKOFF_EXPONENT_MAX = 4
 _RESPONSE_WINDOW_S = 1.0
+_SILENT_WINDOW_COUNT_MAX = 4
 _READY_TIMEOUT_S = 15.0
 _ACCESS_DELAY_ESTIMATE_S = 0.8  # Replaces READY on a modem that sends none.
 
@@ -44,7 +45,7 @@ class CsmaAccess:
         self._ack_delay_s = _GATEWAY_ACK_DELAY_S if role is Role.GATEWAY else 0.0
         self._modem_reports_ready = False
         self._frame_timeout_s = math.inf  # Finite while a frame is in the modem.
-        self._silent_until_s = -math.inf
+        self._silent_since_s = self._silent_until_s = -math.inf
         self.airtime_s = 0.0
         modem.configure_access(_PERSISTENCE[role], max(_SLOT_S, parameters.sense_delay_s + 0.01), False)
 
@@ -77,13 +78,15 @@ class CsmaAccess:
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         # The sender now listens for a response from a node that may be hidden from this one.
         if frame.hops:
-            self._silent_until_s = now_s + _RESPONSE_WINDOW_S * self._time_scale
-            due_s = min(self._link.packet_due_s, self._transceiver.control_due_s)
-            if due_s < now_s - 3 * _RESPONSE_WINDOW_S * self._time_scale:
-                self._silent_until_s = now_s
+            window_s = _RESPONSE_WINDOW_S * self._time_scale
+            if now_s >= self._silent_until_s:
+                self._silent_since_s = now_s
+            if now_s < self._silent_since_s + _SILENT_WINDOW_COUNT_MAX * window_s:
+                self._silent_until_s = now_s + window_s
 
     def _finish_frame(self, now_s: float) -> None:
         self._frame_timeout_s = math.inf
+        self._silent_since_s = now_s
         self._silent_until_s = now_s + _RESPONSE_WINDOW_S * self._time_scale
         round_trip_s = 2 * (self._parameters.latency_s + self._parameters.jitter_s)
         backoff_share = self._random.random()
