@@ -154,6 +154,7 @@ class Modem:
         for receiver, link in self.links.items():
             receiver._add_signal(transmission, link, now_s)
         self.counters["transmitted"] += 1
+        self._scheduler.call_at(transmission.end_s, self._end_transmission, transmission)
         self._medium.record_transmission(self.name, frame)
 
     def _add_signal(self, transmission: _Transmission, link: Link, now_s: float) -> _Signal:

@@ -12,17 +12,13 @@ from typing import Any, Literal, NamedTuple, cast, get_args
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Role
+from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, ROUTER_ROLES, UPLINK_ROLES
 from ridgemesh.testbed.medium import Link
 
 FORMAT_VERSION = 1
 FILE_BYTES_MAX = 256 * 2**20
 PACKET_RATE_MAX = 1_000_000
 DESTINATION_COUNT_MAX = 1_000_000
-
-RADIO_ROLES = (Role.HANDHELD, Role.RELAY, Role.GATEWAY)
-ROUTER_ROLES = (Role.RELAY, Role.GATEWAY)
-UPLINK_ROLES = (Role.GATEWAY, Role.COORDINATOR, Role.OUTSIDER)
-ENDPOINT_ROLES = (Role.HANDHELD, Role.COORDINATOR, Role.OUTSIDER)
 
 Disk = Literal["keep", "empty", "stale"]
 FaultType = Literal["crash", "pause", "uplink_outage"]

@@ -1,0 +1,55 @@
+"""`ridgemesh scenario`."""
+
+import gzip
+import json
+from collections.abc import Callable
+from dataclasses import fields
+from pathlib import Path
+from typing import Any
+
+import click
+
+from ridgemesh.core.errors import StorageError
+from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
+
+_Callback = Callable[..., None]
+
+
+def add_generator_options(*excluded_names: str) -> Callable[[_Callback], _Callback]:
+    """Return a decorator that adds an option for each field of `GeneratorOptions` but `excluded_names`."""
+
+    def add_options(callback: _Callback) -> _Callback:
+        for option in reversed(fields(GeneratorOptions)):
+            if option.name not in excluded_names:
+                callback = click.option(
+                    f"--{option.name}",
+                    default=option.default,
+                    is_flag=isinstance(option.default, bool) or None,
+                    show_default=True,
+                    help=option.metadata["description"],
+                )(callback)
+        return callback
+
+    return add_options
+
+
+@click.command("scenario")
+@add_generator_options()
+@click.option(
+    "-o",
+    "--output",
+    "output_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Write to this .json or .json.gz file instead of standard output.",
+)
+def command(output_path: Path | None, **options: Any) -> None:
+    """Generate a seeded district scenario."""
+    text = json.dumps(generate_scenario(GeneratorOptions(**options)), separators=(",", ":"))
+    if output_path is None:
+        click.echo(text, nl=False)
+        return
+    data = gzip.compress(text.encode(), mtime=0) if output_path.suffix.lower() == ".gz" else text.encode()
+    try:
+        output_path.write_bytes(data)
+    except OSError as error:
+        raise StorageError(f"cannot write {output_path}: {error.strerror}") from error

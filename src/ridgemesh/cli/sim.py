@@ -1,0 +1,73 @@
+"""`ridgemesh sim`, and the options and output that it shares with `ridgemesh cluster`."""
+
+import json
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TextIO
+
+import click
+
+from ridgemesh.testbed.scenario import load_scenario
+
+_PRINTED_VIOLATION_COUNT_MAX = 20
+_PARAMETERS = (
+    click.argument("scenario_path", metavar="SCENARIO", type=click.Path(dir_okay=False, path_type=Path)),
+    click.option("--json", "as_json", is_flag=True, help="Print the report as JSON."),
+    click.option("--trace", "trace_file", type=click.File("w", lazy=False), help="Write a JSON Lines trace."),
+    click.option("--plain-tnc", "is_plain_tnc", is_flag=True, help="Modems send no READY or signal reports."),
+)
+
+
+def report_options(callback: Callable[..., None]) -> Callable[..., None]:
+    """Add the parameters `scenario_path`, `as_json`, `trace_file` and `is_plain_tnc`."""
+    for add_parameter in reversed(_PARAMETERS):
+        callback = add_parameter(callback)
+    return callback
+
+
+def format_times(summary: dict[str, Any]) -> str:
+    if summary["on_time_share"] is None:
+        return "no messages"
+    percentiles = ", ".join(
+        f"{name} {'infinite' if time_s is None else f'{time_s:.1f} s'}"
+        for name, time_s in summary["time_to_proof_s"].items()
+    )
+    return f"{summary['on_time_share']:.2%} on time; time to proof {percentiles}"
+
+
+def _format_counts(counts: dict[str, float]) -> str:
+    return ", ".join(f"{count:,.0f} {name}" for name, count in counts.items()) or "none"
+
+
+def format_report(report: dict[str, Any]) -> str:
+    rows = {"messages": _format_counts(report["messages"]), "all": format_times(report)}
+    rows |= {f"{name} ({group['measured']})": format_times(group) for name, group in report["groups"].items()}
+    rows |= {name: _format_counts(report[name]) for name in ("airtime_s", "frames", "backbone", "replies")}
+    rows |= {name: str(report[name]) for name in ("max_duty_cycle", "peak_state_bytes", "watchdog_resets")}
+    rows["violations"] = str(len(report["violations"]))
+    lines = [f"{name:<26}{value}" for name, value in rows.items()]
+    lines += map(
+        "  {promise} at {at_s} s, {node}: {detail}".format_map,
+        report["violations"][:_PRINTED_VIOLATION_COUNT_MAX],
+    )
+    return "\n".join(lines)
+
+
+def print_report(report: dict[str, Any], as_json: bool) -> None:
+    """Print `report`, then exit with status 1 if it has violations."""
+    click.echo(json.dumps(report, indent=2) if as_json else format_report(report))
+    if report["violations"]:
+        sys.exit(1)
+
+
+@click.command("sim")
+@report_options
+def command(scenario_path: Path, as_json: bool, trace_file: TextIO | None, is_plain_tnc: bool) -> None:
+    """Replay SCENARIO (.json or .json.gz) in virtual time.
+
+    Exits 1 if a promise is broken.
+    """
+    from ridgemesh.testbed.simulator import Simulator
+
+    print_report(Simulator(load_scenario(scenario_path), trace_file, is_plain_tnc).run_scenario(), as_json)

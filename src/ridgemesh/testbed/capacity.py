@@ -1,0 +1,71 @@
+"""The search for capacity: the highest load at which 99% of messages are proven on time."""
+
+import math
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.report import ON_TIME_LIMIT_S, compute_time_to_proof_s
+from ridgemesh.testbed.scenario import SendEvent, parse_scenario
+from ridgemesh.testbed.simulator import Simulator
+
+ON_TIME_SHARE_MIN = 0.99
+LOAD_MIN = 50
+LOAD_MAX = 100_000
+
+_BRACKET_FACTOR = 1.5
+_CHECK_INTERVAL_S = 30
+
+
+class Trial(NamedTuple):
+    """One simulated run. If it was stopped early, `report` covers only the time until then."""
+
+    load: int
+    is_passed: bool
+    is_stopped_early: bool
+    report: dict[str, Any]
+
+
+def run_trial(options: GeneratorOptions) -> Trial:
+    """Simulate `options`, stopping once so many messages are late that the trial cannot pass."""
+    scenario = parse_scenario(generate_scenario(options))
+    send_count = sum(isinstance(e, SendEvent) and scenario.is_measured(e.at_s) for e in scenario.events)
+    simulator = Simulator(scenario)
+    scheduler = simulator.scheduler
+    can_pass = send_count > 0
+    while can_pass and scheduler.now_s < scenario.end_s:
+        scheduler.run_until(min(scheduler.now_s + _CHECK_INTERVAL_S, scenario.end_s))
+        late_count = sum(
+            min(compute_time_to_proof_s(record), scheduler.now_s - record.event.at_s) > ON_TIME_LIMIT_S
+            for record in simulator.runner.recorder.messages.records.values()
+            if scenario.is_measured(record.event.at_s)
+        )
+        can_pass = (send_count - late_count) / send_count >= ON_TIME_SHARE_MIN
+    report = simulator.create_report()
+    is_passed = can_pass and (report["on_time_share"] or 0) >= ON_TIME_SHARE_MIN and not report["violations"]
+    return Trial(options.load, is_passed, scheduler.now_s < scenario.end_s, report)
+
+
+def find_capacity(
+    options: GeneratorOptions, resolution: float, run: Callable[[GeneratorOptions], Trial] = run_trial
+) -> dict[str, Any]:
+    """Bracket capacity from `options.load`, then bisect until the bounds differ by the share `resolution`.
+
+    The result's `capacity` is the highest load that passed, or 0 if none did.
+    """
+    trials: list[Trial] = []
+    passed_load, failed_load, load = 0, math.inf, options.load
+    while passed_load < load < failed_load and failed_load > passed_load * (1 + resolution):
+        trials.append(run(replace(options, load=load)))
+        if trials[-1].is_passed:
+            passed_load = load
+        else:
+            failed_load = load
+        if failed_load == math.inf:
+            load = min(round(load * _BRACKET_FACTOR), LOAD_MAX)
+        elif passed_load == 0:
+            load = max(round(load / _BRACKET_FACTOR), LOAD_MIN)
+        else:
+            load = round(math.sqrt(passed_load * failed_load))
+    return {"seed": options.seed, "capacity": passed_load, "trials": [trial._asdict() for trial in trials]}

@@ -1,0 +1,1 @@
+"""The promise checker. It judges user events and bytes on the wire, and never reads a node's tables."""

@@ -1,0 +1,105 @@
+"""Feeds the bytes on both sides of each gateway to its P4 and P5 checks."""
+
+from collections import Counter
+from contextlib import suppress
+
+from ridgemesh.backbone.packet import BackbonePacket
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.frame import extract_packets, parse_frame
+from ridgemesh.testbed.checker.context import CheckContext
+from ridgemesh.testbed.checker.decoding import (
+    FragmentCollector,
+    extract_content,
+    find_reply_address,
+    list_local_addresses,
+)
+from ridgemesh.testbed.checker.leaks import LeakChecker
+from ridgemesh.testbed.checker.replies import ReplyChecker, Route
+from ridgemesh.testbed.load import compute_marker
+from ridgemesh.testbed.scenario import FloodEvent
+
+
+class _GatewayObserver:
+    def __init__(self, context: CheckContext, name: str, routes: dict[int, Route]) -> None:
+        self.leaks = LeakChecker(context, name)
+        self.replies = ReplyChecker(context, name, routes)
+        self.received_payloads: set[bytes] = set()
+        self.received_fragments = FragmentCollector()
+        self.transmitted_fragments = FragmentCollector()
+
+
+class BoundaryChecker:
+    """Implements `UplinkObserver`."""
+
+    def __init__(self, context: CheckContext) -> None:
+        self._context = context
+        self._routes: dict[int, Route] = {}  # By the handheld's short address.
+        self._gateways = {
+            name: _GatewayObserver(context, name, self._routes)
+            for name in context.scenario.get_names(Role.GATEWAY)
+        }
+        self._load_targets: dict[bytes, str | None] = {compute_marker(None): None}  # By marker.
+
+    def record_flood(self, event: FloodEvent) -> None:
+        if event.target is None:
+            return
+        self._load_targets[compute_marker(self._context.district.identities[event.target].address)] = (
+            event.target
+        )
+        for gateway in self._gateways.values():
+            replies = gateway.replies
+            replies.targeted_flood_end_s = max(replies.targeted_flood_end_s, event.at_s + event.duration_s)
+
+    def record_uplink_packet(self, name: str, packet: BackbonePacket, is_outbound: bool) -> None:
+        gateway = self._gateways[name]
+        if is_outbound:
+            gateway.replies.record_outbound_packet(packet)
+        else:
+            gateway.leaks.record_inbound_packet(packet)
+            gateway.replies.record_inbound_packet(packet)
+
+    def record_reception(self, name: str, frame_bytes: bytes) -> None:
+        gateway = self._gateways.get(name)
+        if gateway is None:
+            return
+        with suppress(MalformedPacketError):
+            frame = parse_frame(frame_bytes)
+            gateway.leaks.mentioned_short_addresses.add(frame.sender)
+            for hop in frame.hops:
+                local_addresses = list_local_addresses(hop.packet)
+                gateway.leaks.mentioned_short_addresses.update(local_addresses)
+                if hop.next_hop == self._context.district.short_addresses[name]:
+                    route = Route(name, frame.sender, self._context.scheduler.now_s)
+                    self._routes.update(dict.fromkeys(local_addresses, route))
+                packet = gateway.received_fragments.add_packet(hop.packet)
+                if packet and (address := find_reply_address(packet)):
+                    gateway.leaks.record_reply_address(address)
+                    gateway.replies.record_reply_address(address, packet.source)
+                gateway.received_payloads.add(hop.packet.payload)
+
+    def record_transmission(self, name: str, frame: bytes) -> None:
+        airtime_s = self._context.scenario.radio.get_airtime_s(len(frame))
+        for neighbor in self._gateways.keys() & self._context.neighbors[name]:
+            self._gateways[neighbor].replies.channel_airtime_s += airtime_s
+        gateway = self._gateways.get(name)
+        if gateway is None:
+            return
+        gateway.replies.channel_airtime_s += airtime_s
+        gateway.replies.transmitted_bytes += len(frame)
+        gateway.leaks.check_frame(frame, self._load_targets)
+        try:
+            for item in extract_packets(frame):
+                if packet := gateway.transmitted_fragments.add_packet(item):
+                    gateway.replies.record_forwarded_content(extract_content(packet))
+                    if item.payload not in gateway.received_payloads:
+                        gateway.leaks.check_packet(packet, self._load_targets)
+        except MalformedPacketError:
+            self._context.record_violation("P4", name, "transmitted a frame that is not in the radio format")
+
+    def check_deadlines(self) -> None:
+        for gateway in self._gateways.values():
+            gateway.replies.check_deadlines()
+
+    def count_reply_outcomes(self) -> dict[str, int]:
+        return dict(sum((gateway.replies.outcomes for gateway in self._gateways.values()), Counter[str]()))

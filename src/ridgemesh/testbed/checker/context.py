@@ -1,0 +1,47 @@
+"""What every check knows: the district, the time, and the faults that the scenario injected."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+
+from ridgemesh.testbed.district import District
+from ridgemesh.testbed.medium import Link
+from ridgemesh.testbed.scenario import FaultType, Scenario
+from ridgemesh.testbed.scheduler import Scheduler
+
+
+class CheckContext:
+    """Shared facts of a run. `record_violation` takes the promise, the node's name and a description."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        district: District,
+        scheduler: Scheduler,
+        record_violation: Callable[[str, str, str], None],
+    ) -> None:
+        self.scenario = scenario
+        self.district = district
+        self.scheduler = scheduler
+        self.record_violation = record_violation
+        self.neighbors: defaultdict[str, set[str]] = defaultdict(set)
+        self._interruption_ends_s: defaultdict[str, dict[str, float]] = defaultdict(dict)
+        self._add_links(scenario.links)
+
+    def record_fault(self, name: str, fault_type: FaultType, is_active: bool) -> None:
+        self._interruption_ends_s[name][fault_type] = math.inf if is_active else self.scheduler.now_s
+
+    def record_link_change(self, name: str, links: Iterable[Link]) -> None:
+        self._interruption_ends_s[name]["set_links"] = self.scheduler.now_s
+        for neighbor in self.neighbors.pop(name, ()):
+            self.neighbors[neighbor].remove(name)
+        self._add_links(links)
+
+    def get_interruption_end_s(self, name: str, *event_types: str) -> float:
+        """Return when the node's latest event of `event_types` ended: infinite if one is active."""
+        return max(self._interruption_ends_s[name].get(event_type, -math.inf) for event_type in event_types)
+
+    def _add_links(self, links: Iterable[Link]) -> None:
+        for link in links:
+            self.neighbors[link.a].add(link.b)
+            self.neighbors[link.b].add(link.a)

@@ -1,0 +1,74 @@
+"""Decoding of observed radio packets, without the memory limits of a node."""
+
+from collections import defaultdict
+
+from ridgemesh.backbone.packet import (
+    PATH_REQUEST_ADDRESS,
+    BackbonePacket,
+    PacketType,
+    compute_link_id,
+)
+from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.radio import payloads
+from ridgemesh.radio.fragments import split_fragment
+from ridgemesh.radio.packet import Packet, PacketKind
+
+_OPAQUE_KINDS = (PacketKind.ATTACH, PacketKind.MESSAGE, PacketKind.PROOF)
+
+
+class FragmentCollector:
+    def __init__(self) -> None:
+        self._transfers: defaultdict[tuple[int, int, bytes, int], dict[int, bytes]] = defaultdict(dict)
+
+    def add_packet(self, packet: Packet) -> Packet | None:
+        """Return `packet` or the packet that it completes, or None if fragments are missing."""
+        if packet.kind is not PacketKind.FRAGMENT:
+            return packet
+        kind, transfer_id, index, fragment_count, data = split_fragment(packet)
+        key = packet.source, packet.destination, transfer_id, fragment_count
+        self._transfers[key][index] = data
+        if len(self._transfers[key]) < fragment_count:
+            return None
+        payload = b"".join(part for _, part in sorted(self._transfers.pop(key).items()))
+        return packet._replace(kind=kind, payload=payload)
+
+
+def decode_payload(packet: Packet) -> payloads.Payload | None:
+    """Return the payload of a packet between a handheld and its gateway, or None for other kinds."""
+    return None if packet.kind in _OPAQUE_KINDS else payloads.parse_payload(packet)
+
+
+def extract_content(packet: Packet) -> bytes:
+    """Return the bytes of `packet` that are the same on the backbone, if it crosses the boundary."""
+    payload = decode_payload(packet)
+    content = packet.payload if payload is None else payload[-1]
+    return content if isinstance(content, bytes) else b""
+
+
+def list_local_addresses(packet: Packet) -> list[int]:
+    """Return the short addresses that `packet` shows to be on its sender's side of the link."""
+    attached = packet.payload if packet.kind is PacketKind.ATTACH else b""
+    return [packet.source, *(int.from_bytes(attached[i : i + 2]) for i in range(0, len(attached), 2))]
+
+
+def compute_reply_address(packet: BackbonePacket) -> bytes:
+    """Return the destination of the backbone packets that answer `packet`."""
+    if packet.destination == PATH_REQUEST_ADDRESS:
+        return packet.body[:ADDRESS_BYTES]
+    if packet.packet_type is PacketType.LINK_REQUEST:
+        return compute_link_id(packet)
+    if packet.packet_type is PacketType.PROOF:
+        return packet.destination
+    return packet.compute_hash()[:ADDRESS_BYTES]
+
+
+def find_reply_address(packet: Packet) -> bytes | None:
+    """Return the packet hash, link id or stranger's address that the radio `packet` mentions."""
+    match decode_payload(packet):
+        case payloads.PathRequest(address) | payloads.LinkAccept(address, _):
+            return address
+        case payloads.OutboundData(address, body):
+            return compute_reply_address(BackbonePacket(PacketType.DATA, address, body))
+        case payloads.OutboundLinkRequest(address, body):
+            return compute_reply_address(BackbonePacket(PacketType.LINK_REQUEST, address, body))
+    return None

@@ -1,0 +1,145 @@
+"""P1 and P2, judged from what users submitted, were shown and were told."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
+from ridgemesh.crypto.roster import Role
+from ridgemesh.messaging.model import MessageStatus
+from ridgemesh.messaging.store import MessageStore
+from ridgemesh.testbed.checker.context import CheckContext
+from ridgemesh.testbed.scenario import SendEvent
+
+# Covers a UTC error of 1 s and a resolution of 1 s.
+CLOCK_TOLERANCE_S = 2.0
+# Events of separate processes can reach the recorder this much out of order.
+EVENT_DELAY_S_MAX = 5.0
+
+_LOCATION_TOLERANCES = {"lat": 1e-5, "lon": 1e-5, "altitude_m": 1, "accuracy_m": 1}
+
+
+@dataclass(slots=True)
+class MessageRecord:
+    """The history of an accepted message, in scenario time."""
+
+    event: SendEvent
+    message_id: bytes
+    submitted_at_s: float
+    shown_at_s: float | None = None
+    delivered_at_s: float | None = None
+    failed_at_s: float | None = None
+
+    @property
+    def is_pending(self) -> bool:
+        return self.delivered_at_s is None and self.failed_at_s is None
+
+
+def is_same_content(sent: str | dict[str, float], shown: str | dict[str, float]) -> bool:
+    if isinstance(sent, str) or isinstance(shown, str):
+        return sent == shown
+    return all(abs(sent[key] - shown[key]) <= tolerance for key, tolerance in _LOCATION_TOLERANCES.items())
+
+
+class MessageChecker:
+    """Each `record_` method checks one event and then adds it to the message's record."""
+
+    def __init__(self, context: CheckContext) -> None:
+        self.records: dict[bytes, MessageRecord] = {}  # By message id.
+        self._context = context
+        self._records_by_node: defaultdict[str, list[MessageRecord]] = defaultdict(list)
+        self._proven_packet_hashes: set[bytes] = set()
+
+    def record_submission(self, event: SendEvent, message_id: bytes) -> MessageRecord:
+        record = MessageRecord(event, message_id, self._context.scheduler.now_s)
+        if earlier := self.records.get(message_id):
+            self._report("P2", event.sender, record, f"was merged with message {earlier.event.index}")
+        self.records[message_id] = record
+        for name in {event.sender, event.recipient}:
+            self._records_by_node[name].append(record)
+        return record
+
+    def record_shown(
+        self,
+        record: MessageRecord,
+        name: str,
+        sender: bytes,
+        content: str | dict[str, float],
+        created_at_s: float,
+    ) -> None:
+        event = record.event
+        if name != event.recipient or sender != self._context.district.identities[event.sender].address:
+            self._report("P1", name, record, "was shown with the wrong sender or recipient")
+        if not is_same_content(event.content, content):
+            self._report("P1", name, record, "was shown with altered content")
+        if not event.at_s - CLOCK_TOLERANCE_S <= created_at_s <= record.submitted_at_s + CLOCK_TOLERANCE_S:
+            self._report("P1", name, record, f"was shown with the wrong creation time {created_at_s:.1f} s")
+        if record.shown_at_s is not None:
+            self._report("P1", name, record, "was shown twice")
+        else:
+            record.shown_at_s = self._context.scheduler.now_s
+
+    def record_delivery(
+        self, record: MessageRecord, name: str, signature: bytes, signed_bytes: bytes, public_key: bytes
+    ) -> None:
+        event, roles = record.event, self._context.scenario.roles
+        recipient_key = self._context.district.identities[event.recipient].public_key[KEY_BYTES:]
+        if public_key != recipient_key or not verify_signature(recipient_key, signature, signed_bytes):
+            self._report("P1", name, record, "was delivered without the recipient's signature")
+        if Role.OUTSIDER in (roles[event.sender], roles[event.recipient]):
+            # An LXMF proof signs the hash of one encrypted packet, so it can prove only one message.
+            is_bound = signed_bytes not in self._proven_packet_hashes
+            self._proven_packet_hashes.add(signed_bytes)
+        else:
+            is_bound = record.message_id in signed_bytes
+        if not is_bound:
+            self._report("P1", name, record, "was delivered with a proof that is not bound to it")
+        if self._check_pending(record, name):
+            record.delivered_at_s = self._context.scheduler.now_s
+
+    def record_failure(self, record: MessageRecord, name: str) -> None:
+        now_s = self._context.scheduler.now_s
+        if now_s < record.event.at_s + record.event.expiry_s - CLOCK_TOLERANCE_S:
+            self._report("P2", name, record, "failed before its expiry")
+        if self._check_pending(record, name):
+            record.failed_at_s = now_s
+
+    def audit_store(self, name: str, store: MessageStore) -> None:
+        """Compare the inbox and outbox of `name`, as its user would list them, with the events."""
+        inbox_counts: Counter[bytes] = Counter()
+        row_id = 0
+        while page := store.list_inbox(after_row_id=row_id):
+            inbox_counts.update(message.message_id for message in page)
+            row_id = page[-1].row_id
+        for record in self._records_by_node[name]:
+            is_confirmed = record.shown_at_s is not None or record.delivered_at_s is not None
+            copy_count = inbox_counts[record.message_id]
+            if name == record.event.recipient and is_confirmed and copy_count != 1:
+                self._report("P1", name, record, f"is in the inbox {copy_count} times")
+            if name == record.event.sender:
+                message = store.get_outbox_message(record.message_id)
+                if message is None:
+                    self._report("P2", name, record, "is missing from the outbox")
+                elif record.delivered_at_s is not None and message.signature is None:
+                    self._report("P1", name, record, "was delivered, but its proof is not stored")
+                elif record.failed_at_s is not None and message.status is not MessageStatus.FAILED:
+                    self._report("P2", name, record, f"failed, but is stored as {message.status}")
+
+    def check_deadlines(self) -> None:
+        now_s = self._context.scheduler.now_s
+        for record in self.records.values():
+            sender = record.event.sender
+            shown_at_s = now_s if record.shown_at_s is None else record.shown_at_s
+            if record.delivered_at_s is not None and shown_at_s > record.delivered_at_s + EVENT_DELAY_S_MAX:
+                self._report("P1", sender, record, "was delivered before the recipient showed it")
+            resumed_at_s = self._context.get_interruption_end_s(sender, "crash", "pause")
+            deadline_s = max(record.submitted_at_s + record.event.expiry_s, resumed_at_s)
+            if record.is_pending and now_s > deadline_s + EVENT_DELAY_S_MAX:
+                self._report("P2", sender, record, "passed its expiry without being reported as failed")
+
+    def _check_pending(self, record: MessageRecord, name: str) -> bool:
+        if not record.is_pending:
+            self._report("P2", name, record, "had a second outcome reported")
+        return record.is_pending
+
+    def _report(self, promise: str, name: str, record: MessageRecord, detail: str) -> None:
+        self._context.record_violation(promise, name, f"message {record.event.index} {detail}")

@@ -1,0 +1,254 @@
+"""Seeded district scenarios.
+
+Capacity is defined on this generator's output, so the order of its random draws must not change.
+"""
+
+import math
+from copy import deepcopy
+from dataclasses import dataclass, field, fields
+from itertools import combinations
+from random import Random
+from typing import Any
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.testbed.scenario import FORMAT_VERSION
+from ridgemesh.testbed.terrain import (
+    HANDHELD_MAST_M,
+    RELAY_LINK_MARGIN_DB_MIN,
+    RELAY_MAST_M,
+    TEAM_SIZE,
+    Point,
+    Terrain,
+    compute_coordinates,
+    generate_handheld_points,
+    generate_relay_points,
+    perturb_point,
+    select_gateways,
+)
+
+JsonObject = dict[str, Any]
+
+DEFAULT_SETTINGS: JsonObject = {
+    "expiry_s": 3600,
+    "radio": {
+        "bitrate_bps": 1000,
+        "mtu_bytes": 500,
+        "preamble_s": 0.16,
+        "latency_s": 0.2,
+        "jitter_s": 0.1,
+        "capture_db": 6,
+        "sense_delay_s": 0.03,
+    },
+    "backbone": {"destinations": 50000, "announces_per_s": 300, "latency_s": 0.08},
+    "state_budget_bytes": 65536,
+}
+
+_LANDMARKS = (
+    "north ridge", "the saddle", "upper basin", "creek crossing", "old mine road", "trailhead",
+    "scree slope", "hut", "east gully", "tree line", "lower falls", "helispot",
+)  # fmt: skip
+_ITEMS = (
+    "blue jacket", "boot print", "water bottle", "fire ring", "torn glove", "candy wrapper",
+    "trekking pole", "headlamp",
+)  # fmt: skip
+_FIELD_TEXTS = (
+    "Team {number} at {landmark}, all ok",
+    "Segment {number}{letter} done, POD {small}%, nothing found",
+    "Copy",
+    "Moving to {landmark}, ETA {small} min",
+    "Found {item} {large} m below {landmark}, flagged and photographed",
+    "Visibility down to {small} m at {landmark}, wind picking up. Request instructions",
+    "One member with a twisted ankle, walking out via {landmark}. No medic needed",
+    "Need water and batteries at {landmark} by {time}",
+    "Heard a whistle, bearing {large} from {landmark}. Holding position and calling",
+)
+_BASE_TEXTS = (
+    "Copy, continue",
+    "Team {number} proceed to {landmark} and search segment {number}{letter}",
+    "Return to {landmark} by {time}, storm expected",
+    "Family confirms the {item}. Concentrate within {large} m of {landmark}",
+    "Helicopter at {landmark} {time}, keep the area clear",
+    "Status?",
+)
+
+
+def _define_option(default: int, description: str, minimum: int | None = None) -> Any:
+    return field(default=default, metadata={"description": description, "minimum": minimum})
+
+
+@dataclass(frozen=True, slots=True)
+class GeneratorOptions:
+    """The options of `ridgemesh scenario`."""
+
+    seed: int = _define_option(1, "Terrain, placement and traffic seed.")
+    load: int = _define_option(4000, "Offered messages per hour.", 1)
+    relays: int = _define_option(40, "Relay count, gateways included.", 1)
+    gateways: int = _define_option(12, "Gateway count.", 0)
+    handhelds: int = _define_option(600, "Handheld count.", 2)
+    coordinators: int = _define_option(20, "Coordinator count.", 1)
+    outsiders: int = _define_option(100, "Outsider count.", 0)
+    warmup: int = _define_option(1800, "Seconds before measurement; traffic starts half-way.", 0)
+    duration: int = _define_option(3600, "Measured seconds.", 0)
+    drain: int = _define_option(600, "Seconds after the last send.", 0)
+    dense: bool = _define_option(False, "Every relay hears every other relay.")
+    faults: bool = _define_option(False, "Inject a fault every 240 s.")
+
+    def __post_init__(self) -> None:
+        for option in fields(self):
+            value, minimum = getattr(self, option.name), option.metadata["minimum"]
+            if minimum is not None and value < minimum:
+                raise InputError(f"{option.name}={value} is below the minimum of {minimum}")
+        if self.gateways > self.relays:
+            raise InputError(f"gateways={self.gateways} exceeds relays={self.relays}, which includes them")
+        if self.faults and not self.gateways:
+            raise InputError("faults requires at least one gateway, but gateways=0")
+
+
+def _generate_text(random: Random, templates: tuple[str, ...]) -> str:
+    return random.choice(templates).format(
+        number=random.randint(1, 99),
+        letter=random.choice("ABCDEF"),
+        small=random.randrange(10, 95, 5),
+        large=random.randrange(20, 360, 5),
+        time=f"{random.randint(6, 21):02}:{random.randrange(0, 60, 5):02}",
+        landmark=random.choice(_LANDMARKS),
+        item=random.choice(_ITEMS),
+    )
+
+
+class _Generator:
+    def __init__(self, options: GeneratorOptions) -> None:
+        self._options = options
+        self._random = random = Random(options.seed)
+        self._terrain = terrain = Terrain(random)
+        relay_points = generate_relay_points(random, terrain, options.relays)
+        gateway_indices = select_gateways(relay_points, options.gateways)
+        self._relays = {
+            f"{'gateway' if index in gateway_indices else 'relay'}{index:02}": point
+            for index, point in enumerate(relay_points)
+        }
+        handheld_points = generate_handheld_points(random, terrain, relay_points, options.handhelds)
+        self._handhelds = {f"handheld{index:03}": point for index, point in enumerate(handheld_points)}
+        self._coordinators = [f"coordinator{index:02}" for index in range(options.coordinators)]
+        self._outsiders = [f"outsider{index:04}" for index in range(options.outsiders)]
+        self._end_s = options.warmup + options.duration
+
+    def list_nodes(self) -> list[JsonObject]:
+        points = self._relays | self._handhelds
+        return [
+            {"name": name, "role": name.rstrip("0123456789")}
+            | (compute_coordinates(points[name]) if name in points else {})
+            for name in (*points, *self._coordinators, *self._outsiders)
+        ]
+
+    def compute_links(self) -> list[list[Any]]:
+        radios = [(name, point, RELAY_MAST_M) for name, point in self._relays.items()]
+        radios += [(name, point, HANDHELD_MAST_M) for name, point in self._handhelds.items()]
+        links = []
+        for (name_a, a, mast_a_m), (name_b, b, mast_b_m) in combinations(radios, 2):
+            margin_db = self._terrain.get_margin_db(a, mast_a_m, b, mast_b_m)
+            if self._options.dense and name_b in self._relays:
+                margin_db = max(margin_db, RELAY_LINK_MARGIN_DB_MIN)
+            if margin_db >= 0:
+                loss = 0.03 + 0.87 * math.exp(-margin_db / 2.5)
+                links.append([name_a, name_b, round(margin_db, 1), round(loss, 3)])
+        return links
+
+    def generate_events(self) -> list[JsonObject]:
+        events = self._generate_sends()
+        for event in [e for e in events if "text" in e and e["to"] in self._coordinators][::25]:
+            event["priority"] = "emergency"
+        events += [
+            {"at_s": at_s, "type": "announce_burst", "count": 5000, "duration_s": 1}
+            for at_s in range(self._options.warmup + 300, self._end_s, 900)
+        ]
+        if self._options.faults:
+            events += self._generate_faults()
+        return sorted(events, key=lambda event: event["at_s"])
+
+    def _generate_location(self, point: Point) -> dict[str, float]:
+        fix = perturb_point(self._random, point, 0.05)
+        altitude_m = round(self._terrain.get_elevation_m(fix))
+        return {
+            **compute_coordinates(fix),
+            "altitude_m": altitude_m,
+            "accuracy_m": self._random.randint(3, 30),
+        }
+
+    def _generate_sends(self) -> list[JsonObject]:
+        random, coordinators, names = self._random, self._coordinators, list(self._handhelds)
+        coordinator_weights = [1 / (rank + 1) for rank in range(len(coordinators))]
+        team_count = math.ceil(len(names) / TEAM_SIZE)
+        team_coordinators = random.choices(coordinators, coordinator_weights, k=team_count)
+        sender_weights = [1 / (rank + 20) for rank in random.sample(range(len(names)), len(names))]
+        events: list[JsonObject] = []
+
+        def add_send(at_s: float, sender: str, recipient: str, **content: Any) -> None:
+            if at_s < self._end_s:
+                events.append(
+                    {"at_s": round(at_s, 2), "type": "send", "from": sender, "to": recipient, **content}
+                )
+
+        # 12% of exchanges draw a reply; the arrival rate is scaled so that `load` counts every message.
+        at_s = self._options.warmup / 2
+        while (at_s := at_s + random.expovariate(self._options.load / 1.12 / 3600)) < self._end_s:
+            index = random.choices(range(len(names)), sender_weights)[0]
+            name, team_index, kind = names[index], index // TEAM_SIZE, random.random()
+            peer = team_coordinators[team_index]
+            if kind < 0.58:
+                add_send(at_s, name, peer, location=self._generate_location(self._handhelds[name]))
+            elif kind < 0.82:
+                if self._outsiders and kind < 0.61:
+                    peer = random.choice(self._outsiders)
+                elif kind >= 0.72:
+                    peer = random.choices(coordinators, coordinator_weights)[0]
+                add_send(at_s, name, peer, text=_generate_text(random, _FIELD_TEXTS))
+                if random.random() < 0.5:
+                    delay_s = min(20 + random.expovariate(1 / 150), 1700)
+                    add_send(at_s + delay_s, peer, name, text=_generate_text(random, _BASE_TEXTS))
+            elif kind < 0.90:
+                add_send(at_s, peer, name, text=_generate_text(random, _BASE_TEXTS))
+            else:
+                pool = names[team_index * TEAM_SIZE : (team_index + 1) * TEAM_SIZE] if kind < 0.96 else names
+                peers = [n for n in pool if n != name] or [n for n in names if n != name]
+                add_send(at_s, name, random.choice(peers), text=_generate_text(random, _FIELD_TEXTS))
+        return events
+
+    def _generate_faults(self) -> list[JsonObject]:
+        random, relays, handhelds = self._random, list(self._relays), list(self._handhelds)
+        gateways = [name for name in relays if name.startswith("gateway")]
+        crash = {"type": "crash", "disk": "keep"}
+        fault_kinds = [
+            (crash, gateways, 5),
+            (crash | {"disk": "empty"}, gateways, 5),
+            ({"type": "uplink_outage"}, gateways, 200),
+            (crash, relays, 200),
+            ({"type": "pause"}, relays, 60),
+            (crash, self._coordinators[:2], 20),
+            (crash | {"disk": "stale"}, gateways, 5),
+        ]
+        events: list[JsonObject] = []
+        for index, at_s in enumerate(range(self._options.warmup + 60, self._end_s, 240)):
+            fault, candidates, duration_s = fault_kinds[index % len(fault_kinds)]
+            events.append(
+                {"at_s": at_s, **fault, "node": random.choice(candidates), "duration_s": duration_s}
+            )
+            for name in random.sample(handhelds, max(1, len(handhelds) // 100)):
+                events.append({"at_s": at_s + random.randrange(200), **crash, "node": name, "duration_s": 30})
+        return events
+
+
+def generate_scenario(options: GeneratorOptions) -> JsonObject:
+    """Return the contents of a scenario file."""
+    generator = _Generator(options)
+    return {
+        "format": FORMAT_VERSION,
+        "seed": options.seed,
+        "warmup_s": options.warmup,
+        "duration_s": options.duration,
+        "drain_s": options.drain,
+        **deepcopy(DEFAULT_SETTINGS),
+        "nodes": generator.list_nodes(),
+        "links": generator.compute_links(),
+        "events": generator.generate_events(),
+    }

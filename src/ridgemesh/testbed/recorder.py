@@ -1,0 +1,195 @@
+"""Collects what either driver observes, writes the trace and feeds the promise checker."""
+
+import json
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import asdict
+from functools import partial
+from typing import Any, TextIO
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.messaging.model import EventKind, InboxMessage, MessageEvent
+from ridgemesh.messaging.store import MessageStore
+from ridgemesh.radio.frame import measure_frame
+from ridgemesh.testbed.checker.boundary import BoundaryChecker
+from ridgemesh.testbed.checker.context import CheckContext
+from ridgemesh.testbed.checker.messages import MessageChecker, is_same_content
+from ridgemesh.testbed.district import District
+from ridgemesh.testbed.medium import Link
+from ridgemesh.testbed.scenario import Disk, FaultType, Scenario, SendEvent
+from ridgemesh.testbed.scheduler import Scheduler
+
+SIMULATED_UTC_ORIGIN_S = 1_800_000_000.0
+# Python boxes the counters, timers and other scalars that a node keeps beside its arena.
+HEAP_GROWTH_BYTES_MAX = 8192
+
+
+class Recorder:
+    """The record of one run. A real-time driver sets `utc_origin_s` to the UTC of scenario time 0.
+
+    Events of a message may be recorded before its submission; they take effect when that is recorded.
+    """
+
+    def __init__(
+        self, scenario: Scenario, district: District, scheduler: Scheduler, trace_file: TextIO | None
+    ) -> None:
+        self.utc_origin_s = SIMULATED_UTC_ORIGIN_S
+        self._context = CheckContext(scenario, district, scheduler, self.record_violation)
+        self.messages = MessageChecker(self._context)
+        self.boundary = BoundaryChecker(self._context)
+        self.skipped_events: list[SendEvent] = []
+        self.violation_times_s: dict[tuple[str, str, str], float] = {}  # By promise, node and detail.
+        self.class_airtimes_s: dict[str, float] = defaultdict(float, payload=0, proof=0, header=0, control=0)
+        self.node_airtimes_s: dict[str, float] = defaultdict(float)
+        self.backbone_counts: Counter[str] = Counter(received=0, dropped=0, admitted=0)
+        self.peak_state_bytes = 0
+        self.peak_heap_growth_bytes: int | None = None
+        self.watchdog_reset_count = 0
+        self._scenario = scenario
+        self._scheduler = scheduler
+        self._trace_file = trace_file
+        self._early_events: defaultdict[bytes, list[Callable[[], None]]] = defaultdict(list)
+        self._unmatched_shown: dict[bytes, tuple[str, str | dict[str, float]]] = {}
+        self._backbone_counts_since_boot: dict[str, dict[str, int]] = {}
+
+    def record_submission(self, event: SendEvent, message_id: bytes) -> None:
+        self.messages.record_submission(event, message_id)
+        self._write_trace(event.sender, "submitted", index=event.index, message_id=message_id)
+        self._unmatched_shown.pop(message_id, None)
+        for record_event in self._early_events.pop(message_id, ()):
+            record_event()
+
+    def record_skip(self, event: SendEvent, reason: str) -> None:
+        self.skipped_events.append(event)
+        self._write_trace(event.sender, "skipped", index=event.index, reason=reason)
+
+    def record_message_event(self, name: str, event: MessageEvent) -> None:
+        message = event.message
+        if isinstance(message, InboxMessage):
+            content = message.content if isinstance(message.content, str) else asdict(message.content)
+            self.record_shown(name, message.message_id, message.sender, content, message.created_at_s)
+        elif event.kind is EventKind.FAILED:
+            self.record_failure(name, message.message_id)
+        else:
+            proof = message.signature or b"", message.signed_bytes or b"", message.public_key or b""
+            self.record_delivery(name, message.message_id, *proof)
+
+    def record_shown(
+        self,
+        name: str,
+        message_id: bytes,
+        sender_address: bytes,
+        content: str | dict[str, float],
+        created_at_utc_s: float,
+    ) -> None:
+        record = self.messages.records.get(message_id)
+        if record is None:
+            self._unmatched_shown[message_id] = name, content
+            self._defer_event(self.record_shown, name, message_id, sender_address, content, created_at_utc_s)
+            return
+        fields = {"text" if isinstance(content, str) else "location": content}
+        self._write_trace(name, "shown", index=record.event.index, **fields)
+        self.messages.record_shown(
+            record, name, sender_address, content, created_at_utc_s - self.utc_origin_s
+        )
+
+    def record_delivery(
+        self, name: str, message_id: bytes, signature: bytes, signed_bytes: bytes, public_key: bytes
+    ) -> None:
+        record = self.messages.records.get(message_id)
+        if record is None:
+            self._defer_event(self.record_delivery, name, message_id, signature, signed_bytes, public_key)
+            return
+        proof = {"signature": signature, "signed_bytes": signed_bytes, "public_key": public_key}
+        self._write_trace(name, "delivered", index=record.event.index, **proof)
+        self.messages.record_delivery(record, name, **proof)
+
+    def record_failure(self, name: str, message_id: bytes) -> None:
+        record = self.messages.records.get(message_id)
+        if record is None:
+            self._defer_event(self.record_failure, name, message_id)
+            return
+        self._write_trace(name, "failed", index=record.event.index)
+        self.messages.record_failure(record, name)
+
+    def record_transmission(self, name: str, frame: bytes) -> None:
+        self._write_trace(name, "transmitted", frame=frame)
+        self.boundary.record_transmission(name, frame)
+        if not self._scenario.is_measured(self._scheduler.now_s):
+            return
+        airtime_s = self._scenario.radio.get_airtime_s(len(frame))
+        self.node_airtimes_s[name] += airtime_s
+        try:
+            sizes = measure_frame(frame)
+        except MalformedPacketError:
+            sizes = {}
+        if not (sizes.get("payload") or sizes.get("proof")):
+            self.class_airtimes_s["control"] += airtime_s
+            return
+        self.class_airtimes_s["header"] += self._scenario.radio.preamble_s
+        for byte_class, size_bytes in sizes.items():
+            self.class_airtimes_s[byte_class] += 8 * size_bytes / self._scenario.radio.bitrate_bps
+
+    def record_status(self, name: str, status: dict[str, Any], heap_growth_bytes: int | None = None) -> None:
+        """Take a relay's or gateway's counters and check P3, with `heap_growth_bytes` if it is measured."""
+        state_bytes, budget_bytes = status["state"]["allocated_bytes"], self._scenario.state_budget_bytes
+        self.peak_state_bytes = max(self.peak_state_bytes, state_bytes)
+        if state_bytes > budget_bytes:
+            self.record_violation("P3", name, f"allocated {state_bytes} bytes, exceeding {budget_bytes=}")
+        if heap_growth_bytes is not None:
+            self.peak_heap_growth_bytes = max(self.peak_heap_growth_bytes or 0, heap_growth_bytes)
+            if heap_growth_bytes > HEAP_GROWTH_BYTES_MAX:
+                self.record_violation(
+                    "P3", name, f"heap grew by over {HEAP_GROWTH_BYTES_MAX} bytes after boot"
+                )
+        if "backbone" in status:
+            counts = {key: status["backbone"][key] for key in self.backbone_counts}
+            self.backbone_counts.update(counts)
+            self.backbone_counts.subtract(self._backbone_counts_since_boot.get(name, {}))
+            self._backbone_counts_since_boot[name] = counts
+
+    def record_fault(self, name: str, fault_type: FaultType, is_active: bool) -> None:
+        self._context.record_fault(name, fault_type, is_active)
+        self._write_trace(name, "fault_started" if is_active else "fault_ended", type=fault_type)
+        if fault_type == "crash" and not is_active:
+            self._backbone_counts_since_boot.pop(name, None)
+
+    def record_disk_loss(self, name: str, disk: Disk) -> None:
+        self._write_trace(name, "disk_replaced", disk=disk)
+
+    def record_link_change(self, name: str, links: list[Link]) -> None:
+        self._context.record_link_change(name, links)
+        self._write_trace(name, "links_replaced")
+
+    def record_watchdog_reset(self, name: str) -> None:
+        self.watchdog_reset_count += 1
+        self.record_violation("watchdog", name, "stalled and was reset by its watchdog")
+
+    def record_violation(self, promise: str, name: str, detail: str) -> None:
+        """Record a broken promise, unless the same violation is already recorded."""
+        if (promise, name, detail) not in self.violation_times_s:
+            self.violation_times_s[promise, name, detail] = self._scheduler.now_s
+            self._write_trace(name, "violation", promise=promise, detail=detail)
+
+    def audit_store(self, name: str, store: MessageStore) -> None:
+        self.messages.audit_store(name, store)
+
+    def check_deadlines(self) -> None:
+        self.messages.check_deadlines()
+        self.boundary.check_deadlines()
+        for message_id, (name, content) in self._unmatched_shown.items():
+            # A sender that loses power between its commit and its answer sends a message counted as skipped.
+            if not any(
+                e.recipient == name and is_same_content(e.content, content) for e in self.skipped_events
+            ):
+                self.record_violation(
+                    "P1", name, f"showed message {message_id.hex()}, which nobody submitted"
+                )
+
+    def _defer_event(self, method: Callable[..., None], name: str, message_id: bytes, *args: object) -> None:
+        self._early_events[message_id].append(partial(method, name, message_id, *args))
+
+    def _write_trace(self, name: str, event: str, **fields: object) -> None:
+        if self._trace_file:
+            line = {"at_s": round(self._scheduler.now_s, 6), "node": name, "event": event, **fields}
+            self._trace_file.write(json.dumps(line, separators=(",", ":"), default=bytes.hex) + "\n")

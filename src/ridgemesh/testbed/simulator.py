@@ -1,0 +1,102 @@
+"""The virtual-time driver: the production nodes, with real bytes and cryptography, in one process."""
+
+from typing import Any, TextIO
+
+from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.store import MessageStore
+from ridgemesh.node.endpoint import EndpointNode
+from ridgemesh.node.factory import create_node
+from ridgemesh.testbed.district import create_district
+from ridgemesh.testbed.flash import SimulatedFlash
+from ridgemesh.testbed.runner import ScenarioRunner
+from ridgemesh.testbed.scenario import Disk, Scenario, SendEvent
+from ridgemesh.testbed.scheduler import VirtualScheduler
+from ridgemesh.testbed.simulated_host import NodeFactory, SimulatedHost
+
+
+class Simulator:
+    """Implements `Driver`. Construction powers every node on at time 0.
+
+    An exception in a node is a bug: it ends the run, with a note that names the node and the time.
+    """
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        trace_file: TextIO | None = None,
+        is_plain_tnc: bool = False,
+        node_factory: NodeFactory = create_node,
+    ) -> None:
+        self.scenario = scenario
+        self.district = create_district(scenario)
+        self.scheduler = VirtualScheduler()
+        self.runner: ScenarioRunner = ScenarioRunner(
+            scenario, self.district, self.scheduler, self, trace_file, is_plain_tnc
+        )
+        self.hosts: dict[str, SimulatedHost] = {
+            name: SimulatedHost(name, scenario, self.district, self.scheduler, self.runner)
+            for name in scenario.roles
+        }
+        self._node_factory = node_factory
+        self._snapshots: dict[tuple[str, int], bytes] = {}
+        self.runner.start_run()
+
+    def run_scenario(self) -> dict[str, Any]:
+        """Run to the scenario's end and return the report."""
+        self.scheduler.run_until(self.scenario.end_s)
+        return self.create_report()
+
+    def create_report(self) -> dict[str, Any]:
+        """Audit every node and return the report of the run so far."""
+        self.runner.request_statuses()
+        for name, host in self.hosts.items():
+            if host.database:
+                self.runner.recorder.audit_store(name, MessageStore(host.database))
+        return self.runner.finish_run()
+
+    def start_node(self, name: str) -> None:
+        self.hosts[name].power_on(self._node_factory)
+
+    def stop_node(self, name: str) -> None:
+        self.hosts[name].power_off()
+
+    def pause_node(self, name: str) -> None:
+        self.hosts[name].pause()
+
+    def resume_node(self, name: str) -> None:
+        self.hosts[name].resume()
+
+    def save_disk(self, name: str, snapshot_id: int) -> None:
+        if flash := self.hosts[name].flash:
+            self._snapshots[name, snapshot_id] = bytes(flash.data)
+
+    def replace_disk(self, name: str, disk: Disk, snapshot_id: int) -> None:
+        if self.hosts[name].flash:
+            self.hosts[name].flash = SimulatedFlash(
+                self._snapshots[name, snapshot_id] if disk == "stale" else None
+            )
+
+    def submit_message(self, event: SendEvent, recipient_address: bytes) -> None:
+        host = self.hosts[event.sender]
+        assert isinstance(host.node, EndpointNode)
+        try:
+            message = host.node.messenger.send_message(
+                recipient_address,
+                event.content if isinstance(event.content, str) else Location(**event.content),
+                host.now_s,
+                expiry_s=event.expiry_s,
+                is_emergency=event.is_emergency,
+            )
+        except (InputError, StorageError) as error:
+            self.runner.recorder.record_skip(event, str(error))
+        else:
+            self.runner.recorder.record_submission(event, message.message_id)
+        host.schedule_timer()
+
+    def request_status(self, name: str) -> None:
+        host = self.hosts[name]
+        assert host.node is not None
+        self.runner.recorder.record_status(
+            name, host.node.get_status(host.now_s), host.measure_heap_growth_bytes()
+        )

@@ -1,0 +1,110 @@
+"""Random mountain terrain, its path loss, and the placement of radios on it."""
+
+import math
+from random import Random
+
+Point = tuple[float, float]  # Kilometers east and north of the origin.
+
+KM2_PER_RELAY = 36.0
+TEAM_SIZE = 6
+RELAY_MAST_M = 10.0
+HANDHELD_MAST_M = 1.5
+RELAY_LINK_MARGIN_DB_MIN = 8.0
+COVERAGE_MARGIN_DB_MIN = 6.0
+
+_GRID_SIZE = 64
+_PROFILE_SEGMENT_COUNT = 16
+_ORIGIN_LAT, _ORIGIN_LON = 46.8, -121.9
+
+
+class Terrain:
+    """Ridged value noise with knife-edge path loss."""
+
+    def __init__(self, random: Random) -> None:
+        self._grid = [[random.random() for _ in range(_GRID_SIZE)] for _ in range(_GRID_SIZE)]
+
+    def get_elevation_m(self, point: Point) -> float:
+        x, y = point
+        ridge_height = 1 - abs(2 * self._get_noise(x / 7, y / 7) - 1)
+        return 900 + 1100 * ridge_height + 350 * self._get_noise(x / 2.5 + 31, y / 2.5 + 17)
+
+    def get_margin_db(self, a: Point, mast_a_m: float, b: Point, mast_b_m: float) -> float:
+        distance_km = max(math.dist(a, b), 0.02)
+        relay_count = (mast_a_m == RELAY_MAST_M) + (mast_b_m == RELAY_MAST_M)
+        margin_db = (14, 31, 38)[relay_count] - 35 * math.log10(distance_km)
+        if margin_db < 0:
+            return margin_db
+        top_a_m, top_b_m = self.get_elevation_m(a) + mast_a_m, self.get_elevation_m(b) + mast_b_m
+        obstruction_m = max(
+            self.get_elevation_m((a[0] + (b[0] - a[0]) * fraction, a[1] + (b[1] - a[1]) * fraction))
+            - (top_a_m + (top_b_m - top_a_m) * fraction)
+            for fraction in (step / _PROFILE_SEGMENT_COUNT for step in range(1, _PROFILE_SEGMENT_COUNT))
+        )
+        return margin_db - 10 * math.log10(1 + (max(obstruction_m, 0) / 12) ** 2)
+
+    def is_covered(self, point: Point, mast_m: float, relay_points: list[Point], margin_db: float) -> bool:
+        return any(self.get_margin_db(point, mast_m, p, RELAY_MAST_M) >= margin_db for p in relay_points)
+
+    def _get_noise(self, x: float, y: float) -> float:
+        column, row = math.floor(x), math.floor(y)
+        u, v = x - column, y - row
+        west, east = self._grid[column % _GRID_SIZE], self._grid[(column + 1) % _GRID_SIZE]
+        south, north = (west[r % _GRID_SIZE] * (1 - u) + east[r % _GRID_SIZE] * u for r in (row, row + 1))
+        return south * (1 - v) + north * v
+
+
+def compute_coordinates(point: Point) -> dict[str, float]:
+    return {"lat": round(_ORIGIN_LAT + point[1] / 111.2, 5), "lon": round(_ORIGIN_LON + point[0] / 76.1, 5)}
+
+
+def generate_relay_points(random: Random, terrain: Terrain, relay_count: int) -> list[Point]:
+    """Put each relay on a local summit with a usable link to an earlier one."""
+    side_km = math.sqrt(relay_count * KM2_PER_RELAY)
+    points: list[Point] = []
+    spacing_km = 4.5
+    while len(points) < relay_count:
+        x, y = random.uniform(0, side_km), random.uniform(0, side_km)
+        candidates = [(x + random.uniform(-1, 1), y + random.uniform(-1, 1)) for _ in range(12)]
+        summit = max(candidates, key=terrain.get_elevation_m)
+        spacing_km *= 1 - 0.004 / relay_count
+        if not points or (
+            min(math.dist(summit, point) for point in points) >= spacing_km
+            and terrain.is_covered(summit, RELAY_MAST_M, points, RELAY_LINK_MARGIN_DB_MIN)
+        ):
+            points.append(summit)
+    return points
+
+
+def select_gateways(points: list[Point], gateway_count: int) -> set[int]:
+    """Return the indices of the relays that minimize the total distance to a gateway, greedily."""
+    indices: set[int] = set()
+    nearest_km = [1e6] * len(points)
+    for _ in range(gateway_count):
+        candidates = [
+            [min(km, math.dist(gateway, point)) for km, point in zip(nearest_km, points, strict=True)]
+            for gateway in points
+        ]
+        nearest_km = min(candidates, key=sum)
+        indices.add(candidates.index(nearest_km))
+    return indices
+
+
+def generate_handheld_points(
+    random: Random, terrain: Terrain, relay_points: list[Point], handheld_count: int
+) -> list[Point]:
+    """Put up to a fifth of the teams in search areas (one per 40 relays) and the rest near any relay."""
+    search_areas = [random.choice(relay_points) for _ in range(math.ceil(len(relay_points) / 40))]
+    points: list[Point] = []
+    while len(points) < handheld_count:
+        if random.random() < 0.2:
+            center = perturb_point(random, search_areas[len(points) * len(search_areas) // handheld_count], 5)
+        else:
+            center = perturb_point(random, random.choice(relay_points), 2.5)
+        team = [perturb_point(random, center, 0.2) for _ in range(TEAM_SIZE)]
+        if all(terrain.is_covered(p, HANDHELD_MAST_M, relay_points, COVERAGE_MARGIN_DB_MIN) for p in team):
+            points += team
+    return points[:handheld_count]
+
+
+def perturb_point(random: Random, point: Point, deviation_km: float) -> Point:
+    return random.gauss(point[0], deviation_km), random.gauss(point[1], deviation_km)
