@@ -16,6 +16,7 @@ EMERGENCY_BACKOFF_MAX_S = 20.0
 _JITTER_FACTOR_MAX = 1.25
 _BACKOFF_STEP_S = 15.0
 _IMMEDIATE_RETRY_COUNT = 2
+_EMERGENCY_IMMEDIATE_RETRY_COUNT = 6
 _TIMEOUT_MARGIN_S = 15.0
 _PROOF_TIME_DEFAULT_S = 10.0
 _PROOF_TIME_TARGET_S = 35.0
@@ -47,7 +48,8 @@ class CongestionController:
 
     def draw_backoff_s(self, timeout_count: int, is_emergency: bool) -> float:
         """Return the further delay after `timeout_count` consecutive timeouts for one recipient."""
-        step_count = max(0, timeout_count - _IMMEDIATE_RETRY_COUNT) ** 2
+        immediate_count = _EMERGENCY_IMMEDIATE_RETRY_COUNT if is_emergency else _IMMEDIATE_RETRY_COUNT
+        step_count = max(0, timeout_count - immediate_count) ** 2
         backoff_max_s = EMERGENCY_BACKOFF_MAX_S if is_emergency else BACKOFF_MAX_S
         return self._add_jitter(min(step_count * _BACKOFF_STEP_S, backoff_max_s))
 

@@ -1,0 +1,171 @@
+"""A delivered message was saved and shown once, and every other message is retried until it fails."""
+
+from collections import Counter
+
+import pytest
+from support.messaging import UTC_ORIGIN_S, MemberNetwork
+
+from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.crypto.identity import verify_signature
+from ridgemesh.crypto.proof import create_proof
+from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.store import open_database
+from ridgemesh.radio.packet import Packet, PacketKind
+
+LONGEST_TEXT = "".join(chr(0x4E00 + index) for index in range(1365)) + "."
+LOCATION = Location(46.85231, -121.76032, 2950, 8)
+
+
+def test_location_takes_23_bytes_and_ends_with_the_recipients_signature(network, sender, recipient):
+    message = sender.send_message(recipient, LOCATION)
+    network.advance_time(600)
+
+    assert [len(packet.payload) for _, packet in network.transmissions] == [23, 65]
+    (shown,), (delivered,) = recipient.store.list_inbox(), sender.store.list_outbox()
+    assert (shown.message_id, shown.content, shown.created_at_s) == (
+        message.message_id,
+        LOCATION,
+        UTC_ORIGIN_S,
+    )
+    assert delivered.status == "delivered" and delivered.signed_bytes.endswith(message.message_id)
+    assert delivered.public_key == recipient.identity.public_key[32:]
+    assert verify_signature(delivered.public_key, delivered.signature, delivered.signed_bytes)
+
+
+def test_equal_texts_in_one_second_are_separate_messages(network, sender, recipient):
+    for _ in range(200):
+        sender.send_message(recipient, "ok")
+    network.advance_time(600)
+    assert recipient.list_event_contents("shown") == ["ok"] * 200
+
+
+def test_proof_by_another_key_or_for_another_message_is_ignored(network, sender, recipient):
+    network.drop_packets(lambda packet: True)
+    message = sender.send_message(recipient, "status?")
+    network.advance_time(1)
+    for proof in (
+        create_proof(network.endpoints[2].identity, message.message_id),
+        create_proof(recipient.identity, message.message_id[:1] + bytes(31)),
+        b"",
+    ):
+        sender.receive_packet(Packet(PacketKind.PROOF, 0, 1, proof), network.now_s)
+    assert sender.get_message_status(message) == "pending"
+
+
+def test_failure_is_final_and_a_late_proof_is_recorded_after_a_restart(network, sender, recipient):
+    network.get_delays_s = lambda packet: [20]
+    sender.send_message(recipient, "late", expiry_s=30)
+    network.advance_time(30)
+    assert sender.list_event_contents("failed") == ["late"]
+    sender.restart_messenger()
+    network.advance_time(100)
+
+    (message,) = sender.store.list_outbox()
+    assert (message.status, message.proven_at_s, len(sender.events)) == ("failed", UTC_ORIGIN_S + 40, 1)
+
+
+@pytest.mark.parametrize("text", ["short", LONGEST_TEXT], ids=["short", "fragmented"])
+def test_unsaved_message_gets_no_proof(network, sender, recipient, text):
+    recipient.database.execute("PRAGMA query_only=ON")
+    sender.send_message(recipient, text)
+    network.advance_time(600)
+    assert PacketKind.PROOF not in {packet.kind for packet in network.list_packets(recipient)}
+    assert not recipient.events and recipient.messenger.get_status(network.now_s)["storage_errors"] > 0
+
+    recipient.database.execute("PRAGMA query_only=OFF")
+    network.advance_time(200)
+    assert sender.list_event_contents("delivered") == recipient.list_event_contents("shown") == [text]
+
+
+def test_sender_reports_no_outcome_until_it_is_saved(network, sender, recipient):
+    sender.send_message(recipient, "proven")
+    sender.send_message(recipient, "expired", expiry_s=20)
+    sender.database.execute("PRAGMA query_only=ON")
+    with pytest.raises(StorageError):
+        sender.send_message(recipient, "unsaved")
+    network.advance_time(100)
+    assert sender.events == []
+
+    sender.database.execute("PRAGMA query_only=OFF")
+    network.advance_time(200)
+    assert {event.message.content: event.kind for event in sender.events} == {
+        "proven": "delivered",
+        "expired": "failed",
+    }
+
+
+def test_sender_with_rolled_back_database_and_clock_sends_a_new_message(network, sender, recipient):
+    network.get_utc_s = lambda: UTC_ORIGIN_S
+    for _ in range(3):
+        sender.database = open_database(":memory:")
+        sender.restart_messenger()
+        sender.send_message(recipient, "on scene")
+        network.advance_time(10)
+    assert recipient.list_event_contents("shown") == ["on scene"] * 3
+
+
+def test_idempotency_key_returns_the_first_message(network, sender, recipient):
+    location = Location(46.123456789, 7.1)
+    first = sender.send_message(recipient, location, idempotency_key="key")
+    network.advance_time(10)
+    sender.restart_messenger()
+    second = sender.send_message(recipient, location, idempotency_key="key")
+    assert (second.message_id, second.status) == (first.message_id, "delivered")
+    with pytest.raises(InputError, match="different message"):
+        sender.send_message(recipient, "other", idempotency_key="key")
+
+
+@pytest.mark.parametrize(
+    ("recipient_index", "text", "expiry_s", "expected_error"),
+    [
+        (1, LONGEST_TEXT + "x", 60, "limit of 4096"),
+        (1, "\ud800", 60, "surrogate"),
+        (1, "text", float("nan"), "expiry_s"),
+        (0, "text", 60, "own address"),
+        (3, "text", 60, "revoked"),
+    ],
+    ids=["size", "encoding", "expiry", "self", "revoked"],
+)
+def test_invalid_submission_is_refused(network, sender, recipient_index, text, expiry_s, expected_error):
+    with pytest.raises(InputError, match=expected_error):
+        sender.send_message(network.endpoints[recipient_index], text, expiry_s=expiry_s)
+    assert sender.store.list_outbox() == []
+
+
+def test_revoked_members_message_is_not_shown_or_proven(network, recipient):
+    network.endpoints[3].send_message(recipient, "text")
+    network.advance_time(100)
+    assert network.transmissions and not recipient.events and not network.list_packets(recipient)
+
+
+def test_only_lost_fragments_are_resent(network, sender, recipient):
+    network.drop_packets(lambda packet: len(network.transmissions) in (1, 2))
+    sender.send_message(recipient, LONGEST_TEXT)
+    network.advance_time(60)
+
+    assert recipient.list_event_contents("shown") == [LONGEST_TEXT]
+    sizes = [len(packet.payload) for packet in network.list_packets(sender)]
+    assert (len(sizes), max(sizes)) == (40 + 2, 120)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_each_message_is_shown_once_under_loss_duplication_reordering_and_restarts(seed):
+    network = MemberNetwork(member_count=4, seed=seed)
+    random = network.random
+    network.get_delays_s = lambda packet: [
+        random.expovariate(1 / 6) for _ in range(random.choice([0, 1, 1, 2]))
+    ]
+    submitted = {}
+    for _ in range(40):
+        sender, recipient = random.sample(network.endpoints, 2)
+        content = random.choice(["ok", LOCATION, LONGEST_TEXT[: random.choice([30, 35, 36, 300])]])
+        message = sender.send_message(recipient, content, expiry_s=10_000, is_emergency=random.random() < 0.2)
+        submitted[message.message_id] = content
+        network.advance_time(random.uniform(0, 30))
+        random.choice(network.endpoints).restart_messenger()
+    network.advance_time(10_000)
+
+    events = [event for endpoint in network.endpoints for event in endpoint.events]
+    assert Counter(
+        (event.kind, event.message.message_id, event.message.content) for event in events
+    ) == Counter((kind, *item) for item in submitted.items() for kind in ("shown", "delivered"))

@@ -1,0 +1,165 @@
+"""Coordinators and outsiders connected by the embedded hub, in virtual time."""
+
+from itertools import permutations
+from random import Random
+
+import pytest
+from support.messaging import EventLoop, create_roster
+
+from ridgemesh.backbone.announce import create_announce
+from ridgemesh.backbone.framing import FrameSplitter, encode_frame
+from ridgemesh.backbone.hub import Hub
+from ridgemesh.backbone.lxmf import create_message
+from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof, parse_packet
+from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
+from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.store import open_database
+from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
+from ridgemesh.node.base import EndpointPorts, Membership, NodeContext
+
+LATENCY_S = 0.05
+
+
+class Host:
+    """A node and its `UplinkPort`."""
+
+    hub_count = 1
+
+    def __init__(self, backbone, connection_id, identity, membership):
+        self.backbone, self.connection_id, self.identity = backbone, connection_id, identity
+        self.events, self.sent_packets = [], []
+        self.database = open_database(":memory:")
+        role = Role.COORDINATOR if membership else Role.OUTSIDER
+        ports = EndpointPorts(self.database, backbone.get_utc_s, self.events.append)
+        context = NodeContext(role, identity, backbone.random, membership, uplink=self, endpoint=ports)
+        self.node = backbone.timer_owners[connection_id] = BackboneEndpointNode(context, 0)
+
+    def open_connection(self, hub_index):
+        self.backbone.call_later(LATENCY_S, self.backbone.hub.add_connection, self.connection_id)
+        self.backbone.call_later(LATENCY_S, lambda now_s: self.node.handle_uplink_connected(now_s))
+
+    def send_bytes(self, data):
+        self.sent_packets += map(parse_packet, FrameSplitter().split_packets(data))
+        self.backbone.call_later(LATENCY_S, self.backbone.hub.receive_bytes, self.connection_id, data)
+
+    def send_message(self, address, content):
+        return self.node.messenger.send_message(address, content, self.backbone.now_s)
+
+    def inject_packet(self, packet):
+        self.node.receive_uplink_bytes(encode_frame(packet.encode()), self.backbone.now_s)
+
+    def inject_message(self, message):
+        plaintext = message.encode_opportunistic()
+        body = encrypt_to_identity(
+            self.identity.public_key, plaintext, TokenMode.AES_128, self.backbone.random
+        )
+        self.inject_packet(BackbonePacket(PacketType.DATA, message.destination, body))
+
+    def list_packets(self, destination):
+        return [packet for packet in self.sent_packets if packet.destination == destination]
+
+    def count_proofs(self):
+        return sum(packet.packet_type == PacketType.PROOF for packet in self.sent_packets)
+
+
+class Backbone(EventLoop):
+    """Two coordinators followed by two outsiders."""
+
+    def __init__(self):
+        super().__init__()
+        self.random = Random(1)
+        self.hub = self.timer_owners["hub"] = Hub(bytes(range(16)), self.random, self.send_bytes, pytest.fail)
+        identities, roster = create_roster(self.random, [Role.COORDINATOR] * 2)
+        self.hosts = [
+            Host(self, index, identity, Membership(roster, bytes(32), index + 1))
+            for index, identity in enumerate(identities)
+        ] + [Host(self, index, generate_identity(self.random), None) for index in (2, 3)]
+        self.advance_time(30)
+
+    def send_bytes(self, connection_id, data):
+        self.call_later(LATENCY_S, self.hosts[connection_id].node.receive_uplink_bytes, data)
+
+
+@pytest.fixture
+def backbone():
+    return Backbone()
+
+
+@pytest.mark.parametrize(
+    "content", ["é" * 143 + "x", Location(46.85231, -121.76032, 2950, 8)], ids=["text", "location"]
+)
+def test_every_endpoint_writes_to_every_other(backbone, content):
+    for sender, recipient in permutations(backbone.hosts, 2):
+        message = sender.send_message(recipient.identity.address, content)
+        backbone.advance_time(10)
+        shown, outcome = recipient.events.pop(), sender.events.pop()
+        assert (shown.message.message_id, shown.message.content) == (message.message_id, content)
+        assert shown.message.sender == sender.identity.address
+        assert outcome.kind == ("delivered" if {sender, recipient} == set(backbone.hosts[:2]) else "received")
+        assert not sender.events and not recipient.events
+        assert max(len(packet.encode()) for packet in sender.sent_packets) <= 500
+
+
+def test_text_too_long_for_one_packet_is_refused(backbone):
+    with pytest.raises(InputError, match="limit of 287"):
+        backbone.hosts[0].send_message(bytes(16), "x" * 288)
+
+
+def test_forged_message_is_dropped_and_repeated_copies_get_one_proof(backbone):
+    coordinator, _, outsider, _ = backbone.hosts
+    message = create_message(outsider.identity, coordinator.identity.address, 1.5, b"text")
+    coordinator.inject_message(message._replace(signature=bytes(64)))
+    backbone.advance_time(10)
+    assert (coordinator.events, coordinator.count_proofs()) == ([], 0)
+
+    for _ in range(3):
+        coordinator.inject_message(message)
+    assert (len(coordinator.events), coordinator.count_proofs()) == (1, 1)
+    backbone.advance_time(30)
+    coordinator.inject_message(message)
+    assert (len(coordinator.events), coordinator.count_proofs()) == (1, 2)
+
+
+def test_lxmf_message_is_proven_only_after_it_is_saved(backbone):
+    coordinator, _, outsider, _ = backbone.hosts
+    outsider.send_message(coordinator.identity.address, "first")
+    backbone.advance_time(10)
+    coordinator.database.execute("PRAGMA query_only=ON")
+    outsider.send_message(coordinator.identity.address, "second")
+    backbone.advance_time(200)
+    assert coordinator.count_proofs() == 1
+    coordinator.database.execute("PRAGMA query_only=OFF")
+    backbone.advance_time(200)
+    assert [event.kind for event in outsider.events] == ["received"] * 2
+
+
+def test_ratchet_is_used_and_the_proven_token_mode_is_remembered(backbone):
+    coordinator = backbone.hosts[0]
+    client, ratchet = generate_identity(backbone.random), generate_identity(backbone.random)
+    coordinator.send_message(client.address, "first")
+    backbone.advance_time(1)
+    coordinator.inject_packet(create_announce(client, 1, ratchet=ratchet.public_key[:32]).to_packet())
+    backbone.advance_time(70)
+    packet_hash = coordinator.list_packets(client.address)[1].compute_hash()
+    coordinator.inject_packet(create_proof(packet_hash, ratchet.sign(packet_hash)))
+    assert coordinator.events == []
+    coordinator.inject_packet(create_proof(packet_hash, client.sign(packet_hash)))
+    coordinator.send_message(client.address, "second")
+    backbone.advance_time(1)
+
+    bodies = [packet.body for packet in coordinator.list_packets(client.address)]
+    modes = [decrypt_with_identity(client, body, [ratchet.exchange_key])[1] for body in bodies]
+    assert modes == [TokenMode.AES_256, TokenMode.AES_128, TokenMode.AES_128]
+    with pytest.raises(MalformedPacketError):
+        decrypt_with_identity(client, bodies[0])
+
+
+def test_replayed_member_packet_gets_no_second_proof(backbone):
+    sender, recipient, *_ = backbone.hosts
+    sender.send_message(recipient.identity.address, "text")
+    backbone.advance_time(60)
+    recipient.inject_packet(sender.list_packets(recipient.identity.address)[0])
+    assert len(recipient.list_packets(sender.identity.address)) == 1

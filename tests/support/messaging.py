@@ -1,0 +1,137 @@
+"""Member messengers on a packet network with a fixed latency and scripted loss, in virtual time."""
+
+import heapq
+import math
+from itertools import count
+from random import Random
+
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.crypto.roster import Role, Roster, create_member, sign_roster
+from ridgemesh.messaging.messenger import Messenger
+from ridgemesh.messaging.network import RADIO_PROFILE, MessagingContext
+from ridgemesh.messaging.store import MessageStore, open_database
+
+UTC_ORIGIN_S = 1_800_000_000
+
+
+def create_roster(random, roles, revoked_indexes=()):
+    """Return the identities for `roles` and their roster."""
+    authority, *identities = (generate_identity(random) for _ in range(len(roles) + 1))
+    members = [
+        create_member(index + 1, identity.public_key, role, f"member-{index}")._replace(
+            is_revoked=index in revoked_indexes
+        )
+        for index, (identity, role) in enumerate(zip(identities, roles, strict=True))
+    ]
+    return identities, Roster(sign_roster(authority, 1, members), authority.public_key)
+
+
+class EventLoop:
+    """Runs delayed callbacks, and the timers of the objects in `timer_owners`."""
+
+    def __init__(self):
+        self.now_s = 0.0
+        self.timer_owners = {}
+        self._callbacks = []
+        self._sequence = count()
+
+    def get_utc_s(self):
+        return UTC_ORIGIN_S + self.now_s
+
+    def call_later(self, delay_s, callback, *arguments):
+        """Call `callback` with `arguments` and the current time after `delay_s`."""
+        heapq.heappush(self._callbacks, (self.now_s + delay_s, next(self._sequence), callback, arguments))
+
+    def advance_time(self, duration_s):
+        end_s = self.now_s + duration_s
+        while True:
+            owner = min(self.timer_owners.values(), key=lambda owner: owner.get_timer())
+            callback_s = self._callbacks[0][0] if self._callbacks else math.inf
+            due_s = min(callback_s, owner.get_timer())
+            self.now_s = min(max(self.now_s, due_s), end_s)
+            if due_s > end_s:
+                return
+            if callback_s == due_s:
+                _, _, callback, arguments = heapq.heappop(self._callbacks)
+                callback(*arguments, self.now_s)
+            else:
+                owner.handle_timer(self.now_s)
+
+
+class Endpoint:
+    """A messenger, its database and its `PacketNetwork`."""
+
+    def __init__(self, network, identity, short_address):
+        self.network, self.identity, self.short_address = network, identity, short_address
+        self.database = open_database(":memory:")
+        self.profile = RADIO_PROFILE
+        self.events = []
+        self.has_route = self.has_queue_room = True
+        self.is_queue_stalled = False
+        self.queued_packets = []
+        self.restart_messenger()
+
+    def restart_messenger(self):
+        network = self.network
+        self.store = MessageStore(self.database)
+        context = MessagingContext(
+            self.identity,
+            network.roster,
+            self.short_address,
+            self,
+            self.profile,
+            self.store,
+            network.random,
+            network.get_utc_s,
+            self.events.append,
+        )
+        self.messenger = network.timer_owners[self.short_address] = Messenger(context, network.now_s)
+
+    def send_message(self, recipient, content, **options):
+        return self.messenger.send_message(recipient.identity.address, content, self.network.now_s, **options)
+
+    def get_message_status(self, message):
+        return self.store.get_outbox_message(message.message_id).status
+
+    def list_event_contents(self, kind):
+        return [event.message.content for event in self.events if event.kind == kind]
+
+    def can_reach(self, destination, now_s):
+        return self.has_route
+
+    def send_packet(self, packet, now_s):
+        if self.is_queue_stalled:
+            self.queued_packets.append(packet)
+        elif self.has_queue_room:
+            self.network.transmit_packet(packet)
+        return self.has_queue_room
+
+    def is_queued(self, packet):
+        return packet in self.queued_packets
+
+    def cancel_packet(self, packet):
+        self.queued_packets = [queued for queued in self.queued_packets if queued != packet]
+
+    def receive_packet(self, packet, now_s):
+        self.messenger.receive_member_packet(packet, now_s)
+
+
+class MemberNetwork(EventLoop):
+    def __init__(self, member_count=2, seed=1, revoked_indexes=()):
+        super().__init__()
+        self.random = Random(seed)
+        identities, self.roster = create_roster(self.random, [Role.HANDHELD] * member_count, revoked_indexes)
+        self.get_delays_s = lambda packet: [2]  # One delay per delivered copy.
+        self.transmissions = []
+        self.endpoints = [Endpoint(self, identity, index) for index, identity in enumerate(identities, 1)]
+
+    def transmit_packet(self, packet):
+        self.transmissions.append((self.now_s, packet))
+        for delay_s in self.get_delays_s(packet) if packet.destination else ():
+            self.call_later(delay_s, self.endpoints[packet.destination - 1].receive_packet, packet)
+
+    def drop_packets(self, is_dropped):
+        self.get_delays_s = lambda packet: [] if is_dropped(packet) else [2]
+
+    def list_packets(self, source):
+        return [packet for _, packet in self.transmissions if packet.source == source.short_address]
