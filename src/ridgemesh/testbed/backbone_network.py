@@ -6,15 +6,12 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import count, islice
-from random import Random
 from typing import Protocol
 
 from ridgemesh.backbone.framing import FrameSplitter
-from ridgemesh.backbone.hub import Hub
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, parse_packet
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.testbed.load import HUB_TRANSPORT_ID
 from ridgemesh.testbed.scenario import Scenario
 from ridgemesh.testbed.scheduler import Scheduler
 
@@ -32,6 +29,24 @@ class UplinkClient(Protocol):
     def receive_bytes(self, data: bytes) -> None: ...
 
     def handle_closed(self) -> None: ...
+
+
+class HubLike(Protocol):
+    """The methods of `Hub` that the network calls, so that a proxy for an external hub can replace it."""
+
+    def add_connection(self, connection_id: int, now_s: float) -> None: ...
+
+    def remove_connection(self, connection_id: int, now_s: float) -> None: ...
+
+    def receive_bytes(self, connection_id: int, data: bytes, now_s: float) -> None: ...
+
+    def get_timer(self) -> float: ...
+
+    def handle_timer(self, now_s: float) -> None: ...
+
+
+# Takes the hub's ports: `send_bytes(connection_id, data)` and `close_connection(connection_id)`.
+HubFactory = Callable[[Callable[[int, bytes], None], Callable[[int], None]], HubLike]
 
 
 class UplinkObserver(Protocol):
@@ -185,10 +200,10 @@ class _LoadSource:
 
 
 class BackboneNetwork:
-    """Hosts the hub and the load for either driver. Load bypasses the hub."""
+    """Hosts the hub and the load. Load bypasses the hub, which must write whole frames."""
 
     def __init__(
-        self, scenario: Scenario, scheduler: Scheduler, random: Random, observer: UplinkObserver
+        self, scenario: Scenario, scheduler: Scheduler, create_hub: HubFactory, observer: UplinkObserver
     ) -> None:
         self.scenario: Scenario = scenario
         self.scheduler: Scheduler = scheduler
@@ -197,8 +212,8 @@ class BackboneNetwork:
         self.announces: dict[bytes, BackbonePacket] = {}  # The latest of each address, for replay floods.
         self.paused_names: set[str] = set()
         self._silent_names: set[str] = set()
-        self._random = random
-        self.hub: Hub = self._create_hub()
+        self._create_hub = partial(create_hub, self._send_to_client, self._close_connection)
+        self.hub: HubLike = self._create_hub()
         self._hub_timer_s = math.inf
         self._connection_ids = count(1)
         self._load_sources: list[_LoadSource] = []
@@ -247,9 +262,6 @@ class BackboneNetwork:
         if (timer_s := self.hub.get_timer()) < self._hub_timer_s:
             self._hub_timer_s = timer_s
             self.scheduler.call_at(timer_s, self._handle_hub_timer, timer_s)
-
-    def _create_hub(self) -> Hub:
-        return Hub(HUB_TRANSPORT_ID, self._random, self._send_to_client, self._close_connection)
 
     def _handle_hub_timer(self, timer_s: float) -> None:
         if timer_s == self._hub_timer_s:

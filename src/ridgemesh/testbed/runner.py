@@ -1,14 +1,16 @@
 """Replays a scenario's events against a driver."""
 
 from collections import Counter, defaultdict
+from functools import partial
 from itertools import cycle, islice
 from typing import Any, TextIO
 
+from ridgemesh.backbone.hub import Hub
 from ridgemesh.node.config import RADIO_ROLES, ROUTER_ROLES
-from ridgemesh.testbed.backbone_network import LOAD_INTERVAL_S, BackboneNetwork
+from ridgemesh.testbed.backbone_network import LOAD_INTERVAL_S, BackboneNetwork, HubFactory
 from ridgemesh.testbed.district import District, create_random
 from ridgemesh.testbed.driver import Driver
-from ridgemesh.testbed.load import generate_announces, generate_flood
+from ridgemesh.testbed.load import HUB_TRANSPORT_ID, generate_announces, generate_flood
 from ridgemesh.testbed.medium import Medium
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.report import create_report
@@ -43,6 +45,7 @@ class ScenarioRunner:
         driver: Driver,
         trace_file: TextIO | None = None,
         is_plain_tnc: bool = False,
+        create_hub: HubFactory | None = None,
     ) -> None:
         self.recorder = Recorder(scenario, district, scheduler, trace_file)
         self.medium = Medium(
@@ -55,9 +58,8 @@ class ScenarioRunner:
             record_transmission=self.recorder.record_transmission,
             record_reception=self.recorder.boundary.record_reception,
         )
-        self.backbone = BackboneNetwork(
-            scenario, scheduler, create_random(scenario.seed, "hub"), self.recorder.boundary
-        )
+        create_hub = create_hub or partial(Hub, HUB_TRANSPORT_ID, create_random(scenario.seed, "hub"))
+        self.backbone = BackboneNetwork(scenario, scheduler, create_hub, self.recorder.boundary)
         self._scenario = scenario
         self._district = district
         self._scheduler = scheduler

@@ -20,7 +20,7 @@ CONTACT_LIFETIME_S = 1800
 PATH_REQUEST_LIFETIME_S = 15
 REPLY_TIMEOUT_S = 120
 DUPLICATE_WINDOW_S = 30
-# A gateway whose queue was full transmits more than this within `REPLY_TIMEOUT_S`, unless the channel is busy.
+# A gateway whose queue was full transmits this much within `REPLY_TIMEOUT_S`, unless the channel is busy.
 CONGESTED_TRANSMITTED_BYTES = 1000
 CONGESTED_CHANNEL_SHARE = 0.5
 
@@ -29,7 +29,7 @@ _RADIO_INTERRUPTIONS = ("crash", "pause", "set_links")
 
 
 class Route(NamedTuple):
-    """The gateway that last got a packet from a handheld, or its registration; from which neighbor, and when."""
+    """The gateway that last got a handheld's packet or registration, from which neighbor, and when."""
 
     gateway: str
     next_hop: int

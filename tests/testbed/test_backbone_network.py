@@ -1,0 +1,75 @@
+import math
+from itertools import repeat
+from unittest.mock import Mock
+
+import pytest
+from support.simulation import create_scenario_document
+
+from ridgemesh.testbed.backbone_network import HUB_TIMEOUT_S, SOCKET_BUFFER_BYTES, BackboneNetwork
+from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.testbed.scheduler import VirtualScheduler
+
+
+class Uplink:
+    """A gateway's established connection to a mock hub, at time 1."""
+
+    def __init__(self):
+        self.scheduler, self.client, self.hub = VirtualScheduler(), Mock(), Mock(get_timer=lambda: math.inf)
+        scenario = parse_scenario(create_scenario_document())
+        self.network = BackboneNetwork(scenario, self.scheduler, lambda *_: self.hub, Mock())
+        self.connection = self.network.open_connection("gateway0", self.client)
+        self.scheduler.run_until(1)
+        self.client.handle_connected.assert_called_once()
+
+    def count_received_bytes(self):
+        return sum(len(call.args[0]) for call in self.client.receive_bytes.call_args_list)
+
+
+def test_bytes_arrive_after_latency():
+    uplink = Uplink()
+    uplink.connection.send_bytes(b"a")
+    uplink.scheduler.run_until(2)
+    uplink.hub.receive_bytes.assert_called_once_with(1, b"a", pytest.approx(1.08))
+
+
+def test_load_has_exact_rate_and_count():
+    uplink = Uplink()
+    uplink.network.add_load(repeat(b"x", 1000), 300)
+    uplink.scheduler.run_until(3.01)
+    assert uplink.count_received_bytes() == 600
+    uplink.scheduler.run_until(10)
+    assert uplink.count_received_bytes() == 1000
+
+
+@pytest.mark.parametrize(("duration_s", "is_reset"), [(10, False), (60, True)])
+def test_outage_is_silent_until_it_ends(duration_s, is_reset):
+    uplink, new_client = Uplink(), Mock()
+    uplink.network.start_outage("gateway0")
+    uplink.network.open_connection("gateway0", new_client)
+    uplink.connection.send_bytes(b"a")
+    uplink.connection.send_to_client(b"b")
+    uplink.scheduler.run_until(duration_s)
+    assert len(uplink.client.mock_calls) == 1 and not uplink.hub.receive_bytes.called
+    uplink.network.end_outage("gateway0")
+    uplink.scheduler.run_until(200)
+    assert uplink.client.handle_closed.called == is_reset != uplink.hub.receive_bytes.called
+    assert new_client.handle_closed.called and not new_client.handle_connected.called
+
+
+def test_power_loss_leaves_half_open_connection_until_hub_timeout():
+    uplink = Uplink()
+    uplink.network.abandon_connections("gateway0")
+    uplink.scheduler.run_until(100)
+    uplink.hub.remove_connection.assert_called_once_with(1, 1 + HUB_TIMEOUT_S)
+    assert not uplink.network.connections
+
+
+def test_hub_drops_paused_reader_whose_buffer_is_full():
+    uplink = Uplink()
+    uplink.network.pause_reading("gateway0")
+    uplink.network.add_load(repeat(bytes(200)), 300)
+    uplink.scheduler.run_until(60)
+    assert uplink.count_received_bytes() == 0
+    uplink.network.resume_reading("gateway0")
+    assert uplink.count_received_bytes() == pytest.approx(SOCKET_BUFFER_BYTES, rel=0.05)
+    uplink.client.handle_closed.assert_called_once()

@@ -1,0 +1,25 @@
+import json
+
+import pytest
+from click.testing import CliRunner
+
+from ridgemesh.cli.main import main
+from ridgemesh.testbed.capacity import LOAD_MAX, Trial, find_capacity
+from ridgemesh.testbed.generator import GeneratorOptions
+
+
+@pytest.mark.parametrize(("limit", "expected"), [(10, 0), (700, 700), (9000, 9000), (10**9, LOAD_MAX)])
+def test_search_converges_below_the_limit(limit, expected):
+    result = find_capacity(GeneratorOptions(), 0.04, lambda o: Trial(o.load, o.load <= limit, False, {}))
+    assert expected / 1.04 <= result["capacity"] <= expected
+
+
+def test_command_reports_passing_load_and_stops_overload_early():
+    district = "--relays 1 --gateways 1 --handhelds 6 --coordinators 1 --outsiders 0"
+    search = "--seeds 1,2 --start-load 6000 --resolution 0.6 --warmup 100 --duration 150 --drain 150"
+    output = json.loads(CliRunner().invoke(main, f"capacity --json {district} {search}").stdout)
+    assert output["worst"] == min(result["capacity"] for result in output["seeds"]) > 0
+    for result in output["seeds"]:
+        first, *_, last = result["trials"]
+        assert first["is_stopped_early"] and not first["is_passed"]
+        assert last["load"] == result["capacity"] and last["report"]["on_time_share"] >= 0.99

@@ -1,0 +1,198 @@
+"""Each test breaks one node deliberately and expects the checker to name the promise and the node."""
+
+from dataclasses import replace
+
+import pytest
+from support.simulation import create_simulation
+
+from ridgemesh.backbone.framing import FrameSplitter, encode_frame
+from ridgemesh.backbone.packet import PacketType, parse_packet
+from ridgemesh.cli.sim import print_report
+from ridgemesh.messaging.model import EventKind, MessageEvent, MessageStatus
+from ridgemesh.node.factory import create_node
+from ridgemesh.radio.frame import TAG_BYTES, Hop, encode_header, encode_hop
+from ridgemesh.radio.payloads import InboundData, InboundProof, PathResponse, create_inbound_packet
+
+
+def assert_violation(simulation, promise, node, detail):
+    violations = simulation.create_report()["violations"]
+    assert {(violation["promise"], violation["node"]) for violation in violations} == {(promise, node)}
+    assert any(detail in violation["detail"] for violation in violations), violations
+
+
+def send_texts(simulation, **fields):
+    for _ in range(2):
+        message_id = simulation.handhelds[0].send_text(simulation.coordinators[0].address, "Copy", **fields)
+        simulation.advance_time(40)
+    return message_id
+
+
+def create_node_factory(kind, transform_messages):
+    """Return a factory of nodes that emit `transform_messages(history)` instead of each event of `kind`."""
+
+    def create_broken_node(context, now_s):
+        history = []
+
+        def emit_event(event):
+            history.append(event.message)
+            for message in transform_messages(history) if event.kind is kind else [event.message]:
+                context.endpoint.emit_event(MessageEvent(event.kind, message))
+
+        endpoint = context.endpoint and replace(context.endpoint, emit_event=emit_event)
+        return create_node(replace(context, endpoint=endpoint), now_s)
+
+    return create_broken_node
+
+
+def intercept_uplink(gateway, consume_packet):
+    """Pass each uplink packet to `consume_packet`, and to the gateway unless that returns True."""
+    splitter, receive_bytes = FrameSplitter(), gateway.node.receive_uplink_bytes
+
+    def receive_uplink_bytes(data, now_s):
+        for packet in splitter.split_packets(data):
+            if not consume_packet(parse_packet(packet)):
+                receive_bytes(encode_frame(packet), now_s)
+
+    gateway.node.receive_uplink_bytes = receive_uplink_bytes
+
+
+@pytest.mark.parametrize(
+    ("kind", "transform_messages", "node", "detail"),
+    [
+        (EventKind.SHOWN, lambda history: history[-1:] * 2, "coordinator0", "shown twice"),
+        (EventKind.SHOWN, lambda history: [replace(history[-1], content="No")], "coordinator0", "altered"),
+        (EventKind.SHOWN, lambda history: [replace(history[-1], created_at_s=0)], "coordinator0", "creation"),
+        (
+            EventKind.SHOWN,
+            lambda history: [history[-1], replace(history[-1], message_id=b"x")],
+            "coordinator0",
+            "nobody",
+        ),
+        (EventKind.SHOWN, lambda history: [], "handheld0", "before the recipient showed it"),
+        (
+            EventKind.DELIVERED,
+            lambda history: [replace(history[-1], signature=bytes(64))],
+            "handheld0",
+            "signature",
+        ),
+        (
+            EventKind.DELIVERED,
+            lambda history: [replace(history[0], message_id=history[-1].message_id)],
+            "handheld0",
+            "not bound",
+        ),
+    ],
+)
+def test_p1_endpoint_that_misreports(kind, transform_messages, node, detail):
+    simulation = create_simulation(node_factory=create_node_factory(kind, transform_messages))
+    send_texts(simulation)
+    assert_violation(simulation, "P1", node, detail)
+
+
+@pytest.mark.parametrize(
+    ("promise", "node", "table"), [("P1", "coordinator0", "inbox"), ("P2", "handheld0", "outbox")]
+)
+def test_endpoint_that_loses_saved_messages(promise, node, table):
+    simulation = create_simulation()
+    send_texts(simulation)
+    simulation.assert_promises_kept()
+    simulation.hosts[node].database.execute(f"DELETE FROM {table}")
+    assert_violation(simulation, promise, node, table)
+
+
+def test_p2_sender_that_expires_silently():
+    simulation = create_simulation(node_factory=create_node_factory(EventKind.FAILED, lambda history: []))
+    simulation.crash_node(simulation.coordinators[0])
+    send_texts(simulation, expiry_s=30)
+    assert_violation(simulation, "P2", "handheld0", "without being reported as failed")
+
+
+def test_p2_sender_that_fails_before_expiry():
+    simulation = create_simulation()
+    simulation.crash_node(simulation.coordinators[0])
+    messenger = simulation.handhelds[0].node.messenger
+    send_message = messenger.send_message
+    messenger.send_message = lambda *args, **options: send_message(*args, expiry_s=10)
+    send_texts(simulation)
+    assert_violation(simulation, "P2", "handheld0", "before its expiry")
+
+
+def test_p3_gateway_that_queues_backbone_packets():
+    simulation = create_simulation()
+    gateway = simulation.gateways[0]
+    intercept_uplink(gateway, lambda packet: False)
+    simulation.assert_promises_kept()
+    intercept_uplink(gateway, [].append)
+    simulation.advance_time(60)
+    assert_violation(simulation, "P3", "gateway0", "heap grew")
+
+
+def test_p4_gateway_that_rebroadcasts_announces(capsys):
+    simulation = create_simulation()
+    modem = simulation.runner.medium.modems["gateway0"]
+    intercept_uplink(simulation.gateways[0], lambda packet: modem.transmit_frame(packet.encode()))
+    simulation.advance_time(5)
+    assert_violation(simulation, "P4", "gateway0", "addressed to a stranger")
+    with pytest.raises(SystemExit, match="1"):
+        print_report(simulation.create_report(), as_json=False)
+    assert "P4 at" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(
+    ("recipient", "payload", "detail"),
+    [
+        ("coordinator0", InboundData(b"x" * 50), "never mentioned"),
+        ("handheld0", InboundData(b"x" * 50), "matches no backbone packet"),
+        ("handheld0", InboundProof(b"hash", b"x" * 64), "matches no backbone packet"),
+        ("handheld0", None, "matches no backbone packet"),  # A genuine announce that nobody requested.
+    ],
+)
+def test_p4_gateway_that_forwards_without_a_mention(recipient, payload, detail):
+    simulation = create_simulation(outsider_count=1)
+    gateway, destination = (simulation.district.short_addresses[name] for name in ("gateway0", recipient))
+    payload = payload or PathResponse(simulation.district.identities["outsider0"].public_key)
+    hop = Hop(create_inbound_packet(destination, payload), destination, is_upward=False)
+    frame = encode_header(gateway, 0) + encode_hop(hop, gateway, None) + bytes(TAG_BYTES)
+    simulation.runner.medium.modems["gateway0"].transmit_frame(frame)
+    simulation.advance_time(10)
+    assert_violation(simulation, "P4", "gateway0", detail)
+
+
+@pytest.mark.parametrize("peer_name", ["coordinator0", "outsider0"])
+@pytest.mark.parametrize(("delay_s", "is_restarted"), [(60, True), (1700, False), (1900, False)])
+def test_p5_gateway_that_forgets_contacts(peer_name, delay_s, is_restarted):
+    simulation = create_simulation(outsider_count=1)
+    handheld, gateway, peer = simulation.handhelds[0], simulation.gateways[0], simulation.nodes[peer_name]
+    message_id = handheld.send_text(peer.address, "Status?")
+    simulation.wait_until(lambda: handheld.get_status(message_id) is not MessageStatus.PENDING)
+    simulation.advance_time(delay_s)
+    if is_restarted:
+        simulation.crash_node(gateway)
+        simulation.restart_node(gateway)
+    intercept_uplink(gateway, lambda packet: packet.destination == handheld.address)
+    simulation.advance_time(10)
+    peer.send_text(handheld.address, "Copy", expiry_s=40)
+    simulation.advance_time(200)
+    if delay_s < 1800:
+        assert_violation(simulation, "P5", "gateway0", "dropped a reply for handheld0")
+    else:
+        simulation.assert_promises_kept()
+
+
+@pytest.mark.parametrize("packet_type", [PacketType.PROOF, PacketType.ANNOUNCE])
+def test_p5_gateway_that_drops_outsider_proofs_or_path_responses(packet_type):
+    simulation = create_simulation(outsider_count=1)
+    intercept_uplink(simulation.gateways[0], lambda packet: packet.packet_type is packet_type)
+    simulation.handhelds[0].send_text(simulation.outsiders[0].address, "Status?")
+    simulation.advance_time(200)
+    assert_violation(simulation, "P5", "gateway0", "dropped a reply")
+
+
+def test_stalled_node_is_reset_by_watchdog():
+    simulation = create_simulation(relay_count=1)
+    relay = simulation.relays[0]
+    stalled_node = relay.node
+    stalled_node.handle_timer = lambda now_s: None
+    simulation.wait_until(lambda: relay.node not in (None, stalled_node), timeout_s=600)
+    assert simulation.create_report()["watchdog_resets"] == 1
+    assert_violation(simulation, "watchdog", "relay0", "stalled")

@@ -1,0 +1,104 @@
+import gzip
+import hashlib
+import json
+import re
+
+import pytest
+from click.testing import CliRunner
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from support.simulation import create_scenario_document
+
+from ridgemesh.cli.main import main
+from ridgemesh.core.errors import InputError
+from ridgemesh.testbed.scenario import load_scenario, parse_scenario
+
+SEND = {"at_s": 1, "type": "send", "from": "handheld0", "to": "coordinator0", "text": "Copy"}
+CRASH = {"at_s": 1, "type": "crash", "node": "handheld0", "duration_s": 5, "disk": "keep"}
+FLOOD = {
+    "at_s": 1,
+    "type": "backbone_flood",
+    "kind": "data",
+    "rate_per_s": 1,
+    "duration_s": 1,
+    "target": None,
+}
+SMALL_OPTIONS = "--seed 5 --relays 6 --gateways 2 --handhelds 20 --outsiders 3 --faults"
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_digest"),
+    [
+        ("", "925781e1f14ce95a"),
+        (SMALL_OPTIONS, "b322ac07f208e50a"),
+        ("--seed 6 --relays 5 --gateways 5 --handhelds 7 --outsiders 0 --dense", "a66f232ee4e9fa17"),
+    ],
+)
+def test_generator_reproduces_reference_scenarios(options, expected_digest):
+    result = CliRunner().invoke(main, f"scenario {options}")
+    assert hashlib.sha256(result.stdout_bytes).hexdigest()[:16] == expected_digest
+
+
+def test_plain_and_compressed_files_load_identically(tmp_path):
+    paths = tmp_path / "a.json", tmp_path / "a.json.gz"
+    for path in paths:
+        CliRunner().invoke(main, f"scenario {SMALL_OPTIONS} -o {path}")
+    paths[0].write_text(paths[0].read_text(), encoding="utf-8-sig")
+    assert load_scenario(paths[0]) == load_scenario(paths[1])
+
+
+def test_generator_refuses_more_gateways_than_relays():
+    result = CliRunner().invoke(main, "scenario --relays 3")
+    assert result.exit_code == 2
+    assert "gateways=12 exceeds relays=3" in result.output
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_message"),
+    [
+        ({"format": 2}, "scenario.format is 2, expected 1"),
+        ({"warmup_s": float("nan")}, "scenario.warmup_s is nan"),
+        ({"radio": {}}, "scenario.radio.bitrate_bps is missing"),
+        ({"nodes": [{"name": "a", "role": "relay"}] * 2}, "nodes[1].name is 'a', expected a unique"),
+        ({"links": [["handheld0", "coordinator0", 9, 0]]}, "links[0].b is 'coordinator0'"),
+        ({"links": [["handheld0", "gateway0", 9, 2]]}, "links[0].loss is 2, expected a number from 0 to 1"),
+        ({"links": [["handheld0", "gateway0", 9, 0], ["gateway0", "handheld0", 8, 0]]}, "links[1] repeats"),
+        ({"events": [SEND, SEND | {"to": "nobody"}]}, "events[1].to is 'nobody'"),
+        ({"events": [SEND | {"location": {}}]}, "exactly one of text and location"),
+        ({"events": [CRASH | {"disk": "empty"}]}, "events[0].disk is 'empty', expected one of keep"),
+        ({"events": [CRASH | {"type": "uplink_outage"}]}, "events[0].node is 'handheld0'"),
+    ],
+)
+def test_invalid_field_is_named(changes, expected_message):
+    with pytest.raises(InputError, match=re.escape(expected_message)):
+        parse_scenario(create_scenario_document() | changes)
+
+
+@pytest.mark.parametrize(
+    ("name", "data", "expected_message"),
+    [
+        ("a.json", b"{", "not valid JSON"),
+        ("a.json", b"[" * 100_000, "not valid JSON"),
+        ("a.json", b"[]", "expected an object"),
+        ("a.json.gz", gzip.compress(json.dumps(SEND).encode())[:30], "cannot read"),
+    ],
+    ids=["truncated", "nested", "list", "truncated gzip"],
+)
+def test_unreadable_file_is_an_input_error(tmp_path, name, data, expected_message):
+    (tmp_path / name).write_bytes(data)
+    result = CliRunner().invoke(main, ["sim", str(tmp_path / name)])
+    assert result.exit_code == 2
+    assert expected_message in result.output
+
+
+@settings(derandomize=True, max_examples=200, deadline=None)
+@given(
+    st.sampled_from([(event, key) for event in (SEND, CRASH, FLOOD) for key in event]),
+    st.none() | st.integers() | st.floats() | st.text(max_size=3) | st.lists(st.none()) | st.just({}),
+)
+def test_any_field_value_is_accepted_or_named(field, value):
+    event, key = field
+    try:
+        assert len(parse_scenario(create_scenario_document(events=[event | {key: value}])).events) == 1
+    except InputError as error:
+        assert "scenario.events[0]" in str(error)
