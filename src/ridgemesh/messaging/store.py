@@ -146,7 +146,8 @@ class MessageStore:
         status: MessageStatus | None = None,
     ) -> list[OutboxMessage]:
         """Return one page, ordered as in `list_inbox`."""
-        filters = {"recipient = ?": recipient, "status = ?": status}
+        # The unary plus excludes the status index when the recipient index is available.
+        filters = {"recipient = ?": recipient, "+status = ?" if recipient else "status = ?": status}
         rows = self._select_page("outbox", limit, before_row_id, after_row_id, filters)
         return list(map(_parse_outbox_row, rows))
 
