@@ -14,16 +14,19 @@ from typing import NamedTuple
 
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 
+CONTROL_SOURCE = 0  # The source of packets between gateways, which never reach the radio.
 TAG_BYTES = 12
 NONCE_BYTES = 12
 CHALLENGE_TIMEOUT_S = 10
 
 # The first byte of a body gives its type and format version.
-_PACKET_FORMAT = b"\xd1"
+_MEMBER_FORMAT = b"\xd1"
+_CONTROL_FORMAT = b"\xb1"
 _CHALLENGE_FORMAT = b"\xc1"
 # format, flags, source, origin, session id, counter, origin's clock, nonce
 _HEADER = struct.Struct(f">cBHHIII{NONCE_BYTES}s")
 _CHALLENGE_HEADER = struct.Struct(f">c{NONCE_BYTES}s{ADDRESS_BYTES}s")
+_NONCE = struct.Struct(">QI")  # challenger's boot id and clock
 _FLAG_PROOF = 1
 _FLAG_EMERGENCY = 2
 _UINT32_RANGE = 1 << 32
@@ -55,20 +58,35 @@ class MemberPacketCodec:
         self._key = hmac.digest(district_key, b"ridgemesh member packet tag", "sha256")
         self._short_address = short_address
         self._session_id = random.getrandbits(32)
+        self._boot_id = random.getrandbits(64)
         self._counter = 0
 
     def encode_packet(self, destination: bytes, packet: MemberPacket, now_s: float) -> bytes:
         """Return a body for the 16-byte `destination`. Every call gives different bytes."""
+        return self.encode_body(destination, packet, self.create_stamp(now_s))
+
+    def decode_packet(self, destination: bytes, body: bytes) -> tuple[MemberPacket, Stamp] | None:
+        """Return the message or proof in `body`, or None unless it has a valid tag for `destination`."""
+        return self.decode_body(destination, body) if body.startswith(_MEMBER_FORMAT) else None
+
+    def create_stamp(self, now_s: float) -> Stamp:
         self._counter = (self._counter + 1) % _UINT32_RANGE
         if self._counter == 0:
             self._session_id = (self._session_id + 1) % _UINT32_RANGE
         clock_s = int(now_s) % _UINT32_RANGE
-        stamp = Stamp(self._short_address, self._session_id, self._counter, clock_s, bytes(NONCE_BYTES))
-        return self._encode_body(destination, packet, stamp)
+        return Stamp(self._short_address, self._session_id, self._counter, clock_s, bytes(NONCE_BYTES))
 
-    def decode_packet(self, destination: bytes, body: bytes) -> tuple[MemberPacket, Stamp] | None:
-        """Return the contents of `body`, or None unless it has a valid tag for `destination`."""
-        if not self._verify_body(destination, body, _PACKET_FORMAT, _HEADER.size):
+    def create_nonce(self, now_s: float) -> bytes:
+        """Return a nonce that `is_nonce_fresh` accepts for `CHALLENGE_TIMEOUT_S`, until the next boot."""
+        return _NONCE.pack(self._boot_id, int(now_s) % _UINT32_RANGE)
+
+    def is_nonce_fresh(self, nonce: bytes, now_s: float) -> bool:
+        boot_id, clock_s = _NONCE.unpack(nonce)
+        return bool(boot_id == self._boot_id) and _is_recent(clock_s, now_s)
+
+    def decode_body(self, destination: bytes, body: bytes) -> tuple[MemberPacket, Stamp] | None:
+        """Decode as `decode_packet` does, but accept packets from `CONTROL_SOURCE` too."""
+        if not self._verify_body(destination, body, (_MEMBER_FORMAT, _CONTROL_FORMAT), _HEADER.size):
             return None
         _, flags, source, *stamp = _HEADER.unpack_from(body)
         payload = body[_HEADER.size : -TAG_BYTES]
@@ -82,30 +100,37 @@ class MemberPacketCodec:
 
     def answer_challenge(self, own_address: bytes, body: bytes, now_s: float) -> tuple[bytes, bytes] | None:
         """Return the (destination, body) to send, or None unless `body` challenges a recent own packet."""
-        if not self._verify_body(own_address, body, _CHALLENGE_FORMAT, _CHALLENGE_HEADER.size):
+        if not self._verify_body(own_address, body, (_CHALLENGE_FORMAT,), _CHALLENGE_HEADER.size):
             return None
         _, nonce, destination = _CHALLENGE_HEADER.unpack_from(body)
-        decoded = self.decode_packet(destination, body[_CHALLENGE_HEADER.size : -TAG_BYTES])
+        decoded = self.decode_body(destination, body[_CHALLENGE_HEADER.size : -TAG_BYTES])
         if decoded is None:
             return None
         packet, stamp = decoded
         if (stamp.origin, stamp.session_id) != (self._short_address, self._session_id):
             return None
-        if (int(now_s) - stamp.clock_s) % _UINT32_RANGE > CHALLENGE_TIMEOUT_S:
+        if not _is_recent(stamp.clock_s, now_s):
             return None
-        return destination, self._encode_body(destination, packet, stamp._replace(nonce=nonce))
+        return destination, self.encode_body(destination, packet, stamp._replace(nonce=nonce))
 
-    def _encode_body(self, destination: bytes, packet: MemberPacket, stamp: Stamp) -> bytes:
+    def encode_body(self, destination: bytes, packet: MemberPacket, stamp: Stamp) -> bytes:
         flags = packet.is_proof * _FLAG_PROOF | packet.is_emergency * _FLAG_EMERGENCY
-        header = _HEADER.pack(_PACKET_FORMAT, flags, packet.source, *stamp)
+        body_format = _CONTROL_FORMAT if packet.source == CONTROL_SOURCE else _MEMBER_FORMAT
+        header = _HEADER.pack(body_format, flags, packet.source, *stamp)
         return self._append_tag(destination, header + packet.payload)
 
     def _append_tag(self, destination: bytes, content: bytes) -> bytes:
         return content + blake2s(destination + content, key=self._key, digest_size=TAG_BYTES).digest()
 
-    def _verify_body(self, destination: bytes, body: bytes, body_format: bytes, header_bytes: int) -> bool:
+    def _verify_body(
+        self, destination: bytes, body: bytes, formats: tuple[bytes, ...], header_bytes: int
+    ) -> bool:
         return (
-            body.startswith(body_format)
+            body.startswith(formats)
             and len(body) >= header_bytes + TAG_BYTES
             and hmac.compare_digest(body, self._append_tag(destination, body[:-TAG_BYTES]))
         )
+
+
+def _is_recent(clock_s: int, now_s: float) -> bool:
+    return (int(now_s) - clock_s) % _UINT32_RANGE <= CHALLENGE_TIMEOUT_S

@@ -6,14 +6,9 @@ A handheld sends them to `UPLINK_ADDRESS` and receives them from it. docs/gatewa
 from enum import IntEnum
 from typing import Any, NamedTuple
 
+from ridgemesh.backbone.announce import create_announce
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.crypto.identity import (
-    ADDRESS_BYTES,
-    DELIVERY_NAME_HASH,
-    PUBLIC_KEY_BYTES,
-    SIGNATURE_BYTES,
-    Identity,
-)
+from ridgemesh.crypto.identity import ADDRESS_BYTES, PUBLIC_KEY_BYTES, SIGNATURE_BYTES, Identity
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 PREFIX_BYTES = 4  # Names an address, packet hash or link id that the receiver already holds.
@@ -171,17 +166,9 @@ _LAYOUTS: dict[type[Payload], _Layout] = {
 }
 
 
-def create_announce_blob(emitted_s: int) -> bytes:
-    """Return the announce's 10-byte blob. Its random half is zero, so that it costs no airtime."""
-    return emitted_s.to_bytes(10)
-
-
 def sign_announce(identity: Identity, emitted_s: int) -> AnnounceReply:
     """Sign an announce without ratchet or app_data. Only a later `emitted_s` (UTC) moves a hub's path."""
-    blob = create_announce_blob(emitted_s)
-    return AnnounceReply(
-        emitted_s, identity.sign(identity.address + identity.public_key + DELIVERY_NAME_HASH + blob)
-    )
+    return AnnounceReply(emitted_s, create_announce(identity, emitted_s).signature)
 
 
 def create_outbound_packet(source: int, payload: Payload, is_emergency: bool = False) -> Packet:

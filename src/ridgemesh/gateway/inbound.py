@@ -1,0 +1,226 @@
+"""Backbone to radio: judges the packets that passed the filter. Being whitelisted is not being trusted."""
+
+from ridgemesh.backbone.announce import parse_announce
+from ridgemesh.backbone.member_packet import CONTROL_SOURCE
+from ridgemesh.backbone.packet import (
+    HASH_BYTES,
+    PATH_REQUEST_ADDRESS,
+    BackbonePacket,
+    Context,
+    DestinationType,
+    PacketType,
+)
+from ridgemesh.core.arena import Arena
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.crypto.identity import ADDRESS_BYTES, SIGNATURE_BYTES
+from ridgemesh.gateway.attachments import Attachments
+from ridgemesh.gateway.entries import EntryKind, LocalEntry, ReplyEntry
+from ridgemesh.gateway.filter import Verdict
+from ridgemesh.gateway.limiter import SLOT_BYTES, Limit, RateLimiter
+from ridgemesh.gateway.outbound import KEEPALIVE_REQUEST, create_link_packet, list_requester_keys
+from ridgemesh.gateway.paths import PathKeeper
+from ridgemesh.gateway.peers import PeerChannel
+from ridgemesh.gateway.whitelist import Whitelist
+from ridgemesh.radio import payloads
+from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet, PacketKind
+
+# An untagged packet needs airtime from a limit for its handheld and from a pool for the whole gateway.
+# Junk can exhaust only the open pool; the reserved pool is for what the radio side asked for.
+_OPEN_POOL = Limit(b"open", 0.06, 24)
+_RESERVED_POOL = Limit(b"reserved", 0.15, 90)
+_STRANGER_LIMIT = Limit(b"data", 0.02, 8)
+_CONTACT_LIMIT = Limit(b"data", 0.02, 12)
+_ACCEPTED_LINK_LIMIT = Limit(b"link", 0.015, 12)
+_REPLY_LIMIT = Limit(b"reply", 0.03, 20)
+_LIMIT_SLOT_COUNT = 20
+
+_FRAME_OVERHEAD_BYTES = 16
+_TOKEN_BODY_SIZES = range(96, 497, 16)  # An ephemeral key and a token of whole blocks.
+_LINK_REQUEST_SIZES = (64, 67)
+_LINK_BODY_BYTES_MAX = 496
+_LINK_CONTEXTS = (
+    Context.NONE,
+    Context.RESOURCE_ADVERTISEMENT,
+    Context.LINK_IDENTIFY,
+    Context.LINK_CLOSE,
+    Context.LINK_RTT,
+    Context.LINK_PROOF,
+)
+_KEEPALIVE_RESPONSE = b"\xfe"
+_CLOSED_LINK_TICKS = 2
+
+
+class InboundForwarder:
+    STATE_BYTES = _LIMIT_SLOT_COUNT * SLOT_BYTES
+
+    def __init__(
+        self,
+        arena: Arena,
+        whitelist: Whitelist,
+        channel: PeerChannel,
+        attachments: Attachments,
+        paths: PathKeeper,
+        radio_parameters: RadioParameters,
+    ) -> None:
+        self._whitelist = whitelist
+        self._channel = channel
+        self._attachments = attachments
+        self._paths = paths
+        self._radio_parameters = radio_parameters
+        self._pools = RateLimiter(arena, "airtime_pools", 2)
+        self._limits = RateLimiter(arena, "airtime_limits", _LIMIT_SLOT_COUNT - 2)
+
+    def receive_packet(self, packet: BackbonePacket, now_s: float) -> Verdict:
+        """Handle a packet that is not for the gateway's own address. May raise `MalformedPacketError`."""
+        if packet.destination_type == DestinationType.PLAIN:
+            return self._receive_path_request(packet, now_s)
+        if packet.packet_type == PacketType.ANNOUNCE:
+            return self._receive_announce(packet, now_s)
+        if packet.destination_type == DestinationType.LINK:
+            link = self._whitelist.get_reply(EntryKind.LINK, packet.destination)
+            return self._receive_link_packet(packet, link, now_s) if link else Verdict.UNLISTED
+        if packet.packet_type == PacketType.PROOF:
+            awaited = self._whitelist.get_reply(EntryKind.PROOF, packet.destination)
+            return self._receive_proof(packet, awaited, now_s) if awaited else Verdict.UNLISTED
+        entry = self._whitelist.get_local(packet.destination)
+        return self._receive_for_handheld(packet, entry, now_s) if entry else Verdict.UNLISTED
+
+    def receive_forwarded_packet(self, packet: Packet, now_s: float) -> Verdict:
+        """Handle a packet that the path's owner has admitted. Its destination passes the whitelist again."""
+        entry = self._get_local_entry(packet.destination)
+        if entry is None or not entry.is_attached:
+            return Verdict.UNLISTED
+        return self._attachments.send_to_handheld(packet, entry, now_s)
+
+    def _receive_path_request(self, packet: BackbonePacket, now_s: float) -> Verdict:
+        address = packet.body[:ADDRESS_BYTES]
+        entry = self._whitelist.get_local(address)
+        if packet.destination != PATH_REQUEST_ADDRESS or entry is None or not entry.is_attached:
+            return Verdict.UNLISTED
+        self._paths.receive_path_request(address, entry, now_s)
+        return Verdict.ADMITTED
+
+    def _receive_announce(self, packet: BackbonePacket, now_s: float) -> Verdict:
+        requesters = [
+            (key, entry)
+            for key in list_requester_keys(packet.destination)
+            if (entry := self._whitelist.get_reply(EntryKind.REMOTE, key)) and entry.handheld
+        ]
+        if not requesters:
+            return Verdict.UNSOLICITED
+        if not self._channel.acquire_work(packet.destination, now_s):
+            return Verdict.RATE_LIMITED
+        response = payloads.PathResponse(parse_announce(packet).public_key)
+        verdict = Verdict.RADIO_UNAVAILABLE
+        for key, entry in requesters:
+            if self._send_payload(entry.handheld, response, None, now_s) is Verdict.ADMITTED:
+                verdict = Verdict.ADMITTED
+                lifetime_ticks = entry.lifetime_ticks if key == packet.destination else 0
+                self._whitelist.update_entry(EntryKind.REMOTE, key, ReplyEntry(lifetime_ticks), now_s)
+        return verdict
+
+    def _receive_proof(self, packet: BackbonePacket, entry: ReplyEntry, now_s: float) -> Verdict:
+        if len(packet.body) not in (SIGNATURE_BYTES, HASH_BYTES + SIGNATURE_BYTES):
+            return Verdict.MALFORMED
+        # The gateway lacks the signer's key, so the entry stays: a forgery must not shut out the real proof.
+        proof = payloads.InboundProof(
+            packet.destination[: payloads.PREFIX_BYTES], packet.body[-SIGNATURE_BYTES:]
+        )
+        limits = (_REPLY_LIMIT, _RESERVED_POOL) if entry.is_answered else None
+        verdict = self._send_payload(entry.handheld, proof, limits, now_s)
+        if verdict is Verdict.ADMITTED:
+            entry.is_answered = True
+            self._whitelist.update_entry(EntryKind.PROOF, packet.destination, entry, now_s)
+        return verdict
+
+    def _receive_link_packet(self, packet: BackbonePacket, entry: ReplyEntry, now_s: float) -> Verdict:
+        link_id = packet.destination
+        if packet.context == Context.KEEPALIVE:
+            if (
+                packet.body == KEEPALIVE_REQUEST
+                and not entry.is_initiator
+                and self._channel.acquire_work(link_id, now_s)
+            ):
+                response = create_link_packet(
+                    PacketType.DATA, link_id, packet.context, _KEEPALIVE_RESPONSE, False
+                )
+                self._channel.session.send_packet(response)
+            return Verdict.ADMITTED
+        if packet.context not in _LINK_CONTEXTS or len(packet.body) > _LINK_BODY_BYTES_MAX:
+            return Verdict.MALFORMED
+        payload_type = payloads.LinkProof if packet.packet_type == PacketType.PROOF else payloads.LinkData
+        payload = payload_type(link_id[: payloads.PREFIX_BYTES], packet.context, packet.body)
+        limits = (_REPLY_LIMIT, _RESERVED_POOL) if entry.is_initiator else (_ACCEPTED_LINK_LIMIT, _OPEN_POOL)
+        if packet.context == Context.LINK_CLOSE:
+            # Only the handheld can authenticate a close, so the entry is shortened and not deleted.
+            entry.lifetime_ticks = min(entry.lifetime_ticks, _CLOSED_LINK_TICKS)
+            self._whitelist.update_entry(EntryKind.LINK, link_id, entry, now_s)
+        return self._send_payload(entry.handheld, payload, limits, now_s)
+
+    def _receive_for_handheld(self, packet: BackbonePacket, entry: LocalEntry, now_s: float) -> Verdict:
+        is_data = packet.packet_type == PacketType.DATA
+        decoded = self._channel.codec.decode_body(packet.destination, packet.body) if is_data else None
+        if decoded is None:
+            return self._receive_untagged(packet, entry, now_s)
+        member_packet, stamp = decoded
+        if member_packet.source == CONTROL_SOURCE:
+            self._attachments.receive_probe(
+                stamp.origin, packet.destination, entry, member_packet.payload, now_s
+            )
+            return Verdict.ADMITTED
+        handheld = self._channel.roster.find_member(packet.destination)
+        if handheld is None or self._channel.roster.get_member(member_packet.source) is None:
+            return Verdict.UNAUTHENTICATED
+        if len(member_packet.payload) > PAYLOAD_BYTES_MAX:
+            return Verdict.OVERSIZED
+        verdict = self._channel.check_replay(packet, member_packet, stamp, now_s)
+        if verdict is not Verdict.ADMITTED:
+            return verdict
+        is_proof, source, payload, is_emergency = member_packet
+        kind = PacketKind.PROOF if is_proof else PacketKind.MESSAGE
+        radio_packet = Packet(kind, source, handheld.short_address, payload, is_emergency)
+        if is_proof:
+            radio_packet = radio_packet._replace(source=UPLINK_ADDRESS)
+        return self._attachments.send_to_handheld(radio_packet, entry, now_s)
+
+    def _receive_untagged(self, packet: BackbonePacket, entry: LocalEntry, now_s: float) -> Verdict:
+        is_data = packet.packet_type == PacketType.DATA
+        if packet.context != Context.NONE or len(packet.body) not in (
+            _TOKEN_BODY_SIZES if is_data else _LINK_REQUEST_SIZES
+        ):
+            return Verdict.MALFORMED
+        handheld = self._channel.roster.find_member(packet.destination)
+        if handheld is None:
+            return Verdict.UNLISTED
+        payload = payloads.InboundData(packet.body) if is_data else payloads.InboundLinkRequest(packet.body)
+        limits = (
+            (_CONTACT_LIMIT, _RESERVED_POOL) if entry.has_outsider_contact else (_STRANGER_LIMIT, _OPEN_POOL)
+        )
+        return self._send_payload(handheld.short_address, payload, limits, now_s)
+
+    def _send_payload(
+        self, handheld: int, payload: payloads.Payload, limits: tuple[Limit, Limit] | None, now_s: float
+    ) -> Verdict:
+        """Send `payload` to `handheld` if `limits` (its own, then a pool) have airtime for it."""
+        packet = payloads.create_inbound_packet(handheld, payload)
+        if limits is None:
+            return self._attachments.send_to_handheld(packet, self._get_local_entry(handheld), now_s)
+        (limit, pool), key = limits, handheld.to_bytes(2)
+        cost_s = self._radio_parameters.get_airtime_s(len(packet.payload) + _FRAME_OVERHEAD_BYTES)
+        if not self._limits.has_allowance(limit, key, cost_s, now_s):
+            return Verdict.RATE_LIMITED
+        # Half of each pool is only for handhelds with no recent use, so flooded ones cannot starve them.
+        is_idle = self._limits.has_allowance(limit, key, limit.burst_s, now_s)
+        if not self._pools.has_allowance(pool, b"", cost_s + (0 if is_idle else pool.burst_s / 2), now_s):
+            return Verdict.RATE_LIMITED
+        if pool is _OPEN_POOL and self._attachments.is_radio_congested():
+            return Verdict.RADIO_UNAVAILABLE
+        verdict = self._send_payload(handheld, payload, None, now_s)
+        if verdict is Verdict.ADMITTED:
+            self._limits.charge_cost(limit, key, cost_s, now_s)
+            self._pools.charge_cost(pool, b"", cost_s, now_s)
+        return verdict
+
+    def _get_local_entry(self, short_address: int) -> LocalEntry | None:
+        member = self._channel.roster.get_member(short_address)
+        return self._whitelist.get_local(member.address) if member else None

@@ -1,0 +1,242 @@
+"""Radio to backbone: the only code that creates whitelist entries from packets."""
+
+from hashlib import sha256
+from random import Random
+
+from ridgemesh.backbone.member_packet import MemberPacket
+from ridgemesh.backbone.packet import (
+    BackbonePacket,
+    Context,
+    DestinationType,
+    PacketType,
+    compute_link_id,
+    create_path_request,
+    create_proof,
+)
+from ridgemesh.core.arena import Arena
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.gateway.attachments import Attachments
+from ridgemesh.gateway.entries import REPLY_LIFETIME_TICKS, EntryKind, LocalEntry, ReplyEntry
+from ridgemesh.gateway.hold_queue import HoldQueue
+from ridgemesh.gateway.paths import ANNOUNCE_HOP_COUNT, PathKeeper
+from ridgemesh.gateway.peers import PeerChannel, PeerMessage, encode_radio_packet
+from ridgemesh.gateway.replication import Replicator
+from ridgemesh.gateway.whitelist import Mention, MentionRefusedError, Whitelist
+from ridgemesh.radio import payloads
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+
+_MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF)
+_PATH_REQUESTER_COUNT_MAX = 4
+_PATH_REQUEST_RETRY_S = 30
+KEEPALIVE_REQUEST = b"\xff"
+
+
+def list_requester_keys(address: bytes) -> list[bytes]:
+    """Return the remote table's keys for the handhelds that await a path response for `address`.
+
+    A row holds one handheld. Further ones use derived keys, for which no valid announce can exist.
+    """
+    indexes = range(1, _PATH_REQUESTER_COUNT_MAX)
+    return [address, *(sha256(b"%b%c" % (address, index)).digest()[:ADDRESS_BYTES] for index in indexes)]
+
+
+def create_link_packet(
+    packet_type: PacketType, link_id: bytes, context: int, body: bytes, is_initiator: bool
+) -> BackbonePacket:
+    """A hub requires the hop count of the request from an initiator, and of the announce from a responder."""
+    hop_count = 0 if is_initiator else ANNOUNCE_HOP_COUNT
+    return BackbonePacket(packet_type, link_id, body, DestinationType.LINK, context, hop_count)
+
+
+class OutboundForwarder:
+    def __init__(
+        self,
+        arena: Arena,
+        whitelist: Whitelist,
+        channel: PeerChannel,
+        replicator: Replicator,
+        attachments: Attachments,
+        paths: PathKeeper,
+        random: Random,
+    ) -> None:
+        self.is_online = False
+        self.forwarded_count = 0
+        self.refused_count = 0
+        self.malformed_count = 0
+        self.hold_queue = HoldQueue(arena)
+        self._whitelist = whitelist
+        self._channel = channel
+        self._replicator = replicator
+        self._attachments = attachments
+        self._paths = paths
+        self._random = random
+
+    def receive_radio_packet(self, packet: Packet, now_s: float) -> bool:
+        """Handle an authenticated packet. Return False if the radio must not acknowledge it."""
+        if packet.kind != PacketKind.ATTACH:
+            return self._handle_packet(packet, False, now_s)
+        for offset in range(0, len(packet.payload) - 1, 2):
+            source = int.from_bytes(packet.payload[offset : offset + 2])
+            self._handle_packet(packet._replace(source=source), False, now_s)
+        return True
+
+    def receive_forwarded_packet(self, packet: Packet, now_s: float) -> None:
+        """Handle a moved handheld's proof or link packet, which the hub accepts only from this gateway."""
+        if packet.kind in (PacketKind.OUTSIDER_PROOF, PacketKind.LINK):
+            self._handle_packet(packet, True, now_s)
+
+    def release_held_packets(self, now_s: float) -> None:
+        while (packet := self.hold_queue.pop_packet(self._replicator.is_replicated, now_s)) is not None:
+            self._send_packet(packet, now_s)
+
+    def send_keepalives(self) -> None:
+        for link_id, entry in self._whitelist.iterate_replies(EntryKind.LINK):
+            if entry.is_initiator:
+                keepalive = create_link_packet(
+                    PacketType.DATA, link_id, Context.KEEPALIVE, KEEPALIVE_REQUEST, True
+                )
+                self._channel.session.send_packet(keepalive)
+
+    def _handle_packet(self, packet: Packet, is_from_peer: bool, now_s: float) -> bool:
+        handheld = self._channel.roster.get_member(packet.source)
+        if handheld is None or handheld.role is not Role.HANDHELD:
+            return True
+        try:
+            entry = self._whitelist.get_local(handheld.address)
+            # A proof can arrive late by the old route, and no retry would follow to undo a false move.
+            if not is_from_peer and (entry is None or entry.is_attached or packet.kind != PacketKind.PROOF):
+                is_attach = packet.kind == PacketKind.ATTACH
+                entry = self._attachments.record_handheld(
+                    handheld, now_s, is_attach=is_attach, is_emergency=packet.is_emergency
+                )
+                if entry.path_state:
+                    self._paths.schedule_sweep(now_s)
+            if entry is None or packet.kind == PacketKind.ATTACH:
+                return True
+            payload = self._parse_payload(packet)
+            if isinstance(payload, payloads.AnnounceReply):
+                self._paths.receive_announce_reply(handheld, payload, now_s)
+                return True
+            if not self.is_online:
+                return False
+            if not is_from_peer and entry.peer and self._is_for_path_owner(packet.source, payload):
+                content = encode_radio_packet(packet)
+                return self._channel.send_message(entry.peer, PeerMessage.FORWARD_OUTBOUND, content, now_s)
+            mentions = self._list_mentions(packet, payload)
+            return self._forward_packet(packet, handheld, entry, mentions, now_s)
+        except MalformedPacketError:
+            self.malformed_count += 1
+        except MentionRefusedError as error:
+            self.refused_count += 1
+            refusal = payloads.Refusal(error.reason, error.retry_after_s, error.key[: payloads.PREFIX_BYTES])
+            reply = payloads.create_inbound_packet(packet.source, refusal, packet.is_emergency)
+            self._attachments.send_to_handheld(reply, self._whitelist.get_local(handheld.address), now_s)
+        return True
+
+    def _forward_packet(
+        self, packet: Packet, handheld: Member, entry: LocalEntry, mentions: list[Mention], now_s: float
+    ) -> bool:
+        if packet.kind == PacketKind.OUTSIDER_DATA and not entry.has_outsider_contact:
+            entry.has_outsider_contact = True
+            self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
+        # The roster bounds the entries for members' addresses, so they need no quota.
+        quota_address = None if packet.kind in _MEMBER_KINDS else handheld.address
+        has_new_entry = self._whitelist.record_mentions(mentions, quota_address, packet.is_emergency, now_s)
+        if has_new_entry and not self._replicator.is_replicated(self._replicator.sequence):
+            return self.hold_queue.append_packet(packet, self._replicator.sequence, now_s)
+        return self._send_packet(packet, now_s)
+
+    def _parse_payload(self, packet: Packet) -> payloads.Payload | Member:
+        """Return the payload, or the recipient of a member's message or proof."""
+        if packet.kind not in _MEMBER_KINDS and packet.destination == UPLINK_ADDRESS:
+            return payloads.parse_payload(packet)
+        recipient = self._channel.roster.get_member(packet.destination)
+        if packet.kind in _MEMBER_KINDS and recipient and recipient.role in (Role.HANDHELD, Role.COORDINATOR):
+            return recipient
+        raise MalformedPacketError(f"packet kind {packet.kind} has invalid destination {packet.destination}")
+
+    def _is_for_path_owner(self, source: int, payload: payloads.Payload | Member) -> bool:
+        """Return whether `payload` answers a packet that the hub sent to the owner of the source's path."""
+        if isinstance(payload, payloads.LinkData | payloads.LinkProof):
+            return self._whitelist.find_link(payload.link_prefix, source) is None
+        return isinstance(payload, payloads.OutboundProof | payloads.LinkAccept)
+
+    def _list_mentions(self, packet: Packet, payload: payloads.Payload | Member) -> list[Mention]:
+        reply_entry = ReplyEntry(REPLY_LIFETIME_TICKS, packet.source)
+        match payload:
+            case Member(address=address) if packet.kind == PacketKind.MESSAGE:
+                return [self._create_remote_mention(address)]
+            case payloads.PathRequest(address):
+                key = self._find_requester_key(address, packet.source)
+                mentions = [self._create_remote_mention(address)] if key != address else []
+                return [*mentions, Mention(EntryKind.REMOTE, key, reply_entry)]
+            case payloads.OutboundData(address, body):
+                packet_hash = BackbonePacket(PacketType.DATA, address, body).compute_hash()
+                proof_mention = Mention(EntryKind.PROOF, packet_hash[:ADDRESS_BYTES], reply_entry)
+                return [self._create_remote_mention(address), proof_mention]
+            case payloads.OutboundLinkRequest(address, body):
+                link_id = compute_link_id(BackbonePacket(PacketType.LINK_REQUEST, address, body))
+                reply_entry.is_initiator = True
+                return [self._create_remote_mention(address), Mention(EntryKind.LINK, link_id, reply_entry)]
+            case payloads.LinkAccept(link_id):
+                existing = self._whitelist.get_reply(EntryKind.LINK, link_id)
+                if existing is not None and existing.handheld != packet.source:
+                    raise MalformedPacketError(f"link {link_id.hex()} belongs to another handheld")
+                return [Mention(EntryKind.LINK, link_id, reply_entry)]
+            case payloads.LinkData(prefix) | payloads.LinkProof(prefix):
+                link = self._whitelist.find_link(prefix, packet.source)
+                if link is not None:
+                    reply_entry.is_initiator = link[1].is_initiator
+                    return [Mention(EntryKind.LINK, link[0], reply_entry)]
+        return []
+
+    def _create_remote_mention(self, address: bytes) -> Mention:
+        entry = self._whitelist.get_reply(EntryKind.REMOTE, address) or ReplyEntry()
+        entry.lifetime_ticks = REPLY_LIFETIME_TICKS
+        return Mention(EntryKind.REMOTE, address, entry)
+
+    def _find_requester_key(self, address: bytes, source: int) -> bytes:
+        for key in list_requester_keys(address):
+            entry = self._whitelist.get_reply(EntryKind.REMOTE, key)
+            if entry is None or entry.handheld in (0, source):
+                return key
+        raise MentionRefusedError(payloads.RefusalReason.TABLE_FULL, _PATH_REQUEST_RETRY_S, address)
+
+    def _send_packet(self, packet: Packet, now_s: float) -> bool:
+        """Write `packet`, whose mentions are stored, to the uplink."""
+        payload = self._parse_payload(packet)
+        match payload:
+            case Member(address=address):
+                is_proof = packet.kind == PacketKind.PROOF
+                member_packet = MemberPacket(is_proof, packet.source, packet.payload, packet.is_emergency)
+                body = self._channel.codec.encode_packet(address, member_packet, now_s)
+                backbone_packet = BackbonePacket(PacketType.DATA, address, body)
+            case payloads.PathRequest(address):
+                backbone_packet = create_path_request(address, self._random)
+            case payloads.OutboundData(address, body):
+                backbone_packet = BackbonePacket(PacketType.DATA, address, body)
+            case payloads.OutboundProof(truncated_hash, signature):
+                backbone_packet = create_proof(truncated_hash, signature)
+            case payloads.OutboundLinkRequest(address, body):
+                backbone_packet = BackbonePacket(PacketType.LINK_REQUEST, address, body)
+            case payloads.LinkAccept(link_id, body):
+                backbone_packet = create_link_packet(
+                    PacketType.PROOF, link_id, Context.LINK_PROOF, body, False
+                )
+            case _:
+                assert isinstance(payload, payloads.LinkData | payloads.LinkProof)
+                link = self._whitelist.find_link(payload.link_prefix, packet.source)
+                if link is None:
+                    return True
+                link_id, entry = link
+                packet_type = PacketType.DATA if isinstance(payload, payloads.LinkData) else PacketType.PROOF
+                backbone_packet = create_link_packet(
+                    packet_type, link_id, payload.context, payload.body, entry.is_initiator
+                )
+                if payload.context == Context.LINK_CLOSE:
+                    self._whitelist.update_entry(EntryKind.LINK, link_id, ReplyEntry(), now_s)
+        is_sent = self._channel.session.send_packet(backbone_packet)
+        self.forwarded_count += is_sent
+        return is_sent

@@ -1,0 +1,214 @@
+"""Keeps a hub path to every attached handheld, and spends airtime on it only as the last step.
+
+    PROBE_DUE -> PROBE_SENT -> ANNOUNCE_DUE -> REPROBE_DUE -> REPROBE_SENT -> REQUEST_DUE
+
+An answered probe leads from any state to CONFIRMED. Without one, the gateway replays the stored announce,
+probes again, and only then asks the handheld for a new announce, which leads back to ANNOUNCE_DUE.
+"""
+
+import math
+import struct
+
+from ridgemesh.backbone.announce import Announce, assemble_announce
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.crypto.roster import Member
+from ridgemesh.gateway.announce_store import AnnounceStore
+from ridgemesh.gateway.attachments import Attachments
+from ridgemesh.gateway.entries import EntryKind, LocalEntry, PathState
+from ridgemesh.gateway.peers import PeerChannel, PeerMessage
+from ridgemesh.gateway.whitelist import Whitelist
+from ridgemesh.radio.payloads import AnnounceReply, AnnounceRequest, create_inbound_packet
+
+# A stock client waits 18 + 6 * hops seconds for a proof, so this gives the radio 120 s.
+ANNOUNCE_HOP_COUNT = 17
+SWEEP_INTERVAL_S = 2.0  # Also the timeout of a probe.
+
+_PROBES_PER_SWEEP_MAX = 100
+_REPROBE_SWEEPS = 16  # How often a path that is missing, or owned by another gateway, is probed.
+_BACKOFF_PERIODS = 7  # A period is 2 ** request_count sweeps: 28 s after the first request, then doubling.
+_REQUEST_COUNT_MAX = 5
+# The gap after an announce request, in airtimes of the reply's frame.
+_REPLY_FRAME_BYTES = 80
+_ACTIVE_REQUEST_GAP = 3
+_IDLE_REQUEST_GAP = 5
+_ANNOUNCE = struct.Struct(">I64s")  # emission time, signature
+
+
+class PathKeeper:
+    def __init__(
+        self,
+        whitelist: Whitelist,
+        channel: PeerChannel,
+        attachments: Attachments,
+        store: AnnounceStore,
+        radio_parameters: RadioParameters,
+    ) -> None:
+        self.announce_count = 0
+        self.request_count = 0
+        self._whitelist = whitelist
+        self._channel = channel
+        self._attachments = attachments
+        self._store = store
+        self._reply_airtime_s = radio_parameters.get_airtime_s(_REPLY_FRAME_BYTES)
+        self._is_running = False
+        self._is_full_check_due = False
+        self._sweep_count = 0
+        self._sweep_time_s = self._announce_time_s = math.inf
+        self._request_time_s = -math.inf
+
+    def start_sweeps(self, now_s: float) -> None:
+        """Probe every attached handheld at the next sweep. The handhelds' tunnel must be open."""
+        self._is_running = self._is_full_check_due = True
+        self.schedule_sweep(now_s)
+
+    def stop_sweeps(self) -> None:
+        self._is_running = False
+        self._sweep_time_s = self._announce_time_s = math.inf
+
+    def schedule_sweep(self, now_s: float) -> None:
+        if self._is_running:
+            self._sweep_time_s = min(self._sweep_time_s, now_s + SWEEP_INTERVAL_S)
+
+    def request_probe(self, address: bytes, entry: LocalEntry, now_s: float) -> None:
+        if entry.is_attached and entry.path_state == PathState.CONFIRMED:
+            self._set_state(address, entry, PathState.PROBE_DUE, now_s)
+
+    def receive_path_request(self, address: bytes, entry: LocalEntry, now_s: float) -> None:
+        """Have the stored announce sent when no other is due. Repeated requests share one answer."""
+        if not entry.is_path_requested:
+            entry.is_path_requested = True
+            self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
+            self._schedule_announce(now_s)
+
+    def receive_announce_reply(self, handheld: Member, reply: AnnounceReply, now_s: float) -> None:
+        announce = assemble_announce(handheld.public_key, reply.emitted_s, reply.signature)
+        if announce.is_valid():
+            entry = self._attachments.record_handheld(handheld, now_s, is_attach=True)
+            self._store.save_announce(handheld, announce)
+            for home in self._channel.list_home_gateways(handheld.address):
+                self._send_announce_copy(home, announce, now_s)
+            self._set_state(handheld.address, entry, PathState.ANNOUNCE_DUE, now_s)
+
+    def receive_announce_copy(self, handheld: Member, content: bytes) -> None:
+        announce = assemble_announce(handheld.public_key, *_ANNOUNCE.unpack(content))
+        if announce.is_valid():
+            self._store.save_announce(handheld, announce)
+
+    def receive_announce_query(self, peer: int, handheld: Member, now_s: float) -> None:
+        announce = self._store.load_announce(handheld)
+        if announce is not None:
+            self._send_announce_copy(peer, announce, now_s)
+
+    def get_timer(self) -> float:
+        return min(self._sweep_time_s, self._announce_time_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s >= self._sweep_time_s:
+            self._sweep_time_s = math.inf
+            self._sweep_entries(now_s)
+        if now_s >= self._announce_time_s:
+            self._announce_time_s = math.inf
+            self._send_next_announce(now_s)
+
+    def _sweep_entries(self, now_s: float) -> None:
+        self._sweep_count += 1
+        is_full_check, self._is_full_check_due = self._is_full_check_due, False
+        probe_count = 0
+        candidates = []
+        for address, entry in self._whitelist.iterate_locals():
+            if entry.is_path_requested:
+                self._schedule_announce(now_s)
+            if not entry.is_attached or not (entry.path_state or entry.peer or is_full_check):
+                continue
+            handheld = self._channel.roster.find_member(address)
+            if handheld is None:
+                continue  # Revoked since the entry was stored.
+            if entry.backoff_periods and self._sweep_count % (1 << entry.request_count) == 0:
+                entry.backoff_periods -= 1
+            state = self._get_next_state(handheld, entry, is_full_check)
+            if state in (PathState.PROBE_DUE, PathState.REPROBE_DUE) and probe_count < _PROBES_PER_SWEEP_MAX:
+                probe_count += 1
+                state = self._send_probe(handheld, entry, state, now_s)
+            if state not in (PathState.PROBE_DUE, PathState.PROBE_SENT):
+                entry.is_claim_pending = False  # No owner answered, and the handheld may move again.
+            self._set_state(address, entry, state, now_s)
+            if state == PathState.REQUEST_DUE and not entry.backoff_periods:
+                candidates.append((handheld, entry))
+        candidates.sort(key=lambda item: (not item[1].has_traffic, item[1].request_count))
+        self._request_announces(candidates, now_s)
+
+    def _get_next_state(self, handheld: Member, entry: LocalEntry, is_full_check: bool) -> int:
+        is_reprobe_due = is_full_check or (self._sweep_count + handheld.short_address) % _REPROBE_SWEEPS == 0
+        match entry.path_state:
+            case PathState.CONFIRMED | PathState.REQUEST_DUE if is_reprobe_due:
+                return PathState.PROBE_DUE
+            case PathState.PROBE_SENT if self._store.load_announce(handheld) is not None:
+                return PathState.ANNOUNCE_DUE
+            case PathState.PROBE_SENT | PathState.REPROBE_SENT:
+                return PathState.REQUEST_DUE
+        return entry.path_state
+
+    def _send_probe(self, handheld: Member, entry: LocalEntry, state: int, now_s: float) -> PathState:
+        self._attachments.send_probe(handheld.address, now_s)
+        if state == PathState.REPROBE_DUE:
+            return PathState.REPROBE_SENT
+        if entry.path_state != PathState.REQUEST_DUE and self._store.load_announce(handheld) is None:
+            for home in self._channel.list_home_gateways(handheld.address):
+                self._channel.send_message(home, PeerMessage.ANNOUNCE_QUERY, handheld.address, now_s)
+        return PathState.PROBE_SENT
+
+    def _request_announces(self, candidates: list[tuple[Member, LocalEntry]], now_s: float) -> None:
+        for handheld, entry in candidates:
+            if now_s < self._request_time_s or (
+                not entry.has_traffic and self._attachments.is_radio_congested()
+            ):
+                return
+            request = create_inbound_packet(handheld.short_address, AnnounceRequest(self._sweep_count % 256))
+            if self._attachments.radio.send_packet(request, now_s):
+                self.request_count += 1
+                gap_s = self._reply_airtime_s * (
+                    _ACTIVE_REQUEST_GAP if entry.has_traffic else _IDLE_REQUEST_GAP
+                )
+                self._request_time_s = max(self._request_time_s, now_s - SWEEP_INTERVAL_S) + gap_s
+                entry.request_count = min(entry.request_count + 1, _REQUEST_COUNT_MAX)
+                entry.backoff_periods = _BACKOFF_PERIODS
+                self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
+
+    def _send_next_announce(self, now_s: float) -> None:
+        candidates = [
+            (entry.path_state != PathState.ANNOUNCE_DUE, not entry.has_traffic, address, entry)
+            for address, entry in self._whitelist.iterate_locals()
+            if entry.path_state == PathState.ANNOUNCE_DUE or entry.is_path_requested
+        ]
+        if candidates and now_s >= self._channel.session.next_announce_s:
+            priority = min(candidates)[:2]
+            candidates = [candidate for candidate in candidates if candidate[:2] == priority]
+            # Rotation keeps a flood of path requests for one address from starving the others.
+            _, _, address, entry = candidates[self.announce_count % len(candidates)]
+            handheld = self._channel.roster.find_member(address)
+            announce = self._store.load_announce(handheld) if handheld else None
+            if announce is not None:
+                self.announce_count += 1
+                packet = announce.to_packet(ANNOUNCE_HOP_COUNT, is_path_response=True)
+                self._channel.session.send_announce(packet, now_s)
+            entry.is_path_requested = False
+            is_due = entry.path_state == PathState.ANNOUNCE_DUE
+            self._set_state(address, entry, PathState.REPROBE_DUE if is_due else entry.path_state, now_s)
+        if candidates:
+            self._schedule_announce(now_s)
+
+    def _send_announce_copy(self, peer: int, announce: Announce, now_s: float) -> None:
+        content = announce.address + _ANNOUNCE.pack(announce.emission_time_s, announce.signature)
+        self._channel.send_message(peer, PeerMessage.ANNOUNCE, content, now_s)
+
+    def _set_state(self, address: bytes, entry: LocalEntry, state: int, now_s: float) -> None:
+        entry.path_state = state
+        self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
+        if state == PathState.ANNOUNCE_DUE:
+            self._schedule_announce(now_s)
+        if state != PathState.CONFIRMED or entry.peer:
+            self.schedule_sweep(now_s)
+
+    def _schedule_announce(self, now_s: float) -> None:
+        if self._is_running:
+            self._announce_time_s = max(now_s, self._channel.session.next_announce_s)

@@ -1,0 +1,60 @@
+"""Replay windows for tagged packets, one for each origin (a gateway or a coordinator)."""
+
+import struct
+from collections.abc import Callable
+
+from ridgemesh.backbone.member_packet import Stamp
+from ridgemesh.core.arena import Arena
+from ridgemesh.gateway.filter import Verdict
+
+ORIGIN_COUNT_MAX = 40
+# A packet that seems older or newer than this is challenged, which also corrects clock drift.
+_CLOCK_TOLERANCE_S = 30
+_WINDOW_BITS = 32
+_UINT32_MASK = 0xFFFF_FFFF
+_WINDOW = struct.Struct(
+    ">HIIII"
+)  # origin, session id, clock offset, highest counter, bitmap of seen counters
+
+
+class ReplayWindows:
+    """A cache in order of last use. Losing a window costs its origin one challenge."""
+
+    def __init__(self, arena: Arena) -> None:
+        self._windows = arena.allocate_buffer("replay_windows", ORIGIN_COUNT_MAX * _WINDOW.size)
+
+    def check_stamp(
+        self, stamp: Stamp, has_fresh_nonce: bool, verify_origin: Callable[[], bool], now_s: float
+    ) -> Verdict:
+        """Return ADMITTED once for each stamp, else REPLAYED, or CHALLENGED if its session is unknown.
+
+        `verify_origin` is called last, so that a replay costs no public-key operation.
+        """
+        for index, window in enumerate(_WINDOW.iter_unpack(self._windows)):  # noqa: B007
+            if window[0] == stamp.origin:
+                break
+        origin, session_id, clock_offset_s, highest_counter, bitmap = window
+        observed_offset_s = int(now_s) - stamp.clock_s & _UINT32_MASK
+        is_known_session = (origin, session_id) == (stamp.origin, stamp.session_id)
+        if is_known_session:
+            distance = highest_counter - stamp.counter
+            if distance < 0:
+                highest_counter = stamp.counter
+                bitmap = bitmap << min(-distance, _WINDOW_BITS) & _UINT32_MASK | 1
+            elif distance >= _WINDOW_BITS or bitmap >> distance & 1:
+                return Verdict.REPLAYED
+            else:
+                bitmap |= 1 << distance
+        else:
+            highest_counter, bitmap = stamp.counter, _UINT32_MASK
+        clock_error_s = observed_offset_s - clock_offset_s + _CLOCK_TOLERANCE_S & _UINT32_MASK
+        if has_fresh_nonce:
+            clock_offset_s = observed_offset_s
+        elif not is_known_session or clock_error_s > 2 * _CLOCK_TOLERANCE_S:
+            return Verdict.CHALLENGED
+        if not verify_origin():
+            return Verdict.UNAUTHENTICATED
+        offset = index * _WINDOW.size
+        updated = _WINDOW.pack(stamp.origin, stamp.session_id, clock_offset_s, highest_counter, bitmap)
+        self._windows[: offset + _WINDOW.size] = updated + self._windows[:offset]
+        return Verdict.ADMITTED

@@ -1,0 +1,237 @@
+"""The four whitelist tables: capacity, quotas, expiry and write-ahead. A live entry is never evicted."""
+
+import math
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
+from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.gateway.entries import LAYOUTS, TICK_S, EntryKind, LocalEntry, Record, ReplyEntry
+from ridgemesh.gateway.journal import Journal
+from ridgemesh.gateway.table import INDEX_BYTES, SUFFIX_BYTES, HashTable
+from ridgemesh.radio.payloads import RefusalReason
+
+# These are indexed by EntryKind. Capacities apply to the default budget; the reserve comes on top.
+_TABLE_NAMES = ("local_addresses", "remote_addresses", "awaited_proofs", "links")
+_CAPACITIES = (600, 2000, 200, 32)
+_EMERGENCY_RESERVES = (4, 8, 4, 2)
+_QUOTA_COSTS = (0, 1, 2, 8)
+
+# A member's quota applies only to a table that is at least half full.
+_QUOTA_LIMIT = 48
+_EMERGENCY_QUOTA_LIMIT = 63
+_QUOTA_REFILL_PER_TICK = 16
+# At 1.4 times the default capacity the journal's own buckets are half full. More would risk an overflow.
+_SCALE_MAX = 1.4
+_SCALE_MIN = 1 / 32
+# A local entry's lease is rewritten once it has aged by this much, so at most once an hour.
+LOCAL_REFRESH_TICKS = 12
+
+
+class MentionRefusedError(Exception):
+    """A mention cannot be stored, so its packet must not be forwarded."""
+
+    def __init__(self, reason: RefusalReason, retry_after_s: float, key: bytes) -> None:
+        super().__init__(f"mention refused: {reason.name}, retry after {retry_after_s:.0f} s")
+        self.reason = reason
+        self.key = key  # Of the packet's first mention, by which the handheld knows the packet.
+        self.retry_after_s = max(1, math.ceil(retry_after_s))
+
+
+class Mention(NamedTuple):
+    kind: EntryKind
+    key: bytes
+    entry: LocalEntry | ReplyEntry
+
+
+def _compute_scale(arena: Arena, reserved_bytes: int) -> float:
+    """Return the factor for `_CAPACITIES` that leaves `reserved_bytes` of `arena` unallocated."""
+    fixed_bytes, default_bytes = reserved_bytes, 0
+    for layout, capacity, reserve in zip(LAYOUTS, _CAPACITIES, _EMERGENCY_RESERVES, strict=True):
+        fixed_bytes += INDEX_BYTES + reserve * (SUFFIX_BYTES + layout.value_bytes)
+        default_bytes += capacity * (SUFFIX_BYTES + layout.value_bytes)
+    scale = (arena.remaining_bytes - fixed_bytes) / default_bytes
+    if scale < _SCALE_MIN:
+        required_bytes = arena.allocated_bytes + fixed_bytes + math.ceil(_SCALE_MIN * default_bytes)
+        raise InputError(
+            f"state_budget_bytes={arena.budget_bytes} is too small: a gateway requires {required_bytes}"
+        )
+    return min(scale, arena.budget_bytes / DEFAULT_STATE_BUDGET_BYTES, _SCALE_MAX)
+
+
+class Whitelist:
+    """Restores itself from `journal`. Every durable change goes to flash, then to `replicate_records`."""
+
+    def __init__(
+        self,
+        arena: Arena,
+        reserved_bytes: int,
+        journal: Journal,
+        own_short_address: int,
+        replicate_records: Callable[[Sequence[Record], float], None],
+        now_s: float,
+    ) -> None:
+        scale = _compute_scale(arena, reserved_bytes)
+        self.tables = tuple(
+            HashTable(
+                arena,
+                _TABLE_NAMES[kind],
+                int(_CAPACITIES[kind] * scale) + _EMERGENCY_RESERVES[kind],
+                LAYOUTS[kind].value_bytes,
+            )
+            for kind in EntryKind
+        )
+        self.next_tick_s = now_s + TICK_S
+        self.storage_error_count = 0
+        self._journal = journal
+        self._own_short_address = own_short_address
+        self._replicate_records = replicate_records
+        try:
+            for record in journal.read_own_records():
+                self._merge_record(record)
+        except StorageError:
+            self.storage_error_count += 1  # Catch-up supplies the rest.
+
+    def get_local(self, address: bytes) -> LocalEntry | None:
+        value = self.tables[EntryKind.LOCAL].get_value(address)
+        return None if value is None else LocalEntry.decode(value)
+
+    def get_reply(self, kind: EntryKind, key: bytes) -> ReplyEntry | None:
+        value = self.tables[kind].get_value(key)
+        return None if value is None else ReplyEntry.decode(value)
+
+    def iterate_locals(self) -> Iterator[tuple[bytes, LocalEntry]]:
+        for address, value in self.tables[EntryKind.LOCAL].iterate_items():
+            yield address, LocalEntry.decode(value)
+
+    def iterate_replies(self, kind: EntryKind) -> Iterator[tuple[bytes, ReplyEntry]]:
+        for key, value in self.tables[kind].iterate_items():
+            yield key, ReplyEntry.decode(value)
+
+    def find_link(self, prefix: bytes, handheld: int) -> tuple[bytes, ReplyEntry] | None:
+        for link_id, value in self.tables[EntryKind.LINK].list_bucket(prefix[0]):
+            entry = ReplyEntry.decode(value)
+            if link_id.startswith(prefix) and entry.handheld == handheld:
+                return link_id, entry
+        return None
+
+    def list_records(self, bucket: int) -> list[Record]:
+        """Return the records of all tables whose key starts with the byte `bucket`."""
+        return [
+            LAYOUTS[kind].create_record(kind, key, value)
+            for kind, table in enumerate(self.tables)
+            for key, value in table.list_bucket(bucket)
+        ]
+
+    def record_mentions(
+        self, mentions: Sequence[Mention], quota_address: bytes | None, is_emergency: bool, now_s: float
+    ) -> bool:
+        """Store all of `mentions`, or none and raise `MentionRefusedError`. Return whether any is new.
+
+        New entries count against the quota of the handheld at `quota_address`.
+        """
+        new_kinds = [kind for kind, key, _ in mentions if self.tables[kind].get_value(key) is None]
+        for kind in new_kinds:
+            self._check_capacity(kind, mentions[0].key, is_emergency, now_s)
+        if new_kinds and quota_address is not None:
+            self._charge_quota(quota_address, new_kinds, mentions[0].key, is_emergency, now_s)
+        self._store_mentions(mentions, bool(new_kinds), now_s)
+        return bool(new_kinds)
+
+    def update_entry(self, kind: EntryKind, key: bytes, entry: LocalEntry | ReplyEntry, now_s: float) -> None:
+        """Replace an existing entry, or delete it if `entry.lifetime_ticks` is 0."""
+        self._store_mentions([Mention(kind, key, entry)], False, now_s)
+
+    def merge_records(self, records: Iterable[Record]) -> None:
+        """Add what a peer's replica knows and these tables do not. No lifetime is shortened."""
+        # The peer's ticks are not in phase with this gateway's, so one is added.
+        merged = [self._merge_record(r._replace(lifetime_ticks=r.lifetime_ticks + 1)) for r in records]
+        self._write_records([record for record in merged if record is not None])
+
+    def advance_tick(self, now_s: float) -> None:
+        """Age every entry by one tick. A pause counts as one tick, however long it was."""
+        self.next_tick_s = now_s + TICK_S
+        for layout, table in zip(LAYOUTS, self.tables, strict=True):
+            for key, value in table.iterate_items():
+                if value & layout.lifetime_max > 1:
+                    table.set_value(key, value - 1)
+                else:
+                    table.remove_key(key)
+        for address, entry in self.iterate_locals():
+            if entry.quota_usage:
+                entry.quota_usage = max(0, entry.quota_usage - _QUOTA_REFILL_PER_TICK)
+                self.update_entry(EntryKind.LOCAL, address, entry, now_s)
+        try:
+            self._journal.advance_tick()
+        except StorageError:
+            self.storage_error_count += 1
+
+    def get_status(self) -> dict[str, Any]:
+        return {
+            name: {"count": len(table), "capacity": table.capacity - reserve}
+            for name, table, reserve in zip(_TABLE_NAMES, self.tables, _EMERGENCY_RESERVES, strict=True)
+        }
+
+    def _check_capacity(self, kind: EntryKind, key: bytes, is_emergency: bool, now_s: float) -> None:
+        table = self.tables[kind]
+        excess_count = len(table) - table.capacity + (0 if is_emergency else _EMERGENCY_RESERVES[kind])
+        if excess_count >= 0:
+            lifetimes = sorted(value & LAYOUTS[kind].lifetime_max for _, value in table.iterate_items())
+            retry_after_s = self.next_tick_s - now_s + (lifetimes[excess_count] - 1) * TICK_S
+            raise MentionRefusedError(RefusalReason.TABLE_FULL, retry_after_s, key)
+
+    def _charge_quota(
+        self, address: bytes, kinds: list[EntryKind], key: bytes, is_emergency: bool, now_s: float
+    ) -> None:
+        entry = self.get_local(address)
+        assert entry is not None, "a packet's source is stored before its other mentions"
+        entry.quota_usage += sum(
+            _QUOTA_COSTS[kind] for kind in kinds if 2 * len(self.tables[kind]) >= self.tables[kind].capacity
+        )
+        if entry.quota_usage > (_EMERGENCY_QUOTA_LIMIT if is_emergency else _QUOTA_LIMIT):
+            raise MentionRefusedError(RefusalReason.QUOTA_EXCEEDED, self.next_tick_s - now_s, key)
+        self.update_entry(EntryKind.LOCAL, address, entry, now_s)
+
+    def _store_mentions(self, mentions: Sequence[Mention], is_flash_required: bool, now_s: float) -> None:
+        values = [(kind, key, entry.encode()) for kind, key, entry in mentions]
+        records = []
+        for kind, key, value in values:
+            record = LAYOUTS[kind].create_record(kind, key, value)
+            if record != LAYOUTS[kind].create_record(kind, key, self.tables[kind].get_value(key) or 0):
+                records.append(record)
+        if not self._write_records(records) and is_flash_required:
+            raise MentionRefusedError(RefusalReason.STORAGE_FAILED, TICK_S / 5, mentions[0].key)
+        for kind, key, value in values:
+            if value & LAYOUTS[kind].lifetime_max:
+                self.tables[kind].set_value(key, value)
+            else:
+                self.tables[kind].remove_key(key)
+        if records:
+            self._replicate_records(records, now_s)
+
+    def _write_records(self, records: Sequence[Record]) -> bool:
+        try:
+            if records:
+                self._journal.write_records(self._own_short_address, records)
+        except StorageError:
+            self.storage_error_count += 1
+            return False
+        return True
+
+    def _merge_record(self, record: Record) -> Record | None:
+        """Apply `record` to its table, and return the result if the entry changed."""
+        layout, table = LAYOUTS[record.kind], self.tables[record.kind]
+        value = table.get_value(record.key)
+        if value is None and len(table) == table.capacity:
+            return None
+        if value is not None and record.kind == EntryKind.LOCAL and LocalEntry.decode(value).is_heard:
+            return None  # The radio has given newer information than any replica.
+        current = layout.create_record(record.kind, record.key, value or 0)
+        merged = current._replace(
+            lifetime_ticks=min(layout.lifetime_max, max(current.lifetime_ticks, record.lifetime_ticks)),
+            attributes=record.attributes or current.attributes,
+        )
+        if merged == current:
+            return None
+        table.set_value(record.key, layout.create_value(merged))
+        return merged
