@@ -17,13 +17,14 @@ def command(listen_address: str) -> None:
     import asyncio
 
     from ridgemesh.daemon.hub_server import HubServer
-    from ridgemesh.daemon.service import configure_logging, wait_for_first, wait_for_stop_signal
+    from ridgemesh.daemon.service import wait_for_first, wait_for_stop_signal
     from ridgemesh.node.config import parse_tcp_address
 
     address = parse_tcp_address(listen_address, port_min=0)
 
     async def serve_hub() -> None:
-        await wait_for_first([wait_for_stop_signal(), HubServer().serve_forever(address)])
+        server = HubServer()
+        click.echo(f"Hub is listening on {await server.start_listening(address)}", err=True)
+        await wait_for_first([wait_for_stop_signal(), server.serve_forever()])
 
-    configure_logging()
     asyncio.run(serve_hub())

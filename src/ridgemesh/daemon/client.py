@@ -77,7 +77,7 @@ class NodeClient:
         return self._list_messages("/outbox", limit, {"status": status} if status else {})
 
     def wait_for_outcome(self, message: OutboxRecord, timeout_s: float | None = None) -> OutboxRecord:
-        """Return `message` once it is final, or as last seen at `timeout_s`. The node may restart meanwhile."""
+        """Return `message` once it is final, or as last seen at `timeout_s`. The node may restart."""
         start_s = time.monotonic()
         while message["status"] == MessageStatus.PENDING:
             if timeout_s is not None and time.monotonic() - start_s >= timeout_s:

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import logging
 from random import SystemRandom
 
 from ridgemesh.backbone.hub import Hub
@@ -15,8 +14,6 @@ from ridgemesh.node.config import TcpAddress
 CONNECTION_COUNT_MAX = 900  # Below the common default limit of 1,024 file descriptors.
 WRITE_BUFFER_BYTES_MAX = 262_144
 
-_logger = logging.getLogger(__name__)
-
 
 class HubServer:
     """Frames for a client whose write buffer is full are dropped, so that it cannot delay the others."""
@@ -28,20 +25,23 @@ class HubServer:
         self.driver: Driver[Hub] = Driver(random)
         self.driver.start_node(self.hub)
 
-    async def serve_forever(self, address: TcpAddress) -> None:
+    async def start_listening(self, address: TcpAddress) -> TcpAddress:
+        """Return the bound address. Call `serve_forever` next."""
         connection_ids = itertools.count(1)
         try:
-            listener = await asyncio.get_running_loop().create_server(
+            self._listener = await asyncio.get_running_loop().create_server(
                 lambda: _ClientConnection(self, next(connection_ids)), *address
             )
         except OSError as error:
             raise InputError(f"cannot listen on {address}: {error.strerror or error}") from error
-        _logger.info("hub is listening on %s", TcpAddress(*listener.sockets[0].getsockname()[:2]))
+        return TcpAddress(*self._listener.sockets[0].getsockname()[:2])
+
+    async def serve_forever(self) -> None:
         try:
             await self.driver.stopped
         finally:
             self.driver.stop_node()
-            listener.close()
+            self._listener.close()
             for connection in self.connections.values():
                 connection.abort_connection()
 

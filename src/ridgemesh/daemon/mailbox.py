@@ -16,8 +16,6 @@ from ridgemesh.node.config import ENDPOINT_ROLES
 if TYPE_CHECKING:
     from ridgemesh.node.endpoint import EndpointNode
 
-IDEMPOTENCY_KEY_LENGTH_MAX = 128
-
 _ADDRESS_PATTERN = re.compile(r"<?([0-9a-f]{32})>?")  # Reticulum tools print addresses in angle brackets.
 _SEND_FIELD_TYPES: dict[str, tuple[str, tuple[type, ...]]] = {
     "to": ("a string", (str,)),
@@ -82,8 +80,6 @@ def _check_send_request(request: object) -> dict[str, Any]:
             raise InputError(f"{name} is not valid Unicode")
     if "to" not in values or ("text" in values) == ("location" in values):
         raise InputError("a message requires 'to' and exactly one of 'text' and 'location'")
-    if not 0 < len(values.get("idempotency_key", "absent")) <= IDEMPOTENCY_KEY_LENGTH_MAX:
-        raise InputError(f"idempotency_key must have 1 to {IDEMPOTENCY_KEY_LENGTH_MAX} characters")
     return values
 
 
@@ -107,6 +103,42 @@ def _format_proof(message: OutboxMessage) -> ProofRecord | None:
     )
 
 
+def _format_message(message: InboxMessage | OutboxMessage, peer: Member | None) -> MessageRecord:
+    record = MessageRecord(
+        row_id=message.row_id,
+        message_id=message.message_id.hex(),
+        call_sign=peer.call_sign if peer else None,
+        created_at_s=message.created_at_s,
+        is_emergency=message.is_emergency,
+    )
+    if isinstance(message.content, str):
+        record["text"] = message.content
+    else:
+        record["location"] = asdict(message.content)
+    return record
+
+
+def create_inbox_record(message: InboxMessage, sender: Member | None = None) -> InboxRecord:
+    return {
+        **_format_message(message, sender),
+        "sender": message.sender.hex(),
+        "received_at_s": message.received_at_s,
+    }
+
+
+def create_outbox_record(
+    message: OutboxMessage, recipient: Member | None = None, pending_reason: str | None = None
+) -> OutboxRecord:
+    return {
+        **_format_message(message, recipient),
+        "recipient": message.recipient.hex(),
+        "expires_at_s": message.expires_at_s,
+        "status": message.status,
+        "pending_reason": pending_reason,
+        "proof": _format_proof(message),
+    }
+
+
 class Mailbox:
     def __init__(self, node: "EndpointNode", driver: NodeDriver, roster: Roster | None) -> None:
         self.store = node.messenger.store
@@ -126,38 +158,16 @@ class Mailbox:
         return self.format_outbox_message(message)
 
     def format_inbox_message(self, message: InboxMessage) -> InboxRecord:
-        return {
-            **self._format_message(message, message.sender),
-            "sender": message.sender.hex(),
-            "received_at_s": message.received_at_s,
-        }
+        return create_inbox_record(message, self._find_member(message.sender))
 
     def format_outbox_message(self, message: OutboxMessage) -> OutboxRecord:
-        return {
-            **self._format_message(message, message.recipient),
-            "recipient": message.recipient.hex(),
-            "expires_at_s": message.expires_at_s,
-            "status": message.status,
-            "pending_reason": self._messenger.get_pending_reason(message.message_id),
-            "proof": _format_proof(message),
-        }
+        pending_reason = self._messenger.get_pending_reason(message.message_id)
+        return create_outbox_record(message, self._find_member(message.recipient), pending_reason)
 
     def format_event(self, event: MessageEvent) -> EventRecord:
         if isinstance(event.message, InboxMessage):
             return EventRecord(kind=event.kind, message=self.format_inbox_message(event.message))
         return EventRecord(kind=event.kind, message=self.format_outbox_message(event.message))
 
-    def _format_message(self, message: InboxMessage | OutboxMessage, peer_address: bytes) -> MessageRecord:
-        peer = self._roster.find_member(peer_address) if self._roster else None
-        record = MessageRecord(
-            row_id=message.row_id,
-            message_id=message.message_id.hex(),
-            call_sign=peer.call_sign if peer else None,
-            created_at_s=message.created_at_s,
-            is_emergency=message.is_emergency,
-        )
-        if isinstance(message.content, str):
-            record["text"] = message.content
-        else:
-            record["location"] = asdict(message.content)
-        return record
+    def _find_member(self, address: bytes) -> Member | None:
+        return self._roster.find_member(address) if self._roster else None

@@ -89,7 +89,8 @@ def _parse_hubs(value: object) -> tuple[TcpAddress, ...]:
     return tuple(map(parse_tcp_address, value if isinstance(value, list) else [value]))
 
 
-class _Range(NamedTuple):
+@dataclass(frozen=True, slots=True)
+class _Range:
     """Validates a number. Integer limits require an integer value."""
 
     minimum: float

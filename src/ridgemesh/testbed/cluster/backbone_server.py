@@ -1,0 +1,109 @@
+"""Joins real TCP connections to the scenario's backbone model."""
+
+import asyncio
+import math
+
+from ridgemesh.backbone.framing import FrameSplitter, encode_frame
+from ridgemesh.daemon.connection import READ_SIZE_BYTES, BoundedConnection
+from ridgemesh.node.config import TcpAddress
+from ridgemesh.testbed.backbone_network import SOCKET_BUFFER_BYTES, BackboneNetwork, Connection
+from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
+
+
+class UplinkConnection(BoundedConnection):
+    """The accepted socket of node `name`."""
+
+    def __init__(self, name: str, backbone: BackboneNetwork, scheduler: RealTimeScheduler) -> None:
+        super().__init__(SOCKET_BUFFER_BYTES)
+        self._name = name
+        self._backbone = backbone
+        self._scheduler = scheduler
+        self._connection: Connection | None = None
+
+    def handle_connected(self, transport: asyncio.Transport) -> None:
+        self._scheduler.advance_clock()
+        if self._backbone.is_silent(self._name):
+            transport.abort()
+        else:
+            self._connection = self._backbone.open_connection(self._name, _SocketClient(self))
+
+    def receive_bytes(self, data: bytes) -> None:
+        self._scheduler.advance_clock()
+        if self._connection is not None:
+            self._connection.send_bytes(data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._connection is not None:
+            self._connection.close()
+
+
+class _SocketClient:
+    """An `UplinkClient`. As at a real hub, frames are dropped while the node's socket is full."""
+
+    def __init__(self, socket: BoundedConnection) -> None:
+        self._socket = socket
+
+    def handle_connected(self) -> None:
+        """The real handshake has already completed."""
+
+    def receive_bytes(self, data: bytes) -> None:
+        self._socket.send_bytes(data)
+
+    def handle_closed(self) -> None:
+        if self._socket.transport is not None:
+            self._socket.transport.close()
+
+
+class ExternalHub:
+    """Replaces the built-in hub with one TCP connection to `address` for each node's connection."""
+
+    def __init__(self, address: TcpAddress, backbone: BackboneNetwork, scheduler: RealTimeScheduler) -> None:
+        self._address = address
+        self._backbone = backbone
+        self._scheduler = scheduler
+        self._tasks: dict[int, asyncio.Task[None]] = {}
+        self._writers: dict[int, asyncio.StreamWriter] = {}
+        self._early_bytes: dict[int, bytes] = {}  # Written before the hub accepted the connection.
+
+    def add_connection(self, connection_id: int, now_s: float) -> None:
+        self._early_bytes[connection_id] = b""
+        self._tasks[connection_id] = asyncio.create_task(self._forward_frames(connection_id))
+
+    def remove_connection(self, connection_id: int, now_s: float) -> None:
+        self._early_bytes.pop(connection_id, None)
+        self._tasks.pop(connection_id).cancel()
+
+    def receive_bytes(self, connection_id: int, data: bytes, now_s: float) -> None:
+        if writer := self._writers.get(connection_id):
+            writer.write(data)
+        elif connection_id in self._early_bytes:
+            self._early_bytes[connection_id] += data
+
+    def get_timer(self) -> float:
+        return math.inf
+
+    def handle_timer(self, now_s: float) -> None:
+        """The external hub runs its own timers."""
+
+    def close(self) -> None:
+        for task in self._tasks.values():
+            task.cancel()
+
+    async def _forward_frames(self, connection_id: int) -> None:
+        connection = self._backbone.connections[connection_id]
+        # The model inserts load between deliveries, so each delivery must hold whole frames.
+        splitter = FrameSplitter(SOCKET_BUFFER_BYTES)
+        try:
+            reader, writer = await asyncio.open_connection(*self._address)
+            self._writers[connection_id] = writer
+            writer.write(self._early_bytes.pop(connection_id))
+            while data := await reader.read(READ_SIZE_BYTES):
+                self._scheduler.advance_clock()
+                for packet in splitter.split_packets(data):
+                    connection.send_to_client(encode_frame(packet))
+        except OSError:
+            pass  # The node sees its connection close, and reconnects.
+        finally:
+            if connection_id in self._writers:
+                self._writers.pop(connection_id).close()
+        connection.close_at_hub()

@@ -1,0 +1,55 @@
+"""The small district of `ridgemesh demo`."""
+
+from ridgemesh.daemon.schema import SendRequest
+from ridgemesh.testbed.generator import DEFAULT_SETTINGS
+from ridgemesh.testbed.scenario import FORMAT_VERSION, Scenario, parse_scenario
+
+DEMO_TOPOLOGY = """\
+  alpha ~~+~~ saddle ~~~~ north ====+                 ~~ radio, 1 kbit/s
+  bravo ~~+   (relay)    (gateway)  +== hub == base   == backbone
+  charlie ~~~~~~~~~~~~~~~ south ====+   (coordinator)
+                         (gateway)"""
+
+DEMO_MESSAGES: tuple[tuple[str, SendRequest], ...] = (
+    ("alpha", {"to": "base", "text": "Subject found in east gully, need litter", "is_emergency": True}),
+    (
+        "bravo",
+        {"to": "base", "location": {"lat": 46.55832, "lon": 7.83521, "altitude_m": 2140, "accuracy_m": 5}},
+    ),
+    ("base", {"to": "alpha", "text": "Helicopter on standby until 18:00"}),
+    ("charlie", {"to": "bravo", "text": "Segment 4 clear, moving to the saddle"}),
+)
+
+_ROLES = {
+    "alpha": "handheld",
+    "bravo": "handheld",
+    "charlie": "handheld",
+    "saddle": "relay",
+    "north": "gateway",
+    "south": "gateway",
+    "base": "coordinator",
+}
+_LINKS = (
+    ("alpha", "bravo", 30, 0),
+    ("alpha", "saddle", 18, 0.01),
+    ("bravo", "saddle", 15, 0.01),
+    ("saddle", "north", 26, 0.01),
+    ("charlie", "south", 20, 0.01),
+)
+_DURATION_S = 10**9  # The command ends the run.
+
+
+def create_demo_scenario(seed: int) -> Scenario:
+    return parse_scenario(
+        {
+            **DEFAULT_SETTINGS,
+            "format": FORMAT_VERSION,
+            "seed": seed,
+            "warmup_s": 0,
+            "duration_s": _DURATION_S,
+            "drain_s": 0,
+            "nodes": [{"name": name, "role": role} for name, role in _ROLES.items()],
+            "links": list(_LINKS),
+            "events": [{"type": "announce_burst", "at_s": 4, "count": 5000, "duration_s": 5}],
+        }
+    )

@@ -1,0 +1,71 @@
+"""Presents one modem of the radio medium to its node as a KISS TCP server."""
+
+import asyncio
+
+from ridgemesh.daemon.connection import BoundedConnection
+from ridgemesh.daemon.kiss import (
+    SIGNAL_UNITS_PER_DB,
+    SLOT_UNIT_S,
+    KissCommand,
+    KissDecoder,
+    encode_kiss_frame,
+)
+from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
+from ridgemesh.testbed.medium import Modem
+
+BUFFER_BYTES_MAX = 65_536  # Above any MTU, so that the medium itself refuses and counts oversized frames.
+
+
+class ModemServer:
+    """The `ModemHost` of `modem`. The newest connection replaces any older one."""
+
+    def __init__(self, modem: Modem, scheduler: RealTimeScheduler) -> None:
+        self.modem = modem
+        self._scheduler = scheduler
+        self._connection: _HostConnection | None = None
+
+    def create_connection(self) -> BoundedConnection:
+        return _HostConnection(self)
+
+    def set_connection(self, connection: "_HostConnection | None") -> None:
+        if self._connection is not None:
+            self._connection.abort_connection()
+        self._connection = connection
+
+    def receive_frame(self, frame: bytes, margin_db: float | None) -> None:
+        data = encode_kiss_frame(KissCommand.DATA, frame)
+        if margin_db is not None:
+            report = round(margin_db * SIGNAL_UNITS_PER_DB).to_bytes(signed=True)
+            data = encode_kiss_frame(KissCommand.SIGNAL_REPORT, report) + data
+        if self._connection is not None:
+            self._connection.send_bytes(data)
+
+    def handle_ready(self) -> None:
+        if self._connection is not None:
+            self._connection.send_bytes(encode_kiss_frame(KissCommand.READY, b"\x01"))
+
+    def execute_command(self, command: int, data: bytes) -> None:
+        self._scheduler.advance_clock()
+        modem = self.modem
+        if command == KissCommand.DATA:
+            modem.transmit_frame(data)
+        elif len(data) == 1:
+            modem.configure_access(
+                data[0] if command == KissCommand.PERSISTENCE else modem.persistence,
+                data[0] * SLOT_UNIT_S if command == KissCommand.SLOT_TIME else modem.slot_s,
+                bool(data[0]) if command == KissCommand.FULL_DUPLEX else modem.full_duplex,
+            )
+
+
+class _HostConnection(BoundedConnection):
+    def __init__(self, server: ModemServer) -> None:
+        super().__init__(BUFFER_BYTES_MAX)
+        self._server = server
+        self._decoder = KissDecoder(BUFFER_BYTES_MAX)
+
+    def handle_connected(self, transport: asyncio.Transport) -> None:
+        self._server.set_connection(self)
+
+    def receive_bytes(self, data: bytes) -> None:
+        for command, payload in self._decoder.decode_frames(data):
+            self._server.execute_command(command, payload)

@@ -1,0 +1,144 @@
+"""The orchestrator's control of node processes, through the fork server."""
+
+import asyncio
+import itertools
+import json
+import re
+import signal
+import sys
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from ridgemesh.core.errors import InputError
+
+RESTART_DELAY_S = 1
+ERROR_EXIT_CODE = 2  # A child's configuration or storage is unusable, so a restart would not help.
+
+
+@dataclass(slots=True)
+class Child:
+    child_id: int
+    process_id: int | None = None  # None before the fork and after the exit.
+    exit_code: int = 0  # Negative for a signal.
+    exited: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class ForkClient:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, directory: Path) -> None:
+        self.directory = directory
+        self._reader = reader
+        self._writer = writer
+        self._children: dict[int, Child] = {}
+        self._child_ids = itertools.count()
+
+    def start_child(self, directories: list[Path], log_path: Path) -> Child:
+        child = Child(next(self._child_ids))
+        self._children[child.child_id] = child
+        self._write_command(child, directories=list(map(str, directories)), log_path=str(log_path))
+        return child
+
+    def send_signal(self, child: Child, signal_number: int) -> None:
+        self._write_command(child, signal=signal_number)
+
+    def _write_command(self, child: Child, **command: object) -> None:
+        self._writer.write(f"{json.dumps({'child_id': child.child_id, **command})}\n".encode())
+
+    async def receive_reports(self) -> None:
+        async for line in self._reader:
+            report = json.loads(line)
+            child = self._children[report["child_id"]]
+            child.process_id = report.get("process_id")
+            if "exit_code" in report:
+                del self._children[child.child_id]
+                child.exit_code = report["exit_code"]
+                child.exited.set()
+        raise InputError("the parent process of the cluster's nodes ended unexpectedly")
+
+
+@asynccontextmanager
+async def open_fork_server() -> AsyncIterator[ForkClient]:
+    """On exit, all children have ended and `ForkClient.directory` is removed."""
+    # Its own process group keeps a terminal's Ctrl-C, or a kill of ours, from interrupting the clean-up.
+    process = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-P", "-m", "ridgemesh.testbed.cluster.fork_server"),
+        stdin=asyncio.subprocess.PIPE,
+        stdout=asyncio.subprocess.PIPE,
+        process_group=0,
+    )
+    assert process.stdin is not None and process.stdout is not None
+    try:
+        if not (line := await process.stdout.readline()):
+            raise InputError("the parent process of the cluster's nodes failed to start")
+        yield ForkClient(process.stdout, process.stdin, Path(json.loads(line)["directory"]))
+    finally:
+        process.stdin.close()
+        await process.stdout.read()
+        await process.wait()
+
+
+class SupervisedProcess:
+    """The daemon of the nodes in `directories`. An exit that was not requested is reported and restarted."""
+
+    def __init__(
+        self,
+        fork_client: ForkClient,
+        directories: dict[str, Path],
+        handle_unexpected_exit: Callable[["SupervisedProcess", int], None],
+    ) -> None:
+        self.directories = directories
+        self.peak_pss_bytes: int | None = None
+        self.operation_lock = asyncio.Lock()  # Keeps scenario events in order.
+        self._log_path = next(iter(directories.values())) / "node.log"
+        self._fork_client = fork_client
+        self._handle_unexpected_exit = handle_unexpected_exit
+        self._child: Child | None = None
+        self._is_paused = False
+        self._child_started = asyncio.Event()
+
+    def start_process(self) -> None:
+        if self._child is not None and not self._child.exited.is_set():
+            return  # Another node that shares this process started it.
+        self._child = self._fork_client.start_child(list(self.directories.values()), self._log_path)
+        self._child_started.set()
+        if self._is_paused:
+            self.set_paused(True)
+
+    async def kill_process(self) -> None:
+        child, self._child = self._child, None
+        self._is_paused = False
+        self._child_started.clear()
+        if child is not None:
+            self._fork_client.send_signal(child, signal.SIGKILL)
+            await child.exited.wait()
+
+    def set_paused(self, is_paused: bool) -> None:
+        self._is_paused = is_paused
+        if self._child is not None:
+            self._fork_client.send_signal(self._child, signal.SIGSTOP if is_paused else signal.SIGCONT)
+
+    async def supervise_process(self) -> None:
+        while await self._child_started.wait():
+            if (child := self._child) is None:
+                continue
+            await child.exited.wait()
+            if child is self._child:
+                self._handle_unexpected_exit(self, child.exit_code)
+                await asyncio.sleep(RESTART_DELAY_S)
+            if child is self._child:
+                self.start_process()
+
+    def sample_memory(self) -> None:
+        """Update `peak_pss_bytes`. It stays None where the system reports no proportional set size."""
+        child = self._child
+        if child is None or child.process_id is None:
+            return
+        with suppress(OSError):
+            text = Path(f"/proc/{child.process_id}/smaps_rollup").read_text()
+            if match := re.search(r"^Pss:\s+(\d+) kB", text, re.MULTILINE):
+                self.peak_pss_bytes = max(self.peak_pss_bytes or 0, int(match[1]) * 1024)
+
+    def read_log_tail(self, line_count: int) -> str:
+        lines = self._log_path.read_text(errors="replace").splitlines() if self._log_path.exists() else []
+        return "\n".join(lines[-line_count:])

@@ -1,0 +1,52 @@
+"""Scenario time, paced by the event loop's clock."""
+
+import asyncio
+import math
+from collections.abc import Callable
+from typing import Any
+
+from ridgemesh.testbed.scheduler import VirtualScheduler
+
+
+class RealTimeScheduler(VirtualScheduler):
+    """A callback sees its exact scheduled `now_s`, so loop latency does not distort the radio model.
+
+    Call `advance_clock` before passing an input from a socket or a thread to the testbed.
+    """
+
+    def __init__(self, end_s: float) -> None:
+        super().__init__()
+        self.lag_max_s = 0.0  # The longest that a callback ran after its scheduled time.
+        self.finished = asyncio.Event()
+        self._end_s = end_s
+        self._loop = asyncio.get_running_loop()
+        self._origin_s: float | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._deadline_s = -math.inf  # No timer is set before the start or while callbacks run.
+        self.call_at(end_s, self.finished.set)
+
+    def start_clock(self) -> None:
+        self._origin_s = self._loop.time()
+        self._set_timer(0)
+
+    def call_at(self, time_s: float, callback: Callable[..., object], *args: Any) -> None:
+        super().call_at(time_s, callback, *args)
+        if time_s < self._deadline_s:
+            self._set_timer(time_s)
+
+    def advance_clock(self) -> None:
+        if self._origin_s is None or self.finished.is_set():
+            return
+        elapsed_s = self._loop.time() - self._origin_s
+        self.lag_max_s = max(self.lag_max_s, elapsed_s - self._queue[0][0])
+        self._deadline_s = -math.inf
+        self.run_until(min(elapsed_s, self._end_s))
+        if not self.finished.is_set():
+            self._set_timer(self._queue[0][0])
+
+    def _set_timer(self, deadline_s: float) -> None:
+        assert self._origin_s is not None
+        if self._timer is not None:
+            self._timer.cancel()
+        self._deadline_s = deadline_s
+        self._timer = self._loop.call_at(self._origin_s + deadline_s, self.advance_clock)

@@ -1,0 +1,59 @@
+import re
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from support.processes import TIMEOUT_S, run_command, start_command
+
+from ridgemesh.testbed.cluster.demo import DEMO_MESSAGES
+
+pytestmark = pytest.mark.slow
+
+REPOSITORY = Path(__file__).parents[2]
+
+
+def run_tool(directory, *arguments):
+    result = subprocess.run(arguments, cwd=directory, capture_output=True, text=True, timeout=600)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+def build_wheel(directory):
+    run_tool(REPOSITORY, "uv", "build", "--wheel", "--out-dir", directory)
+    (wheel,) = directory.glob("*.whl")
+    return wheel
+
+
+def get_git_url(directory):
+    return f"git+{REPOSITORY.as_uri()}"
+
+
+@pytest.mark.parametrize("get_requirement", [build_wheel, get_git_url])
+def test_installed_demo_runs_outside_the_checkout(tmp_path, get_requirement):
+    assert shutil.which("uv"), "this test installs with uv, which is not on PATH"
+    environment = tmp_path / "environment"
+    run_tool(tmp_path, "uv", "venv", "--python", sys.executable, environment)
+    run_tool(tmp_path, "uv", "pip", "install", "--python", environment, get_requirement(tmp_path))
+    assert not re.search(
+        "^(rns|lxmf)", run_tool(tmp_path, "uv", "pip", "freeze", "--python", environment), re.M
+    )
+
+    output = run_tool(tmp_path, environment / "bin" / "ridgemesh", "demo")
+    assert output.count("proof verified") == len(DEMO_MESSAGES)
+    assert len(re.findall(r"[\d,]{5,} dropped, [1-9]\d* admitted", output)) == 2
+
+
+def test_kept_demo_accepts_commands_until_interrupted():
+    with start_command("demo", "--keep", stdout=subprocess.PIPE) as demo:
+        directory = Path(next(line for line in demo.stdout if line.startswith("  cd ")).split()[1])
+        assert (
+            run_command("send", "--node", directory / "alpha", "--wait", "base", "Radio check").returncode
+            == 0
+        )
+        assert "Radio check" in run_command("inbox", "--node", directory / "base").stdout
+        demo.send_signal(signal.SIGINT)
+        assert demo.wait(TIMEOUT_S) == 0
+    assert not directory.exists()

@@ -1,0 +1,36 @@
+import re
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+from support.processes import bind_socket, start_command, wait_until
+
+from ridgemesh.daemon.client import NodeClient
+
+
+@pytest.fixture(scope="module")
+def start_node():
+    """Yield a function that runs a directory's node and returns its process and client."""
+    with ExitStack() as processes:
+
+        def start_process(directory):
+            process = processes.enter_context(start_command("run", directory))
+            client = NodeClient(directory)
+            wait_until(lambda: client.is_running() or process.poll() is not None)
+            assert process.poll() is None
+            return process, client
+
+        yield start_process
+
+
+@pytest.fixture(scope="module")
+def hub_port():
+    with start_command("hub", "--listen", "127.0.0.1:0", stderr=subprocess.PIPE) as process:
+        yield int(re.search(r"127\.0\.0\.1:(\d+)", process.stderr.readline())[1])
+
+
+@pytest.fixture(scope="module")
+def create_listener():
+    """Yield a function that binds a socket. Its port stays reserved while the module's nodes run."""
+    with ExitStack() as sockets:
+        yield lambda: sockets.enter_context(bind_socket())

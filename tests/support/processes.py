@@ -1,0 +1,75 @@
+"""Helpers for tests that run ridgemesh as real processes on loopback."""
+
+import socket
+import subprocess
+import sys
+import time
+from contextlib import contextmanager
+from random import Random
+
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.crypto.roster import Role, create_member, sign_roster
+from ridgemesh.node.config import RADIO_ROLES, UPLINK_ROLES, ModemAddress, NodeConfig, TcpAddress
+from ridgemesh.node.directory import DistrictCredentials, provision_node
+
+TIMEOUT_S = 120
+RIDGEMESH = (sys.executable, "-m", "ridgemesh")
+MEMBER_ROLES = {
+    "Team 1": Role.HANDHELD,
+    "Base": Role.COORDINATOR,
+    "Air Desk": Role.COORDINATOR,
+    "Saddle": Role.RELAY,
+    "North": Role.GATEWAY,
+}
+
+
+def wait_until(get_result, timeout_s=TIMEOUT_S):
+    """Return the first true value of `get_result()`."""
+    deadline_s = time.monotonic() + timeout_s
+    while not (result := get_result()):
+        assert time.monotonic() < deadline_s, f"condition is still false after {timeout_s=}"
+        time.sleep(0.05)
+    return result
+
+
+def run_command(*arguments, timeout_s=TIMEOUT_S):
+    command = [*RIDGEMESH, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
+
+
+@contextmanager
+def start_command(*arguments, **options):
+    with subprocess.Popen([*RIDGEMESH, *map(str, arguments)], text=True, **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def bind_socket():
+    """Return a loopback socket that refuses connections until its `listen` is called."""
+    bound_socket = socket.socket()
+    bound_socket.bind(("127.0.0.1", 0))
+    bound_socket.settimeout(TIMEOUT_S)
+    return bound_socket
+
+
+def create_identity(call_sign):
+    return generate_identity(Random(call_sign))
+
+
+def provision_member(directory, call_sign, port, **settings):
+    """Provision one of `MEMBER_ROLES`, with its modem or hub on loopback `port`."""
+    authority = create_identity("authority")
+    members = [
+        create_member(short_address, create_identity(name).public_key, role, name)
+        for short_address, (name, role) in enumerate(MEMBER_ROLES.items(), 1)
+    ]
+    credentials = DistrictCredentials(
+        authority.public_key, bytes(range(32)), sign_roster(authority, 1, members)
+    )
+    role, address = MEMBER_ROLES[call_sign], TcpAddress("127.0.0.1", port)
+    settings.setdefault("modem", ModemAddress("kiss+tcp", str(address)) if role in RADIO_ROLES else None)
+    settings.setdefault("hubs", (address,) if role in UPLINK_ROLES else ())
+    provision_node(directory, NodeConfig(role, **settings), create_identity(call_sign), credentials)
+    return directory
