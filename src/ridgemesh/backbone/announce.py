@@ -126,9 +126,10 @@ def parse_app_data(app_data: bytes) -> AppData:
     if app_data[0] & 0xF0 != 0x90 and app_data[0] != 0xDC:
         return AppData(app_data.decode(errors="replace"))
     try:
-        name, stamp_cost, *_ = [*unpack_value(app_data), None, None]
+        elements: list[object] = unpack_value(app_data)
     except MalformedPacketError:
         return AppData()
+    name, stamp_cost = [*elements, None, None][:2]
     return AppData(
         name.decode(errors="replace") if isinstance(name, bytes) else None,
         stamp_cost if type(stamp_cost) is int and 0 < stamp_cost < 256 else None,

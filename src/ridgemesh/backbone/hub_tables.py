@@ -2,7 +2,7 @@
 
 from collections import OrderedDict
 from collections.abc import Container
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import TypeVar
 
 from ridgemesh.backbone.announce import Announce
@@ -49,11 +49,13 @@ class Path:
     expires_at_s: float
     is_unresponsive: bool = False
     requested_at_s: float = float("-inf")
+    superseding_emission_time_s: int = 0  # Still counts if a tunnel restores this path.
 
     def is_superseded_by(self, other: "Path") -> bool:
-        if other.announce.emission_time_s == self.announce.emission_time_s:
+        latest_time_s = max(self.announce.emission_time_s, self.superseding_emission_time_s)
+        if other.announce.emission_time_s == latest_time_s:
             return self.is_unresponsive and other.hop_count > self.hop_count
-        return other.announce.emission_time_s > self.announce.emission_time_s
+        return other.announce.emission_time_s > latest_time_s
 
 
 class PathTable:
@@ -68,8 +70,11 @@ class PathTable:
         """Install `path` and return True, unless the current path takes precedence."""
         address = path.announce.address
         current_path = self.paths.get(address)
-        if current_path is not None and not current_path.is_superseded_by(path):
-            return False
+        if current_path is not None:
+            if not current_path.is_superseded_by(path):
+                return False
+            current_path.superseding_emission_time_s = path.announce.emission_time_s
+            current_path.is_unresponsive = False
         insert_bounded(self.paths, address, path, PATH_COUNT_MAX)
         if tunnel_id is not None:
             is_new = address not in self._tunnels.get(tunnel_id, ())
@@ -84,8 +89,8 @@ class PathTable:
         for address, path in list(tunnel.items()):
             current_path = self.paths.get(address)
             if current_path is None or path.hop_count <= current_path.hop_count:
-                restored_path = replace(path, connection_id=connection_id)
-                insert_bounded(self.paths, address, restored_path, PATH_COUNT_MAX)
+                path.connection_id = connection_id
+                insert_bounded(self.paths, address, path, PATH_COUNT_MAX)
             else:
                 del tunnel[address]
                 self._tunnel_path_count -= 1
