@@ -78,16 +78,20 @@ class CsmaAccess:
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         # The sender now listens for a response from a node that may be hidden from this one.
         if frame.hops:
-            window_s = _RESPONSE_WINDOW_S * self._time_scale
+            window_s = self._draw_response_window_s()
             if now_s >= self._silent_until_s:
                 self._silent_since_s = now_s
             if now_s < self._silent_since_s + _SILENT_WINDOW_COUNT_MAX * window_s:
                 self._silent_until_s = now_s + window_s
 
+    def _draw_response_window_s(self) -> float:
+        """A fixed window would put a child's next frame on its grandparent's acknowledgement every time."""
+        return _RESPONSE_WINDOW_S * self._random.uniform(1, 2) * self._time_scale
+
     def _finish_frame(self, now_s: float) -> None:
         self._frame_timeout_s = math.inf
         self._silent_since_s = now_s
-        self._silent_until_s = now_s + _RESPONSE_WINDOW_S * self._time_scale
+        self._silent_until_s = now_s + self._draw_response_window_s()
         round_trip_s = 2 * (self._parameters.latency_s + self._parameters.jitter_s)
         backoff_share = self._random.random()
 
