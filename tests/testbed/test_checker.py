@@ -169,7 +169,8 @@ def test_p5_gateway_that_forgets_contacts(peer_name, delay_s, is_restarted):
     if is_restarted:
         simulation.crash_node(gateway)
         simulation.restart_node(gateway)
-    intercept_uplink(gateway, lambda packet: packet.destination == handheld.address)
+    forgotten_address = handheld.address
+    intercept_uplink(gateway, lambda packet: packet.destination == forgotten_address)
     simulation.advance_time(10)
     peer.send_text(handheld.address, "Copy", expiry_s=40)
     simulation.advance_time(200)

@@ -77,8 +77,9 @@ class ReplyChecker:
         for reply in self._replies:
             if reply.content in packet.body:
                 self.record_forwarded_content(reply.content)
-        if decoded := self._codec.decode_packet(packet.destination, packet.body):
-            self._contact_times_s[decoded[0].source, self._short_addresses.get(packet.destination, 0)] = now_s
+        if decoded := self._codec.decode_body(packet.destination, packet.body):
+            if peer := self._short_addresses.get(packet.destination):
+                self._contact_times_s[decoded[0].source, peer] = now_s
         elif handheld := self._requesters.pop(address := compute_reply_address(packet), None):
             self._awaited[address] = handheld, now_s
             if packet.destination_type is DestinationType.SINGLE:
@@ -87,7 +88,7 @@ class ReplyChecker:
     def record_inbound_packet(self, packet: BackbonePacket) -> None:
         if packet.packet_type is PacketType.DATA and packet.destination in self._short_addresses:
             handheld = self._short_addresses[packet.destination]
-            decoded = self._codec.decode_packet(packet.destination, packet.body)
+            decoded = self._codec.decode_body(packet.destination, packet.body)
             peer, content = (
                 (decoded[0].source, decoded[0].payload) if decoded else (_ANY_OUTSIDER, packet.body)
             )
