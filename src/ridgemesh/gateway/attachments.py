@@ -101,8 +101,7 @@ class Attachments:
                 self._confirm_path(address, entry, 0, now_s)
         elif self._channel.is_gateway(origin) and self._channel.acquire_work(address + nonce, now_s):
             server = own_short_address if entry.is_attached else entry.peer
-            evidence = entry.is_claim_pending, entry.is_heard, entry.lifetime_ticks
-            content = address + _PATH_OWNER.pack(nonce, server, *evidence)
+            content = address + _PATH_OWNER.pack(nonce, server, entry.lifetime_ticks)
             self._channel.send_message(origin, PeerMessage.PATH_OWNER, content, now_s)
 
     def receive_path_owner(

@@ -34,6 +34,7 @@ RADIO_STATE_BYTES_MIN = 11_000
 
 # Handhelds' paths have their own tunnel, so that the gateway can reach its peers before it restores them.
 _HANDHELD_TUNNEL_HASH = sha256(b"ridgemesh handhelds").digest()
+_RING_BUDGET_BYTES = 64
 _SURVEY_PROBES_PER_STEP = 100
 _SURVEY_STEP_S = 0.05
 
@@ -77,6 +78,8 @@ class Boundary:
         channel = self._channel = PeerChannel(arena, identity, short_address, roster, codec, self._session)
         later_parts = BoundaryFilter, Replicator, HoldQueue, InboundForwarder
         reserved_bytes = RADIO_STATE_BYTES_MIN + sum(part.STATE_BYTES for part in later_parts)
+        # A very long list of gateways shortens the radio's queue, not the whitelist.
+        reserved_bytes -= max(0, arena.get_buffer_sizes()["gateway_ring"] - _RING_BUDGET_BYTES)
         whitelist = Whitelist(
             arena, reserved_bytes, self._journal, short_address, self._replicate_records, now_s
         )

@@ -5,7 +5,7 @@ import struct
 from collections.abc import Callable
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.gateway.peers import encode_radio_packet, parse_radio_packet
+from ridgemesh.gateway.peers import RADIO_PACKET_BYTES_MAX, encode_radio_packet, parse_radio_packet
 from ridgemesh.radio.packet import Packet
 
 REPLICATION_TIMEOUT_S = 1.0
@@ -16,7 +16,7 @@ _HEADER = struct.Struct(">dIH")  # deadline, replication sequence, size of the e
 class HoldQueue:
     """First in, first out. The radio brings 125 bytes a second, so one largest packet is enough capacity."""
 
-    STATE_BYTES = 600
+    STATE_BYTES = _HEADER.size + RADIO_PACKET_BYTES_MAX
 
     def __init__(self, arena: Arena) -> None:
         self._buffer = arena.allocate_buffer("hold_queue", self.STATE_BYTES)

@@ -21,6 +21,7 @@ from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, Packet, PacketKind
 _MAC_BYTES = 12
 _MAC_CONTEXT = struct.Struct(">HHIII")  # recipient, origin, session id, counter, origin's clock
 _RADIO_PACKET_HEADER = struct.Struct(">BHH?")  # kind, source, destination, is_emergency
+RADIO_PACKET_BYTES_MAX = _RADIO_PACKET_HEADER.size + PAYLOAD_BYTES_MAX
 # Work that a replayed packet can cause: 1,000 operations at once for each key, then 100 a second.
 _WORK_LIMIT = Limit(b"work", 0.02, 0.2)
 _WORK_COST_S = 0.0002

@@ -6,9 +6,16 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 
 BUCKET_COUNT = 256
-INDEX_BYTES = 2 * (BUCKET_COUNT + 1)
 CAPACITY_MAX = 0xFFFF
 SUFFIX_BYTES = ADDRESS_BYTES - 1
+
+
+def compute_table_bytes(capacity: int, value_bytes: int) -> int:
+    return capacity * (SUFFIX_BYTES + value_bytes) + _compute_index_bytes(capacity)
+
+
+def _compute_index_bytes(capacity: int) -> int:
+    return (BUCKET_COUNT + 1) * (2 if capacity > 0xFF else 1)
 
 
 class HashTable:
@@ -23,7 +30,8 @@ class HashTable:
         self.capacity = capacity
         self.row_bytes = SUFFIX_BYTES + value_bytes
         self.rows = arena.allocate_buffer(name, capacity * self.row_bytes)
-        self.index = memoryview(arena.allocate_buffer(f"{name}_index", INDEX_BYTES)).cast("H")
+        index = memoryview(arena.allocate_buffer(f"{name}_index", _compute_index_bytes(capacity)))
+        self.index = index.cast("H") if capacity > 0xFF else index
 
     def __len__(self) -> int:
         return self.index[BUCKET_COUNT]

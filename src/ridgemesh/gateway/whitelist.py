@@ -8,7 +8,7 @@ from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.gateway.entries import LAYOUTS, TICK_S, EntryKind, LocalEntry, Record, ReplyEntry
 from ridgemesh.gateway.journal import Journal
-from ridgemesh.gateway.table import INDEX_BYTES, SUFFIX_BYTES, HashTable
+from ridgemesh.gateway.table import HashTable, compute_table_bytes
 from ridgemesh.radio.payloads import RefusalReason
 
 # These are indexed by EntryKind. Capacities apply to the default budget; the reserve comes on top.
@@ -22,8 +22,8 @@ _QUOTA_LIMIT = 48
 _EMERGENCY_QUOTA_LIMIT = 63
 _QUOTA_REFILL_PER_TICK = 16
 # At 1.4 times the default capacity the journal's own buckets are half full. More would risk an overflow.
-_SCALE_MAX = 1.4
-_SCALE_MIN = 1 / 32
+_CAPACITY_PERCENT_MAX = 140
+_CAPACITY_PERCENT_MIN = 4
 # A local entry's lease is rewritten once it has aged by this much, so at most once an hour.
 LOCAL_REFRESH_TICKS = 12
 
@@ -44,19 +44,20 @@ class Mention(NamedTuple):
     entry: LocalEntry | ReplyEntry
 
 
-def _compute_scale(arena: Arena, reserved_bytes: int) -> float:
-    """Return the factor for `_CAPACITIES` that leaves `reserved_bytes` of `arena` unallocated."""
-    fixed_bytes, default_bytes = reserved_bytes, 0
-    for layout, capacity, reserve in zip(LAYOUTS, _CAPACITIES, _EMERGENCY_RESERVES, strict=True):
-        fixed_bytes += INDEX_BYTES + reserve * (SUFFIX_BYTES + layout.value_bytes)
-        default_bytes += capacity * (SUFFIX_BYTES + layout.value_bytes)
-    scale = (arena.remaining_bytes - fixed_bytes) / default_bytes
-    if scale < _SCALE_MIN:
-        required_bytes = arena.allocated_bytes + fixed_bytes + math.ceil(_SCALE_MIN * default_bytes)
-        raise InputError(
-            f"state_budget_bytes={arena.budget_bytes} is too small: a gateway requires {required_bytes}"
+def _compute_capacities(arena: Arena, reserved_bytes: int) -> list[int]:
+    """Scale `_CAPACITIES` with the budget, then reduce them until `reserved_bytes` of `arena` stay free."""
+    percent_max = min(100 * arena.budget_bytes // DEFAULT_STATE_BUDGET_BYTES, _CAPACITY_PERCENT_MAX)
+    for percent in range(max(percent_max, _CAPACITY_PERCENT_MIN), _CAPACITY_PERCENT_MIN - 1, -1):
+        capacities = [_CAPACITIES[kind] * percent // 100 + _EMERGENCY_RESERVES[kind] for kind in EntryKind]
+        table_bytes = sum(
+            compute_table_bytes(capacities[kind], LAYOUTS[kind].value_bytes) for kind in EntryKind
         )
-    return min(scale, arena.budget_bytes / DEFAULT_STATE_BUDGET_BYTES, _SCALE_MAX)
+        required_bytes = arena.allocated_bytes + table_bytes + reserved_bytes
+        if required_bytes <= arena.budget_bytes:
+            return capacities
+    raise InputError(
+        f"state_budget_bytes={arena.budget_bytes} is too small: a gateway requires {required_bytes}"
+    )
 
 
 class Whitelist:
@@ -71,14 +72,9 @@ class Whitelist:
         replicate_records: Callable[[Sequence[Record], float], None],
         now_s: float,
     ) -> None:
-        scale = _compute_scale(arena, reserved_bytes)
+        capacities = _compute_capacities(arena, reserved_bytes)
         self.tables = tuple(
-            HashTable(
-                arena,
-                _TABLE_NAMES[kind],
-                int(_CAPACITIES[kind] * scale) + _EMERGENCY_RESERVES[kind],
-                LAYOUTS[kind].value_bytes,
-            )
+            HashTable(arena, _TABLE_NAMES[kind], capacities[kind], LAYOUTS[kind].value_bytes)
             for kind in EntryKind
         )
         self.next_tick_s = now_s + TICK_S

@@ -1,0 +1,161 @@
+"""Hub paths of handhelds: announces, moves, failures, and packets that must use the owner's connection."""
+
+import pytest
+from support.gateway_rig import Rig, create_attached_rig
+
+from ridgemesh.backbone.announce import parse_announce
+from ridgemesh.backbone.framing import encode_frame
+from ridgemesh.backbone.packet import (
+    BackbonePacket,
+    Context,
+    DestinationType,
+    PacketType,
+    compute_link_id,
+    create_path_request,
+)
+from ridgemesh.radio import payloads
+from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX
+from ridgemesh.testbed.flash import SimulatedFlash
+
+
+def count_announce_requests(rig):
+    return sum(len(gateway.list_payloads(payloads.AnnounceRequest)) for gateway in rig.gateways)
+
+
+def test_hub_restart_is_repaired_without_airtime():
+    rig = Rig(handheld_count=30)
+    for handheld in rig.handhelds:
+        rig.gateways[0].attach_handheld(handheld)
+    rig.advance_time(140)
+    rig.restart_hub()
+    rig.advance_time(45)
+    for handheld in rig.handhelds:
+        rig.assert_reachable(handheld)
+    assert count_announce_requests(rig) == 30
+
+
+def test_path_request_is_answered_from_flash():
+    rig, gateway, handheld = create_attached_rig()
+    gateway.sent_packets.clear()
+    gateway.inject_packet(create_path_request(rig.identities[handheld].address, rig.random))
+    rig.advance_time(1)
+    (response,) = (packet for packet in gateway.sent_packets if packet.context == Context.PATH_RESPONSE)
+    assert parse_announce(response).address == rig.identities[handheld].address
+    assert len(gateway.radio_packets) == 1  # The initial announce request.
+
+
+def test_moves_need_no_new_announce():
+    rig, _, handheld = create_attached_rig()
+    for index in 1, 2, 0, 2:
+        rig.gateways[index].attach_handheld(handheld)
+        rig.advance_time(1.5)
+        rig.assert_reachable(handheld)
+    assert count_announce_requests(rig) == 1
+
+
+def test_largest_payload_is_forwarded_through_a_challenge():
+    rig, _, handheld = create_attached_rig()
+    server = rig.gateways[1]
+    server.attach_handheld(handheld)
+    rig.advance_time(5)
+    server.arena._views["replay_windows"][:] = bytes(server.arena.get_buffer_sizes()["replay_windows"])
+    rig.coordinator.send_message(handheld, b"\x7e" * PAYLOAD_BYTES_MAX)
+    rig.advance_time(2)
+    assert server.list_messages() == [b"\x7e" * PAYLOAD_BYTES_MAX]
+
+
+@pytest.mark.parametrize("has_moved_before_crash", [False, True])
+def test_handheld_stays_reachable_when_owner_dies_and_returns(has_moved_before_crash):
+    rig, owner, handheld = create_attached_rig()
+    rig.gateways[1].attach_handheld(handheld)
+    rig.advance_time(10 * has_moved_before_crash)
+    owner.crash_node()
+    rig.advance_time(50)
+    rig.assert_reachable(handheld)
+    owner.start_node()
+    rig.advance_time(5)
+    rig.assert_reachable(handheld)
+
+
+def test_copy_of_announce_replaces_a_radio_request_after_owner_death():
+    rig, owner, handheld = create_attached_rig(gateway_count=6)
+    owner.crash_node()
+    rig.advance_time(10)
+    rig.gateways[3].attach_handheld(handheld)
+    rig.advance_time(8)
+    rig.assert_reachable(handheld)
+    assert count_announce_requests(rig) == 1
+
+
+def test_announce_request_is_retried_with_backoff():
+    rig = Rig(gateway_count=1)
+    gateway, handheld = rig.gateways[0], rig.handhelds[0]
+    gateway.attach_handheld(handheld)
+    del rig.locations[handheld]
+    rig.advance_time(150)
+    assert count_announce_requests(rig) == 3
+    rig.locations[handheld] = gateway
+    rig.advance_time(80)
+    rig.assert_reachable(handheld)
+
+
+@pytest.mark.parametrize("server_index", [0, 1])
+def test_outsider_gets_proofs_and_link_traffic_through_the_hub(server_index):
+    rig, owner, handheld = create_attached_rig()
+    server, client, identity = rig.gateways[server_index], rig.coordinator, rig.identities[handheld]
+    server.attach_handheld(handheld)
+    rig.advance_time(5)
+
+    def exchange_payload(payload):
+        server.deliver_payload(handheld, payload)
+        rig.advance_time(2)
+        return client.received_packets[-1].body
+
+    def send_link_packet(context, body):
+        packet = BackbonePacket(PacketType.DATA, link_id, body, DestinationType.LINK, context)
+        client.send_bytes(encode_frame(packet.encode()))
+        rig.advance_time(1)
+
+    packet_hash = client.send_packet(identity.address, bytes(96)).compute_hash()
+    link_id = compute_link_id(client.send_packet(identity.address, bytes(64), PacketType.LINK_REQUEST))
+    rig.advance_time(1)
+    assert server.list_payloads(payloads.InboundData) and server.list_payloads(payloads.InboundLinkRequest)
+    assert owner.get_entry_counts() == [1, 0, 0, 0]
+    assert exchange_payload(payloads.OutboundProof(packet_hash[:16], b"s" * 64)) == b"s" * 64
+    link_proof = identity.sign(link_id + bytes(32) + identity.public_key[32:]) + bytes(32)
+    assert exchange_payload(payloads.LinkAccept(link_id, link_proof)) == link_proof
+    send_link_packet(Context.KEEPALIVE, b"\xff")
+    assert client.received_packets[-1].body == b"\xfe"
+    send_link_packet(Context.NONE, b"token")
+    assert server.list_payloads(payloads.LinkData) == [(link_id[:4], Context.NONE, b"token")]
+    assert exchange_payload(payloads.LinkProof(link_id[:4], Context.NONE, b"p" * 96)) == b"p" * 96
+    assert exchange_payload(payloads.LinkData(link_id[:4], Context.LINK_CLOSE, b"close")) == b"close"
+    assert owner.get_entry_counts() == [1, 0, 0, 0]
+
+
+@pytest.mark.parametrize(
+    "seed", [*range(10), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(10, 300))]
+)
+def test_random_moves_and_crashes_converge(seed):
+    rig = Rig(gateway_count=4, handheld_count=6, seed=seed)
+    random = rig.random
+    stale_disks = {}
+    for _ in range(40):
+        gateway = random.choice(rig.gateways)
+        if gateway.boundary is None:
+            gateway.start_node()
+        elif random.random() < 0.15:
+            disk = random.choice([None, bytes(gateway.flash.data), stale_disks.get(gateway)])
+            stale_disks.setdefault(gateway, bytes(gateway.flash.data))
+            gateway.crash_node()
+            gateway.flash = SimulatedFlash(disk)
+            rig.locations = {handheld: g for handheld, g in rig.locations.items() if g is not gateway}
+        elif random.random() < 0.03:
+            rig.restart_hub()
+            rig.locations.clear()  # The radio makes handhelds attach again after an uplink loss.
+        elif gateway.is_uplink_available:
+            gateway.attach_handheld(random.choice(rig.handhelds))
+        rig.advance_time(random.choice([2, 2, 5, 15]))
+    rig.advance_time(90)
+    for handheld in rig.locations:
+        rig.assert_reachable(handheld)
