@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from support.processes import TIMEOUT_S, run_command, start_command
 
-from ridgemesh.testbed.cluster.demo import DEMO_MESSAGES
+from ridgemesh.testbed.cluster.demo import DEMO_STAGES
 
 pytestmark = pytest.mark.slow
 
@@ -42,7 +42,7 @@ def test_installed_demo_runs_outside_the_checkout(tmp_path, get_requirement):
     )
 
     output = run_tool(tmp_path, environment / "bin" / "ridgemesh", "demo")
-    assert output.count("proof verified") == len(DEMO_MESSAGES)
+    assert output.count("proof verified") == sum(map(len, DEMO_STAGES))
     assert len(re.findall(r"[\d,]{5,} dropped, [1-9]\d* admitted", output)) == 2
 
 

@@ -76,7 +76,7 @@ def _print_usage_hint(cluster: "Cluster") -> None:
 
 async def _run_demo(should_keep: bool) -> None:
     from ridgemesh.daemon.service import wait_for_stop_signal
-    from ridgemesh.testbed.cluster.demo import DEMO_MESSAGES, DEMO_TOPOLOGY, create_demo_scenario
+    from ridgemesh.testbed.cluster.demo import DEMO_STAGES, DEMO_TOPOLOGY, create_demo_scenario
     from ridgemesh.testbed.cluster.run import open_cluster
 
     scenario = create_demo_scenario(seed=secrets.randbits(128))
@@ -86,9 +86,10 @@ async def _run_demo(should_keep: bool) -> None:
     async with open_cluster(scenario) as cluster:
         click.echo(
             f"Strangers announce {scenario.backbone.announces_per_s:g} times a second on the backbone.\n"
-            f"Sending {len(DEMO_MESSAGES)} messages; their times include the cold start of the mesh.\n"
+            "The times of the first two messages include the cold start of the mesh.\n"
         )
-        await asyncio.gather(*(_exchange_message(cluster, *message) for message in DEMO_MESSAGES))
+        for stage in DEMO_STAGES:
+            await asyncio.gather(*(_exchange_message(cluster, *message) for message in stage.items()))
         await _print_filter_counts(cluster)
         if should_keep:
             # The hint invites Ctrl-C, so it is printed after the signal handlers are installed.

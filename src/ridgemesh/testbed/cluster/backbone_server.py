@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Callable
 
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.daemon.connection import READ_SIZE_BYTES, BoundedConnection
@@ -55,11 +56,18 @@ class _SocketClient:
 
 
 class ExternalHub:
-    """Replaces the built-in hub with one TCP connection to `address` for each node's connection."""
+    """A `HubLike` that opens one TCP connection to `address` for each node's connection."""
 
-    def __init__(self, address: TcpAddress, backbone: BackboneNetwork, scheduler: RealTimeScheduler) -> None:
+    def __init__(
+        self,
+        address: TcpAddress,
+        scheduler: RealTimeScheduler,
+        send_bytes: Callable[[int, bytes], None],
+        close_connection: Callable[[int], None],
+    ) -> None:
         self._address = address
-        self._backbone = backbone
+        self._send_bytes = send_bytes
+        self._close_connection = close_connection
         self._scheduler = scheduler
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._writers: dict[int, asyncio.StreamWriter] = {}
@@ -90,7 +98,6 @@ class ExternalHub:
             task.cancel()
 
     async def _forward_frames(self, connection_id: int) -> None:
-        connection = self._backbone.connections[connection_id]
         # The model inserts load between deliveries, so each delivery must hold whole frames.
         splitter = FrameSplitter(SOCKET_BUFFER_BYTES)
         try:
@@ -99,11 +106,13 @@ class ExternalHub:
             writer.write(self._early_bytes.pop(connection_id))
             while data := await reader.read(READ_SIZE_BYTES):
                 self._scheduler.advance_clock()
+                if connection_id not in self._tasks:
+                    return
                 for packet in splitter.split_packets(data):
-                    connection.send_to_client(encode_frame(packet))
+                    self._send_bytes(connection_id, encode_frame(packet))
         except OSError:
             pass  # The node sees its connection close, and reconnects.
         finally:
             if connection_id in self._writers:
                 self._writers.pop(connection_id).close()
-        connection.close_at_hub()
+        self._close_connection(connection_id)

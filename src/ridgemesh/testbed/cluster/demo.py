@@ -5,36 +5,34 @@ from ridgemesh.testbed.generator import DEFAULT_SETTINGS
 from ridgemesh.testbed.scenario import FORMAT_VERSION, Scenario, parse_scenario
 
 DEMO_TOPOLOGY = """\
-  alpha ~~+~~ saddle ~~~~ north ====+                 ~~ radio, 1 kbit/s
-  bravo ~~+   (relay)    (gateway)  +== hub == base   == backbone
-  charlie ~~~~~~~~~~~~~~~ south ====+   (coordinator)
-                         (gateway)"""
+  handheld    relay     gateway
+  alpha ~~~~~ saddle ~~ north ==+                                ~~ radio, 1 kbit/s
+                                +== hub == base (coordinator)    == backbone
+  bravo ~~~~~~~~~~~~~~~ south ==+"""
 
-DEMO_MESSAGES: tuple[tuple[str, SendRequest], ...] = (
-    ("alpha", {"to": "base", "text": "Subject found in east gully, need litter", "is_emergency": True}),
-    (
-        "bravo",
-        {"to": "base", "location": {"lat": 46.55832, "lon": 7.83521, "altitude_m": 2140, "accuracy_m": 5}},
-    ),
-    ("base", {"to": "alpha", "text": "Helicopter on standby until 18:00"}),
-    ("charlie", {"to": "bravo", "text": "Segment 4 clear, moving to the saddle"}),
+_LOCATION = {"lat": 46.55832, "lon": 7.83521, "altitude_m": 2140, "accuracy_m": 5}
+# Each stage maps senders to their messages, and starts when the previous one is delivered.
+DEMO_STAGES: tuple[dict[str, SendRequest], ...] = (
+    {
+        "alpha": {"to": "base", "text": "Subject found in east gully, need litter", "is_emergency": True},
+        "bravo": {"to": "base", "location": _LOCATION},
+    },
+    {"base": {"to": "bravo", "text": "Bring the litter to the east gully"}},
+    {"bravo": {"to": "alpha", "text": "On our way, ETA 20 min"}},
 )
 
 _ROLES = {
     "alpha": "handheld",
     "bravo": "handheld",
-    "charlie": "handheld",
     "saddle": "relay",
     "north": "gateway",
     "south": "gateway",
     "base": "coordinator",
 }
 _LINKS = (
-    ("alpha", "bravo", 30, 0),
     ("alpha", "saddle", 18, 0.01),
-    ("bravo", "saddle", 15, 0.01),
     ("saddle", "north", 26, 0.01),
-    ("charlie", "south", 20, 0.01),
+    ("bravo", "south", 20, 0.01),
 )
 _DURATION_S = 10**9  # The command ends the run.
 

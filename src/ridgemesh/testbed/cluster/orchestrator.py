@@ -5,12 +5,11 @@ import resource
 import shutil
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, TextIO, TypeVar, cast
+from typing import Any, TextIO, TypeVar
 
-from ridgemesh.backbone.hub import Hub
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
@@ -76,12 +75,14 @@ class Cluster:
         create_task: Callable[[Awaitable[None]], object],
         trace_file: TextIO | None,
         is_plain_tnc: bool,
+        hub_address: TcpAddress | None,
     ) -> None:
         self.scenario = scenario
         self.district = create_district(scenario)
         self.scheduler = RealTimeScheduler(scenario.end_s)
+        create_hub = partial(ExternalHub, hub_address, self.scheduler) if hub_address else None
         self.runner: ScenarioRunner = ScenarioRunner(
-            scenario, self.district, self.scheduler, self, trace_file, is_plain_tnc
+            scenario, self.district, self.scheduler, self, trace_file, is_plain_tnc, create_hub
         )
         self.directory = fork_client.directory
         self.directories = {
@@ -99,11 +100,10 @@ class Cluster:
         self._modem_servers: dict[str, ModemServer] = {}
         self._observers: dict[str, EndpointObserver] = {}
 
-    async def start_cluster(self, resources: ExitStack, hub_address: TcpAddress | None) -> None:
+    async def start_cluster(self, resources: ExitStack) -> None:
         """Provision every node, then power all on at scenario time 0."""
-        if hub_address is not None:
-            hub = ExternalHub(hub_address, self.runner.backbone, self.scheduler)
-            self.runner.backbone.hub = cast(Hub, resources.enter_context(closing(hub)))
+        if isinstance(hub := self.runner.backbone.hub, ExternalHub):
+            resources.callback(hub.close)
         for name in self.scenario.roles:
             await self._provision_node(name, resources)
         for process in self._distinct_processes:

@@ -73,10 +73,10 @@ async def open_cluster(
         resources.callback(loop.set_exception_handler, loop.get_exception_handler())
         loop.set_exception_handler(tasks.handle_loop_error)
         async with open_fork_server() as fork_client:
-            cluster = Cluster(scenario, fork_client, tasks.create_task, trace_file, is_plain_tnc)
+            cluster = Cluster(scenario, fork_client, tasks.create_task, trace_file, is_plain_tnc, hub_address)
             try:
                 tasks.create_task(fork_client.receive_reports())
-                await cluster.start_cluster(resources, hub_address)
+                await cluster.start_cluster(resources)
                 yield cluster
             finally:
                 cluster.scheduler.finished.set()
