@@ -6,6 +6,7 @@ import pytest
 from support.messaging import MemberNetwork
 
 from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.payloads import OutboundData, PathRequest, PathResponse, Refusal, parse_payload
@@ -44,6 +45,14 @@ def test_message_waits_in_the_outbox_for_the_network(network, sender, recipient,
     setattr(sender, condition, True)
     network.advance_time(30)
     assert sender.get_message_status(message) == "delivered"
+
+
+def test_newest_location_goes_first_and_none_is_discarded(network, sender, recipient):
+    contents = [Location(1, 1), "text", Location(2, 2), Location(3, 3)]
+    for content in contents:
+        sender.send_message(recipient, content)
+    network.advance_time(30)
+    assert recipient.list_event_contents("shown") == [contents[index] for index in (3, 1, 0, 2)]
 
 
 def test_proof_waits_for_queue_room(network, sender, recipient):

@@ -20,7 +20,7 @@ from typing import Any, Protocol
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.messaging.congestion import CongestionController
-from ridgemesh.messaging.model import EventKind, MessageEvent, OutboxMessage, PendingReason
+from ridgemesh.messaging.model import EventKind, Location, MessageEvent, OutboxMessage, PendingReason
 from ridgemesh.messaging.network import POLL_INTERVAL_S, MessagingContext
 from ridgemesh.messaging.store import VerifiedProof
 from ridgemesh.radio.packet import Packet
@@ -90,6 +90,15 @@ class _Flow:
         in_flight_max = 1 if self.window is _Window.PROBE else FLOW_WINDOW
         return bool(self.waiting) and self.in_flight_count < in_flight_max
 
+    def add_entry(self, entry: _Entry) -> None:
+        """Queue `entry` last, unless it is a location: the newest location goes first."""
+        if not isinstance(entry.message.content, Location):
+            self.waiting.append(entry)
+            return
+        if self.waiting and isinstance(self.waiting[0].message.content, Location):
+            self.waiting.rotate(-1)
+        self.waiting.appendleft(entry)
+
     def defer_attempts(self, reason: PendingReason, resume_at_s: float) -> None:
         if resume_at_s >= self.resume_at_s:
             self.reason, self.resume_at_s = reason, resume_at_s
@@ -117,7 +126,7 @@ class Outbox:
         flow = self._flows.setdefault(flow_key, _Flow(*flow_key))
         entry = _Entry(message, transfer, flow, now_s + self._context.random.uniform(0, _SHUFFLE_INTERVAL_S))
         self._entries[message.message_id] = entry
-        flow.waiting.append(entry)
+        flow.add_entry(entry)
         heapq.heappush(self._expiry_heap, (now_s + lifetime_s, message.message_id))
         self.request_dispatch(now_s)
 
