@@ -22,7 +22,7 @@ def create_scenario_document(
     *,
     handheld_count=2,
     relay_count=0,
-    gateway_count=1,
+    gateway_count=None,
     coordinator_count=1,
     outsider_count=0,
     links=None,
@@ -32,18 +32,19 @@ def create_scenario_document(
     """Return a scenario whose nodes are named by role and index: gateway0, relay0, handheld0 and so on.
 
     Without `links`, the relays form a chain from gateway0, and handhelds are assigned in turn to the chain's
-    end and to each other gateway. With `links`, the radio nodes are those that the links name.
+    end and to each other gateway.
+    With `links`, the radios are those named there and `gateway_count` gateways.
     `settings` replace top-level keys such as `events`; `radio` and `backbone` may be partial.
     """
+    if gateway_count is None:
+        gateway_count = 1 if links is None else 0
+    gateways = [f"gateway{index}" for index in range(gateway_count)]
     if links is None:
-        gateways = [f"gateway{index}" for index in range(gateway_count)]
         chain = gateways[:1] + [f"relay{index}" for index in range(relay_count)]
         parents = chain[-1:] + gateways[1:]
         links = create_chain(*chain, loss=loss)
         for index in range(handheld_count):
             links += create_chain(parents[index % len(parents)], f"handheld{index}", loss=loss)
-    else:
-        gateways = []
     names = sorted({*gateways, *(name for link in links for name in link[:2])}, key=lambda n: (len(n), n))
     names += [f"coordinator{index}" for index in range(coordinator_count)]
     names += [f"outsider{index}" for index in range(outsider_count)]

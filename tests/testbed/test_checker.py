@@ -197,3 +197,17 @@ def test_stalled_node_is_reset_by_watchdog():
     simulation.wait_until(lambda: relay.node not in (None, stalled_node), timeout_s=600)
     assert simulation.create_report()["watchdog_resets"] == 1
     assert_violation(simulation, "watchdog", "relay0", "stalled")
+
+
+@pytest.mark.parametrize(("gateway_count", "expected_outcome"), [(1, "no_replica"), (2, "dropped")])
+def test_p5_disk_loss_is_exempt_only_without_a_peer(gateway_count, expected_outcome):
+    simulation = create_simulation(gateway_count=gateway_count)
+    send_texts(simulation)
+    gateway, forgotten_address = simulation.gateways[0], simulation.handhelds[0].address
+    simulation.crash_node(gateway, disk="empty")
+    simulation.restart_node(gateway)
+    intercept_uplink(gateway, lambda packet: packet.destination == forgotten_address)
+    simulation.advance_time(40)
+    simulation.coordinators[0].send_text(forgotten_address, "Copy", expiry_s=60)
+    simulation.advance_time(200)
+    assert simulation.create_report()["replies"].keys() == {"forwarded", expected_outcome}

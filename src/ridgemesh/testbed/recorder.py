@@ -155,6 +155,7 @@ class Recorder:
             self._backbone_counts_since_boot.pop(name, None)
 
     def record_disk_loss(self, name: str, disk: Disk) -> None:
+        self._context.record_disk_loss(name)
         self._write_trace(name, "disk_replaced", disk=disk)
 
     def record_link_change(self, name: str, links: list[Link]) -> None:

@@ -47,6 +47,11 @@ class BoundaryChecker:
         self._load_targets[compute_marker(self._context.district.identities[event.target].address)] = (
             event.target
         )
+        if self._context.scenario.roles[event.target] is not Role.HANDHELD or event.kind not in (
+            "data",
+            "link_request",
+        ):
+            return
         for gateway in self._gateways.values():
             replies = gateway.replies
             replies.targeted_flood_end_s = max(replies.targeted_flood_end_s, event.at_s + event.duration_s)

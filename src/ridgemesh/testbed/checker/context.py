@@ -31,6 +31,9 @@ class CheckContext:
     def record_fault(self, name: str, fault_type: FaultType, is_active: bool) -> None:
         self._interruption_ends_s[name][fault_type] = math.inf if is_active else self.scheduler.now_s
 
+    def record_disk_loss(self, name: str) -> None:
+        self._interruption_ends_s[name]["disk_loss"] = self.scheduler.now_s
+
     def record_link_change(self, name: str, links: Iterable[Link]) -> None:
         self._interruption_ends_s[name]["set_links"] = self.scheduler.now_s
         for neighbor in self.neighbors.pop(name, ()):

@@ -10,7 +10,7 @@ from ridgemesh.backbone.packet import (
 )
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.radio import payloads
-from ridgemesh.radio.fragments import split_fragment
+from ridgemesh.radio.fragments import fragment_packet, split_fragment
 from ridgemesh.radio.packet import Packet, PacketKind
 
 _OPAQUE_KINDS = (PacketKind.ATTACH, PacketKind.MESSAGE, PacketKind.PROOF)
@@ -26,11 +26,14 @@ class FragmentCollector:
             return packet
         kind, transfer_id, index, fragment_count, data = split_fragment(packet)
         key = packet.source, packet.destination, transfer_id, fragment_count
-        self._transfers[key][index] = data
-        if len(self._transfers[key]) < fragment_count:
+        parts = self._transfers[key]
+        parts[index] = data
+        if len(parts) < fragment_count:
             return None
-        payload = b"".join(part for _, part in sorted(self._transfers.pop(key).items()))
-        return packet._replace(kind=kind, payload=payload)
+        whole = packet._replace(kind=kind, payload=b"".join(part for _, part in sorted(parts.items())))
+        # Transfer ids collide, so `parts` can still hold a fragment of an earlier packet.
+        payload_bytes_max = len(packet.payload) - len(data) + max(map(len, parts.values()))
+        return whole if packet in fragment_packet(whole, payload_bytes_max) else None
 
 
 def decode_payload(packet: Packet) -> payloads.Payload | None:

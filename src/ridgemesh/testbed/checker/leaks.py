@@ -38,7 +38,7 @@ class LeakChecker:
             payload, payloads.AnnounceRequest | payloads.Refusal
         ):
             return
-        description = f"transmitted a {packet.kind.name} packet for short address {packet.destination}"
+        description = f"transmitted {packet.kind.name} for short address {packet.destination}"
         content = extract_content(packet)
         if packet.destination not in self.mentioned_short_addresses:
             self._report(f"{description}, which its radio side never mentioned")

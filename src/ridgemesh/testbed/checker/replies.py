@@ -6,12 +6,13 @@ observer saw a cause that can lose an admitted packet; such replies are counted 
 """
 
 import math
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from typing import NamedTuple
 
 from ridgemesh.backbone.member_packet import MemberPacketCodec
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
 from ridgemesh.crypto.identity import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
+from ridgemesh.crypto.roster import Role
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import compute_reply_address
 from ridgemesh.testbed.district import create_random
@@ -23,6 +24,9 @@ DUPLICATE_WINDOW_S = 30
 # A gateway whose queue was full transmits this much within `REPLY_TIMEOUT_S`, unless the channel is busy.
 CONGESTED_TRANSMITTED_BYTES = 1000
 CONGESTED_CHANNEL_SHARE = 0.5
+# A gateway cannot tell an outsider's message from junk, so it bounds such airtime for each handheld.
+UNTAGGED_WINDOW_S = 600
+UNTAGGED_AIRTIME_S_MAX = 12
 
 _ANY_OUTSIDER = -1  # An outsider's packet does not name its sender.
 _RADIO_INTERRUPTIONS = ("crash", "pause", "set_links")
@@ -40,7 +44,7 @@ class _Reply(NamedTuple):
     received_at_s: float
     handheld: str
     content: bytes
-    is_anonymous: bool  # An outsider's message, which a gateway cannot tell from a flood.
+    exemption: str | None  # A cause of loss that was known on arrival.
     route: Route | None
     transmitted_bytes: int
     channel_airtime_s: float
@@ -63,6 +67,7 @@ class ReplyChecker:
         self._awaited: dict[bytes, tuple[int, float]] = {}  # By reply address; also forwarded.
         self._contact_times_s: dict[tuple[int, int], float] = {}  # By handheld and peer.
         self._forward_times_s: dict[bytes, float] = {}  # By content.
+        self._untagged_arrivals: defaultdict[int, deque[tuple[float, float]]] = defaultdict(deque)
         self._replies: deque[_Reply] = deque()
 
     def record_reply_address(self, address: bytes, handheld: int) -> None:
@@ -93,7 +98,8 @@ class ReplyChecker:
                 (decoded[0].source, decoded[0].payload) if decoded else (_ANY_OUTSIDER, packet.body)
             )
             contact_s = self._contact_times_s.get((handheld, peer), -math.inf)
-            self._expect_reply(handheld, content, contact_s, is_anonymous=decoded is None)
+            exemption = None if decoded else self._charge_untagged_packet(handheld, packet)
+            self._expect_reply(handheld, content, contact_s, exemption=exemption)
         elif packet.destination in self._awaited and packet.context != Context.KEEPALIVE:
             handheld, contact_s = self._awaited[packet.destination]
             if packet.destination_type is DestinationType.LINK:
@@ -125,17 +131,42 @@ class ReplyChecker:
         content: bytes,
         contact_s: float,
         lifetime_s: float = CONTACT_LIFETIME_S,
-        is_anonymous: bool = False,
+        exemption: str | None = None,
     ) -> None:
         now_s = self._context.scheduler.now_s
-        if now_s <= contact_s + lifetime_s:
-            name, route = self._names[handheld], self._routes.get(handheld)
-            self._replies.append(
-                _Reply(
-                    now_s, name, content, is_anonymous, route, self.transmitted_bytes, self.channel_airtime_s
-                )
+        if now_s > contact_s + lifetime_s:
+            return
+        if self._is_every_copy_lost(contact_s):
+            exemption = "no_replica"
+        name, route = self._names[handheld], self._routes.get(handheld)
+        self._replies.append(
+            _Reply(now_s, name, content, exemption, route, self.transmitted_bytes, self.channel_airtime_s)
+        )
+        self._context.scheduler.call_at(now_s + REPLY_TIMEOUT_S, self.check_deadlines)
+
+    def _is_every_copy_lost(self, contact_s: float) -> bool:
+        """Return whether the disk was lost after `contact_s` and no peer stayed reachable since then."""
+        get_end_s = self._context.get_interruption_end_s
+        return get_end_s(self._name, "disk_loss") >= contact_s and (
+            get_end_s(self._name, "uplink_outage") >= contact_s
+            or all(
+                get_end_s(name, "crash", "pause", "uplink_outage") >= contact_s
+                for name in self._context.scenario.get_names(Role.GATEWAY)
             )
-            self._context.scheduler.call_at(now_s + REPLY_TIMEOUT_S, self.check_deadlines)
+        )
+
+    def _charge_untagged_packet(self, handheld: int, packet: BackbonePacket) -> str | None:
+        """Add `packet` to `handheld`'s untagged airtime, and return the exemption that applies."""
+        now_s = self._context.scheduler.now_s
+        arrivals = self._untagged_arrivals[handheld]
+        arrivals.append((now_s, self._context.scenario.radio.get_airtime_s(len(packet.encode()))))
+        while arrivals[0][0] < now_s - UNTAGGED_WINDOW_S:
+            arrivals.popleft()
+        if now_s <= self.targeted_flood_end_s + UNTAGGED_WINDOW_S:
+            return "targeted_flood"
+        return (
+            "outsider_share" if sum(airtime_s for _, airtime_s in arrivals) > UNTAGGED_AIRTIME_S_MAX else None
+        )
 
     def _classify_reply(self, reply: _Reply) -> str:
         context, route = self._context, reply.route
@@ -151,8 +182,8 @@ class ReplyChecker:
             for name in (reply.handheld, self._names[route.next_hop])
         ):
             return "route_down"
-        if reply.received_at_s <= self.targeted_flood_end_s + REPLY_TIMEOUT_S and reply.is_anonymous:
-            return "targeted_flood"
+        if reply.exemption:
+            return reply.exemption
         if (
             self.transmitted_bytes - reply.transmitted_bytes >= CONGESTED_TRANSMITTED_BYTES
             or self.channel_airtime_s - reply.channel_airtime_s >= CONGESTED_CHANNEL_SHARE * REPLY_TIMEOUT_S
