@@ -8,6 +8,7 @@ from collections import Counter
 import pytest
 from support.processes import TIMEOUT_S, run_command, start_command, wait_until
 
+from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.hub_server import HubServer
 from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
@@ -132,6 +133,18 @@ def test_node_that_cannot_boot_ends_the_run_with_its_error(tmp_path):
     result = run_command("cluster", write_scenario(tmp_path, 60, state_budget_bytes=100))
     assert result.returncode == 2
     assert "state_budget_bytes=100" in result.stderr.splitlines()[-1]
+
+
+def test_node_that_keeps_exiting_ends_the_run(monkeypatch):
+    monkeypatch.setattr("ridgemesh.testbed.cluster.processes.RESTART_DELAY_S", 0)
+
+    async def kill_repeatedly():
+        async with open_cluster(parse_scenario(create_document(999))) as cluster, asyncio.timeout(TIMEOUT_S):
+            while status := await cluster.call_api("team", NodeClient.get_status):
+                os.kill(status["daemon"]["process_id"], signal.SIGKILL)
+
+    with pytest.raises(InputError, match="'team' exited 6 times"):
+        asyncio.run(kill_repeatedly())
 
 
 def is_alive(process_id):

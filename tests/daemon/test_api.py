@@ -2,19 +2,21 @@
 
 import json
 import signal
+import socket
 from contextlib import ExitStack, closing
 from http.client import HTTPConnection
 
 import pytest
 from click.testing import CliRunner
-from support.processes import TIMEOUT_S, create_identity, provision_member, run_command
+from support.processes import TIMEOUT_S, create_identity, provision_member, run_command, wait_until
 
 from ridgemesh.cli.main import main
 from ridgemesh.cli.send import parse_location
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import verify_signature
 from ridgemesh.daemon.api import SUBSCRIPTION_COUNT_MAX
-from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
+from ridgemesh.daemon.http_server import CONNECTION_COUNT_MAX
 
 ABSENT_ADDRESS = "ab" * 16
 
@@ -122,6 +124,7 @@ def test_every_route_requires_the_token(directories, path, token):
         ("POST", "/outbox", '{"to": "Team 1", "text": 5}', 400),
         ("POST", "/outbox", '{"to": "Team 1", "text": "a", "emergency": true}', 400),
         ("POST", "/outbox", '{"to": "Team 1", "location": {"lat": 1}}', 400),
+        ("GET", "/" + "x" * 17_000, None, 400),
         ("GET", "/inbox?limit=0", None, 400),
         ("GET", "/outbox?status=lost", None, 400),
         ("GET", "/outbox/xyz", None, 400),
@@ -153,6 +156,24 @@ def test_event_streams_are_limited_and_released(directories):
             with pytest.raises(InputError, match="event streams"):
                 streams.enter_context(client.open_event_stream())
         assert client.get_status()["call_sign"] == "Base"
+
+
+def test_connections_are_limited_and_released(directories):
+    directory = directories["Air Desk"]
+    address = "127.0.0.1", int((directory / "api.port").read_text())
+    with ExitStack() as connections:
+        for _ in range(CONNECTION_COUNT_MAX):
+            connections.enter_context(socket.create_connection(address))
+        assert send_request(directory, "GET", "/status")[0] == 503
+    wait_until(lambda: send_request(directory, "GET", "/status")[0] == 200)
+
+
+def test_waiting_on_a_stopped_node_fails_after_the_expiry(tmp_path, hub_port):
+    client = NodeClient(provision_member(tmp_path / "node", "Base", hub_port))
+    message = {"message_id": "00", "status": "pending", "expires_at_s": float("inf")}
+    assert client.wait_for_outcome(message, timeout_s=0.1) == message
+    with pytest.raises(NodeUnavailableError, match="not running"):
+        client.wait_for_outcome(message | {"expires_at_s": 0})
 
 
 def test_second_process_is_refused(directories):

@@ -3,7 +3,7 @@
 import json
 import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from pathlib import Path
@@ -77,15 +77,21 @@ class NodeClient:
         return self._list_messages("/outbox", limit, {"status": status} if status else {})
 
     def wait_for_outcome(self, message: OutboxRecord, timeout_s: float | None = None) -> OutboxRecord:
-        """Return `message` once it is final, or as last seen at `timeout_s`. The node may restart."""
+        """Return `message` once it is final, or as last seen at `timeout_s`.
+
+        An unavailable node is an error only after the message's expiry, so it may restart meanwhile.
+        """
         start_s = time.monotonic()
         while message["status"] == MessageStatus.PENDING:
             if timeout_s is not None and time.monotonic() - start_s >= timeout_s:
                 break
             time.sleep(POLL_INTERVAL_S)
             self._layout.check_provisioned()
-            with suppress(NodeUnavailableError):
+            try:
                 message = self.get_outbox_message(message["message_id"])
+            except NodeUnavailableError:
+                if time.time() > message["expires_at_s"]:
+                    raise
         return message
 
     @contextmanager

@@ -83,8 +83,10 @@ class NodeService:
             NodeApi(server, self._collect_status, self._create_mailbox(context), self._broker)
             resources.callback(server.stop_listening)
             port = await server.start_listening(config.api_port)
-            with convert_storage_errors(f"write {layout.api_port}"):
+            try:
                 resources.enter_context(publish_port(layout.api_port, port))
+            except OSError as error:  # A full disk must not keep a relay from forwarding.
+                _logger.error("cannot write %s, so commands cannot find the API: %s", layout.api_port, error)
             address = context.identity.address.hex()
             _logger.info("%s %s is running; API on %s:%d", config.role.name.lower(), address, API_HOST, port)
             modem_coroutines = [self._modem.maintain_connection()] if self._modem else []

@@ -267,7 +267,7 @@ class Cluster:
             raise InputError(f"node {name!r} cannot run: {process.read_log_tail(1)}")
         else:
             detail = (
-                f"process exited unexpectedly with {exit_code=}; its log ends:\n{process.read_log_tail(12)}"
+                f"process exited unexpectedly with {exit_code=}; its log ends:\n{process.read_log_tail()}"
             )
             self.runner.recorder.record_violation("process", name, detail)
 

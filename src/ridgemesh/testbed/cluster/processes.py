@@ -6,6 +6,7 @@ import json
 import re
 import signal
 import sys
+import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
@@ -14,6 +15,9 @@ from pathlib import Path
 from ridgemesh.core.errors import InputError
 
 RESTART_DELAY_S = 1
+# Requests wait for a restarting node, so one that can never boot must end the run.
+RESTART_COUNT_MAX = 5
+RESTART_WINDOW_S = 300
 ERROR_EXIT_CODE = 2  # A child's configuration or storage is unusable, so a restart would not help.
 
 
@@ -119,12 +123,23 @@ class SupervisedProcess:
             self._fork_client.send_signal(self._child, signal.SIGSTOP if is_paused else signal.SIGCONT)
 
     async def supervise_process(self) -> None:
+        exit_times_s: list[float] = []
         while await self._child_started.wait():
             if (child := self._child) is None:
                 continue
             await child.exited.wait()
             if child is self._child:
                 self._handle_unexpected_exit(self, child.exit_code)
+                now_s = time.monotonic()
+                exit_times_s = [
+                    *(time_s for time_s in exit_times_s if now_s - time_s < RESTART_WINDOW_S),
+                    now_s,
+                ]
+                if len(exit_times_s) > RESTART_COUNT_MAX:
+                    raise InputError(
+                        f"node {next(iter(self.directories))!r} exited {len(exit_times_s)} times in "
+                        f"{RESTART_WINDOW_S} s; its log ends:\n{self.read_log_tail()}"
+                    )
                 await asyncio.sleep(RESTART_DELAY_S)
             if child is self._child:
                 self.start_process()
@@ -139,6 +154,6 @@ class SupervisedProcess:
             if match := re.search(r"^Pss:\s+(\d+) kB", text, re.MULTILINE):
                 self.peak_pss_bytes = max(self.peak_pss_bytes or 0, int(match[1]) * 1024)
 
-    def read_log_tail(self, line_count: int) -> str:
+    def read_log_tail(self, line_count: int = 12) -> str:
         lines = self._log_path.read_text(errors="replace").splitlines() if self._log_path.exists() else []
         return "\n".join(lines[-line_count:])
