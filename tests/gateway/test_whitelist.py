@@ -48,7 +48,7 @@ def count_coordinator_packets(gateway):
 
 
 def test_full_tables_refuse_without_eviction_and_survive_each_kind_of_restart():
-    rig = Rig(handheld_count=601)
+    rig = Rig(gateway_count=12, handheld_count=601)
     gateway, handhelds = rig.gateways[0], rig.handhelds[:600]
     for handheld in handhelds:
         gateway.attach_handheld(handheld)
@@ -192,3 +192,14 @@ def test_tables_scale_with_budget(budget_bytes):
 def test_insufficient_budget_is_refused():
     with pytest.raises(InputError, match="state_budget_bytes=12000"):
         Rig(budget_bytes=12_000)
+
+
+def test_capacity_and_replication_traffic_are_independent_of_gateway_count():
+    results = []
+    for gateway_count in 10, 40:
+        rig, gateway, handheld = create_attached_rig(gateway_count=gateway_count)
+        gateway.sent_packets.clear()
+        create_replies(gateway, handheld)
+        rig.advance_time(1)
+        results.append((len(gateway.sent_packets), gateway.boundary.get_status()["whitelist"]))
+    assert results[0] == results[1]

@@ -5,6 +5,7 @@ packet finds that gateway however many there are. A probe that returns to its se
 """
 
 import struct
+from enum import Enum, auto
 from typing import Protocol
 
 from ridgemesh.backbone.member_packet import CONTROL_SOURCE, NONCE_BYTES, MemberPacket
@@ -18,6 +19,14 @@ from ridgemesh.radio.packet import Packet
 _PATH_OWNER = struct.Struct(f">{NONCE_BYTES}sHB")  # the probe's nonce, serving gateway, lifetime
 _MOVED = struct.Struct(">HB")  # serving gateway, lifetime
 _DISPUTE_REQUEST_COUNT = 3
+
+
+class Activity(Enum):
+    """The kind of packet in which the radio mentioned a handheld."""
+
+    ATTACH = auto()
+    ANNOUNCE = auto()
+    TRAFFIC = auto()
 
 
 class RadioPort(Protocol):
@@ -44,25 +53,25 @@ class Attachments:
         self._channel = channel
 
     def record_handheld(
-        self, handheld: Member, now_s: float, *, is_attach: bool, is_emergency: bool = False
+        self, handheld: Member, activity: Activity, is_emergency: bool, now_s: float
     ) -> LocalEntry:
         """Store a radio mention of `handheld`, or raise `MentionRefusedError`."""
         entry = self._whitelist.get_local(handheld.address) or LocalEntry()
         if entry.lifetime_ticks <= LOCAL_LIFETIME_TICKS - LOCAL_REFRESH_TICKS:
             entry.lifetime_ticks = LOCAL_LIFETIME_TICKS
         entry.is_heard = True
-        if not is_attach:
-            entry.has_traffic = True
-            entry.request_count = min(entry.request_count, 1)  # It is in range: end any long backoff.
-        is_claim = is_attach or not entry.is_attached
+        entry.has_traffic |= activity is Activity.TRAFFIC
+        if activity is not Activity.ANNOUNCE:  # A hub may ignore every announce, so that backoff continues.
+            entry.request_count = min(entry.request_count, 1)
+        is_claim = activity is not Activity.TRAFFIC or not entry.is_attached
         if is_claim:
             entry.lifetime_ticks = LOCAL_LIFETIME_TICKS
             if not entry.is_attached:
                 self._send_moved(entry.peer, handheld, self._channel.own_short_address, entry, now_s)
                 entry.peer = 0
             entry.is_attached = entry.is_claim_pending = True
-        # Replies to a handheld whose path is elsewhere depend on that gateway, so its traffic tests the path.
-        is_probe_due = is_claim or (entry.peer != 0 and entry.path_state == PathState.CONFIRMED)
+        # Replies depend on the path, so traffic tests it: its owner may have died, or lost its entry.
+        is_probe_due = is_claim or entry.path_state == PathState.CONFIRMED
         if is_probe_due:
             entry.path_state = PathState.PROBE_DUE
         mention = Mention(EntryKind.LOCAL, handheld.address, entry)

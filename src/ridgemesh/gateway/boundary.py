@@ -34,7 +34,7 @@ RADIO_STATE_BYTES_MIN = 11_000
 
 # Handhelds' paths have their own tunnel, so that the gateway can reach its peers before it restores them.
 _HANDHELD_TUNNEL_HASH = sha256(b"ridgemesh handhelds").digest()
-_RING_BUDGET_BYTES = 64
+_RING_BUDGET_BYTES = 32
 _SURVEY_PROBES_PER_STEP = 100
 _SURVEY_STEP_S = 0.05
 
@@ -181,7 +181,7 @@ class Boundary:
             for address, value in self.whitelist.tables[EntryKind.LOCAL].list_bucket(self._survey_bucket):
                 entry = LocalEntry.decode(value)
                 if entry.is_heard and self._has_been_online:
-                    entry.is_heard = False
+                    entry.is_heard = entry.is_claim_pending = False
                     self.whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
                 self._attachments.send_probe(address, now_s)
                 probe_count += 1
@@ -243,6 +243,8 @@ class Boundary:
         return self._receive_peer_message(decoded[1].origin, *split_message(decoded[0]), now_s)
 
     def _receive_peer_message(self, peer: int, message_type: int, content: bytes, now_s: float) -> Verdict:
+        if message_type == PeerMessage.RESTARTED:
+            self._paths.handle_peer_restart(now_s)
         if message_type <= PeerMessage.RESTARTED:
             try:
                 self._replicator.receive_message(peer, message_type, content, now_s)

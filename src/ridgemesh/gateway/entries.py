@@ -43,7 +43,7 @@ class Layout(NamedTuple):
 
 
 LAYOUTS = (  # Indexed by EntryKind.
-    Layout(5, LOCAL_LIFETIME_TICKS, 16),
+    Layout(5, LOCAL_LIFETIME_TICKS, 15),
     Layout(2, REPLY_LIFETIME_TICKS, 13),
     Layout(3, REPLY_LIFETIME_TICKS, 13),
     Layout(3, REPLY_LIFETIME_TICKS, 14),
@@ -94,9 +94,9 @@ class LocalEntry(_BitFields):
     # If attached, the other gateway that owns the hub path, or 0. Otherwise the gateway that it moved to.
     peer: int = 0
     is_attached: bool = False
-    is_claim_pending: bool = False  # It has just attached, and the path's owner is being told.
     has_outsider_contact: bool = False
     # The remaining fields are volatile.
+    is_claim_pending: bool = False  # It has just attached, and the path's owner is being told.
     is_heard: bool = False  # Since this boot and the last uplink reconnection.
     has_traffic: bool = False  # Since the path was last confirmed.
     is_path_requested: bool = False

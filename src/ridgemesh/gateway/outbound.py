@@ -17,7 +17,7 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.gateway.attachments import Attachments
+from ridgemesh.gateway.attachments import Activity, Attachments
 from ridgemesh.gateway.entries import REPLY_LIFETIME_TICKS, EntryKind, LocalEntry, ReplyEntry
 from ridgemesh.gateway.hold_queue import HoldQueue
 from ridgemesh.gateway.paths import ANNOUNCE_HOP_COUNT, PathKeeper
@@ -104,20 +104,19 @@ class OutboundForwarder:
         if handheld is None or handheld.role is not Role.HANDHELD:
             return True
         try:
-            entry = self._whitelist.get_local(handheld.address)
-            # A proof can arrive late by the old route, and no retry would follow to undo a false move.
-            if not is_from_peer and (entry is None or entry.is_attached or packet.kind != PacketKind.PROOF):
-                is_attach = packet.kind == PacketKind.ATTACH
-                entry = self._attachments.record_handheld(
-                    handheld, now_s, is_attach=is_attach, is_emergency=packet.is_emergency
-                )
-                if entry.path_state:
-                    self._paths.schedule_sweep(now_s)
-            if entry is None or packet.kind == PacketKind.ATTACH:
+            if packet.kind == PacketKind.ATTACH:
+                self._record_source(handheld, Activity.ATTACH, packet, now_s)
                 return True
             payload = self._parse_payload(packet)
             if isinstance(payload, payloads.AnnounceReply):
-                self._paths.receive_announce_reply(handheld, payload, now_s)
+                announced_entry = self._record_source(handheld, Activity.ANNOUNCE, packet, now_s)
+                self._paths.receive_announce_reply(handheld, announced_entry, payload, now_s)
+                return True
+            entry = self._whitelist.get_local(handheld.address)
+            # A proof can arrive late by the old route, and no retry would follow to undo a false move.
+            if not is_from_peer and (entry is None or entry.is_attached or packet.kind != PacketKind.PROOF):
+                entry = self._record_source(handheld, Activity.TRAFFIC, packet, now_s)
+            if entry is None:
                 return True
             if not self.is_online:
                 return False
@@ -134,6 +133,12 @@ class OutboundForwarder:
             reply = payloads.create_inbound_packet(packet.source, refusal, packet.is_emergency)
             self._attachments.send_to_handheld(reply, self._whitelist.get_local(handheld.address), now_s)
         return True
+
+    def _record_source(
+        self, handheld: Member, activity: Activity, packet: Packet, now_s: float
+    ) -> LocalEntry:
+        self._paths.schedule_sweep(now_s)
+        return self._attachments.record_handheld(handheld, activity, packet.is_emergency, now_s)
 
     def _forward_packet(
         self, packet: Packet, handheld: Member, entry: LocalEntry, mentions: list[Mention], now_s: float

@@ -23,14 +23,17 @@ from ridgemesh.radio.payloads import AnnounceReply, AnnounceRequest, create_inbo
 ANNOUNCE_HOP_COUNT = 17
 SWEEP_INTERVAL_S = 2.0  # Also the timeout of a probe.
 
+_PEER_RESTART_DELAY_S = 8.0
 _PROBES_PER_SWEEP_MAX = 100
 _REPROBE_SWEEPS = 16  # How often a path that is missing, or owned by another gateway, is probed.
 _BACKOFF_PERIODS = 7  # A period is 2 ** request_count sweeps: 28 s after the first request, then doubling.
 _REQUEST_COUNT_MAX = 5
-# The gap after an announce request, in airtimes of the reply's frame.
+# The gap before an announce request, in airtimes of the reply's frame.
 _REPLY_FRAME_BYTES = 80
 _ACTIVE_REQUEST_GAP = 3
 _IDLE_REQUEST_GAP = 5
+_UNANSWERED_COUNT_MAX = 6
+_PENDING_WORK_MASK = LocalEntry(peer=0x1FFF, is_path_requested=True, path_state=0b111).encode()
 _ANNOUNCE = struct.Struct(">I64s")  # emission time, signature
 
 
@@ -53,8 +56,9 @@ class PathKeeper:
         self._is_running = False
         self._is_full_check_due = False
         self._sweep_count = 0
-        self._sweep_time_s = self._announce_time_s = math.inf
-        self._request_time_s = -math.inf
+        self._sweep_time_s = self._announce_time_s = self._recheck_time_s = math.inf
+        self._requested_at_s = -math.inf
+        self._unanswered_count = 0
 
     def start_sweeps(self, now_s: float) -> None:
         """Probe every attached handheld at the next sweep. The handhelds' tunnel must be open."""
@@ -63,11 +67,16 @@ class PathKeeper:
 
     def stop_sweeps(self) -> None:
         self._is_running = False
-        self._sweep_time_s = self._announce_time_s = math.inf
+        self._sweep_time_s = self._announce_time_s = self._recheck_time_s = math.inf
 
     def schedule_sweep(self, now_s: float) -> None:
         if self._is_running:
             self._sweep_time_s = min(self._sweep_time_s, now_s + SWEEP_INTERVAL_S)
+
+    def handle_peer_restart(self, now_s: float) -> None:
+        """Probe every path after the peer has restored its tunnel, which may hold paths that it forgot."""
+        if self._is_running:
+            self._recheck_time_s = now_s + _PEER_RESTART_DELAY_S
 
     def request_probe(self, address: bytes, entry: LocalEntry, now_s: float) -> None:
         if entry.is_attached and entry.path_state == PathState.CONFIRMED:
@@ -80,10 +89,12 @@ class PathKeeper:
             self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
             self._schedule_announce(now_s)
 
-    def receive_announce_reply(self, handheld: Member, reply: AnnounceReply, now_s: float) -> None:
+    def receive_announce_reply(
+        self, handheld: Member, entry: LocalEntry, reply: AnnounceReply, now_s: float
+    ) -> None:
         announce = assemble_announce(handheld.public_key, reply.emitted_s, reply.signature)
         if announce.is_valid():
-            entry = self._attachments.record_handheld(handheld, now_s, is_attach=True)
+            self._unanswered_count //= 2
             self._store.save_announce(handheld, announce)
             for home in self._channel.list_home_gateways(handheld.address):
                 self._send_announce_copy(home, announce, now_s)
@@ -100,9 +111,12 @@ class PathKeeper:
             self._send_announce_copy(peer, announce, now_s)
 
     def get_timer(self) -> float:
-        return min(self._sweep_time_s, self._announce_time_s)
+        return min(self._sweep_time_s, self._announce_time_s, self._recheck_time_s)
 
     def handle_timer(self, now_s: float) -> None:
+        if now_s >= self._recheck_time_s:
+            self._recheck_time_s = math.inf
+            self.start_sweeps(now_s)
         if now_s >= self._sweep_time_s:
             self._sweep_time_s = math.inf
             self._sweep_entries(now_s)
@@ -115,7 +129,7 @@ class PathKeeper:
         is_full_check, self._is_full_check_due = self._is_full_check_due, False
         probe_count = 0
         candidates = []
-        for address, entry in self._whitelist.iterate_locals():
+        for address, entry in self._whitelist.iterate_locals(-1 if is_full_check else _PENDING_WORK_MASK):
             if entry.is_path_requested:
                 self._schedule_announce(now_s)
             if not entry.is_attached or not (entry.path_state or entry.peer or is_full_check):
@@ -159,17 +173,18 @@ class PathKeeper:
 
     def _request_announces(self, candidates: list[tuple[Member, LocalEntry]], now_s: float) -> None:
         for handheld, entry in candidates:
-            if now_s < self._request_time_s or (
-                not entry.has_traffic and self._attachments.is_radio_congested()
-            ):
+            # Unanswered requests indicate congestion, so each one slows the requests to idle handhelds.
+            gap = (
+                _ACTIVE_REQUEST_GAP if entry.has_traffic else _IDLE_REQUEST_GAP * (1 + self._unanswered_count)
+            )
+            due_s = self._requested_at_s + gap * self._reply_airtime_s
+            if now_s < due_s or (not entry.has_traffic and self._attachments.is_radio_congested()):
                 return
             request = create_inbound_packet(handheld.short_address, AnnounceRequest(self._sweep_count % 256))
             if self._attachments.radio.send_packet(request, now_s):
                 self.request_count += 1
-                gap_s = self._reply_airtime_s * (
-                    _ACTIVE_REQUEST_GAP if entry.has_traffic else _IDLE_REQUEST_GAP
-                )
-                self._request_time_s = max(self._request_time_s, now_s - SWEEP_INTERVAL_S) + gap_s
+                self._unanswered_count = min(self._unanswered_count + 1, _UNANSWERED_COUNT_MAX)
+                self._requested_at_s = max(due_s, now_s - SWEEP_INTERVAL_S)
                 entry.request_count = min(entry.request_count + 1, _REQUEST_COUNT_MAX)
                 entry.backoff_periods = _BACKOFF_PERIODS
                 self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
@@ -177,7 +192,7 @@ class PathKeeper:
     def _send_next_announce(self, now_s: float) -> None:
         candidates = [
             (entry.path_state != PathState.ANNOUNCE_DUE, not entry.has_traffic, address, entry)
-            for address, entry in self._whitelist.iterate_locals()
+            for address, entry in self._whitelist.iterate_locals(_PENDING_WORK_MASK)
             if entry.path_state == PathState.ANNOUNCE_DUE or entry.is_path_requested
         ]
         if candidates and now_s >= self._channel.session.next_announce_s:
@@ -187,12 +202,13 @@ class PathKeeper:
             _, _, address, entry = candidates[self.announce_count % len(candidates)]
             handheld = self._channel.roster.find_member(address)
             announce = self._store.load_announce(handheld) if handheld else None
+            is_due = entry.path_state == PathState.ANNOUNCE_DUE
             if announce is not None:
                 self.announce_count += 1
-                packet = announce.to_packet(ANNOUNCE_HOP_COUNT, is_path_response=True)
+                # A hub does not rebroadcast a path response, so only a plain announce reaches other hubs.
+                packet = announce.to_packet(ANNOUNCE_HOP_COUNT, is_path_response=not is_due)
                 self._channel.session.send_announce(packet, now_s)
             entry.is_path_requested = False
-            is_due = entry.path_state == PathState.ANNOUNCE_DUE
             self._set_state(address, entry, PathState.REPROBE_DUE if is_due else entry.path_state, now_s)
         if candidates:
             self._schedule_announce(now_s)

@@ -19,6 +19,9 @@ from ridgemesh.gateway.replay import ReplayWindows
 from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, Packet, PacketKind
 
 _MAC_BYTES = 12
+_KEY_BYTES = 16
+_CACHED_KEY = struct.Struct(f">H{_KEY_BYTES}s")
+_CACHED_KEY_COUNT = 4  # Most messages are exchanged with two successors and two predecessors.
 _MAC_CONTEXT = struct.Struct(">HHIII")  # recipient, origin, session id, counter, origin's clock
 _RADIO_PACKET_HEADER = struct.Struct(">BHH?")  # kind, source, destination, is_emergency
 RADIO_PACKET_BYTES_MAX = _RADIO_PACKET_HEADER.size + PAYLOAD_BYTES_MAX
@@ -85,6 +88,7 @@ class PeerChannel:
         self._identity = identity
         self._windows = ReplayWindows(arena)
         self._work_limiter = RateLimiter(arena, "work_limits", 8)
+        self._key_cache = arena.allocate_buffer("peer_keys", _CACHED_KEY_COUNT * _CACHED_KEY.size)
         gateways = [m.short_address for m in roster if m.role is Role.GATEWAY and not m.is_revoked]
         self._gateways = memoryview(arena.allocate_buffer("gateway_ring", 2 * len(gateways))).cast("H")
         for index, short_address in enumerate(gateways):
@@ -152,8 +156,17 @@ class PeerChannel:
         expected_mac = self._compute_mac(origin, self.own_short_address, stamp, payload[:-_MAC_BYTES])
         return hmac.compare_digest(payload[-_MAC_BYTES:], expected_mac)
 
+    def _get_pairwise_key(self, peer: Member) -> bytes:
+        """Return the key from a cache in order of last use, or derive it."""
+        cached_keys: dict[int, bytes] = dict(_CACHED_KEY.iter_unpack(self._key_cache))
+        key = cached_keys.pop(peer.short_address, None)
+        if key is None:
+            secret = exchange_keys(self._identity.exchange_key, peer.public_key)
+            key = hmac.digest(b"ridgemesh gateway peer", secret, "sha256")[:_KEY_BYTES]
+        for index, item in enumerate([(peer.short_address, key), *cached_keys.items()][:_CACHED_KEY_COUNT]):
+            _CACHED_KEY.pack_into(self._key_cache, index * _CACHED_KEY.size, *item)
+        return key
+
     def _compute_mac(self, peer: Member, recipient: int, stamp: Stamp, message: bytes) -> bytes:
-        secret = exchange_keys(self._identity.exchange_key, peer.public_key)
-        key = hmac.digest(b"ridgemesh gateway peer", secret, "sha256")
         context = _MAC_CONTEXT.pack(recipient, stamp.origin, stamp.session_id, stamp.counter, stamp.clock_s)
-        return blake2s(context + message, key=key, digest_size=_MAC_BYTES).digest()
+        return blake2s(context + message, key=self._get_pairwise_key(peer), digest_size=_MAC_BYTES).digest()

@@ -7,7 +7,7 @@ from ridgemesh.backbone.member_packet import Stamp
 from ridgemesh.core.arena import Arena
 from ridgemesh.gateway.filter import Verdict
 
-ORIGIN_COUNT_MAX = 34
+ORIGIN_COUNT_MAX = 33
 # A packet that seems older or newer than this is challenged, which also corrects clock drift.
 _CLOCK_TOLERANCE_S = 30
 _WINDOW_BITS = 32

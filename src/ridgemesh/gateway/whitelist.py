@@ -96,9 +96,11 @@ class Whitelist:
         value = self.tables[kind].get_value(key)
         return None if value is None else ReplyEntry.decode(value)
 
-    def iterate_locals(self) -> Iterator[tuple[bytes, LocalEntry]]:
+    def iterate_locals(self, mask: int = -1) -> Iterator[tuple[bytes, LocalEntry]]:
+        """Yield the local entries whose encoded value has any bit of `mask`."""
         for address, value in self.tables[EntryKind.LOCAL].iterate_items():
-            yield address, LocalEntry.decode(value)
+            if value & mask:
+                yield address, LocalEntry.decode(value)
 
     def iterate_replies(self, kind: EntryKind) -> Iterator[tuple[bytes, ReplyEntry]]:
         for key, value in self.tables[kind].iterate_items():
