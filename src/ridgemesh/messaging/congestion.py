@@ -64,7 +64,7 @@ class CongestionController:
 
     def record_timeout(self) -> None:
         """Shrink the window slightly: a timeout is weak evidence, as the recipient may be powered off."""
-        self._resize_window(-0.5)
+        self._resize_window(-0.125)
 
     def _estimate_proof_time_s(self, now_s: float) -> float:
         weight = math.exp(min(0, self._sampled_at_s - now_s) / _ESTIMATE_DECAY_S)

@@ -35,7 +35,8 @@ class NetworkProfile:
     window_min: int
     window_initial: int
     window_max: int
-    probe_window: int  # Recipients that stopped answering use this window instead.
+    probe_window_min: int  # Recipients that stopped answering use the probe window instead.
+    probe_window_max: int
     emergency_window: int
     reassembly_count_max: int
     unverified_count_max: int  # LXMF messages held until their senders' keys arrive.
@@ -47,7 +48,8 @@ RADIO_PROFILE = NetworkProfile(
     window_min=4,
     window_initial=4,
     window_max=4,
-    probe_window=2,
+    probe_window_min=2,
+    probe_window_max=2,
     emergency_window=8,
     reassembly_count_max=32,
     unverified_count_max=4,
@@ -58,7 +60,8 @@ BACKBONE_PROFILE = NetworkProfile(
     window_min=12,
     window_initial=24,
     window_max=96,
-    probe_window=48,
+    probe_window_min=6,
+    probe_window_max=48,
     emergency_window=64,
     reassembly_count_max=512,
     unverified_count_max=256,

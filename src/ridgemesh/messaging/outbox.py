@@ -234,7 +234,12 @@ class Outbox:
         if window is _Window.ROUTINE:
             return self._window_usage[window] < self._congestion.window
         profile = self._context.profile
-        size = profile.probe_window if window is _Window.PROBE else profile.emergency_window
+        if window is _Window.EMERGENCY:
+            return self._window_usage[window] < profile.emergency_window
+        # Probes use airtime too, so their window shrinks as routine traffic grows.
+        size = max(
+            profile.probe_window_min, profile.probe_window_max - 3 * self._window_usage[_Window.ROUTINE]
+        )
         return self._window_usage[window] < size
 
     def _start_attempt(self, flow: _Flow, now_s: float) -> bool:

@@ -27,6 +27,11 @@ PROOF_INTERVAL_MIN_S = 20.0
 
 _CONFIRMED_MODE_ATTEMPT_COUNT = 3
 _TIMESTAMP_JITTER_S = 0.001
+# A copy takes 2-4 s of airtime per hop, and the recipient may have to fetch the sender's key.
+_TIMEOUT_PER_BYTE_S = 0.06
+# With the backoff, later attempts stay within the 2% of a 1 kbit/s channel that a gateway allows.
+_LATE_TIMEOUT_PER_BYTE_S = 0.2
+_LATE_ATTEMPT_COUNT = 3
 
 
 class _Reception(NamedTuple):
@@ -40,8 +45,7 @@ class OutsiderTransfer:
     """The attempts for one message. Each is encrypted anew, because hubs drop identical packets."""
 
     destination = UPLINK_ADDRESS
-    # A copy takes about 2 s of airtime per hop, and the recipient may have to fetch the sender's key.
-    timeout_extension_s = 15.0
+    timeout_extension_s = 0.0
 
     def __init__(
         self, context: MessagingContext, keys: PeerKeys, message: OutboxMessage, plaintext: bytes
@@ -68,6 +72,8 @@ class OutsiderTransfer:
         packet_hash = _compute_packet_hash(message.recipient, body)
         context.store.add_lxmf_attempt(LxmfAttempt(packet_hash, message.message_id, token_mode))
         self._attempt_count += 1
+        is_late = self._attempt_count >= _LATE_ATTEMPT_COUNT and not message.is_emergency
+        self.timeout_extension_s = len(body) * (_LATE_TIMEOUT_PER_BYTE_S if is_late else _TIMEOUT_PER_BYTE_S)
         payload = OutboundData(message.recipient, body)
         return [create_outbound_packet(context.short_address, payload, message.is_emergency)]
 
