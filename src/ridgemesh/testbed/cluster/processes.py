@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import re
+import shutil
 import signal
 import sys
 import time
@@ -72,14 +73,17 @@ async def open_fork_server() -> AsyncIterator[ForkClient]:
         process_group=0,
     )
     assert process.stdin is not None and process.stdout is not None
+    directory = None
     try:
         if not (line := await process.stdout.readline()):
             raise InputError("the parent process of the cluster's nodes failed to start")
-        yield ForkClient(process.stdout, process.stdin, Path(json.loads(line)["directory"]))
+        directory = Path(json.loads(line)["directory"])
+        yield ForkClient(process.stdout, process.stdin, directory)
     finally:
         process.stdin.close()
         await process.stdout.read()
-        await process.wait()
+        if await process.wait() != 0 and directory is not None:
+            shutil.rmtree(directory, ignore_errors=True)
 
 
 class SupervisedProcess:
