@@ -27,6 +27,12 @@ class HandheldNode(RadioNode, EndpointNode):
         self._emission_time_s = 0
         self._announce_reply: Packet | None = None
 
+    def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
+        self.radio.receive_frame(frame, margin_db, now_s)
+        # The first announce shares a frame with the ATTACH, which saves the gateway's request for it.
+        if self._announce_reply is None and self.radio.has_uplink:
+            self._send_announce(now_s)
+
     def get_timer(self) -> float:
         return min(super().get_timer(), self.messenger.get_timer())
 

@@ -1,5 +1,6 @@
 """The mesh clock: a time shared by all nodes of a radio partition, with no master and no UTC."""
 
+from hashlib import blake2s
 from random import Random
 
 from ridgemesh.core.ports import RadioParameters
@@ -10,6 +11,8 @@ _OLDER_BY_S = 50.0
 _YOUNGER_BY_S = 60.0
 # A follower's clock runs slower than any crystal, so that beacons only ever need to advance it.
 _FOLLOWER_RATE = 1 - 120e-6
+_HANDOVER_DURATION_S = 400.0
+_HANDOVER_PERIOD_S = 16.0
 
 
 def compute_time_scale(parameters: RadioParameters) -> float:
@@ -17,15 +20,41 @@ def compute_time_scale(parameters: RadioParameters) -> float:
     return max(1.0, parameters.get_airtime_s(100) / RadioParameters().get_airtime_s(100))
 
 
+def _compute_handover_nonce(timebase_id: bytes, mesh_time_s: float) -> bytes:
+    period = int(mesh_time_s // _HANDOVER_PERIOD_S)
+    return blake2s(timebase_id + period.to_bytes(4, signed=True), digest_size=4).digest()
+
+
 class MeshClock:
     """Seconds since some relay created the timebase `timebase_id`. It never runs backward within one."""
 
     def __init__(self, random: Random, is_follower: bool, now_s: float) -> None:
         self._rate = _FOLLOWER_RATE if is_follower else 1.0
-        self.adopt_timebase(random.randbytes(4), 0.0, now_s)
+        self.timebase_id = self._previous_timebase_id = random.randbytes(4)
+        self._previous_offset_s = 0.0
+        self._handover_end_s = now_s
+        self._set_time(0.0, now_s)
 
     def adopt_timebase(self, timebase_id: bytes, mesh_time_s: float, now_s: float) -> None:
+        self._previous_timebase_id = self.timebase_id
+        self._previous_offset_s = self.get_mesh_time_s(now_s) - now_s
+        self._handover_end_s = now_s + min(_HANDOVER_DURATION_S, 2 * self.get_mesh_time_s(now_s))
         self.timebase_id = timebase_id
+        self._set_time(mesh_time_s, now_s)
+
+    def list_handover_nonces(self, now_s: float) -> list[bytes]:
+        """Return the nonce, if any, that proves a beacon current to nodes still in the previous timebase."""
+        if now_s >= self._handover_end_s:
+            return []
+        return [_compute_handover_nonce(self._previous_timebase_id, now_s + self._previous_offset_s)]
+
+    def is_handover_nonce(self, nonce: bytes, now_s: float) -> bool:
+        mesh_time_s = self.get_mesh_time_s(now_s)
+        return any(
+            nonce == _compute_handover_nonce(self.timebase_id, mesh_time_s - age_s) for age_s in (0, 10)
+        )
+
+    def _set_time(self, mesh_time_s: float, now_s: float) -> None:
         self._reference_mesh_time_s = mesh_time_s
         self._reference_s = now_s
 
@@ -35,7 +64,7 @@ class MeshClock:
     def advance_to(self, mesh_time_s: float, now_s: float) -> None:
         """Apply a lower bound on a neighbor's time. Unknown delays only make the bound less tight."""
         if mesh_time_s > self.get_mesh_time_s(now_s):
-            self.adopt_timebase(self.timebase_id, mesh_time_s, now_s)
+            self._set_time(mesh_time_s, now_s)
 
     def is_superseded_by(self, timebase_id: bytes, mesh_time_s: float, now_s: float) -> bool:
         lead_s = mesh_time_s - self.get_mesh_time_s(now_s)

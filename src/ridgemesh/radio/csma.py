@@ -17,7 +17,7 @@ _SLOT_S = 0.05
 _GATEWAY_ACK_DELAY_S = 0.45
 _ACK_TIMEOUT_S = 2.5
 _BACKOFF_WINDOW_S = 3.0
-_BACKOFF_GROWTH = 1.4
+_BACKOFF_GROWTH = 2.0
 _BACKOFF_EXPONENT_MAX = 4
 _RESPONSE_WINDOW_S = 1.0
 _SILENT_WINDOW_COUNT_MAX = 4
@@ -93,7 +93,7 @@ class CsmaAccess:
         self._silent_since_s = now_s
         self._silent_until_s = now_s + self._draw_response_window_s()
         round_trip_s = 2 * (self._parameters.latency_s + self._parameters.jitter_s)
-        backoff_share = self._random.random()
+        backoff_share = self._random.uniform(0.3, 1)
 
         def get_due_s(entry: QueueEntry) -> float:
             exponent = 0 if entry.is_emergency else min(entry.attempt_count - 1, _BACKOFF_EXPONENT_MAX)

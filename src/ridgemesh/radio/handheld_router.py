@@ -13,10 +13,10 @@ _PEER_COUNT = 64
 _PEER_MARGIN_MIN_DB = 6.0
 _PEER_ATTEMPT_COUNT_MAX = 4
 # Handhelds that react to one event spread over a window that grows with the roster, up to a limit.
-_WINDOW_PER_MEMBER_S = 0.1
+_WINDOW_MIN_S = 2.0
+_WINDOW_PER_MEMBER_S = 0.25
 _WINDOW_MAX_S = 40.0
-_POWER_ON_WINDOW_FACTOR = 8
-_PARENT_SELECTION_DELAY_S = 4.0  # Lets the other relays in range answer a solicitation.
+_POWER_ON_WINDOW_FACTOR = 20
 _SOLICITATION_INTERVAL_WITH_TRAFFIC_S = 20.0
 _CONFIRMATION_DELAY_S = 240.0
 _LEASE_REFRESH_INTERVAL_S = 7200.0
@@ -26,12 +26,13 @@ class HandheldRouter(Router):
     def __init__(self, context: RouterContext, now_s: float) -> None:
         self._peers = AddressTable(context.arena, "radio_peers", _PEER_COUNT, "")
         super().__init__(context, can_be_root=False)
-        self._window_s = min(len(context.roster) * _WINDOW_PER_MEMBER_S, _WINDOW_MAX_S)
+        self._window_s = min(_WINDOW_MIN_S + len(context.roster) * _WINDOW_PER_MEMBER_S, _WINDOW_MAX_S)
         self._attachment = (0, 0)  # The parent to which the latest ATTACH went, and its route epoch.
+        self._target_rank = (0, 0.0)
         self._attach_due_s = math.inf
         self._refresh_due_s = math.inf
         self._silence_timeout_s = self._draw_delay_s(PARENT_SILENCE_TIMEOUT_S, PARENT_SILENCE_TIMEOUT_S + 90)
-        power_on_delay_s = self._draw_delay_s(self._window_s, _POWER_ON_WINDOW_FACTOR * self._window_s)
+        power_on_delay_s = self._draw_delay_s(2 * self._window_s, _POWER_ON_WINDOW_FACTOR * self._window_s)
         self._schedule_solicitation(ANY_RELAY, now_s + power_on_delay_s)
 
     def can_reach(self, destination: int, now_s: float) -> bool:
@@ -41,8 +42,10 @@ class HandheldRouter(Router):
         if not self.neighbors.parent:
             latest_s = now_s + _SOLICITATION_INTERVAL_WITH_TRAFFIC_S * self._context.time_scale
             self._solicitation_allowed_s = min(self._solicitation_allowed_s, latest_s)
-            self._schedule_solicitation(ANY_RELAY, now_s)
+            self.solicitation_due_s = max(now_s, self._solicitation_allowed_s)
             return False
+        if self._attach_due_s < math.inf:
+            self.timer_s = self._attach_due_s = now_s  # It shares a frame with the waiting packet.
         return self.has_uplink or self._is_handheld(destination)
 
     def get_next_hop(self, destination: int, is_upward: bool) -> int:
@@ -65,7 +68,7 @@ class HandheldRouter(Router):
 
     def take_solicitation(self, now_s: float) -> Solicitation:
         solicitation = super().take_solicitation(now_s)
-        if self.neighbors.is_parent_lost(now_s):
+        if self.solicitation_due_s == math.inf and self.neighbors.is_parent_lost(now_s):
             self._schedule_solicitation(ANY_RELAY, now_s)
         return solicitation
 
@@ -97,10 +100,7 @@ class HandheldRouter(Router):
         if parent is None or self._attach_due_s < math.inf:
             return
         if (parent.address, parent.route_epoch) != self._attachment:
-            delay_s = self._draw_delay_s(
-                _PARENT_SELECTION_DELAY_S, _PARENT_SELECTION_DELAY_S + self._window_s
-            )
-            self._attach_due_s = now_s + delay_s
+            self._attach_due_s = now_s + self._draw_delay_s(0, self._window_s)
         self.timer_s = min(self.timer_s, self._attach_due_s, now_s + self._silence_timeout_s)
 
     def _evaluate_timebase(self, beacon: Beacon, sender: Neighbor, now_s: float) -> bool:
@@ -109,8 +109,18 @@ class HandheldRouter(Router):
             return True
         return self.neighbors.get_rank(sender) < self.neighbors.get_rank(parent)
 
-    def _handle_timebase_change(self, now_s: float) -> None:
-        self._peers.clear()
+    def _handle_timebase_change(self, is_move: bool, now_s: float) -> None:
+        if is_move:
+            self.neighbors.clear()
+            self._peers.clear()
 
-    def _get_solicitation_window_s(self) -> float:
-        return self._window_s
+    def _solicit_timebase(self, sender: Neighbor, now_s: float) -> None:
+        """Ask only the best relay heard, so that one beacon answers instead of one from each in range."""
+        rank = self.neighbors.get_rank(sender)
+        due_s = self.solicitation_due_s
+        if due_s == math.inf:
+            due_s = now_s + self._draw_delay_s(0, 2 if self.link.queue.used_bytes else self._window_s)
+        elif self._solicitation_target not in (ANY_RELAY, sender.address) and rank > self._target_rank:
+            return
+        self._target_rank = rank
+        self._schedule_solicitation(sender.address, due_s)

@@ -13,8 +13,9 @@ _CAPACITY = 20
 _SWITCH_COST = 0.5
 _SILENT_COST = 4.0
 _FAILURE_COST = 0.5
-_FAILURE_COUNT_TOLERATED = 4
-_SILENCE_TIMEOUT_S = 20.0
+_FAILURE_COUNT_TOLERATED = 5
+_FAILURE_COUNT_IF_HEARD = 12
+_SILENCE_TIMEOUT_S = 45.0
 _INITIAL_RECEPTION_PERCENT = 70
 _UNKNOWN_MARGIN_DB = -128
 
@@ -150,7 +151,9 @@ class NeighborTable:
         path = neighbor.path
         if self._own_address in path or len(path) > DEPTH_MAX:
             return (0xFFFF, math.inf)
-        cost = neighbor.path_cost + _FAILURE_COST * max(0, neighbor.failure_count - _FAILURE_COUNT_TOLERATED)
+        # Congestion also causes failures, and a change of parent adds to it, so a relay that is still
+        # heard is given up only after many.
+        cost = neighbor.path_cost + _FAILURE_COST * max(0, neighbor.failure_count - _FAILURE_COUNT_IF_HEARD)
         if neighbor.heard_s < self._silent_before_s:
             cost += _SILENT_COST
         if neighbor.address != self.parent:

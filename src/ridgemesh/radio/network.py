@@ -21,7 +21,7 @@ from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.router import Router, RouterContext
 from ridgemesh.radio.transceiver import Transceiver
 
-MTU_BYTES_MIN = 96  # The longest beacon has 82 bytes.
+MTU_BYTES_MIN = 96  # The longest beacon has 86 bytes.
 
 
 class RadioNetwork:
@@ -59,6 +59,10 @@ class RadioNetwork:
         self._link = self._router.link
         self._transceiver = Transceiver(short_address, roster, self._router, authenticator, parameters)
         self._access: ChannelAccess = CsmaAccess(role, self._transceiver, modem, parameters, random)
+
+    @property
+    def has_uplink(self) -> bool:
+        return self._router.has_uplink
 
     @property
     def queued_bytes(self) -> int:

@@ -70,7 +70,7 @@ class RelayRouter(Router):
         if packet.kind is PacketKind.ATTACH:
             for address in filter(self._is_handheld, parse_addresses(packet.payload)):
                 self.routes.add_route(address, sender, needs_report=True)
-            self.timer_s = min(self.timer_s, now_s + (0 if self._has_own_uplink else _REPORT_DELAY_S))
+            self.timer_s = min(self.timer_s, now_s)
             return True
         if self._is_handheld(packet.source):
             self.routes.add_route(packet.source, sender, needs_report=False)
@@ -125,7 +125,7 @@ class RelayRouter(Router):
         interval_s = self._beacon_interval_s = min(2 * self._beacon_interval_s, interval_max_s)
         self.beacon_due_s = now_s + self._draw_delay_s(0.7 * interval_s, interval_s)
         self._beacon_sent_s = now_s
-        nonces = tuple(nonce for _, nonce in self._nonces)
+        nonces = (*self._context.clock.list_handover_nonces(now_s), *(nonce for _, nonce in self._nonces))
         self._nonces.clear()
         parent = self.neighbors.get_parent()
         return Beacon(
@@ -161,10 +161,10 @@ class RelayRouter(Router):
         position = (self.neighbors.parent, parent.route_epoch if parent else 0, self.has_uplink)
         if position != self._position:
             self._position = position
-            self._start_route_epoch(now_s)
+            self._route_epoch = (self._route_epoch + 1) % 256
+            self._restart_beacons(now_s)
 
-    def _start_route_epoch(self, now_s: float) -> None:
-        self._route_epoch = (self._route_epoch + 1) % 256
+    def _restart_beacons(self, now_s: float) -> None:
         self._beacon_interval_s = _BEACON_INTERVAL_MIN_S + len(self.neighbors) ** 2 / 20
         self._request_beacon(now_s)
 
@@ -179,8 +179,9 @@ class RelayRouter(Router):
         self._request_beacon(now_s)  # The sender will join this node's timebase.
         return False
 
-    def _handle_timebase_change(self, now_s: float) -> None:
-        self._start_route_epoch(now_s)
+    def _handle_timebase_change(self, is_move: bool, now_s: float) -> None:
+        # The neighbors follow within seconds, so the tree and its routes stay valid.
+        self._restart_beacons(now_s)
 
-    def _get_solicitation_window_s(self) -> float:
-        return 4.0
+    def _solicit_timebase(self, sender: Neighbor, now_s: float) -> None:
+        self._schedule_solicitation(sender.address, now_s + self._draw_delay_s(0, 4))

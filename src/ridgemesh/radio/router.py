@@ -18,6 +18,7 @@ from ridgemesh.radio.neighbors import Neighbor, NeighborTable
 from ridgemesh.radio.packet import Packet, PacketKind
 
 _NONCE_LIFETIME_S = 30.0
+_SOLICITATION_RETRY_COUNT = 2
 _SOLICITATION_INTERVAL_MIN_S = 8.0
 _SOLICITATION_INTERVAL_MAX_S = 120.0
 PARENT_SILENCE_TIMEOUT_S = 330.0  # After this, a node probes its parent with an ATTACH.
@@ -48,6 +49,7 @@ class Router(ABC):
         self._solicitation_target = ANY_RELAY
         self._solicitation_allowed_s = -math.inf
         self._solicitation_interval_s = _SOLICITATION_INTERVAL_MIN_S
+        self._solicitation_retry_count = 0
         self._nonce = b""
         self._nonce_expiry_s = -math.inf
 
@@ -75,11 +77,12 @@ class Router(ABC):
         """Return whether to join the timebase of a beacon that may be a recording."""
 
     @abstractmethod
-    def _handle_timebase_change(self, now_s: float) -> None: ...
+    def _handle_timebase_change(self, is_move: bool, now_s: float) -> None:
+        """React to a new timebase. `is_move` is False if the parent or a former neighbor led to it."""
 
     @abstractmethod
-    def _get_solicitation_window_s(self) -> float:
-        """Return the time over which nodes that heard the same beacon spread their solicitations."""
+    def _solicit_timebase(self, sender: Neighbor, now_s: float) -> None:
+        """Arrange to ask `sender` for a beacon that is provably current."""
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         self.neighbors.record_frame(frame, margin_db, now_s)
@@ -94,26 +97,31 @@ class Router(ABC):
 
     def receive_foreign_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
         """Handle a beacon of unknown age. It teaches nothing unless it echoes this node's recent nonce."""
+        clock = self._context.clock
+        is_handover = any(clock.is_handover_nonce(nonce, now_s) for nonce in beacon.nonces)
         if not self._evaluate_timebase(beacon, sender, now_s):
             return
-        if now_s < self._nonce_expiry_s and self._nonce in beacon.nonces:
-            self._context.clock.adopt_timebase(beacon.timebase_id, beacon.mesh_time_s, now_s)
+        if is_handover or (now_s < self._nonce_expiry_s and self._nonce in beacon.nonces):
+            self.solicitation_due_s = math.inf
+            clock.adopt_timebase(beacon.timebase_id, beacon.mesh_time_s, now_s)
             self._solicitation_interval_s = _SOLICITATION_INTERVAL_MIN_S
-            self.neighbors.clear()
-            self._handle_timebase_change(now_s)
+            self._handle_timebase_change(not is_handover and sender.address != self.neighbors.parent, now_s)
             self.receive_beacon(beacon, sender, now_s)
-        elif self.solicitation_due_s == math.inf:
-            delay_s = self._draw_delay_s(0, self._get_solicitation_window_s())
-            self._schedule_solicitation(sender.address, now_s + delay_s)
+        else:
+            self._solicit_timebase(sender, now_s)
 
     def take_solicitation(self, now_s: float) -> Solicitation:
         """Return the solicitation that was due at `solicitation_due_s`."""
-        self._nonce = self._context.random.randbytes(NONCE_BYTES)
-        self._nonce_expiry_s = now_s + _NONCE_LIFETIME_S * self._context.time_scale
+        lifetime_s = _NONCE_LIFETIME_S * self._context.time_scale
+        if now_s > self._nonce_expiry_s - lifetime_s / 2:
+            self._nonce = self._context.random.randbytes(NONCE_BYTES)
+            self._nonce_expiry_s = now_s + lifetime_s
         interval_s = self._solicitation_interval_s
         self._solicitation_allowed_s = now_s + self._draw_delay_s(interval_s, 1.5 * interval_s)
         self._solicitation_interval_s = min(1.5 * interval_s, _SOLICITATION_INTERVAL_MAX_S)
-        self.solicitation_due_s = math.inf
+        self._solicitation_retry_count -= 1
+        has_retry = self._solicitation_retry_count >= 0
+        self.solicitation_due_s = self._solicitation_allowed_s if has_retry else math.inf
         return Solicitation(self._solicitation_target, self._nonce)
 
     def handle_ack(self, neighbor: int, now_s: float) -> None:
@@ -130,6 +138,7 @@ class Router(ABC):
 
     def _schedule_solicitation(self, target: int, due_s: float) -> None:
         self._solicitation_target = target
+        self._solicitation_retry_count = 0 if target == ANY_RELAY else _SOLICITATION_RETRY_COUNT
         self.solicitation_due_s = min(self.solicitation_due_s, max(due_s, self._solicitation_allowed_s))
 
     def _draw_delay_s(self, minimum_s: float, maximum_s: float) -> float:
