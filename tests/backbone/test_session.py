@@ -6,7 +6,7 @@ import pytest
 from support.hubs import RawPeer, SessionDriver, VirtualHarness
 
 from ridgemesh.backbone.announce import create_announce
-from ridgemesh.backbone.packet import BackbonePacket, PacketType
+from ridgemesh.backbone.packet import BackbonePacket, Context, PacketType, create_path_request
 from ridgemesh.backbone.session import (
     FAILBACK_MAX_S,
     PATH_CHECK_INTERVAL_S,
@@ -68,6 +68,14 @@ def test_paced_announces_pass_ingress_control_and_survive_reconnection(hub):
     assert driver.wait_for_reports(2) == [False, True]
     for identity in identities:
         assert_reachable(hub, driver, identity)
+
+
+def test_first_announce_is_rebroadcast_despite_concurrent_path_request():
+    hub = VirtualHarness()
+    requester, driver = RawPeer(hub), SessionDriver(hub)
+    hub.wait_until(lambda: hub.hub.get_path_connection(driver.identity.address) is not None)
+    requester.send_packets(create_path_request(driver.identity.address, hub.random))
+    assert requester.wait_for_packet(context=Context.NONE).destination == driver.identity.address
 
 
 def test_hub_restart_requires_replay(hub):

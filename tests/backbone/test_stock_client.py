@@ -26,9 +26,10 @@ class Conversation:
         self.identity = self.driver.identity
         self.send_packet = self.driver.session.send_packet
         self.driver.wait_for_reports(1)
+        self.display_name = client.resolve_path(self.identity.address, advance_time=hub.advance_time)
+        # Only after ours has arrived: two announces relayed in one tick trip a new connection's limiter.
         client.send_announce()
         self.client_announce = parse_announce(self.driver.pop_packet(destination=client.address))
-        self.display_name = client.resolve_path(self.identity.address, advance_time=hub.advance_time)
 
     def wait_for_event(self, event):
         return self.client.wait_for_event(event, advance_time=self.hub.advance_time)

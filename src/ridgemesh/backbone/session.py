@@ -214,13 +214,6 @@ class UplinkSession:
         else:
             if self.is_ready and self._probe_count >= PROBE_COUNT_MAX:
                 self._start_registration(now_s)  # The hub is sending, but has lost the path to this node.
-            if not self.is_ready:
-                self._needs_replay = True
-                self._send_own_announce(now_s)
-            elif self._needs_replay:
-                self._needs_replay = not self.announce_self(now_s, is_path_response=True)
-            elif now_s >= self._announced_at_s + REANNOUNCE_INTERVAL_S:
-                self.announce_self(now_s)
             self._send_probe(now_s)
 
     def get_status(self) -> dict[str, Any]:
@@ -250,6 +243,16 @@ class UplinkSession:
     def _send_probe(self, now_s: float) -> None:
         self._probe_count += 1
         self._probed_at_s = now_s
+        # The echo of a normal announce also answers a probe. A path request sent with it would displace
+        # its rebroadcast, which a second requester would then cancel.
+        if not self.is_ready and self._probe_count % 2 == 0:
+            self._needs_replay = True
+            self._send_own_announce(now_s)
+            return
+        if now_s >= self._announced_at_s + REANNOUNCE_INTERVAL_S and self.announce_self(now_s):
+            return
+        if self._needs_replay and self.announce_self(now_s, is_path_response=True):  # The checkpoint.
+            self._needs_replay = False
         self._write_packet(create_path_request(self._identity.address, self._random))
 
     def _send_own_announce(self, now_s: float, is_path_response: bool = False) -> None:
