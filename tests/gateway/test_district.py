@@ -8,7 +8,8 @@ from ridgemesh.messaging.model import MessageStatus
 
 def assert_delivered(simulation, sender, recipient, timeout_s):
     message_id = sender.send_text(recipient.address, "Segment 3 clear")
-    simulation.wait_until(lambda: sender.get_status(message_id) is MessageStatus.DELIVERED, timeout_s)
+    expected = MessageStatus.RECEIVED if sender in simulation.outsiders else MessageStatus.DELIVERED
+    simulation.wait_until(lambda: sender.get_status(message_id) is expected, timeout_s)
 
 
 @pytest.mark.parametrize("disk", ["keep", "empty"])

@@ -16,7 +16,8 @@ from ridgemesh.gateway.peers import PeerChannel, PeerMessage, encode_radio_packe
 from ridgemesh.gateway.whitelist import LOCAL_REFRESH_TICKS, Mention, Whitelist
 from ridgemesh.radio.packet import Packet
 
-_PATH_OWNER = struct.Struct(f">{NONCE_BYTES}sHB")  # the probe's nonce, serving gateway, lifetime
+_PROBE = struct.Struct(f">{NONCE_BYTES}s?")  # nonce, is_claim
+_PATH_OWNER = struct.Struct(f"{_PROBE.format}HB")  # the probe's fields, serving gateway, lifetime
 _MOVED = struct.Struct(">HB")  # serving gateway, lifetime
 _DISPUTE_REQUEST_COUNT = 3
 
@@ -69,7 +70,7 @@ class Attachments:
             if not entry.is_attached:
                 self._send_moved(entry.peer, handheld, self._channel.own_short_address, entry, now_s)
                 entry.peer = 0
-            entry.is_attached = entry.is_claim_pending = True
+            entry.is_attached = True
         # Replies depend on the path, so traffic tests it: its owner may have died, or lost its entry.
         is_probe_due = is_claim or entry.path_state == PathState.CONFIRMED
         if is_probe_due:
@@ -77,7 +78,7 @@ class Attachments:
         mention = Mention(EntryKind.LOCAL, handheld.address, entry)
         self._whitelist.record_mentions([mention], None, is_emergency, now_s)
         if is_probe_due:
-            self.send_probe(handheld.address, now_s)
+            self.send_probe(handheld.address, now_s, is_claim)
         return entry
 
     def send_to_handheld(self, packet: Packet, entry: LocalEntry | None, now_s: float) -> Verdict:
@@ -92,25 +93,23 @@ class Attachments:
     def is_radio_congested(self) -> bool:
         return 2 * self.radio.queued_bytes > self.radio.queue_capacity_bytes
 
-    def send_probe(self, address: bytes, now_s: float) -> None:
-        probe = MemberPacket(False, CONTROL_SOURCE, self._channel.codec.create_nonce(now_s))
-        self._channel.send_tagged_packet(address, probe, now_s)
+    def send_probe(self, address: bytes, now_s: float, is_claim: bool = False) -> None:
+        """Send a probe. `is_claim` means that the handheld attached at `now_s`."""
+        content = _PROBE.pack(self._channel.codec.create_nonce(now_s), is_claim)
+        self._channel.send_tagged_packet(address, MemberPacket(False, CONTROL_SOURCE, content), now_s)
 
     def receive_probe(
-        self, origin: int, address: bytes, entry: LocalEntry, nonce: bytes, now_s: float
+        self, origin: int, address: bytes, entry: LocalEntry, content: bytes, now_s: float
     ) -> None:
-        """Answer a probe. It needs no replay window, because the prober checks `nonce` in the answer."""
+        """Answer a probe. It needs no replay window, because the prober checks its nonce in the answer."""
+        nonce, is_claim = _PROBE.unpack(content)
         own_short_address = self._channel.own_short_address
         if origin == own_short_address:
-            if (
-                entry.is_attached
-                and len(nonce) == NONCE_BYTES
-                and self._channel.codec.is_nonce_fresh(nonce, now_s)
-            ):
+            if entry.is_attached and self._channel.codec.is_nonce_fresh(nonce, now_s):
                 self._confirm_path(address, entry, 0, now_s)
         elif self._channel.is_gateway(origin) and self._channel.acquire_work(address + nonce, now_s):
             server = own_short_address if entry.is_attached else entry.peer
-            content = address + _PATH_OWNER.pack(nonce, server, entry.lifetime_ticks)
+            content = address + _PATH_OWNER.pack(nonce, is_claim, server, entry.lifetime_ticks)
             self._channel.send_message(origin, PeerMessage.PATH_OWNER, content, now_s)
 
     def receive_path_owner(
@@ -118,10 +117,10 @@ class Attachments:
     ) -> None:
         """Handle the answer to a probe.
 
-        If the owner names another server, a new claim wins. An older one cannot be dated against the owner's,
-        so the handheld is asked for an announce: the gateway that receives the reply has a new claim.
+        If the owner names another server, a claim wins. Any other probe's evidence has an unknown age,
+        so the handheld is asked for an announce: the gateway that receives the reply sends a claim.
         """
-        nonce, server, owner_lifetime_ticks = _PATH_OWNER.unpack(content)
+        nonce, is_claim, server, owner_lifetime_ticks = _PATH_OWNER.unpack(content)
         if not self._channel.codec.is_nonce_fresh(nonce, now_s):
             return
         own_short_address = self._channel.own_short_address
@@ -134,13 +133,13 @@ class Attachments:
             if entry.lifetime_ticks - owner_lifetime_ticks >= LOCAL_REFRESH_TICKS:
                 self._send_moved(owner, handheld, server, entry, now_s)  # Renews the owner's lease.
             self._confirm_path(handheld.address, entry, owner, now_s)
-        elif entry.is_claim_pending:
+        elif is_claim:
             self._send_moved(owner, handheld, own_short_address, entry, now_s)
-            entry.peer, entry.path_state = owner, PathState.PROBE_DUE  # The next probe confirms the move.
-            self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
+            if entry.path_state <= PathState.PROBE_SENT:  # In later states, an announce is moving the path.
+                self._confirm_path(handheld.address, entry, owner, now_s)
         elif not entry.is_heard or entry.request_count >= _DISPUTE_REQUEST_COUNT:
             self._record_server(handheld, entry, server, now_s)
-        elif entry.path_state != PathState.ANNOUNCE_DUE:
+        elif entry.path_state in (PathState.PROBE_SENT, PathState.REPROBE_SENT):
             entry.path_state = PathState.REQUEST_DUE
             self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
 
@@ -160,13 +159,13 @@ class Attachments:
         if entry.is_attached:
             entry.peer, entry.path_state = 0, PathState.PROBE_DUE
         else:
-            entry.peer, entry.path_state, entry.is_claim_pending = server, PathState.CONFIRMED, False
+            entry.peer, entry.path_state = server, PathState.CONFIRMED
             self.radio.remove_route(handheld.short_address)
         self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
 
     def _confirm_path(self, address: bytes, entry: LocalEntry, owner: int, now_s: float) -> None:
         entry.peer, entry.path_state = owner, PathState.CONFIRMED
-        entry.is_claim_pending = entry.has_traffic = False
+        entry.has_traffic = False
         entry.request_count = entry.backoff_periods = 0
         self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
 

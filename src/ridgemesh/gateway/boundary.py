@@ -181,7 +181,7 @@ class Boundary:
             for address, value in self.whitelist.tables[EntryKind.LOCAL].list_bucket(self._survey_bucket):
                 entry = LocalEntry.decode(value)
                 if entry.is_heard and self._has_been_online:
-                    entry.is_heard = entry.is_claim_pending = False
+                    entry.is_heard = False
                     self.whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
                 self._attachments.send_probe(address, now_s)
                 probe_count += 1

@@ -88,7 +88,7 @@ class _BitFields:
 class LocalEntry(_BitFields):
     """A handheld that the radio side has mentioned."""
 
-    _WIDTHS = (6, 13, 1, 1, 1, 1, 1, 1, 3, 3, 3, 6)
+    _WIDTHS = (6, 13, 1, 1, 1, 1, 1, 3, 3, 3, 6)
 
     lifetime_ticks: int = 0
     # If attached, the other gateway that owns the hub path, or 0. Otherwise the gateway that it moved to.
@@ -96,7 +96,6 @@ class LocalEntry(_BitFields):
     is_attached: bool = False
     has_outsider_contact: bool = False
     # The remaining fields are volatile.
-    is_claim_pending: bool = False  # It has just attached, and the path's owner is being told.
     is_heard: bool = False  # Since this boot and the last uplink reconnection.
     has_traffic: bool = False  # Since the path was last confirmed.
     is_path_requested: bool = False

@@ -143,8 +143,6 @@ class PathKeeper:
             if state in (PathState.PROBE_DUE, PathState.REPROBE_DUE) and probe_count < _PROBES_PER_SWEEP_MAX:
                 probe_count += 1
                 state = self._send_probe(handheld, entry, state, now_s)
-            if state not in (PathState.PROBE_DUE, PathState.PROBE_SENT):
-                entry.is_claim_pending = False  # No owner answered, and the handheld may move again.
             self._set_state(address, entry, state, now_s)
             if state == PathState.REQUEST_DUE and not entry.backoff_periods:
                 candidates.append((handheld, entry))
