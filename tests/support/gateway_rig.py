@@ -185,7 +185,7 @@ class Gateway(HubClient):
             self.rig.schedule_call(self.deliver_payload, packet.destination, reply)
         return True
 
-    def remove_route(self, short_address):
+    def remove_route(self, short_address, now_s):
         assert self.rig.locations.get(short_address) is not self, "removed the route of a handheld in range"
 
     def set_uplink_available(self, is_available, now_s):

@@ -41,7 +41,7 @@ class RadioPort(Protocol):
 
     def send_packet(self, packet: Packet, now_s: float) -> bool: ...
 
-    def remove_route(self, short_address: int) -> None: ...
+    def remove_route(self, short_address: int, now_s: float) -> None: ...
 
     def set_uplink_available(self, is_available: bool, now_s: float) -> None: ...
 
@@ -160,7 +160,7 @@ class Attachments:
             entry.peer, entry.path_state = 0, PathState.PROBE_DUE
         else:
             entry.peer, entry.path_state = server, PathState.CONFIRMED
-            self.radio.remove_route(handheld.short_address)
+            self.radio.remove_route(handheld.short_address, now_s)
         self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
 
     def _confirm_path(self, address: bytes, entry: LocalEntry, owner: int, now_s: float) -> None:

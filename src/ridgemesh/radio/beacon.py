@@ -10,7 +10,7 @@ NONCE_BYTES = 4
 DEPTH_MAX = 15
 ANY_RELAY = 0
 
-_BEACON = struct.Struct(">4s5sBBB")  # timebase id, mesh time, route epoch, cost, uplink flag and depth
+_BEACON = struct.Struct(">4s5sBBB")  # timebase id, mesh time, boot id, cost, uplink flag and depth
 _SOLICITATION = struct.Struct(">H4s")
 _TICKS_PER_S = 200
 _COST_STEPS_PER_HOP = 8
@@ -22,7 +22,7 @@ class Beacon(NamedTuple):
 
     timebase_id: bytes
     mesh_time_s: float
-    route_epoch: int
+    boot_id: int
     cost: float
     has_uplink: bool
     ancestors: tuple[int, ...]
@@ -46,7 +46,7 @@ def encode_beacon(beacon: Beacon) -> bytes:
     header = _BEACON.pack(
         beacon.timebase_id,
         int(beacon.mesh_time_s * _TICKS_PER_S).to_bytes(5),
-        beacon.route_epoch,
+        beacon.boot_id,
         min(round(beacon.cost * _COST_STEPS_PER_HOP), 255),
         _UPLINK_FLAG * beacon.has_uplink | len(beacon.ancestors),
     )
@@ -56,14 +56,14 @@ def encode_beacon(beacon: Beacon) -> bytes:
 def parse_beacon(body: bytes) -> Beacon:
     if len(body) < _BEACON.size:
         raise MalformedPacketError(f"beacon has {len(body)} bytes, fewer than {_BEACON.size}")
-    timebase_id, ticks, route_epoch, cost, flags = _BEACON.unpack_from(body)
+    timebase_id, ticks, boot_id, cost, flags = _BEACON.unpack_from(body)
     nonce_offset = _BEACON.size + 2 * (flags & DEPTH_MAX)
     if len(body) < nonce_offset or (len(body) - nonce_offset) % NONCE_BYTES:
         raise MalformedPacketError(f"beacon of depth {flags & DEPTH_MAX} cannot have {len(body)} bytes")
     return Beacon(
         timebase_id,
         int.from_bytes(ticks) / _TICKS_PER_S,
-        route_epoch,
+        boot_id,
         cost / _COST_STEPS_PER_HOP,
         bool(flags & _UPLINK_FLAG),
         parse_addresses(body[_BEACON.size : nonce_offset]),

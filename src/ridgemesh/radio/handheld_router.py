@@ -27,7 +27,7 @@ class HandheldRouter(Router):
         self._peers = AddressTable(context.arena, "radio_peers", _PEER_COUNT, "")
         super().__init__(context, can_be_root=False)
         self._window_s = min(_WINDOW_MIN_S + len(context.roster) * _WINDOW_PER_MEMBER_S, _WINDOW_MAX_S)
-        self._attachment = (0, 0)  # The parent to which the latest ATTACH went, and its route epoch.
+        self._attachment = (0, 0)  # The parent to which the latest ATTACH went, and its boot id.
         self._target_rank = (0, 0.0)
         self._attach_due_s = math.inf
         self._refresh_due_s = math.inf
@@ -53,6 +53,11 @@ class HandheldRouter(Router):
 
     def accept_hop(self, hop: Hop, sender: int, now_s: float) -> bool:
         packet = hop.packet
+        if packet.kind is PacketKind.ATTACH:
+            if sender == self.neighbors.parent:  # A relay elsewhere has reported this handheld as its own.
+                self._attachment = (0, 0)
+                self._update_parent(now_s)
+            return True
         return packet.destination == self._context.own_address and self._deliver_packet(packet, now_s)
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
@@ -92,14 +97,17 @@ class HandheldRouter(Router):
         delay_s = _CONFIRMATION_DELAY_S if needs_confirmation else _LEASE_REFRESH_INTERVAL_S
         self._refresh_due_s = now_s + self._context.random.uniform(0.5 * delay_s, delay_s)
         self._attach_due_s = math.inf
-        self._attachment = (parent.address, parent.route_epoch)
+        self._attachment = (parent.address, parent.boot_id)
 
     def _update_parent(self, now_s: float) -> None:
+        previous_parent = self.neighbors.parent
         self.neighbors.select_parent()
+        if self.neighbors.parent != previous_parent:
+            self.link.release_waiting_packets(now_s, previous_parent or self._attachment[0])
         parent = self.neighbors.get_parent()
         if parent is None or self._attach_due_s < math.inf:
             return
-        if (parent.address, parent.route_epoch) != self._attachment:
+        if (parent.address, parent.boot_id) != self._attachment:
             self._attach_due_s = now_s + self._draw_delay_s(0, self._window_s)
         self.timer_s = min(self.timer_s, self._attach_due_s, now_s + self._silence_timeout_s)
 

@@ -85,10 +85,18 @@ class LinkLayer:
                 entries = [entry for entry in self.queue.find_entries(ack) if entry.next_hop == frame.sender]
                 if entries:
                     self.remove_entries(entries[:1])
+                    self.release_waiting_packets(now_s)
                     self._forwarder.handle_ack(frame.sender, now_s)
         for hop in frame.hops:
             if hop.next_hop == self._own_address:
                 self._receive_hop(hop, frame.sender, now_s)
+
+    def release_waiting_packets(self, now_s: float, abandoned_next_hop: int = 0) -> None:
+        """Make due the packets that wait behind others, and those last sent to `abandoned_next_hop`."""
+        for entry in self.queue.list_entries():
+            if entry.next_hop in (0, abandoned_next_hop) and now_s < entry.due_s < math.inf:
+                self.queue.set_schedule(entry, now_s, 0, 0 if entry.next_hop else entry.attempt_count)
+                self.packet_due_s = min(self.packet_due_s, now_s)
 
     def _receive_hop(self, hop: Hop, sender: int, now_s: float) -> None:
         digest = compute_digest(hop.packet, hop.is_upward)
@@ -130,16 +138,26 @@ class LinkLayer:
         items = b""
         previous_next_hop = None
         exhausted = []
-        for entry in sorted(self.queue.list_entries(), key=_get_priority):
+        entries = self.queue.list_entries()
+        # Stop and wait for each neighbor: otherwise a longer queue would cancel the backoff.
+        backoff_end_s: dict[int, float] = {}
+        for entry in entries:
+            if entry.next_hop and now_s < entry.due_s < math.inf:
+                backoff_end_s[entry.next_hop] = max(entry.due_s, backoff_end_s.get(entry.next_hop, now_s))
+        for entry in sorted(entries, key=_get_priority):
             if entry.due_s > now_s:
                 continue
             # No layer above repeats an ATTACH, and a handheld is unreachable without it.
-            if entry.attempt_count >= _ATTEMPT_COUNT_MAX and entry.kind != PacketKind.ATTACH:
+            is_persistent = entry.kind == PacketKind.ATTACH and entry.is_upward
+            if entry.attempt_count >= _ATTEMPT_COUNT_MAX and not is_persistent:
                 exhausted.append(entry)
                 continue
             next_hop = self._forwarder.get_next_hop(entry.destination, entry.is_upward)
             if not next_hop:
                 self.queue.set_schedule(entry, now_s + _NO_ROUTE_DELAY_S, 0, entry.attempt_count + 1)
+                continue
+            if next_hop in backoff_end_s and not entry.is_emergency:
+                self.queue.set_schedule(entry, backoff_end_s[next_hop], 0, entry.attempt_count)
                 continue
             hop = Hop(self.queue.read_packet(entry), next_hop, entry.is_upward)
             item = encode_hop(hop, self._own_address, previous_next_hop)

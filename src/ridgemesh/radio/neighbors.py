@@ -10,12 +10,13 @@ from ridgemesh.radio.tables import AddressTable
 
 _CAPACITY = 20
 # Costs are in units of one hop over a perfect link.
-_SWITCH_COST = 0.5
-_SILENT_COST = 4.0
+_RELAY_SWITCH_COST = 0.5
+_HANDHELD_SWITCH_COST = 1.5  # Many handhelds see the same change, and each move costs frames.
+_SILENT_COST = 8.0
 _FAILURE_COST = 0.5
-_FAILURE_COUNT_TOLERATED = 5
+_FAILURE_COUNT_TOLERATED = 3
 _FAILURE_COUNT_IF_HEARD = 12
-_SILENCE_TIMEOUT_S = 45.0
+_SILENCE_TIMEOUT_S = 40.0
 _INITIAL_RECEPTION_PERCENT = 70
 _UNKNOWN_MARGIN_DB = -128
 
@@ -29,7 +30,7 @@ class Neighbor(NamedTuple):
     margin_db: int
     reception_percent: int
     failure_count: int  # Consecutive frames to it that it did not acknowledge.
-    route_epoch: int
+    boot_id: int
     advertised_cost: float
     has_uplink: bool
     depth: int
@@ -59,6 +60,7 @@ class NeighborTable:
         self._own_address = own_address
         self._root_rank: Rank = (own_address if can_be_root else 0xFFFF, 0.0)
         self._table = AddressTable(arena, "radio_neighbors", _CAPACITY, f"dBbBBBe?B{2 * DEPTH_MAX}s")
+        self._switch_cost = _RELAY_SWITCH_COST if can_be_root else _HANDHELD_SWITCH_COST
         self._silent_before_s = -math.inf
         self.parent = 0
 
@@ -107,7 +109,7 @@ class NeighborTable:
             _UNKNOWN_MARGIN_DB if margin_db is None else round(margin_db),
             known.reception_percent if known else _INITIAL_RECEPTION_PERCENT,
             known.failure_count // 2 if known else 0,
-            beacon.route_epoch,
+            beacon.boot_id,
             beacon.cost,
             beacon.has_uplink,
             len(beacon.ancestors),
@@ -157,7 +159,7 @@ class NeighborTable:
         if neighbor.heard_s < self._silent_before_s:
             cost += _SILENT_COST
         if neighbor.address != self.parent:
-            cost += _SWITCH_COST
+            cost += self._switch_cost
         return (0 if neighbor.has_uplink else path[-1], cost)
 
     def select_parent(self) -> None:

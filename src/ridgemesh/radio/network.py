@@ -99,10 +99,10 @@ class RadioNetwork:
         self._get_relay_router().set_uplink_available(is_available, now_s)
 
     def has_route(self, short_address: int) -> bool:
-        return bool(self._get_relay_router().routes.get_next_hop(short_address))
+        return self._get_relay_router().routes.is_attached(short_address)
 
-    def remove_route(self, short_address: int) -> None:
-        self._get_relay_router().routes.remove_route(short_address)
+    def remove_route(self, short_address: int, now_s: float) -> None:
+        self._get_relay_router().detach_handhelds([short_address], now_s)
 
     def _get_relay_router(self) -> RelayRouter:
         assert isinstance(self._router, RelayRouter)

@@ -1,6 +1,8 @@
 """Routing at a relay or gateway: its position in a tree, its beacons, and forwarding."""
 
 import math
+from collections import defaultdict
+from collections.abc import Sequence
 
 from ridgemesh.radio.beacon import ANY_RELAY, Beacon, Solicitation, encode_addresses, parse_addresses
 from ridgemesh.radio.frame import Hop
@@ -27,8 +29,8 @@ _PARENT_FAILURE_COUNT_MAX = 10
 class RelayRouter(Router):
     """A gateway with an uplink is a root. Without any, a partition's lowest short address is.
 
-    `_route_epoch` changes whenever nodes nearer the root may lack the routes into this subtree. Each
-    handheld below then attaches again by itself, so that a relay never reports one that has left.
+    A relay reports all its handhelds to a parent that is new or has restarted. Whenever a route changes,
+    a detach notice goes down the old branch, and a handheld that is in fact still there attaches again.
     """
 
     def __init__(self, context: RouterContext, now_s: float) -> None:
@@ -36,8 +38,8 @@ class RelayRouter(Router):
         self._nonces = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "4s")
         super().__init__(context, can_be_root=True)
         self._has_own_uplink = False
-        self._route_epoch = context.random.randrange(256)
-        self._position = (0, 0, False)  # parent, its route epoch, whether an uplink is reachable
+        self._boot_id = context.random.randrange(256)
+        self._position = (0, 0, False)  # parent, its boot id, whether an uplink is reachable
         self._beacon_interval_s = _BEACON_INTERVAL_MIN_S
         self._beacon_sent_s = -math.inf
         self.beacon_due_s = now_s + self._draw_delay_s(5, 10)
@@ -62,19 +64,39 @@ class RelayRouter(Router):
     def accept_hop(self, hop: Hop, sender: int, now_s: float) -> bool:
         packet = hop.packet
         if not hop.is_upward:
+            if packet.kind is PacketKind.ATTACH:
+                if sender == self.neighbors.parent:
+                    self.detach_handhelds(parse_addresses(packet.payload), now_s)
+                return True
             return self.link.enqueue_packets([packet], False, now_s)
         if sender == self.neighbors.parent:
             # Each of the two takes the other for its parent, so one has missed a beacon.
             self.neighbors.remove_neighbor(sender)
             self._update_parent(now_s)
         if packet.kind is PacketKind.ATTACH:
-            for address in filter(self._is_handheld, parse_addresses(packet.payload)):
-                self.routes.add_route(address, sender, needs_report=True)
+            self._learn_routes(parse_addresses(packet.payload), sender, True, now_s)
             self.timer_s = min(self.timer_s, now_s)
             return True
-        if self._is_handheld(packet.source):
-            self.routes.add_route(packet.source, sender, needs_report=False)
+        self._learn_routes([packet.source], sender, False, now_s)
         return self._forward_upward(packet, now_s)
+
+    def _learn_routes(self, addresses: Sequence[int], child: int, needs_report: bool, now_s: float) -> None:
+        handhelds = list(filter(self._is_handheld, addresses))
+        self.detach_handhelds(
+            [address for address in handhelds if self.routes.get_next_hop(address) != child], now_s
+        )
+        for address in handhelds:
+            self.routes.add_route(address, child, needs_report)
+
+    def detach_handhelds(self, addresses: Sequence[int], now_s: float) -> None:
+        """Mark the routes to `addresses` as obsolete, and tell the children that they lead through."""
+        addresses_by_child = defaultdict(list)
+        for address in filter(self.routes.is_attached, addresses):
+            addresses_by_child[self.routes.get_next_hop(address)].append(address)
+            self.routes.mark_detached(address)
+        for child, detached in addresses_by_child.items():
+            notice = Packet(PacketKind.ATTACH, UPLINK_ADDRESS, child, encode_addresses(detached))
+            self.link.enqueue_packets([notice], False, now_s)
 
     def _forward_upward(self, packet: Packet, now_s: float) -> bool:
         # Only the root learns of every move, and only a handheld's parent learns of a failed delivery.
@@ -82,7 +104,7 @@ class RelayRouter(Router):
         if self.neighbors.parent:
             is_upward = not self.routes.is_confirmed_child(packet.destination)
             return self.link.enqueue_packets([packet], is_upward, now_s)
-        if self.routes.get_next_hop(packet.destination):
+        if self.routes.is_attached(packet.destination):
             return self.link.enqueue_packets([packet], False, now_s)
         if self._has_own_uplink:
             return self._deliver_packet(packet, now_s)
@@ -92,7 +114,7 @@ class RelayRouter(Router):
 
     def handle_ack_timeout(self, neighbor: int, attempt_count: int, now_s: float) -> None:
         if attempt_count >= _CHILD_ATTEMPT_COUNT_MAX:
-            self.routes.mark_unconfirmed(neighbor)
+            self.routes.mark_failed(neighbor)
         super().handle_ack_timeout(neighbor, attempt_count, now_s)
 
     def handle_timer(self, now_s: float) -> None:
@@ -131,7 +153,7 @@ class RelayRouter(Router):
         return Beacon(
             self._context.clock.timebase_id,
             self._context.clock.get_mesh_time_s(now_s),
-            self._route_epoch,
+            self._boot_id,
             parent.path_cost if parent else 0.0,
             self.has_uplink,
             parent.path if parent else (),
@@ -158,10 +180,14 @@ class RelayRouter(Router):
         else:
             self.neighbors.select_parent()
         parent = self.neighbors.get_parent()
-        position = (self.neighbors.parent, parent.route_epoch if parent else 0, self.has_uplink)
+        position = (self.neighbors.parent, parent.boot_id if parent else 0, self.has_uplink)
         if position != self._position:
+            if position[:2] != self._position[:2] or self._has_own_uplink:
+                self.routes.detach_subtree(self.neighbors.parent)
+                self.link.release_waiting_packets(now_s, self._position[0])
+                self.routes.mark_all_unreported()
+                self.timer_s = now_s
             self._position = position
-            self._route_epoch = (self._route_epoch + 1) % 256
             self._restart_beacons(now_s)
 
     def _restart_beacons(self, now_s: float) -> None:
@@ -169,6 +195,8 @@ class RelayRouter(Router):
         self._request_beacon(now_s)
 
     def receive_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
+        if beacon.ancestors[:1] != (self._context.own_address,):
+            self.routes.detach_subtree(sender.address)
         super().receive_beacon(beacon, sender, now_s)
         if self.has_uplink and not beacon.has_uplink:
             self._request_beacon(now_s)

@@ -6,7 +6,8 @@ from ridgemesh.radio.tables import AddressTable
 _CAPACITY = 608
 _ADDRESS_MASK = 0x1FFF
 _UNREPORTED_FLAG = 0x8000  # The parent has not been told of the route.
-_UNCONFIRMED_FLAG = 0x4000  # The latest delivery failed, so the handheld may have moved.
+_FAILED_FLAG = 0x4000  # The latest delivery failed, so the handheld may have moved.
+_DETACHED_FLAG = 0x2000  # The handheld was reported elsewhere. The route serves only packets under way.
 
 
 class RouteTable:
@@ -15,12 +16,13 @@ class RouteTable:
     def __init__(self, arena: Arena) -> None:
         self._table = AddressTable(arena, "radio_routes", _CAPACITY, "H")
 
-    def __len__(self) -> int:
-        return len(self._table)
-
     def get_next_hop(self, destination: int) -> int:
-        """Return the child that leads to `destination`, or 0."""
+        """Return the child that last led to `destination`, or 0."""
         return self._get_value(destination) & _ADDRESS_MASK
+
+    def is_attached(self, destination: int) -> bool:
+        value = self._get_value(destination)
+        return value != 0 and not value & _DETACHED_FLAG
 
     def is_confirmed_child(self, destination: int) -> bool:
         return self._get_value(destination) & ~_UNREPORTED_FLAG == destination != 0
@@ -30,19 +32,31 @@ class RouteTable:
         self._table.remove_record(destination)
         self._table.put_record((destination, next_hop | flags))
 
-    def remove_route(self, destination: int) -> None:
-        self._table.remove_record(destination)
-
-    def mark_unconfirmed(self, destination: int) -> None:
-        if value := self._get_value(destination):
-            self._table.put_record((destination, value | _UNCONFIRMED_FLAG))
-
     def list_unreported(self) -> list[int]:
         return [destination for destination, value in self._table if value & _UNREPORTED_FLAG]
 
     def mark_reported(self, destination: int) -> None:
+        self._change_flags(destination, cleared=_UNREPORTED_FLAG)
+
+    def mark_all_unreported(self) -> None:
+        for destination, value in self._table:
+            if not value & _DETACHED_FLAG:
+                self._change_flags(destination, added=_UNREPORTED_FLAG)
+
+    def mark_failed(self, destination: int) -> None:
+        self._change_flags(destination, added=_FAILED_FLAG)
+
+    def mark_detached(self, destination: int) -> None:
+        self._change_flags(destination, added=_DETACHED_FLAG, cleared=_UNREPORTED_FLAG)
+
+    def detach_subtree(self, child: int) -> None:
+        for destination, value in self._table:
+            if value & (_ADDRESS_MASK | _DETACHED_FLAG) == child:
+                self.mark_detached(destination)
+
+    def _change_flags(self, destination: int, added: int = 0, cleared: int = 0) -> None:
         if value := self._get_value(destination):
-            self._table.put_record((destination, value & ~_UNREPORTED_FLAG))
+            self._table.put_record((destination, value & ~cleared | added))
 
     def _get_value(self, destination: int) -> int:
         record = self._table.get_record(destination)
