@@ -182,3 +182,14 @@ def test_message_is_delivered_over_plain_tncs_after_hub_restart():
     message_id = sender.send_text(simulation.coordinators[0].address, "Copy")
     simulation.wait_until(lambda: sender.get_status(message_id) is MessageStatus.DELIVERED, timeout_s=600)
     simulation.assert_promises_kept()
+
+
+def test_message_survives_gateway_restart():
+    simulation = create_simulation(seed=7, relay_count=1)
+    sender = simulation.handhelds[0]
+    message_id = sender.send_text(simulation.coordinators[0].address, "Segment 3 clear")
+    simulation.apply_event("crash", node="gateway0", duration_s=5, disk="empty")
+    simulation.advance_time(600)
+
+    assert sender.get_status(message_id) is MessageStatus.DELIVERED
+    simulation.assert_promises_kept()
