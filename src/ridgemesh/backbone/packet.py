@@ -6,6 +6,7 @@ from random import Random
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.crypto.identity import (
     ADDRESS_BYTES,
     NAME_HASH_BYTES,
@@ -101,6 +102,7 @@ class BackbonePacket(NamedTuple):
         return sha256(b"%c%b%c%b" % (flags, self.destination, self.context, self.body)).digest()
 
 
+@cache_in_simulation(64)
 def parse_packet(data: bytes) -> BackbonePacket:
     """Parse an unescaped packet, or raise `MalformedPacketError`."""
     flags = data[0] if data else 0

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.core.result_cache import cache_in_simulation
 
 ADDRESS_BYTES = 16
 KEY_BYTES = 32
@@ -27,6 +28,7 @@ def compute_address(public_key: bytes, name_hash: bytes = DELIVERY_NAME_HASH) ->
     return sha256(name_hash + compute_identity_hash(public_key)).digest()[:ADDRESS_BYTES]
 
 
+@cache_in_simulation(4096)
 def verify_signature(public_key: bytes, signature: bytes, signed_bytes: bytes) -> bool:
     """Check `signature` against the Ed25519 key in the last 32 bytes of `public_key`."""
     try:

@@ -37,7 +37,7 @@ class GatewayNode(RadioNode):
         self.boundary.receive_uplink_bytes(data, now_s)
 
     def get_timer(self) -> float:
-        return min(super().get_timer(), self.boundary.get_timer())
+        return min(self.radio.get_timer(), self.boundary.get_timer())
 
     def handle_timer(self, now_s: float) -> None:
         self.boundary.handle_timer(now_s)

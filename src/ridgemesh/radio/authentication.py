@@ -4,6 +4,7 @@ import hmac
 from enum import Enum, auto
 
 from ridgemesh.core.arena import Arena
+from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.radio.beacon import Beacon
 from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.frame import TAG_BYTES
@@ -21,6 +22,12 @@ class Freshness(Enum):
     INVALID = auto()
 
 
+@cache_in_simulation(64)
+def _compute_tag(key: bytes, body: bytes, timebase_id: bytes | None, period: int) -> bytes:
+    prefix = b"\0" if timebase_id is None else b"\1" + timebase_id + period.to_bytes(4, signed=True)
+    return hmac.digest(key, prefix + body, "sha256")[:TAG_BYTES]
+
+
 class FrameAuthenticator:
     def __init__(self, district_key: bytes, clock: MeshClock, arena: Arena, time_scale: float) -> None:
         self._key = hmac.digest(district_key, b"ridgemesh radio frame 1", "sha256")
@@ -30,26 +37,27 @@ class FrameAuthenticator:
         self._seen_tags = RecentKeys(arena, "radio_replay_filter", _REPLAY_TAG_COUNT, lifetime_s)
 
     def seal_frame(self, body: bytes, now_s: float) -> bytes:
-        return body + self._compute_tag(body, self._get_period(self._clock.get_mesh_time_s(now_s)))
+        period = int(self._clock.get_mesh_time_s(now_s) / self._time_scale // _PERIOD_S)
+        return body + _compute_tag(self._key, body, self._clock.timebase_id, period)
 
     def seal_untimed_frame(self, body: bytes) -> bytes:
         """Seal a frame that nodes of any timebase can verify: a solicitation, or one with a beacon."""
-        return body + self._compute_tag(body, None)
+        return body + _compute_tag(self._key, body, None, 0)
 
     def check_frame(self, frame: bytes, now_s: float) -> Freshness:
         body, tag = frame[:-TAG_BYTES], frame[-TAG_BYTES:]
-        mesh_time_s = self._clock.get_mesh_time_s(now_s)
-        newest_period = self._get_period(mesh_time_s + _LEAD_MAX_S * self._time_scale)
-        oldest_period = self._get_period(mesh_time_s - _DELAY_MAX_S * self._time_scale)
-        for period in range(newest_period, oldest_period - 1, -1):
-            if hmac.compare_digest(tag, self._compute_tag(body, period)):
+        scaled_time_s = self._clock.get_mesh_time_s(now_s) / self._time_scale
+        period = int((scaled_time_s + _LEAD_MAX_S) // _PERIOD_S)
+        while (period + 1) * _PERIOD_S > scaled_time_s - _DELAY_MAX_S:
+            if hmac.compare_digest(tag, _compute_tag(self._key, body, self._clock.timebase_id, period)):
                 return self._record_tag(tag, now_s)
+            period -= 1
         return Freshness.INVALID
 
     def check_untimed_frame(self, frame: bytes, beacon: Beacon | None, now_s: float) -> Freshness:
         """Check a frame from `seal_untimed_frame`, which is current only if its `beacon` says so."""
         body, tag = frame[:-TAG_BYTES], frame[-TAG_BYTES:]
-        if not hmac.compare_digest(tag, self._compute_tag(body, None)):
+        if not hmac.compare_digest(tag, _compute_tag(self._key, body, None, 0)):
             return Freshness.INVALID
         oldest_time_s = self._clock.get_mesh_time_s(now_s) - _DELAY_MAX_S * self._time_scale
         if beacon and beacon.timebase_id == self._clock.timebase_id and beacon.mesh_time_s >= oldest_time_s:
@@ -61,12 +69,3 @@ class FrameAuthenticator:
             return Freshness.INVALID
         self._seen_tags.add_key(tag, now_s)
         return Freshness.CURRENT
-
-    def _get_period(self, mesh_time_s: float) -> int:
-        return int(mesh_time_s // (_PERIOD_S * self._time_scale))
-
-    def _compute_tag(self, body: bytes, period: int | None) -> bytes:
-        prefix = (
-            b"\0" if period is None else b"\1" + self._clock.timebase_id + period.to_bytes(4, signed=True)
-        )
-        return hmac.digest(self._key, prefix + body, "sha256")[:TAG_BYTES]

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.result_cache import cache_in_simulation
 
 NONCE_BYTES = 4
 DEPTH_MAX = 15
@@ -53,6 +54,7 @@ def encode_beacon(beacon: Beacon) -> bytes:
     return header + encode_addresses(beacon.ancestors) + b"".join(beacon.nonces)
 
 
+@cache_in_simulation(64)
 def parse_beacon(body: bytes) -> Beacon:
     if len(body) < _BEACON.size:
         raise MalformedPacketError(f"beacon has {len(body)} bytes, fewer than {_BEACON.size}")

@@ -6,6 +6,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 HEADER_BYTES = 2
@@ -89,6 +90,7 @@ def encode_hop(hop: Hop, sender: int, previous_next_hop: int | None) -> bytes:
     return bytes((flags, length)) + addresses + packet.payload
 
 
+@cache_in_simulation(64)
 def parse_frame(data: bytes) -> Frame:
     """Parse a whole frame, tag included, without authenticating it."""
     end = len(data) - TAG_BYTES

@@ -1,9 +1,15 @@
 """The testbed's time source, and its virtual-time implementation."""
 
+import gc
 from collections.abc import Callable
 from heapq import heappop, heappush
 from itertools import count
 from typing import Any, Protocol
+
+from ridgemesh.core.result_cache import enable_result_caches
+
+# A district is millions of long-lived objects and few cycles; the default threshold of 700 rescans them.
+_GC_ALLOCATION_THRESHOLD = 100_000
 
 
 class Scheduler(Protocol):
@@ -32,7 +38,13 @@ class VirtualScheduler:
     def run_until(self, end_s: float) -> None:
         """Run every callback that is due up to and including `end_s`."""
         queue = self._queue
-        while queue and queue[0][0] <= end_s:
-            self.now_s, _, callback, args = heappop(queue)
-            callback(*args)
+        gc_thresholds = gc.get_threshold()
+        gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
+        try:
+            with enable_result_caches():
+                while queue and queue[0][0] <= end_s:
+                    self.now_s, _, callback, args = heappop(queue)
+                    callback(*args)
+        finally:
+            gc.set_threshold(*gc_thresholds)
         self.now_s = max(self.now_s, end_s)
