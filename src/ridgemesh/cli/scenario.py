@@ -22,7 +22,7 @@ def add_generator_options(*excluded_names: str) -> Callable[[_Callback], _Callba
         for option in reversed(fields(GeneratorOptions)):
             if option.name not in excluded_names:
                 callback = click.option(
-                    f"--{option.name}",
+                    f"--{option.name.replace('_', '-')}",
                     default=option.default,
                     is_flag=isinstance(option.default, bool) or None,
                     show_default=True,

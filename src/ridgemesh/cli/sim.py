@@ -3,6 +3,7 @@
 import json
 import sys
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, TextIO
 
@@ -63,11 +64,25 @@ def print_report(report: dict[str, Any], as_json: bool) -> None:
 
 @click.command("sim")
 @report_options
-def command(scenario_path: Path, as_json: bool, trace_file: TextIO | None, is_plain_tnc: bool) -> None:
+@click.option(
+    "--duty-cycle",
+    type=click.FloatRange(0.1, 100),
+    help="Each radio's airtime limit, in percent of any hour. Overrides the scenario's.",
+)
+def command(
+    scenario_path: Path,
+    as_json: bool,
+    trace_file: TextIO | None,
+    is_plain_tnc: bool,
+    duty_cycle: float | None,
+) -> None:
     """Replay SCENARIO (.json or .json.gz) in virtual time.
 
     Exits 1 if a promise is broken.
     """
     from ridgemesh.testbed.simulator import Simulator
 
-    print_report(Simulator(load_scenario(scenario_path), trace_file, is_plain_tnc).run_scenario(), as_json)
+    scenario = load_scenario(scenario_path)
+    if duty_cycle is not None:
+        scenario = replace(scenario, radio=replace(scenario.radio, duty_cycle_percent=duty_cycle))
+    print_report(Simulator(scenario, trace_file, is_plain_tnc).run_scenario(), as_json)

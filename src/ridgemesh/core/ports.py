@@ -20,6 +20,7 @@ class RadioParameters:
     jitter_s: float = 0.1
     capture_db: float = 6
     sense_delay_s: float = 0.03
+    duty_cycle_percent: float = 100
 
     def get_airtime_s(self, size_bytes: float) -> float:
         return self.preamble_s + 8 * size_bytes / self.bitrate_bps

@@ -126,6 +126,7 @@ _SETTINGS = (
     _Setting("radio.jitter_s", _Range(0.0, 60.0), "Maximum addition to latency_s.", RADIO_ROLES),
     _Setting("radio.capture_db", _Range(0.0, 1e3), "Signal advantage that survives overlap.", RADIO_ROLES),
     _Setting("radio.sense_delay_s", _Range(0.0, 60.0), "Time to detect a carrier.", RADIO_ROLES),
+    _Setting("radio.duty_cycle_percent", _Range(0.1, 100.0), "Airtime limit in any hour.", RADIO_ROLES),
     _Setting("backbone.hubs", _parse_hubs, 'Hubs as "HOST:PORT", in failover order.', UPLINK_ROLES, True),
     _Setting("limits.state_budget_bytes", _Range(1, 2**30), "Size of all routing state.", RADIO_ROLES),
     _Setting("limits.memory_limit_mib", _Range(64, 2**20), "OS limit on process data memory.", ROUTER_ROLES),

@@ -57,7 +57,7 @@ class RadioNetwork:
         context = RouterContext(short_address, roster, clock, arena, random, time_scale, deliver_packet)
         self._router: Router = (HandheldRouter if self._is_handheld else RelayRouter)(context, now_s)
         self._link = self._router.link
-        self._transceiver = Transceiver(short_address, roster, self._router, authenticator, parameters)
+        self._transceiver = Transceiver(short_address, roster, self._router, authenticator, parameters, now_s)
         self._access: ChannelAccess = CsmaAccess(role, self._transceiver, modem, parameters, random)
 
     @property
@@ -117,7 +117,8 @@ class RadioNetwork:
         self._access.handle_modem_ready(now_s)
 
     def get_timer(self) -> float:
-        return min(self._router.timer_s, self._access.get_timer())
+        access_due_s, limiter = self._access.get_timer(), self._transceiver.limiter
+        return min(self._router.timer_s, limiter.defer_timer(access_due_s) if limiter else access_due_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self._router.timer_s:
@@ -140,6 +141,7 @@ class RadioNetwork:
             ],
             "queued_bytes": self.queued_bytes,
             "airtime_s": round(self._access.airtime_s, 2),
+            "duty_cycle": self._transceiver.limiter and self._transceiver.limiter.get_status(now_s),
             "frames_sent": self._transceiver.sent_count,
             "frames_received": self._transceiver.received_count,
             "frames_rejected": self._transceiver.rejected_count,

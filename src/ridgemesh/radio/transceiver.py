@@ -1,10 +1,13 @@
 """Assembly of outgoing frames, and authentication and dispatch of incoming ones."""
 
+import math
+
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.radio.authentication import FrameAuthenticator, Freshness
 from ridgemesh.radio.beacon import encode_beacon, encode_solicitation, parse_beacon, parse_solicitation
+from ridgemesh.radio.duty_cycle import DutyCycleLimiter
 from ridgemesh.radio.frame import (
     SEQUENCE_MODULUS,
     TAG_BYTES,
@@ -28,6 +31,7 @@ class Transceiver:
         router: Router,
         authenticator: FrameAuthenticator,
         parameters: RadioParameters,
+        now_s: float,
     ) -> None:
         self.own_address = own_address
         self.link = router.link
@@ -35,6 +39,8 @@ class Transceiver:
         self._router = router
         self._authenticator = authenticator
         self._parameters = parameters
+        is_limited = parameters.duty_cycle_percent < 100
+        self.limiter = DutyCycleLimiter(parameters, self._get_emergency_due_s, now_s) if is_limited else None
         self.sent_count = 0
         self.received_count = 0
         self.rejected_count = 0
@@ -44,7 +50,16 @@ class Transceiver:
         return min(self._router.beacon_due_s, self._router.solicitation_due_s)
 
     def build_frame(self, limit_bytes: int, now_s: float) -> bytes | None:
-        """Return a frame of the items that are due, within `limit_bytes`, or None if there are none."""
+        """Return a frame of the items that are due, within `limit_bytes`, or None if none can be sent."""
+        if self.limiter:
+            return self.limiter.build_frame(self._assemble_frame, limit_bytes, now_s)
+        return self._assemble_frame(limit_bytes, now_s)
+
+    def _get_emergency_due_s(self) -> float:
+        entries = self.link.queue.list_entries()
+        return min((entry.due_s for entry in entries if entry.is_emergency), default=math.inf)
+
+    def _assemble_frame(self, limit_bytes: int, now_s: float) -> bytes | None:
         router = self._router
         header = body = encode_header(self.own_address, self.sent_count % SEQUENCE_MODULUS)
         if router.solicitation_due_s <= now_s:

@@ -72,7 +72,7 @@ _BASE_TEXTS = (
 )
 
 
-def _define_option(default: int, description: str, minimum: int | None = None) -> Any:
+def _define_option(default: float, description: str, minimum: int | None = None) -> Any:
     return field(default=default, metadata={"description": description, "minimum": minimum})
 
 
@@ -92,12 +92,15 @@ class GeneratorOptions:
     drain: int = _define_option(600, "Seconds after the last send.", 0)
     dense: bool = _define_option(False, "Every relay hears every other relay.")
     faults: bool = _define_option(False, "Inject a fault every 240 s.")
+    duty_cycle: float = _define_option(100.0, "Each radio's airtime limit, in percent of any hour.")
 
     def __post_init__(self) -> None:
         for option in fields(self):
             value, minimum = getattr(self, option.name), option.metadata["minimum"]
             if minimum is not None and value < minimum:
                 raise InputError(f"{option.name}={value} is below the minimum of {minimum}")
+        if not 0.1 <= self.duty_cycle <= 100:
+            raise InputError(f"duty_cycle={self.duty_cycle} is not from 0.1 to 100 percent")
         if self.gateways > self.relays:
             raise InputError(f"gateways={self.gateways} exceeds relays={self.relays}, which includes them")
         if self.faults and not self.gateways:
@@ -241,13 +244,16 @@ class _Generator:
 def generate_scenario(options: GeneratorOptions) -> JsonObject:
     """Return the contents of a scenario file."""
     generator = _Generator(options)
+    settings = deepcopy(DEFAULT_SETTINGS)
+    if options.duty_cycle != 100:
+        settings["radio"]["duty_cycle_percent"] = options.duty_cycle
     return {
         "format": FORMAT_VERSION,
         "seed": options.seed,
         "warmup_s": options.warmup,
         "duration_s": options.duration,
         "drain_s": options.drain,
-        **deepcopy(DEFAULT_SETTINGS),
+        **settings,
         "nodes": generator.list_nodes(),
         "links": generator.compute_links(),
         "events": generator.generate_events(),

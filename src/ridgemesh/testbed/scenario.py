@@ -225,7 +225,10 @@ def _parse_roles(reader: _ObjectReader) -> dict[str, Role]:
 
 
 def _parse_radio(reader: _ObjectReader) -> RadioParameters:
-    values: dict[str, Any] = {field.name: reader.read_number(field.name) for field in fields(RadioParameters)}
+    required_names = [field.name for field in fields(RadioParameters) if field.name != "duty_cycle_percent"]
+    values: dict[str, Any] = {name: reader.read_number(name) for name in required_names}
+    if "duty_cycle_percent" in reader.values:
+        values["duty_cycle_percent"] = reader.read_number("duty_cycle_percent", 0.1, 100)
     values["bitrate_bps"] = reader.read_number("bitrate_bps", 1)
     values["mtu_bytes"] = reader.read_integer("mtu_bytes", 1)
     return RadioParameters(**values)

@@ -1,0 +1,86 @@
+"""The duty-cycle limit, alone and in a simulated district."""
+
+import math
+from random import Random
+
+import pytest
+from support.simulation import create_simulation
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.radio.duty_cycle import WINDOW_S, DutyCycleLimiter
+
+
+def compute_peak_percent(frames):
+    """Return the highest duty cycle of any window, for `frames` of (start_s, size_bytes)."""
+    airtimes_s = [RadioParameters().get_airtime_s(size_bytes) for _, size_bytes in frames]
+    peak_s = total_s = first_index = 0
+    for (start_s, _), airtime_s in zip(frames, airtimes_s, strict=True):
+        total_s += airtime_s
+        while frames[first_index][0] + airtimes_s[first_index] < start_s - WINDOW_S:
+            total_s -= airtimes_s[first_index]
+            first_index += 1
+        peak_s = max(peak_s, total_s)
+    return 100 * peak_s / WINDOW_S
+
+
+def build_longest_frame(limiter, now_s, limit_bytes=500):
+    return limiter.build_frame(lambda size_bytes, now_s: bytes(size_bytes), limit_bytes, now_s)
+
+
+@pytest.mark.parametrize("limit_percent", [1, 10])
+@pytest.mark.parametrize("restart_probability", [0, 0.01, 1])
+@pytest.mark.parametrize("emergency_due_s", [0, math.inf])
+def test_saturated_sender_stays_within_the_limit(limit_percent, restart_probability, emergency_due_s):
+    random, parameters = Random(1), RadioParameters(duty_cycle_percent=limit_percent)
+    limiter = DutyCycleLimiter(parameters, lambda: emergency_due_s, -WINDOW_S)
+    now_s, frames = 0, []
+    while now_s < 4 * WINDOW_S:
+        if frame := build_longest_frame(limiter, now_s, random.randint(9, 500)):
+            frames.append((now_s, len(frame)))
+            if random.random() < restart_probability:
+                limiter = DutyCycleLimiter(parameters, lambda: emergency_due_s, now_s)
+        else:
+            assert limiter.defer_timer(now_s) > now_s
+            now_s = limiter.defer_timer(now_s)
+    utilization_min = 0.5 if restart_probability else 0.9
+    assert utilization_min * limit_percent < compute_peak_percent(frames) <= limit_percent
+
+
+def test_emergency_is_sent_at_once_when_general_credit_is_exhausted():
+    emergency_due_s = math.inf
+    limiter = DutyCycleLimiter(RadioParameters(duty_cycle_percent=1), lambda: emergency_due_s, 0)
+    while build_longest_frame(limiter, WINDOW_S):
+        pass
+    assert limiter.defer_timer(WINDOW_S) > WINDOW_S + 100
+    emergency_due_s = WINDOW_S
+    assert limiter.defer_timer(WINDOW_S) == WINDOW_S
+    assert build_longest_frame(limiter, WINDOW_S)
+
+
+def test_limit_too_low_for_the_bit_rate_is_refused():
+    with pytest.raises(InputError, match=r"duty_cycle_percent=0\.1 allows 3\.6 s"):
+        DutyCycleLimiter(RadioParameters(duty_cycle_percent=0.1), lambda: math.inf, 0)
+
+
+def test_overloaded_district_keeps_the_limit_across_restarts_and_delivers_an_emergency():
+    simulation = create_simulation(1, handheld_count=4, radio={"duty_cycle_percent": 3}, startup_s=900)
+    coordinator, gateway = simulation.coordinators[0], simulation.gateways[0]
+    for index in range(250):
+        simulation.handhelds[index % 3].send_text(coordinator.address, f"Segment {index} clear")
+        simulation.advance_time(20)
+        if index in (60, 120):
+            simulation.crash_node(gateway, disk="empty")
+            simulation.restart_node(gateway)
+    sender = simulation.handhelds[3]
+    message_id = sender.send_text(coordinator.address, "Fall", priority="emergency")
+    simulation.advance_time(120)
+
+    assert sender.store.get_outbox_message(message_id).status == "delivered"
+    assert gateway.node.get_status(gateway.host.now_s)["radio"]["duty_cycle"]["deferrals"] > 0
+    records = simulation.read_trace("transmitted")
+    for node in gateway, *simulation.handhelds:
+        frames = [
+            (record["at_s"], len(record["frame"]) // 2) for record in records if record["node"] == node.name
+        ]
+        assert compute_peak_percent(frames) <= 3
