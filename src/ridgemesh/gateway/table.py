@@ -1,5 +1,6 @@
 """A fixed-capacity map from 16-byte hashes to small integers, with no unused slots."""
 
+from bisect import bisect_right
 from collections.abc import Iterator
 
 from ridgemesh.core.arena import Arena
@@ -63,12 +64,21 @@ class HashTable:
             for offset in range(start, end, self.row_bytes)
         ]
 
-    def iterate_items(self) -> Iterator[tuple[bytes, int]]:
-        """Yield every (key, value). The caller may update or remove the current key."""
-        index = self.index
-        for bucket in range(BUCKET_COUNT):
-            if index[bucket] != index[bucket + 1]:
-                yield from self.list_bucket(bucket)
+    def iterate_items(self, mask: int | None = None) -> Iterator[tuple[bytes, int]]:
+        """Yield every (key, value), or those with a bit of `mask` set in the value.
+
+        The caller may update or remove the current key.
+        """
+        index, rows, row_bytes = self.index, self.rows, self.row_bytes
+        row = 0
+        while row < index[BUCKET_COUNT]:
+            offset = row * row_bytes
+            if mask is None or int.from_bytes(rows[offset + SUFFIX_BYTES : offset + row_bytes]) & mask:
+                bucket = bisect_right(index, row) - 1
+                yield from [item for item in self.list_bucket(bucket) if mask is None or item[1] & mask]
+                row = index[bucket + 1]
+            else:
+                row += 1
 
     def _read_value(self, offset: int) -> int:
         return int.from_bytes(self.rows[offset + SUFFIX_BYTES : offset + self.row_bytes])

@@ -98,9 +98,8 @@ class Whitelist:
 
     def iterate_locals(self, mask: int = -1) -> Iterator[tuple[bytes, LocalEntry]]:
         """Yield the local entries whose encoded value has any bit of `mask`."""
-        for address, value in self.tables[EntryKind.LOCAL].iterate_items():
-            if value & mask:
-                yield address, LocalEntry.decode(value)
+        for address, value in self.tables[EntryKind.LOCAL].iterate_items(mask):
+            yield address, LocalEntry.decode(value)
 
     def iterate_replies(self, kind: EntryKind) -> Iterator[tuple[bytes, ReplyEntry]]:
         for key, value in self.tables[kind].iterate_items():

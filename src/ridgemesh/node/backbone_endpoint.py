@@ -1,6 +1,5 @@
 """A coordinator or an outsider: an endpoint with its own connection to a hub."""
 
-from contextlib import suppress
 from typing import Any
 
 from ridgemesh.backbone.announce import parse_announce
@@ -73,8 +72,10 @@ class BackboneEndpointNode(EndpointNode):
     def receive_uplink_bytes(self, data: bytes, now_s: float) -> None:
         self._session.record_activity(now_s)
         for packet_bytes in self._splitter.split_packets(data):
-            with suppress(MalformedPacketError):
+            try:
                 self._receive_packet(parse_packet(packet_bytes), now_s)
+            except MalformedPacketError:
+                continue
 
     def get_timer(self) -> float:
         return min(self._session.get_timer(), self.messenger.get_timer())

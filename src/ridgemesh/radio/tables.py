@@ -2,9 +2,12 @@
 
 import struct
 from collections.abc import Iterator
+from functools import cache
 from typing import Any
 
 from ridgemesh.core.arena import Arena
+
+_compile_format = cache(struct.Struct)  # Simulated nodes share each format in the CPU cache.
 
 
 def _find_aligned(buffer: bytearray, key: bytes, record_bytes: int, end: int) -> int:
@@ -19,12 +22,13 @@ class AddressTable:
     """Records that start with a unique short address, in order of insertion."""
 
     def __init__(self, arena: Arena, name: str, capacity: int, value_format: str) -> None:
-        self._record = struct.Struct(">H" + value_format)
-        self._buffer = arena.allocate_buffer(name, capacity * self._record.size)
+        self._record = _compile_format(">H" + value_format)
+        self._record_bytes = self._record.size
+        self._buffer = arena.allocate_buffer(name, capacity * self._record_bytes)
         self._end = 0
 
     def __len__(self) -> int:
-        return self._end // self._record.size
+        return self._end // self._record_bytes
 
     def __iter__(self) -> Iterator[tuple[Any, ...]]:
         """Iterate over a snapshot of the records."""
@@ -35,33 +39,30 @@ class AddressTable:
         return self._end == len(self._buffer)
 
     def get_record(self, address: int) -> tuple[Any, ...] | None:
-        offset = self._find_offset(address)
+        offset = _find_aligned(self._buffer, address.to_bytes(2), self._record_bytes, self._end)
         return None if offset < 0 else self._record.unpack_from(self._buffer, offset)
 
     def put_record(self, record: tuple[Any, ...]) -> None:
         """Replace or append `record`. Appending to a full table evicts the first record."""
-        offset = self._find_offset(record[0])
+        offset = _find_aligned(self._buffer, record[0].to_bytes(2), self._record_bytes, self._end)
         if offset < 0:
             if self.is_full:
                 self._remove_at(0)
             offset = self._end
-            self._end += self._record.size
+            self._end += self._record_bytes
         self._record.pack_into(self._buffer, offset, *record)
 
     def remove_record(self, address: int) -> None:
-        offset = self._find_offset(address)
+        offset = _find_aligned(self._buffer, address.to_bytes(2), self._record_bytes, self._end)
         if offset >= 0:
             self._remove_at(offset)
 
     def clear(self) -> None:
         self._end = 0
 
-    def _find_offset(self, address: int) -> int:
-        return _find_aligned(self._buffer, address.to_bytes(2), self._record.size, self._end)
-
     def _remove_at(self, offset: int) -> None:
-        tail = self._buffer[offset + self._record.size : self._end]
-        self._end -= self._record.size
+        tail = self._buffer[offset + self._record_bytes : self._end]
+        self._end -= self._record_bytes
         self._buffer[offset : self._end] = tail
 
 

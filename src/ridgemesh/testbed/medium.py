@@ -3,7 +3,7 @@
 docs/testbed.md states its five rules. Every capacity figure rests on them.
 """
 
-from collections import Counter, deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from random import Random
@@ -19,6 +19,7 @@ REPORTED_MARGIN_DB_MAX = 31
 
 # Margins are decimal fractions, so a difference of exactly `capture_db` is subject to rounding.
 _MARGIN_TOLERANCE_DB = 1e-9
+_DELIVERY_INTERVAL_MIN_S = 1e-6  # A real-time scheduler may reorder callbacks with equal times.
 
 
 class Link(NamedTuple):
@@ -72,7 +73,7 @@ class Modem:
         self.slot_s = DEFAULT_SLOT_S
         self.full_duplex = False
         self.links: dict[Modem, Link] = {}
-        self.counters: Counter[str] = Counter()
+        self.counters: defaultdict[str, int] = defaultdict(int)
         self._medium = medium
         self._scheduler = medium.scheduler
         self._parameters = medium.parameters
@@ -81,7 +82,6 @@ class Modem:
         self._transmission: _Transmission | None = None
         self._signals: list[_Signal] = []
         self._is_deferring = False
-        self._received: deque[tuple[bytes, float | None]] = deque()
         self._last_delivery_s = 0.0
         self._power_cycle_count = 0  # Invalidates callbacks scheduled before a power loss.
 
@@ -94,7 +94,6 @@ class Modem:
         self._power_cycle_count += 1
         self._is_deferring = False
         self._queue.clear()
-        self._received.clear()
         self.configure_access(DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, False)
         for signal in self._signals:
             signal.failure = "powered_off"
@@ -213,17 +212,21 @@ class Modem:
             self.counters[signal.failure or "link_loss"] += 1
             return
         self.counters["received"] += 1
-        margin_db = int(min(signal.margin_db, REPORTED_MARGIN_DB_MAX) * 4) / 4
-        self._received.append((frame, None if self._medium.is_plain_tnc else margin_db))
+        margin_db = None if self._medium.is_plain_tnc else _quantize_margin_db(signal.margin_db)
         delivery_s = signal.end_s + self._parameters.latency_s + random.random() * self._parameters.jitter_s
-        self._last_delivery_s = max(delivery_s, self._last_delivery_s)
-        self._scheduler.call_at(self._last_delivery_s, self._deliver_frame, self._power_cycle_count)
+        if delivery_s <= self._last_delivery_s:  # A serial line does not reorder frames.
+            delivery_s = self._last_delivery_s + _DELIVERY_INTERVAL_MIN_S
+        self._last_delivery_s = delivery_s
+        self._scheduler.call_at(delivery_s, self._deliver_frame, frame, margin_db, self._power_cycle_count)
 
-    def _deliver_frame(self, power_cycle_count: int) -> None:
+    def _deliver_frame(self, frame: bytes, margin_db: float | None, power_cycle_count: int) -> None:
         if self._host is not None and power_cycle_count == self._power_cycle_count:
-            frame, margin_db = self._received.popleft()
             self._medium.record_reception(self.name, frame)
             self._host.receive_frame(frame, margin_db)
+
+
+def _quantize_margin_db(margin_db: float) -> float:
+    return int(margin_db * 4) / 4 if margin_db < REPORTED_MARGIN_DB_MAX else float(REPORTED_MARGIN_DB_MAX)
 
 
 def _ignore_frame(name: str, frame: bytes) -> None:

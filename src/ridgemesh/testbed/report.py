@@ -73,7 +73,7 @@ def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s:
         "groups": _summarize_groups(scenario, records),
         "airtime_s": {name: round(airtime_s, 3) for name, airtime_s in recorder.class_airtimes_s.items()},
         "max_duty_cycle": round(busiest_airtime_s / measured_s, 5) if measured_s > 0 else 0,
-        "frames": dict(sum((modem.counters for modem in medium.modems.values()), Counter[str]())),
+        "frames": dict(sum((Counter(modem.counters) for modem in medium.modems.values()), Counter[str]())),
         "peak_state_bytes": recorder.peak_state_bytes,
         "peak_heap_growth_bytes": recorder.peak_heap_growth_bytes,
         "backbone": dict(recorder.backbone_counts),
