@@ -8,10 +8,11 @@ from random import Random
 import pytest
 from support.processes import TIMEOUT_S, provision_member, wait_until
 
+from ridgemesh.core.ports import RadioParameters
 from ridgemesh.daemon.connection import READ_SIZE_BYTES
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.kiss import KissCommand, encode_kiss_frame
-from ridgemesh.daemon.modem import create_modem
+from ridgemesh.daemon.modem import KissModem
 from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.node.base import Node
 from ridgemesh.node.config import ModemAddress, TcpAddress
@@ -55,7 +56,7 @@ def run_with_server(check_interface):
 
 def test_modem_reports_signals_and_restores_settings_after_reconnecting():
     async def check_modem(driver, address, connections):
-        modem = create_modem(ModemAddress("kiss+tcp", str(address)), 500, driver)
+        modem = KissModem(ModemAddress("kiss+tcp", str(address)), RadioParameters(), driver)
         modem.configure_access(127, 0.05, False)
         task = asyncio.create_task(modem.maintain_connection())
         for _ in range(3):

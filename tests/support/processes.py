@@ -9,7 +9,15 @@ from random import Random
 
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, create_member, sign_roster
-from ridgemesh.node.config import RADIO_ROLES, UPLINK_ROLES, ModemAddress, NodeConfig, TcpAddress
+from ridgemesh.daemon.client import NodeClient
+from ridgemesh.node.config import (
+    RADIO_ROLES,
+    UPLINK_ROLES,
+    ModemAddress,
+    NodeConfig,
+    TcpAddress,
+    parse_modem_address,
+)
 from ridgemesh.node.directory import DistrictCredentials, provision_node
 
 TIMEOUT_S = 120
@@ -37,9 +45,13 @@ def run_command(*arguments, timeout_s=TIMEOUT_S):
     return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
 
 
-@contextmanager
 def start_command(*arguments, **options):
-    with subprocess.Popen([*RIDGEMESH, *map(str, arguments)], text=True, **options) as process:
+    return start_process([*RIDGEMESH, *arguments], **options)
+
+
+@contextmanager
+def start_process(command, **options):
+    with subprocess.Popen(list(map(str, command)), text=True, **options) as process:
         try:
             yield process
         finally:
@@ -73,3 +85,20 @@ def provision_member(directory, call_sign, port, **settings):
     settings.setdefault("hubs", (address,) if role in UPLINK_ROLES else ())
     provision_node(directory, NodeConfig(role, **settings), create_identity(call_sign), credentials)
     return directory
+
+
+@contextmanager
+def run_node(directory, call_sign, modem_url, **settings):
+    """Provision and run a member that has a radio, and yield its client."""
+    provision_member(directory, call_sign, 0, modem=parse_modem_address(modem_url), **settings)
+    with start_command("run", directory):
+        client = NodeClient(directory)
+        wait_until(client.is_running)
+        yield client
+
+
+def assert_text_is_delivered(sender, recipient, text):
+    """Send `text` between two clients, and wait for its proof."""
+    message_id = sender.send_message({"to": recipient.get_status()["call_sign"], "text": text})["message_id"]
+    wait_until(lambda: sender.get_outbox_message(message_id)["status"] == "delivered")
+    assert [message.get("text") for message in recipient.list_inbox()].count(text) == 1

@@ -21,6 +21,7 @@ _SEND_FIELD_TYPES: dict[str, tuple[str, tuple[type, ...]]] = {
     "to": ("a string", (str,)),
     "text": ("a string", (str,)),
     "location": ("an object", (dict,)),
+    "fix_time_s": ("a number", (int, float)),
     "expiry_s": ("a number", (int, float)),
     "is_emergency": ("true or false", (bool,)),
     "idempotency_key": ("a string", (str,)),

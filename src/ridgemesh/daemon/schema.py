@@ -13,6 +13,7 @@ class SendRequest(TypedDict):
     to: str
     text: NotRequired[str]
     location: NotRequired[dict[str, float]]
+    fix_time_s: NotRequired[float]
     expiry_s: NotRequired[float]
     is_emergency: NotRequired[bool]
     idempotency_key: NotRequired[str]

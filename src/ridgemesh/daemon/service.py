@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 from random import SystemRandom
-from typing import TYPE_CHECKING, Any, cast
+from typing import TYPE_CHECKING, Any, Protocol, cast
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.api import NodeApi
@@ -21,9 +21,11 @@ from ridgemesh.daemon.events import EventBroker
 from ridgemesh.daemon.flash import FileFlash
 from ridgemesh.daemon.http_server import HttpServer
 from ridgemesh.daemon.mailbox import Mailbox
-from ridgemesh.daemon.modem import create_modem
+from ridgemesh.daemon.modem import KissModem
 from ridgemesh.daemon.port_file import publish_port
+from ridgemesh.daemon.rnode import RNodeModem
 from ridgemesh.daemon.schema import API_HOST
+from ridgemesh.daemon.tracker import PositionTracker
 from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
 from ridgemesh.node.base import EndpointPorts, NodeContext
@@ -50,6 +52,14 @@ RESOLVER_THREAD_COUNT = 4
 _logger = logging.getLogger(__name__)
 
 
+class Integration(Protocol):
+    """An endpoint's optional connection to a position source or a map."""
+
+    async def maintain_connection(self) -> None: ...
+
+    def get_status(self) -> dict[str, object]: ...
+
+
 class NodeService:
     """One node with its storage, interfaces and API. Construct it inside the event loop."""
 
@@ -59,9 +69,11 @@ class NodeService:
         self._driver = NodeDriver(SystemRandom())
         self._boot_time_s = self._driver.get_time_s()
         self._broker = EventBroker()
-        self._modem = (
-            create_modem(config.modem, config.radio.mtu_bytes, self._driver) if config.modem else None
-        )
+        self._modem: KissModem | None = None
+        if config.modem:
+            modem_class = RNodeModem if config.modem.scheme == "rnode" else KissModem
+            self._modem = modem_class(config.modem, config.radio, self._driver)
+        self._integrations: dict[str, Integration] = {}
         self._uplink = TcpUplink(config.hubs, self._driver) if config.hubs else None
 
     async def serve_forever(self) -> None:
@@ -80,7 +92,10 @@ class NodeService:
             resources.callback(self._driver.stop_node)
             self._driver.start_node(create_node(context, self._driver.get_time_s()))
 
-            NodeApi(server, self._collect_status, self._create_mailbox(context), self._broker)
+            mailbox = self._create_mailbox(context)
+            if mailbox is not None:
+                self._create_integrations(mailbox)
+            NodeApi(server, self._collect_status, mailbox, self._broker)
             resources.callback(server.stop_listening)
             port = await server.start_listening(config.api_port)
             try:
@@ -89,8 +104,10 @@ class NodeService:
                 _logger.error("cannot write %s, so commands cannot find the API: %s", layout.api_port, error)
             address = context.identity.address.hex()
             _logger.info("%s %s is running; API on %s:%d", config.role.name.lower(), address, API_HOST, port)
-            modem_coroutines = [self._modem.maintain_connection()] if self._modem else []
-            await wait_for_first([self._driver.stopped, *modem_coroutines])
+            clients = [client for client in (self._modem, *self._integrations.values()) if client]
+            await wait_for_first(
+                [self._driver.stopped, *(client.maintain_connection() for client in clients)]
+            )
 
     def _open_context(self, resources: ExitStack) -> NodeContext:
         layout, config = self._provisioned.layout, self._provisioned.config
@@ -109,7 +126,7 @@ class NodeService:
             identity=self._provisioned.identity,
             random=SystemRandom(),
             membership=self._provisioned.membership,
-            radio_parameters=config.radio,
+            radio_parameters=self._modem.parameters if self._modem else config.radio,
             state_budget_bytes=config.state_budget_bytes,
             modem=self._modem,
             uplink=self._uplink,
@@ -123,6 +140,13 @@ class NodeService:
         roster = context.membership.roster if context.membership else None
         return Mailbox(cast("EndpointNode", self._driver.node), self._driver, roster)
 
+    def _create_integrations(self, mailbox: Mailbox) -> None:
+        config = self._provisioned.config
+        if config.gpsd:
+            self._integrations["gpsd"] = PositionTracker(
+                config.gpsd, config.report_to, config.report_interval_s, mailbox.send_message
+            )
+
     def _collect_status(self) -> dict[str, Any]:
         now_s = self._driver.get_time_s()
         membership = self._provisioned.membership
@@ -130,10 +154,14 @@ class NodeService:
         daemon: dict[str, Any] = {"process_id": os.getpid(), "uptime_s": round(now_s - self._boot_time_s, 1)}
         if self._modem is not None:
             daemon["modem"] = str(self._modem.address)
-            daemon["is_modem_connected"] = self._modem.is_connected
+            daemon["is_modem_connected"] = self._modem.connection.is_connected
+            daemon["modem_error"] = self._modem.connection.error
         if self._uplink is not None:
             daemon["connected_hub"] = self._uplink.get_connected_hub()
+            daemon["is_hub_connected"] = daemon["connected_hub"] is not None
+            daemon["hub_error"] = self._uplink.get_error()
             daemon["dropped_uplink_write_count"] = self._uplink.dropped_write_count
+        daemon |= {name: integration.get_status() for name, integration in self._integrations.items()}
         call_sign = member.call_sign if member else None
         return {"call_sign": call_sign, **self._driver.node.get_status(now_s), "daemon": daemon}
 

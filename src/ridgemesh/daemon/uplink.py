@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import socket
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from ridgemesh.daemon.connection import BoundedConnection
 from ridgemesh.daemon.driver import NodeDriver
@@ -19,10 +19,11 @@ _logger = logging.getLogger(__name__)
 class _HubConnection(BoundedConnection):
     """One connection attempt. After `abandon_connection` it reports nothing to the node."""
 
-    def __init__(self, address: TcpAddress, driver: NodeDriver) -> None:
+    def __init__(self, address: TcpAddress, driver: NodeDriver, report_error: Callable[[str], None]) -> None:
         super().__init__(WRITE_BUFFER_BYTES_MAX)
         self.address = address
         self.is_abandoned = False
+        self._report_error = report_error
         self._driver = driver
         self._connect_task = asyncio.create_task(self._connect_socket())
 
@@ -53,7 +54,7 @@ class _HubConnection(BoundedConnection):
     def connection_lost(self, exc: Exception | None) -> None:
         if not self.is_abandoned:
             self.is_abandoned = True
-            _logger.warning("hub %s is unavailable: %s", self.address, exc or "closed by the hub")
+            self._report_error(f"hub {self.address} is unavailable: {exc or 'closed by the hub'}")
             self._driver.call_handler(self._driver.node.handle_uplink_closed)
 
 
@@ -63,6 +64,7 @@ class TcpUplink:
     def __init__(self, hubs: Sequence[TcpAddress], driver: NodeDriver) -> None:
         self.dropped_write_count = 0
         self._hubs = hubs
+        self._error = "no hub has answered"
         self._driver = driver
         self._connection: _HubConnection | None = None
 
@@ -76,9 +78,17 @@ class TcpUplink:
             return None
         return str(connection.address)
 
+    def get_error(self) -> str | None:
+        """Return the latest failure while no hub is connected."""
+        return None if self.get_connected_hub() else self._error
+
+    def _record_error(self, error: str) -> None:
+        self._error = error
+        _logger.warning("%s", error)
+
     def open_connection(self, hub_index: int) -> None:
         self.close_connection()
-        self._connection = _HubConnection(self._hubs[hub_index], self._driver)
+        self._connection = _HubConnection(self._hubs[hub_index], self._driver, self._record_error)
 
     def close_connection(self) -> None:
         if self._connection is not None:

@@ -9,11 +9,15 @@ from ridgemesh.messaging.model import Content, Location
 
 
 def create_lxmf_message(
-    identity: Identity, recipient: bytes, content: Content, utc_s: float
+    identity: Identity, recipient: bytes, content: Content, utc_s: float, fix_time_s: float | None = None
 ) -> lxmf.LxmfMessage:
     if isinstance(content, Location):
         telemetry = lxmf.Telemetry(
-            content.lat, content.lon, content.altitude_m, accuracy_m=content.accuracy_m, fix_time_s=int(utc_s)
+            content.lat,
+            content.lon,
+            content.altitude_m,
+            accuracy_m=content.accuracy_m,
+            fix_time_s=int(fix_time_s or utc_s),
         )
         return lxmf.create_message(identity, recipient, utc_s, b"", fields=lxmf.encode_telemetry(telemetry))
     text = content.encode()
@@ -23,6 +27,12 @@ def create_lxmf_message(
             "for a recipient outside the roster"
         )
     return lxmf.create_message(identity, recipient, utc_s, text)
+
+
+def extract_time_s(message: lxmf.LxmfMessage) -> float:
+    """Return the time of a location's fix, or else the message's timestamp."""
+    telemetry = None if message.title or message.content else lxmf.parse_telemetry(message.fields)
+    return telemetry.fix_time_s if telemetry and telemetry.fix_time_s else message.timestamp_s
 
 
 def extract_content(message: lxmf.LxmfMessage) -> Content:

@@ -70,11 +70,13 @@ class MemberExchange:
         self._reassemblies = ReassemblyTable(context.profile.reassembly_count_max)
         self._get_cipher = lru_cache(_CIPHER_CACHE_SIZE)(partial(EnvelopeCipher, context.identity))
 
-    def encode_message(self, recipient: bytes, content: Content, is_emergency: bool) -> EncodedMessage:
+    def encode_message(
+        self, recipient: bytes, content: Content, is_emergency: bool, fix_time_s: float | None
+    ) -> EncodedMessage:
         """Encode a new message. The sequence is random, so that no stored counter can be rolled back."""
         context = self._context
         utc_s = context.get_utc_s()
-        created_at_s = min(max(round(utc_s), 0), CREATED_AT_S_MAX)
+        created_at_s = min(max(round(fix_time_s or utc_s), 0), CREATED_AT_S_MAX)
         first_sequence = context.random.randrange(SEQUENCE_COUNT)
         for sequence in range(first_sequence, first_sequence + SEQUENCE_COUNT):
             record = MessageRecord(created_at_s, sequence % SEQUENCE_COUNT, is_emergency, content)

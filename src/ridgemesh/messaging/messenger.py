@@ -19,6 +19,7 @@ from ridgemesh.messaging.model import (
 from ridgemesh.messaging.network import POLL_INTERVAL_S, MessagingContext
 from ridgemesh.messaging.outbox import Outbox
 from ridgemesh.messaging.outsiders import OutsiderExchange
+from ridgemesh.messaging.records import CREATED_AT_S_MAX
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.payloads import InboundData, InboundProof, PathResponse, Payload, Refusal
 
@@ -58,10 +59,12 @@ class Messenger:
         expiry_s: float = DEFAULT_EXPIRY_S,
         is_emergency: bool = False,
         idempotency_key: str | None = None,
+        fix_time_s: float | None = None,
     ) -> OutboxMessage:
         """Save a message for the 16-byte address `recipient` and return it after the commit.
 
         A call that repeats `idempotency_key` returns the first call's message in its current state.
+        A location's `fix_time_s`, in Unix time, replaces the creation time that the recipient sees.
         Raises `InputError` for an invalid argument, and `StorageError` if the message was not saved.
         """
         is_lxmf = self._validate_recipient(recipient)
@@ -69,8 +72,14 @@ class Messenger:
             _validate_text("text", content, TEXT_BYTES_MAX)
         if not 0 < expiry_s <= EXPIRY_S_MAX:
             raise InputError(f"{expiry_s=} must be above 0 and at most {EXPIRY_S_MAX}")
+        if fix_time_s is not None and not (
+            isinstance(content, Location) and 0 < fix_time_s < CREATED_AT_S_MAX
+        ):
+            raise InputError(
+                f"{fix_time_s=} requires a location, and must be between 0 and {CREATED_AT_S_MAX}"
+            )
         exchange = self._get_exchange(is_lxmf)
-        encoded = exchange.encode_message(recipient, content, is_emergency)
+        encoded = exchange.encode_message(recipient, content, is_emergency, fix_time_s)
         if idempotency_key is not None:
             _validate_text("idempotency_key", idempotency_key, IDEMPOTENCY_KEY_BYTES_MAX)
             if previous := self.store.find_by_idempotency_key(idempotency_key):

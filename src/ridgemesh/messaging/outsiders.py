@@ -9,7 +9,7 @@ from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import ADDRESS_BYTES, KEY_BYTES, verify_signature
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
-from ridgemesh.messaging.lxmf_content import create_lxmf_message, extract_content
+from ridgemesh.messaging.lxmf_content import create_lxmf_message, extract_content, extract_time_s
 from ridgemesh.messaging.model import Content, OutboxMessage, PendingReason
 from ridgemesh.messaging.network import POLL_INTERVAL_S, MessagingContext
 from ridgemesh.messaging.outbox import Outbox
@@ -101,13 +101,15 @@ class OutsiderExchange:
         self._proof_times_s: dict[bytes, float] = {}
         self._timer_s = math.inf
 
-    def encode_message(self, recipient: bytes, content: Content, is_emergency: bool) -> EncodedMessage:
+    def encode_message(
+        self, recipient: bytes, content: Content, is_emergency: bool, fix_time_s: float | None
+    ) -> EncodedMessage:
         """Encode a new message. LXMF has no priority, and only the timestamp separates equal messages."""
         context = self._context
         utc_s = context.get_utc_s()
         while True:
             utc_s += context.random.uniform(0, _TIMESTAMP_JITTER_S)
-            message = create_lxmf_message(context.identity, recipient, content, utc_s)
+            message = create_lxmf_message(context.identity, recipient, content, utc_s, fix_time_s)
             if context.store.get_outbox_message(message.message_id) is None:
                 plaintext = message.encode_opportunistic()
                 return EncodedMessage(message.message_id, extract_content(message), utc_s, True, plaintext)
@@ -169,7 +171,7 @@ class OutsiderExchange:
         context, message = self._context, reception.message
         if not message.is_signed_by(peer.public_key):
             return
-        created_at_s = min(max(message.timestamp_s, 0), CREATED_AT_S_MAX)
+        created_at_s = min(max(extract_time_s(message), 0), CREATED_AT_S_MAX)
         if context.accept_message(
             message.message_id, peer.address, extract_content(message), created_at_s, False
         ):

@@ -2,7 +2,7 @@
 
 import json
 import tomllib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field, fields
 from difflib import get_close_matches
 from typing import Any, NamedTuple
@@ -12,6 +12,7 @@ from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Role
+from ridgemesh.node.modem_settings import OPTIONS_BY_SCHEME, parse_modem_settings
 
 FORMAT_VERSION = 1
 
@@ -49,6 +50,9 @@ class NodeConfig:
     state_budget_bytes: int = DEFAULT_STATE_BUDGET_BYTES
     memory_limit_mib: int = 96
     watchdog_timeout_s: float = 30
+    gpsd: TcpAddress | None = None
+    report_to: str | None = None
+    report_interval_s: float = 600
 
 
 def parse_tcp_address(text: object, port_min: int = 1) -> TcpAddress:
@@ -64,16 +68,25 @@ def parse_tcp_address(text: object, port_min: int = 1) -> TcpAddress:
     return TcpAddress(host, port)
 
 
-_MODEM_TARGET_PARSERS: dict[str, Callable[[str], object]] = {"kiss+tcp": parse_tcp_address}
+def _split_url(text: object, schemes: Collection[str]) -> tuple[str, str]:
+    scheme, _, target = str(text).strip().partition("://")
+    if scheme.lower() not in schemes:
+        raise InputError(f"{text!r} does not start with {' or '.join(f'{name}://' for name in schemes)}")
+    return scheme.lower(), target
 
 
 def parse_modem_address(text: object) -> ModemAddress:
-    scheme, _, target = str(text).strip().partition("://")
-    if scheme.lower() not in _MODEM_TARGET_PARSERS:
-        schemes = " or ".join(f"{name}://" for name in _MODEM_TARGET_PARSERS)
-        raise InputError(f"{text!r} does not start with {schemes}")
-    _MODEM_TARGET_PARSERS[scheme.lower()](target)
-    return ModemAddress(scheme.lower(), target)
+    address = ModemAddress(*_split_url(text, OPTIONS_BY_SCHEME))
+    settings = parse_modem_settings(*address)
+    if address.scheme == "kiss+tcp":
+        parse_tcp_address(settings.device)
+    return address
+
+
+def _parse_text(value: object) -> str:
+    if not isinstance(value, str) or not value.strip():
+        raise InputError("expected a non-empty string")
+    return value.strip()
 
 
 def _parse_role(value: object) -> Role:
@@ -131,7 +144,13 @@ _SETTINGS = (
     _Setting("limits.state_budget_bytes", _Range(1, 2**30), "Size of all routing state.", RADIO_ROLES),
     _Setting("limits.memory_limit_mib", _Range(64, 2**20), "OS limit on process data memory.", ROUTER_ROLES),
     _Setting("limits.watchdog_timeout_s", _Range(0.5, 3600.0), "A stall of this length ends the process."),
+    _Setting("position.gpsd", parse_tcp_address, 'gpsd, usually "127.0.0.1:2947".', ENDPOINT_ROLES),
+    _Setting(
+        "position.report_to", _parse_text, "Call sign or address that gets position reports.", ENDPOINT_ROLES
+    ),
+    _Setting("position.report_interval_s", _Range(1.0, 86400.0), "Time between reports.", ENDPOINT_ROLES),
 )
+_PREREQUISITE_KEYS = {"position.report_to": "position.gpsd"}
 
 
 def _flatten_document(document: dict[str, Any]) -> Iterator[tuple[str, Any]]:
@@ -170,6 +189,9 @@ def parse_config(text: str) -> NodeConfig:
             raise InputError(f"{key} does not apply to role {role.name.lower()!r}")
         if key not in document and role in setting.roles and setting.is_required:
             raise InputError(f"{key} is required for role {role.name.lower()!r}")
+    for key, prerequisite_key in _PREREQUISITE_KEYS.items():
+        if key in document and prerequisite_key not in document:
+            raise InputError(f"{key} requires {prerequisite_key}")
     radio = RadioParameters(**{name: values.pop(name) for name in _RADIO_FIELD_NAMES & values.keys()})
     return NodeConfig(radio=radio, **values)
 
@@ -190,9 +212,12 @@ def format_config(config: NodeConfig) -> str:
     for setting in _SETTINGS:
         table, _, name = setting.key.rpartition(".")
         value = getattr(config.radio if name in _RADIO_FIELD_NAMES else config, name)
-        if config.role not in setting.roles or value is None:
+        if config.role not in setting.roles:
             continue
         if table and f"[{table}]" not in lines:
             lines += "", f"[{table}]"
-        lines += f"# {setting.comment}", f"{name} = {_format_value(value)}"
+        lines += (
+            f"# {setting.comment}",
+            f'# {name} = ""' if value is None else f"{name} = {_format_value(value)}",
+        )
     return "\n".join(lines) + "\n"

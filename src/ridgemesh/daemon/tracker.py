@@ -1,0 +1,108 @@
+"""Position fixes from gpsd, reported to one recipient at an interval."""
+
+import json
+import logging
+import math
+import time
+from collections.abc import Callable
+from contextlib import closing
+from dataclasses import asdict
+from datetime import datetime
+from typing import NamedTuple
+
+from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.daemon.reconnect import Reconnector, open_tcp_streams
+from ridgemesh.daemon.schema import SendRequest
+from ridgemesh.messaging.model import Location
+from ridgemesh.node.config import TcpAddress
+
+LINE_BYTES_MAX = 65_536
+
+_WATCH_COMMAND = b'?WATCH={"enable":true,"json":true};\n'
+_MODE_2D = 2
+_MODE_3D = 3
+
+_logger = logging.getLogger(__name__)
+
+
+class Fix(NamedTuple):
+    location: Location
+    time_s: float  # Unix time, by the receiver's clock.
+
+
+def parse_fix(line: bytes) -> Fix | None:
+    """Return the fix in a gpsd report, or None if it has no valid position with a time."""
+    try:
+        report = json.loads(line)
+        # Some receivers claim a fix at 0, 0 before they have one.
+        if report["class"] != "TPV" or report["mode"] < _MODE_2D or report["lat"] == report["lon"] == 0:
+            return None
+        altitude_m = report.get("altMSL", report.get("alt", 0)) if report["mode"] == _MODE_3D else 0
+        accuracy_m = report.get("eph", math.hypot(report.get("epx", 0), report.get("epy", 0)))
+        location = Location(report["lat"], report["lon"], altitude_m, math.ceil(accuracy_m))
+        return Fix(location, datetime.fromisoformat(report["time"]).timestamp())
+    except (KeyError, TypeError, ValueError, OverflowError, RecursionError):
+        return None
+
+
+class PositionTracker:
+    """Keeps the latest `fix`, and sends a new one to `recipient` at most once every `interval_s`."""
+
+    def __init__(
+        self,
+        address: TcpAddress,
+        recipient: str | None,
+        interval_s: float,
+        send_message: Callable[[SendRequest], object],
+    ) -> None:
+        self.fix: Fix | None = None
+        self._address = address
+        self._interval_s = interval_s
+        self._recipient = recipient
+        self._send_message = send_message
+        self._connection = Reconnector(f"gpsd {address}")
+        self._fix_received_s = self._report_due_s = -math.inf
+        self._report_count = 0
+        self._report_error: str | None = None
+
+    async def maintain_connection(self) -> None:
+        await self._connection.run_forever(self._serve_connection)
+
+    def get_status(self) -> dict[str, object]:
+        return self._connection.get_status() | {
+            "fix_age_s": round(time.monotonic() - self._fix_received_s, 1) if self.fix else None,
+            "report_count": self._report_count,
+            "report_error": self._report_error,
+        }
+
+    async def _serve_connection(self) -> None:
+        reader, writer = await open_tcp_streams(self._address, LINE_BYTES_MAX)
+        with closing(writer):
+            writer.write(_WATCH_COMMAND)
+            self._connection.mark_connected()
+            while not reader.at_eof():
+                try:
+                    fix = parse_fix(await reader.readline())
+                except ValueError as error:
+                    raise OSError(f"a report exceeds {LINE_BYTES_MAX} bytes") from error
+                if fix is not None:
+                    self._handle_fix(fix, time.monotonic())
+
+    def _handle_fix(self, fix: Fix, now_s: float) -> None:
+        previous_fix, self.fix = self.fix, fix
+        if previous_fix is not None and previous_fix.time_s == fix.time_s:
+            return
+        self._fix_received_s = now_s
+        if self._recipient is None or now_s < self._report_due_s:
+            return
+        self._report_due_s = now_s + self._interval_s
+        try:
+            self._send_message(
+                SendRequest(to=self._recipient, location=asdict(fix.location), fix_time_s=fix.time_s)
+            )
+        except (InputError, StorageError) as error:
+            self._report_error = str(error)
+            _logger.error("cannot report the position: %s", error)
+        else:
+            self._report_count += 1
+            self._report_error = None

@@ -1,0 +1,61 @@
+"""Position reports from gpsd."""
+
+import json
+
+import pytest
+from support.processes import provision_member, wait_until
+
+from ridgemesh.daemon.tracker import Fix, parse_fix
+from ridgemesh.messaging.model import Location
+from ridgemesh.node.config import TcpAddress
+
+REPORT = {"class": "TPV", "mode": 3, "time": "2020-09-13T12:26:40.000Z", "lat": 46.5, "lon": 7.25}
+REPORT_TIME_S = 1_600_000_000
+
+
+def encode_report(**fields):
+    return (
+        json.dumps({name: value for name, value in (REPORT | fields).items() if value is not None}).encode()
+        + b"\n"
+    )
+
+
+def test_altitude_requires_a_3d_fix():
+    assert parse_fix(encode_report(altMSL=2140, eph=4.2)) == Fix(Location(46.5, 7.25, 2140, 5), REPORT_TIME_S)
+    assert parse_fix(encode_report(mode=2, alt=2140, epx=3, epy=4)).location == Location(46.5, 7.25, 0, 5)
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        encode_report(mode=1),
+        encode_report(lat=0, lon=0),
+        encode_report(lat=None),
+        encode_report(lat=float("nan")),
+        encode_report(time=None),
+        encode_report(**{"class": "SKY"}),
+        b"[]",
+        b"\xff",
+    ],
+)
+def test_report_without_a_position_and_time_is_no_fix(line):
+    assert parse_fix(line) is None
+
+
+def test_one_fix_is_sent_per_interval_and_an_old_fix_does_not_expire(
+    tmp_path, hub_port, create_listener, start_node
+):
+    gpsd = create_listener()
+    settings = {"gpsd": TcpAddress(*gpsd.getsockname()), "report_to": "base"}
+    _, base = start_node(provision_member(tmp_path / "base", "Base", hub_port))
+    _, sender = start_node(provision_member(tmp_path / "sender", "Air Desk", hub_port, **settings))
+    wait_until(lambda: sender.get_status()["daemon"]["gpsd"]["error"])
+    gpsd.listen()
+    for reports in encode_report(mode=1) + encode_report(), encode_report(time="2020-09-13T12:26:41Z"), b"":
+        with gpsd.accept()[0] as connection:
+            assert connection.recv(100).startswith(b"?WATCH=")
+            connection.sendall(reports)
+
+    (message,) = wait_until(base.list_inbox)
+    assert (message["location"]["lat"], message["created_at_s"]) == (46.5, REPORT_TIME_S)
+    wait_until(lambda: [message["status"] for message in sender.list_outbox()] == ["delivered"])

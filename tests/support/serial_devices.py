@@ -1,0 +1,68 @@
+"""Stand-ins for serial modems, on pseudo-terminals."""
+
+import os
+import select
+import threading
+import tty
+
+from ridgemesh.daemon.kiss import KissDecoder, encode_kiss_frame
+
+
+class SerialTnc:
+    """A KISS device that is plugged in at `path` inside its context. It passes data frames to `peer`."""
+
+    def __init__(self, path):
+        self.path = path
+        self.peer = None
+        self.commands = []
+        self._is_plugged = False
+        self._lock = threading.Lock()
+
+    def __enter__(self):
+        self.commands = []
+        self._controller, self._terminal = os.openpty()
+        tty.setraw(self._terminal)
+        self.path.symlink_to(os.ttyname(self._terminal))
+        self._is_plugged = True
+        self._thread = threading.Thread(target=self._read_commands, daemon=True)
+        self._thread.start()
+        return self
+
+    def __exit__(self, *exception):
+        with self._lock:
+            self._is_plugged = False
+        self._thread.join()
+        self.path.unlink()
+        os.close(self._controller)
+        os.close(self._terminal)
+
+    def send_to_host(self, command, payload):
+        with self._lock:
+            if self._is_plugged:
+                os.write(self._controller, encode_kiss_frame(command, payload))
+
+    def handle_command(self, command, payload):
+        if command == 0 and self.peer:
+            self.peer.send_to_host(0, payload)
+
+    def _read_commands(self):
+        decoder = KissDecoder(508)
+        while self._is_plugged:
+            if select.select([self._controller], [], [], 0.05)[0]:
+                for command, payload in decoder.decode_frames(os.read(self._controller, 4096)):
+                    self.commands.append((command, payload))
+                    self.handle_command(command, payload)
+
+
+class RNode(SerialTnc):
+    """Echoes each setting, unless `responses` has another answer to its command."""
+
+    def __init__(self, path, responses=()):
+        super().__init__(path)
+        self.responses = {0x08: b"\x46", 0x50: bytes([1, 80]), **dict(responses)}
+
+    def handle_command(self, command, payload):
+        if command:
+            self.send_to_host(command, self.responses.get(command, payload))
+        else:
+            super().handle_command(command, payload)
