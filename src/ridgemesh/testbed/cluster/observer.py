@@ -62,28 +62,29 @@ class EndpointObserver:
         self._merger = EventMerger(record_event)
         self._loop = asyncio.get_running_loop()
         self._stop_requested = threading.Event()
-        self._thread = threading.Thread(target=self._follow_events, daemon=True)
 
-    async def start_observing(self) -> None:
-        # Starting a thread blocks the loop briefly. Waiting for each node's boot spreads that cost.
-        while not self._client.is_running():
+    async def observe_events(self) -> None:
+        # A thread lives only as long as its stream. Hundreds of threads polling for stopped nodes would
+        # starve the event loop of the interpreter lock.
+        while not self._stop_requested.is_set():
+            if self._client.is_running():
+                stream_ended = asyncio.Event()
+                threading.Thread(target=self._read_stream, args=[stream_ended], daemon=True).start()
+                await stream_ended.wait()
             await asyncio.sleep(POLL_INTERVAL_S)
-        if self._thread.ident is None:
-            self._thread.start()
 
     def stop_observing(self) -> None:
-        """Let the thread end with the node's current stream."""
+        """Ignore further events. The thread ends with the node's current stream."""
         self._stop_requested.set()
 
-    def _follow_events(self) -> None:
-        while not self._stop_requested.is_set():
-            with suppress(InputError, StorageError), self._client.open_event_stream() as events:
-                self._call_in_loop(
-                    self._merger.merge_listing, self._client.list_inbox(), self._client.list_outbox()
-                )
-                for event in events:
-                    self._call_in_loop(self._merger.merge_streamed_event, event)
-            self._stop_requested.wait(POLL_INTERVAL_S)
+    def _read_stream(self, stream_ended: asyncio.Event) -> None:
+        with suppress(InputError, StorageError), self._client.open_event_stream() as events:
+            self._call_in_loop(
+                self._merger.merge_listing, self._client.list_inbox(), self._client.list_outbox()
+            )
+            for event in events:
+                self._call_in_loop(self._merger.merge_streamed_event, event)
+        self._call_in_loop(stream_ended.set)
 
     def _call_in_loop(self, callback: Callable[..., None], *arguments: object) -> None:
         if not self._stop_requested.is_set():

@@ -108,6 +108,8 @@ class Cluster:
             await self._provision_node(name, resources)
         for process in self._distinct_processes:
             self._create_task(process.supervise_process())
+        for observer in self._observers.values():
+            self._create_task(observer.observe_events())
         self._create_task(self._monitor_memory())
         self.runner.start_run()
         self.runner.recorder.utc_origin_s = time.time()
@@ -155,8 +157,6 @@ class Cluster:
         if server := self._modem_servers.get(name):
             server.modem.power_on(server)
         self._queue_operation(name, self.processes[name].start_process)
-        if observer := self._observers.get(name):
-            self._create_task(observer.start_observing())
 
     def stop_node(self, name: str) -> None:
         async def kill_node() -> None:

@@ -1,0 +1,37 @@
+# Running 660 nodes on one machine
+
+Figures are from real processes on a shared 32-core AMD EPYC virtual machine at a load average of about 20.
+
+## Memory
+
+A node may use 30 MB of proportional set size (PSS).
+
+| Option | PSS of a node |
+| --- | --- |
+| A new interpreter per node | 20.5-21.5 MB (41 MB resident) |
+| Fork from a parent that has imported the daemon | median 11.1 MB, highest 11.3 MB |
+| The same without `gc.freeze()`, 70 nodes for 50 s | median 11.1 MB, highest 11.6 MB |
+
+The cluster forks. `gc.freeze()` was expected to matter and gained almost nothing in that short run; it stays as a
+guard against later full collections, which were not measured. The parent also gives reliable clean-up: it kills its
+children when its standard input closes, however the orchestrator ended.
+
+## Observing events
+
+Each endpoint's event stream is read by the blocking API client in a thread.
+
+- First version: each thread also polled for its node's return, five times a second. With 720 nodes stopped, the
+  threads starved the event loop of the interpreter lock. The final audit covered about 50 nodes in 100 s.
+- Now the event loop polls, and a thread lives only as long as its stream. A 15 s scenario of 720 outsiders takes 23 s
+  from start to report.
+
+## Watchdog
+
+With a 1 s timeout, measured from process start:
+
+| Detector | Loop blocked in `sleep` | Native loop holding the interpreter lock |
+| --- | --- | --- |
+| A thread that counts unanswered heartbeats | ended after 2.1 s | still running after 10 s |
+| The thread and a kernel CPU-time timer | ended after 2.2 s | ended after 2.1 s |
+
+Both are used. A wall-clock alarm was not tried, because it would end every process that resumes from a pause.
