@@ -32,6 +32,13 @@ violation when a peer gateway exists.
 The report counts exempt replies by cause, so that an exemption cannot hide a trend: of those 11,283 replies,
 98.4% were forwarded. The gateway's drop counters were rejected as evidence because a broken gateway writes them.
 
+Per-neighbor backoff (aa26f57) then came in, and 48 of 480 new schedules were flagged. In the five examined, the
+gateway had a backlog and, in four, counted no drop: the reply was admitted but not transmitted within 120 s,
+while the gateway sent too little to count as congested. Exempting any retransmission to the same next hop hid one of the
+deliberately broken gateways, so `link_backoff` requires one in the second half of the 120 s. With it, none of
+the 480 is flagged, but only 93.7% of their 23,046 replies were forwarded. That fall is a cost in the radio layer
+that remains to be fixed.
+
 ## P3
 
 The arena's size is the node's own claim, so the simulator also walks the node's object graph. In about 60

@@ -6,7 +6,7 @@ from contextlib import suppress
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.radio.frame import extract_packets, parse_frame
+from ridgemesh.radio.frame import parse_frame
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import (
     FragmentCollector,
@@ -94,7 +94,8 @@ class BoundaryChecker:
         gateway.replies.transmitted_bytes += len(frame)
         gateway.leaks.check_frame(frame, self._load_targets)
         try:
-            for item in extract_packets(frame):
+            for item, next_hop, _ in parse_frame(frame).hops:
+                gateway.replies.record_hop(next_hop, item.payload)
                 if packet := gateway.transmitted_fragments.add_packet(item):
                     gateway.replies.record_forwarded_content(extract_content(packet))
                     if item.payload not in gateway.received_payloads:

@@ -68,10 +68,18 @@ class ReplyChecker:
         self._contact_times_s: dict[tuple[int, int], float] = {}  # By handheld and peer.
         self._forward_times_s: dict[bytes, float] = {}  # By content.
         self._untagged_arrivals: defaultdict[int, deque[tuple[float, float]]] = defaultdict(deque)
+        self._hop_times_s: dict[tuple[int, bytes], float] = {}  # By next hop and payload.
+        self._retransmission_times_s: dict[int, float] = {}  # By next hop.
         self._replies: deque[_Reply] = deque()
 
     def record_reply_address(self, address: bytes, handheld: int) -> None:
         self._requesters[address] = handheld
+
+    def record_hop(self, next_hop: int, payload: bytes) -> None:
+        now_s = self._context.scheduler.now_s
+        if self._hop_times_s.get((next_hop, payload), -math.inf) >= now_s - REPLY_TIMEOUT_S:
+            self._retransmission_times_s[next_hop] = now_s
+        self._hop_times_s[next_hop, payload] = now_s
 
     def record_forwarded_content(self, content: bytes) -> None:
         self._forward_times_s[content] = self._context.scheduler.now_s
@@ -189,4 +197,7 @@ class ReplyChecker:
             or self.channel_airtime_s - reply.channel_airtime_s >= CONGESTED_CHANNEL_SHARE * REPLY_TIMEOUT_S
         ):
             return "congested"
+        midpoint_s = reply.received_at_s + REPLY_TIMEOUT_S / 2
+        if self._retransmission_times_s.get(route.next_hop, -math.inf) >= midpoint_s:
+            return "link_backoff"
         return "dropped"
