@@ -9,7 +9,14 @@ from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.radio.packet import PacketKind
-from ridgemesh.radio.payloads import OutboundData, PathRequest, PathResponse, Refusal, parse_payload
+from ridgemesh.radio.payloads import (
+    CompactData,
+    PathRequest,
+    PathResponse,
+    PrefixedData,
+    Refusal,
+    parse_payload,
+)
 
 
 def test_retries_are_identical_and_their_interval_is_capped(network, sender, recipient):
@@ -151,4 +158,7 @@ def test_refusal_delays_the_lookup_and_the_key_is_fetched_once(network, sender):
     sender.messenger.receive_payload(PathResponse(outsider.public_key), network.now_s)
     sender.restart_messenger()
     network.advance_time(600)
-    assert {type(parse_payload(packet)) for packet in network.list_packets(sender)} == {OutboundData}
+    assert {type(parse_payload(packet)) for packet in network.list_packets(sender)} == {
+        PrefixedData,
+        CompactData,
+    }

@@ -11,7 +11,7 @@ from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.hub import Hub
 from ridgemesh.backbone.lxmf import create_message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof, parse_packet
-from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
@@ -89,7 +89,9 @@ def backbone():
 
 
 @pytest.mark.parametrize(
-    "content", ["é" * 143 + "x", Location(46.85231, -121.76032, 2950, 8)], ids=["text", "location"]
+    "content",
+    ["é" * 126 + "x", "é" * 2048, Location(46.85231, -121.76032, 2950, 8)],
+    ids=["text", "long_text", "location"],
 )
 def test_every_endpoint_writes_to_every_other(backbone, content):
     for sender, recipient in permutations(backbone.hosts, 2):
@@ -101,11 +103,6 @@ def test_every_endpoint_writes_to_every_other(backbone, content):
         assert outcome.kind == ("delivered" if {sender, recipient} == set(backbone.hosts[:2]) else "received")
         assert not sender.events and not recipient.events
         assert max(len(packet.encode()) for packet in sender.sent_packets) <= 500
-
-
-def test_text_too_long_for_one_packet_is_refused(backbone):
-    with pytest.raises(InputError, match="limit of 287"):
-        backbone.hosts[0].send_message(bytes(16), "x" * 288)
 
 
 def test_forged_message_is_dropped_and_repeated_copies_get_one_proof(backbone):

@@ -1,7 +1,7 @@
 """Reticulum links without I/O: encrypted sessions that carry LXMF's direct delivery.
 
     initiator: open_link    -> PENDING --link proof--> ACTIVE --> CLOSED
-    responder: accept_link  -> PENDING --RTT packet--> ACTIVE --> CLOSED
+    responder: accept_link  -> PENDING --first token-> ACTIVE --> CLOSED
 
 A link retransmits nothing, and proves a packet only when its owner calls `prove_packet`.
 """
@@ -168,8 +168,6 @@ class Link:
             self._activate_link(derive_token_key(secret, self.link_id, mode), mode, now_s)
             self._send_encrypted(Context.LINK_RTT, pack_value(float(now_s - self._created_at_s)))
             return LinkNotice.ESTABLISHED
-        if packet.context != Context.LINK_RTT:
-            return None
         # A request without signalling does not state its mode, so the first token decides.
         for mode in TokenMode:
             token_key = derive_token_key(self._secret, self.link_id, mode)
@@ -178,7 +176,9 @@ class Link:
             except MalformedPacketError:
                 continue
             self._activate_link(token_key, mode, now_s)
-            return LinkNotice.ESTABLISHED
+            if packet.context == Context.LINK_RTT:
+                return LinkNotice.ESTABLISHED
+            return self._receive_active_packet(packet)  # The radio lost or delayed the RTT packet.
         return None
 
     def _activate_link(self, token_key: bytes, mode: TokenMode, now_s: float) -> None:

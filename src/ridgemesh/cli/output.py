@@ -39,6 +39,8 @@ def format_content(message: MessageRecord) -> str:
 
 def _format_message(message: MessageRecord, preposition: str, address: str, detail: str) -> str:
     peer = escape_text(message["call_sign"] or address)
+    if display_name := message.get("display_name"):
+        peer += f" (outsider {escape_text(display_name)})"
     priority = "  EMERGENCY" if message["is_emergency"] else ""
     heading = f"{format_time(message['created_at_s'])}  {preposition} {peer}{priority}  {detail}"
     return f"{heading}\n  {format_content(message)}"

@@ -46,6 +46,7 @@ def parse_location(text: str) -> dict[str, float]:
 @node_option
 @click.option("--location", metavar="LAT,LON[,ALTITUDE_M[,ACCURACY_M]]", help="Send a location report.")
 @click.option("--emergency", "is_emergency", is_flag=True, help="Send ahead of ordinary traffic.")
+@click.option("--direct", "is_direct", is_flag=True, help="Use a link to an outsider, at more airtime.")
 @click.option(
     "--expiry",
     "expiry_s",
@@ -70,6 +71,7 @@ def command(
     directory: Path,
     location: str | None,
     is_emergency: bool,
+    is_direct: bool,
     expiry_s: float,
     should_wait: bool,
     timeout_s: float | None,
@@ -87,7 +89,7 @@ def command(
     """
     if bool(words) == (location is not None):
         raise InputError("give either TEXT or --location")
-    request = SendRequest(to=recipient, expiry_s=expiry_s, is_emergency=is_emergency)
+    request = SendRequest(to=recipient, expiry_s=expiry_s, is_emergency=is_emergency, is_direct=is_direct)
     if location is None:
         request["text"] = " ".join(words)
     else:

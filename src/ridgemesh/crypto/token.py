@@ -16,7 +16,10 @@ from ridgemesh.crypto.identity import KEY_BYTES, Identity, compute_identity_hash
 
 BLOCK_BYTES = 16
 MAC_BYTES = 32
-TOKEN_BYTES_MIN = 2 * BLOCK_BYTES + MAC_BYTES
+
+_TRUNCATED_MAC_BYTES = 8
+_COMPACT_NONCE_BYTES = 2
+_COMPACT_IV_PREFIX = bytes(BLOCK_BYTES - _COMPACT_NONCE_BYTES)
 
 
 class TokenMode(IntEnum):
@@ -32,7 +35,10 @@ def derive_token_key(secret: bytes, salt: bytes, mode: TokenMode) -> bytes:
 
 
 def encrypt_token(key: bytes, plaintext: bytes, random: Random) -> bytes:
-    initialization_vector = random.randbytes(BLOCK_BYTES)
+    return _encrypt_with_iv(key, plaintext, random.randbytes(BLOCK_BYTES))
+
+
+def _encrypt_with_iv(key: bytes, plaintext: bytes, initialization_vector: bytes) -> bytes:
     padder = PKCS7(8 * BLOCK_BYTES).padder()
     encryptor = _create_cipher(key, initialization_vector).encryptor()
     ciphertext = encryptor.update(padder.update(plaintext) + padder.finalize()) + encryptor.finalize()
@@ -57,24 +63,81 @@ def encrypt_to_identity(
 ) -> bytes:
     """Return the body of a single DATA packet for the 64-byte `public_key` or its announced `ratchet`."""
     ephemeral_key = X25519PrivateKey.from_private_bytes(random.randbytes(KEY_BYTES))
-    secret = exchange_keys(ephemeral_key, ratchet or public_key)
-    key = derive_token_key(secret, compute_identity_hash(public_key), mode)
-    return ephemeral_key.public_key().public_bytes_raw() + encrypt_token(key, plaintext, random)
+    key = _derive_sender_key(ephemeral_key, public_key, mode, ratchet)
+    header = ephemeral_key.public_key().public_bytes_raw()
+    return header + _encrypt_with_iv(key, plaintext, _derive_iv(header))
+
+
+def has_derived_iv(body: bytes) -> bool:
+    """Return whether `body` has the IV that `encrypt_to_identity` derives from the ephemeral key."""
+    return body.startswith(_derive_iv(body[:KEY_BYTES]), KEY_BYTES)
+
+
+def encrypt_compact(
+    sender: Identity,
+    public_key: bytes,
+    plaintext: bytes,
+    mode: TokenMode,
+    random: Random,
+    ratchet: bytes | None,
+) -> bytes:
+    """Encrypt a signed LXMF `plaintext` with the key of `sender` instead of an ephemeral key.
+
+    The result omits that key and the constant part of the IV; `expand_compact_body` restores them. The
+    nonce only makes attempts differ. A repeated IV is safe: the first plaintext block is the sender's
+    address, and the second is part of the signature, an unpredictable IV for the remaining blocks.
+    """
+    key = _derive_sender_key(sender.exchange_key, public_key, mode, ratchet)
+    initialization_vector = _COMPACT_IV_PREFIX + random.randbytes(_COMPACT_NONCE_BYTES)
+    return _encrypt_with_iv(key, plaintext, initialization_vector).removeprefix(_COMPACT_IV_PREFIX)
+
+
+def expand_compact_body(sender_public_key: bytes, compact_body: bytes) -> bytes:
+    return sender_public_key[:KEY_BYTES] + _COMPACT_IV_PREFIX + compact_body
+
+
+def truncate_mac(body: bytes) -> bytes:
+    """Shorten the MAC of a single DATA packet. Only its recipient can undo this, with `restore_mac`."""
+    return body[: _TRUNCATED_MAC_BYTES - MAC_BYTES]
+
+
+def restore_mac(identity: Identity, truncated_body: bytes) -> bytes:
+    """Verify the result of `truncate_mac` and return the original body, or raise `MalformedPacketError`."""
+    key, _ = _find_token_key(identity, truncated_body, _TRUNCATED_MAC_BYTES, ())
+    content = truncated_body[:-_TRUNCATED_MAC_BYTES]
+    return content + _compute_mac(key, content[KEY_BYTES:])
 
 
 def decrypt_with_identity(
     identity: Identity, body: bytes, ratchet_keys: Iterable[X25519PrivateKey] = ()
 ) -> tuple[bytes, TokenMode]:
     """Return the plaintext of a single DATA packet and its sender's mode, or raise `MalformedPacketError`."""
+    key, mode = _find_token_key(identity, body, MAC_BYTES, ratchet_keys)
+    return decrypt_token(key, body[KEY_BYTES:]), mode
+
+
+def _find_token_key(
+    identity: Identity, body: bytes, mac_bytes: int, ratchet_keys: Iterable[X25519PrivateKey]
+) -> tuple[bytes, TokenMode]:
     salt = compute_identity_hash(identity.public_key)
-    token = body[KEY_BYTES:]
     for private_key in (*ratchet_keys, identity.exchange_key):
         secret = exchange_keys(private_key, body)
         for mode in TokenMode:
             key = derive_token_key(secret, salt, mode)
-            if _verify_mac(key, token):
-                return decrypt_token(key, token), mode
+            if _verify_mac(key, body[KEY_BYTES:], mac_bytes):
+                return key, mode
     raise MalformedPacketError(f"body of {len(body)} bytes is not encrypted to {identity.address.hex()}")
+
+
+def _derive_sender_key(
+    private_key: X25519PrivateKey, public_key: bytes, mode: TokenMode, ratchet: bytes | None
+) -> bytes:
+    secret = exchange_keys(private_key, ratchet or public_key)
+    return derive_token_key(secret, compute_identity_hash(public_key), mode)
+
+
+def _derive_iv(ephemeral_public_key: bytes) -> bytes:
+    return hmac.digest(b"ridgemesh token iv", ephemeral_public_key, "sha256")[:BLOCK_BYTES]
 
 
 def _create_cipher(key: bytes, initialization_vector: bytes) -> Cipher[modes.CBC]:
@@ -85,7 +148,7 @@ def _compute_mac(key: bytes, data: bytes) -> bytes:
     return hmac.digest(key[: len(key) // 2], data, "sha256")
 
 
-def _verify_mac(key: bytes, token: bytes) -> bool:
-    return len(token) >= TOKEN_BYTES_MIN and hmac.compare_digest(
-        token[-MAC_BYTES:], _compute_mac(key, token[:-MAC_BYTES])
+def _verify_mac(key: bytes, token: bytes, mac_bytes: int = MAC_BYTES) -> bool:
+    return len(token) >= 2 * BLOCK_BYTES + mac_bytes and hmac.compare_digest(
+        token[-mac_bytes:], _compute_mac(key, token[:-mac_bytes])[:mac_bytes]
     )

@@ -24,6 +24,7 @@ _SEND_FIELD_TYPES: dict[str, tuple[str, tuple[type, ...]]] = {
     "fix_time_s": ("a number", (int, float)),
     "expiry_s": ("a number", (int, float)),
     "is_emergency": ("true or false", (bool,)),
+    "is_direct": ("true or false", (bool,)),
     "idempotency_key": ("a string", (str,)),
 }
 
@@ -159,7 +160,10 @@ class Mailbox:
         return self.format_outbox_message(message)
 
     def format_inbox_message(self, message: InboxMessage) -> InboxRecord:
-        return create_inbox_record(message, self._find_member(message.sender))
+        record = create_inbox_record(message, self._find_member(message.sender))
+        if (peer := self.store.get_peer(message.sender)) and peer.display_name:
+            record["display_name"] = peer.display_name
+        return record
 
     def format_outbox_message(self, message: OutboxMessage) -> OutboxRecord:
         pending_reason = self._messenger.get_pending_reason(message.message_id)

@@ -16,6 +16,7 @@ class SendRequest(TypedDict):
     fix_time_s: NotRequired[float]
     expiry_s: NotRequired[float]
     is_emergency: NotRequired[bool]
+    is_direct: NotRequired[bool]
     idempotency_key: NotRequired[str]
 
 
@@ -23,6 +24,7 @@ class MessageRecord(TypedDict):
     row_id: int
     message_id: str
     call_sign: str | None
+    display_name: NotRequired[str]  # What an outside sender announced; anyone can choose any name.
     text: NotRequired[str]
     location: NotRequired[dict[str, float]]
     created_at_s: float

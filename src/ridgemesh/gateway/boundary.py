@@ -29,6 +29,7 @@ from ridgemesh.gateway.peers import PeerChannel, PeerMessage, parse_radio_packet
 from ridgemesh.gateway.replication import Replicator
 from ridgemesh.gateway.table import BUCKET_COUNT
 from ridgemesh.gateway.whitelist import Whitelist
+from ridgemesh.radio.packet import Packet
 
 RADIO_STATE_BYTES_MIN = 11_000
 
@@ -92,7 +93,11 @@ class Boundary:
             arena, whitelist, channel, self._replicator, attachments, paths, random
         )
         self._inbound = InboundForwarder(arena, whitelist, channel, attachments, paths, radio_parameters)
-        self.receive_radio_packet = self._outbound.receive_radio_packet
+
+    def receive_radio_packet(self, packet: Packet, now_s: float) -> bool:
+        """Handle an authenticated packet. Return False if the radio must not acknowledge it."""
+        self._inbound.retries.observe_outbound_packet(packet)
+        return self._outbound.receive_radio_packet(packet, now_s)
 
     def attach_radio(self, radio: RadioPort, now_s: float) -> None:
         self._attachments.radio = radio
@@ -255,7 +260,9 @@ class Boundary:
         elif message_type == PeerMessage.FORWARD_INBOUND:
             return self._inbound.receive_forwarded_packet(parse_radio_packet(content), now_s)
         elif message_type == PeerMessage.FORWARD_OUTBOUND:
-            self._outbound.receive_forwarded_packet(parse_radio_packet(content), now_s)
+            packet = parse_radio_packet(content)
+            self._inbound.retries.observe_outbound_packet(packet)
+            self._outbound.receive_forwarded_packet(packet, now_s)
         else:
             self._receive_handheld_message(peer, message_type, content, now_s)
         return Verdict.ADMITTED

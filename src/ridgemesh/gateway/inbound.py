@@ -1,6 +1,7 @@
 """Backbone to radio: judges the packets that passed the filter. Being whitelisted is not being trusted."""
 
 from ridgemesh.backbone.announce import parse_announce
+from ridgemesh.backbone.link import KEEPALIVE_REQUEST, KEEPALIVE_RESPONSE
 from ridgemesh.backbone.member_packet import CONTROL_SOURCE
 from ridgemesh.backbone.packet import (
     HASH_BYTES,
@@ -13,16 +14,19 @@ from ridgemesh.backbone.packet import (
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.identity import ADDRESS_BYTES, SIGNATURE_BYTES
+from ridgemesh.crypto.token import has_derived_iv, truncate_mac
 from ridgemesh.gateway.attachments import Attachments
 from ridgemesh.gateway.entries import EntryKind, LocalEntry, ReplyEntry
 from ridgemesh.gateway.filter import Verdict
 from ridgemesh.gateway.limiter import SLOT_BYTES, Limit, RateLimiter
-from ridgemesh.gateway.outbound import KEEPALIVE_REQUEST, create_link_packet, list_requester_keys
-from ridgemesh.gateway.paths import PathKeeper
+from ridgemesh.gateway.outbound import list_requester_keys
+from ridgemesh.gateway.paths import ANNOUNCE_HOP_COUNT, PathKeeper
 from ridgemesh.gateway.peers import PeerChannel
+from ridgemesh.gateway.retries import TOKEN_BODY_SIZES, RetryDetector
 from ridgemesh.gateway.whitelist import Whitelist
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.translation import create_link_packet, create_link_payload, create_path_announce
 
 # An untagged packet needs airtime from a limit for its handheld and from a pool for the whole gateway.
 # Junk can exhaust only the open pool; the reserved pool is for what the radio side asked for.
@@ -35,7 +39,7 @@ _REPLY_LIMIT = Limit(b"reply", 0.03, 20)
 _LIMIT_SLOT_COUNT = 20
 
 _FRAME_OVERHEAD_BYTES = 16
-_TOKEN_BODY_SIZES = range(96, 497, 16)  # An ephemeral key and a token of whole blocks.
+_LINK_ACCEPT_BYTES = 116
 _LINK_REQUEST_SIZES = (64, 67)
 _LINK_BODY_BYTES_MAX = 496
 _LINK_CONTEXTS = (
@@ -46,7 +50,6 @@ _LINK_CONTEXTS = (
     Context.LINK_RTT,
     Context.LINK_PROOF,
 )
-_KEEPALIVE_RESPONSE = b"\xfe"
 _CLOSED_LINK_TICKS = 2
 
 
@@ -69,6 +72,7 @@ class InboundForwarder:
         self._radio_parameters = radio_parameters
         self._pools = RateLimiter(arena, "airtime_pools", 2)
         self._limits = RateLimiter(arena, "airtime_limits", _LIMIT_SLOT_COUNT - 2)
+        self.retries = RetryDetector(self._limits)
 
     def receive_packet(self, packet: BackbonePacket, now_s: float) -> Verdict:
         """Handle a packet that is not for the gateway's own address. May raise `MalformedPacketError`."""
@@ -110,7 +114,11 @@ class InboundForwarder:
             return Verdict.UNSOLICITED
         if not self._channel.acquire_work(packet.destination, now_s):
             return Verdict.RATE_LIMITED
-        response = payloads.PathResponse(parse_announce(packet).public_key)
+        announce = parse_announce(packet)
+        has_attributes = (announce.ratchet or announce.app_data) and len(packet.body) <= PAYLOAD_BYTES_MAX
+        response = (
+            create_path_announce(packet) if has_attributes else payloads.PathResponse(announce.public_key)
+        )
         verdict = Verdict.RADIO_UNAVAILABLE
         for key, entry in requesters:
             if self._send_payload(entry.handheld, response, None, now_s) is Verdict.ADMITTED:
@@ -141,21 +149,17 @@ class InboundForwarder:
                 and not entry.is_initiator
                 and self._channel.acquire_work(link_id, now_s)
             ):
-                response = create_link_packet(
-                    PacketType.DATA, link_id, packet.context, _KEEPALIVE_RESPONSE, False
-                )
-                self._channel.session.send_packet(response)
+                response = payloads.LinkData(link_id, Context.KEEPALIVE, KEEPALIVE_RESPONSE)
+                self._channel.session.send_packet(create_link_packet(response, link_id, ANNOUNCE_HOP_COUNT))
             return Verdict.ADMITTED
         if packet.context not in _LINK_CONTEXTS or len(packet.body) > _LINK_BODY_BYTES_MAX:
             return Verdict.MALFORMED
-        payload_type = payloads.LinkProof if packet.packet_type == PacketType.PROOF else payloads.LinkData
-        payload = payload_type(link_id[: payloads.PREFIX_BYTES], packet.context, packet.body)
         limits = (_REPLY_LIMIT, _RESERVED_POOL) if entry.is_initiator else (_ACCEPTED_LINK_LIMIT, _OPEN_POOL)
         if packet.context == Context.LINK_CLOSE:
             # Only the handheld can authenticate a close, so the entry is shortened and not deleted.
             entry.lifetime_ticks = min(entry.lifetime_ticks, _CLOSED_LINK_TICKS)
             self._whitelist.update_entry(EntryKind.LINK, link_id, entry, now_s)
-        return self._send_payload(entry.handheld, payload, limits, now_s)
+        return self._send_payload(entry.handheld, create_link_payload(packet), limits, now_s)
 
     def _receive_for_handheld(self, packet: BackbonePacket, entry: LocalEntry, now_s: float) -> Verdict:
         is_data = packet.packet_type == PacketType.DATA
@@ -186,17 +190,25 @@ class InboundForwarder:
     def _receive_untagged(self, packet: BackbonePacket, entry: LocalEntry, now_s: float) -> Verdict:
         is_data = packet.packet_type == PacketType.DATA
         if packet.context != Context.NONE or len(packet.body) not in (
-            _TOKEN_BODY_SIZES if is_data else _LINK_REQUEST_SIZES
+            TOKEN_BODY_SIZES if is_data else _LINK_REQUEST_SIZES
         ):
             return Verdict.MALFORMED
         handheld = self._channel.roster.find_member(packet.destination)
         if handheld is None:
             return Verdict.UNLISTED
-        payload = payloads.InboundData(packet.body) if is_data else payloads.InboundLinkRequest(packet.body)
         limits = (
             (_CONTACT_LIMIT, _RESERVED_POOL) if entry.has_outsider_contact else (_STRANGER_LIMIT, _OPEN_POOL)
         )
-        return self._send_payload(handheld.short_address, payload, limits, now_s)
+        short_address, body = handheld.short_address, packet.body
+        if not is_data:
+            return self._send_payload(short_address, payloads.InboundLinkRequest(body), limits, now_s)
+        is_paced = has_derived_iv(body)  # A ridgemesh sender retries only after a radio-length timeout.
+        if not is_paced and self.retries.is_retry(short_address, len(body), now_s):
+            return Verdict.REPLAYED
+        verdict = self._send_payload(short_address, payloads.InboundData(truncate_mac(body)), limits, now_s)
+        if not is_paced and verdict is Verdict.ADMITTED:
+            self.retries.record_packet(short_address, len(body), now_s)
+        return verdict
 
     def _send_payload(
         self, handheld: int, payload: payloads.Payload, limits: tuple[Limit, Limit] | None, now_s: float
@@ -207,6 +219,8 @@ class InboundForwarder:
             return self._attachments.send_to_handheld(packet, self._get_local_entry(handheld), now_s)
         (limit, pool), key = limits, handheld.to_bytes(2)
         cost_s = self._radio_parameters.get_airtime_s(len(packet.payload) + _FRAME_OVERHEAD_BYTES)
+        if isinstance(payload, payloads.InboundLinkRequest):  # Even a junk request is answered.
+            cost_s += self._radio_parameters.get_airtime_s(_LINK_ACCEPT_BYTES + _FRAME_OVERHEAD_BYTES)
         if not self._limits.has_allowance(limit, key, cost_s, now_s):
             return Verdict.RATE_LIMITED
         # Half of each pool is only for handhelds with no recent use, so flooded ones cannot starve them.

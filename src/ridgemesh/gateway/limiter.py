@@ -27,9 +27,16 @@ class RateLimiter:
         for index in range(slot_count):
             self._refill_times_s[index] = -math.inf
 
+    def get_used_s(self, limit: Limit, key: bytes, now_s: float) -> float:
+        return (self._get_refill_time_s(limit, key, now_s) - now_s) * limit.share
+
+    def reset_allowance(self, limit: Limit, key: bytes) -> None:
+        if (index := self._find_slot(limit, key)) is not None:
+            self._refill_times_s[index] = -math.inf
+
     def has_allowance(self, limit: Limit, key: bytes, cost_s: float, now_s: float) -> bool:
         """Return whether `cost_s` fits. A full allowance fits any cost, so that slow radios still work."""
-        used_s = (self._get_refill_time_s(limit, key, now_s) - now_s) * limit.share
+        used_s = self.get_used_s(limit, key, now_s)
         return used_s == 0 or used_s + cost_s <= limit.burst_s
 
     def charge_cost(self, limit: Limit, key: bytes, cost_s: float, now_s: float) -> None:

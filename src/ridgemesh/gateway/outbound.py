@@ -1,22 +1,22 @@
 """Radio to backbone: the only code that creates whitelist entries from packets."""
 
+from contextlib import suppress
 from hashlib import sha256
 from random import Random
 
+from ridgemesh.backbone.link import KEEPALIVE_REQUEST
 from ridgemesh.backbone.member_packet import MemberPacket
 from ridgemesh.backbone.packet import (
     BackbonePacket,
     Context,
-    DestinationType,
     PacketType,
     compute_link_id,
-    create_path_request,
-    create_proof,
 )
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.crypto.token import expand_compact_body
 from ridgemesh.gateway.attachments import Activity, Attachments
 from ridgemesh.gateway.entries import REPLY_LIFETIME_TICKS, EntryKind, LocalEntry, ReplyEntry
 from ridgemesh.gateway.hold_queue import HoldQueue
@@ -26,11 +26,11 @@ from ridgemesh.gateway.replication import Replicator
 from ridgemesh.gateway.whitelist import Mention, MentionRefusedError, Whitelist
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.translation import create_backbone_packet, create_link_packet
 
 _MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF)
 _PATH_REQUESTER_COUNT_MAX = 4
 _PATH_REQUEST_RETRY_S = 30
-KEEPALIVE_REQUEST = b"\xff"
 
 
 def list_requester_keys(address: bytes) -> list[bytes]:
@@ -40,14 +40,6 @@ def list_requester_keys(address: bytes) -> list[bytes]:
     """
     indexes = range(1, _PATH_REQUESTER_COUNT_MAX)
     return [address, *(sha256(b"%b%c" % (address, index)).digest()[:ADDRESS_BYTES] for index in indexes)]
-
-
-def create_link_packet(
-    packet_type: PacketType, link_id: bytes, context: int, body: bytes, is_initiator: bool
-) -> BackbonePacket:
-    """A hub requires the hop count of the request from an initiator, and of the announce from a responder."""
-    hop_count = 0 if is_initiator else ANNOUNCE_HOP_COUNT
-    return BackbonePacket(packet_type, link_id, body, DestinationType.LINK, context, hop_count)
 
 
 class OutboundForwarder:
@@ -89,15 +81,14 @@ class OutboundForwarder:
 
     def release_held_packets(self, now_s: float) -> None:
         while (packet := self.hold_queue.pop_packet(self._replicator.is_replicated, now_s)) is not None:
-            self._send_packet(packet, now_s)
+            with suppress(MentionRefusedError):  # Its prefix can have become ambiguous meanwhile.
+                self._send_packet(packet, now_s)
 
     def send_keepalives(self) -> None:
         for link_id, entry in self._whitelist.iterate_replies(EntryKind.LINK):
             if entry.is_initiator:
-                keepalive = create_link_packet(
-                    PacketType.DATA, link_id, Context.KEEPALIVE, KEEPALIVE_REQUEST, True
-                )
-                self._channel.session.send_packet(keepalive)
+                keepalive = payloads.LinkData(link_id, Context.KEEPALIVE, KEEPALIVE_REQUEST)
+                self._channel.session.send_packet(create_link_packet(keepalive, link_id, 0))
 
     def _handle_packet(self, packet: Packet, is_from_peer: bool, now_s: float) -> bool:
         handheld = self._channel.roster.get_member(packet.source)
@@ -156,11 +147,25 @@ class OutboundForwarder:
     def _parse_payload(self, packet: Packet) -> payloads.Payload | Member:
         """Return the payload, or the recipient of a member's message or proof."""
         if packet.kind not in _MEMBER_KINDS and packet.destination == UPLINK_ADDRESS:
-            return payloads.parse_payload(packet)
+            return self._expand_payload(packet.source, payloads.parse_payload(packet))
         recipient = self._channel.roster.get_member(packet.destination)
         if packet.kind in _MEMBER_KINDS and recipient and recipient.role in (Role.HANDHELD, Role.COORDINATOR):
             return recipient
         raise MalformedPacketError(f"packet kind {packet.kind} has invalid destination {packet.destination}")
+
+    def _expand_payload(self, source: int, payload: payloads.Payload) -> payloads.Payload:
+        """Restore the fields that the compact forms of `OutboundData` omit."""
+        if isinstance(payload, payloads.PrefixedData):
+            rows = self._whitelist.tables[EntryKind.REMOTE].list_bucket(payload.prefix[0])
+            addresses = [address for address, _ in rows if address.startswith(payload.prefix)]
+            if len(addresses) != 1:
+                raise MentionRefusedError(payloads.RefusalReason.UNKNOWN_PREFIX, 0, payload.prefix)
+            payload = payloads.CompactData(addresses[0], payload.body)
+        if isinstance(payload, payloads.CompactData) and (sender := self._channel.roster.get_member(source)):
+            return payloads.OutboundData(
+                payload.address, expand_compact_body(sender.public_key, payload.body)
+            )
+        return payload
 
     def _is_for_path_owner(self, source: int, payload: payloads.Payload | Member) -> bool:
         """Return whether `payload` answers a packet that the hub sent to the owner of the source's path."""
@@ -218,30 +223,17 @@ class OutboundForwarder:
                 member_packet = MemberPacket(is_proof, packet.source, packet.payload, packet.is_emergency)
                 body = self._channel.codec.encode_packet(address, member_packet, now_s)
                 backbone_packet = BackbonePacket(PacketType.DATA, address, body)
-            case payloads.PathRequest(address):
-                backbone_packet = create_path_request(address, self._random)
-            case payloads.OutboundData(address, body):
-                backbone_packet = BackbonePacket(PacketType.DATA, address, body)
-            case payloads.OutboundProof(truncated_hash, signature):
-                backbone_packet = create_proof(truncated_hash, signature)
-            case payloads.OutboundLinkRequest(address, body):
-                backbone_packet = BackbonePacket(PacketType.LINK_REQUEST, address, body)
-            case payloads.LinkAccept(link_id, body):
-                backbone_packet = create_link_packet(
-                    PacketType.PROOF, link_id, Context.LINK_PROOF, body, False
-                )
-            case _:
-                assert isinstance(payload, payloads.LinkData | payloads.LinkProof)
+            case payloads.LinkData() | payloads.LinkProof():
                 link = self._whitelist.find_link(payload.link_prefix, packet.source)
                 if link is None:
                     return True
                 link_id, entry = link
-                packet_type = PacketType.DATA if isinstance(payload, payloads.LinkData) else PacketType.PROOF
-                backbone_packet = create_link_packet(
-                    packet_type, link_id, payload.context, payload.body, entry.is_initiator
-                )
+                hop_count = 0 if entry.is_initiator else ANNOUNCE_HOP_COUNT
+                backbone_packet = create_link_packet(payload, link_id, hop_count)
                 if payload.context == Context.LINK_CLOSE:
                     self._whitelist.update_entry(EntryKind.LINK, link_id, ReplyEntry(), now_s)
+            case _:
+                backbone_packet = create_backbone_packet(payload, ANNOUNCE_HOP_COUNT, self._random)
         is_sent = self._channel.session.send_packet(backbone_packet)
         self.forwarded_count += is_sent
         return is_sent

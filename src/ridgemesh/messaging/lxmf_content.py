@@ -1,16 +1,23 @@
 """Conversion between message content and LXMF messages."""
 
 from contextlib import suppress
+from random import Random
 
 from ridgemesh.backbone import lxmf
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import Identity
+from ridgemesh.messaging.lxmf_parts import create_text_messages
 from ridgemesh.messaging.model import Content, Location
 
 
-def create_lxmf_message(
-    identity: Identity, recipient: bytes, content: Content, utc_s: float, fix_time_s: float | None = None
-) -> lxmf.LxmfMessage:
+def create_lxmf_messages(
+    identity: Identity,
+    recipient: bytes,
+    content: Content,
+    utc_s: float,
+    random: Random,
+    fix_time_s: float | None,
+) -> list[lxmf.LxmfMessage]:
     if isinstance(content, Location):
         telemetry = lxmf.Telemetry(
             content.lat,
@@ -19,14 +26,12 @@ def create_lxmf_message(
             accuracy_m=content.accuracy_m,
             fix_time_s=int(fix_time_s or utc_s),
         )
-        return lxmf.create_message(identity, recipient, utc_s, b"", fields=lxmf.encode_telemetry(telemetry))
-    text = content.encode()
-    if len(text) > lxmf.OPPORTUNISTIC_CONTENT_BYTES_MAX:
-        raise InputError(
-            f"text has {len(text)} bytes, exceeding the limit of {lxmf.OPPORTUNISTIC_CONTENT_BYTES_MAX} "
-            "for a recipient outside the roster"
-        )
-    return lxmf.create_message(identity, recipient, utc_s, text)
+        return [lxmf.create_message(identity, recipient, utc_s, b"", fields=lxmf.encode_telemetry(telemetry))]
+    return create_text_messages(identity, recipient, content, utc_s, random)
+
+
+def has_attachment(message: lxmf.LxmfMessage) -> bool:
+    return any(key in message.fields for key in lxmf.ATTACHMENT_FIELDS)
 
 
 def extract_time_s(message: lxmf.LxmfMessage) -> float:
@@ -45,6 +50,6 @@ def extract_content(message: lxmf.LxmfMessage) -> Content:
                     telemetry.latitude, telemetry.longitude, telemetry.altitude_m, telemetry.accuracy_m
                 )
         lines.append(f"[position {telemetry.latitude:.5f}, {telemetry.longitude:.5f}]")
-    if any(field in message.fields for field in lxmf.ATTACHMENT_FIELDS):
+    if has_attachment(message):
         lines.append("[unsupported attachment]")
     return "\n".join(lines)

@@ -21,7 +21,7 @@ from ridgemesh.messaging.outbox import Outbox
 from ridgemesh.messaging.outsiders import OutsiderExchange
 from ridgemesh.messaging.records import CREATED_AT_S_MAX
 from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.radio.payloads import InboundData, InboundProof, PathResponse, Payload, Refusal
+from ridgemesh.radio.payloads import Payload
 
 EXPIRY_S_MAX = 366 * 86_400
 IDEMPOTENCY_KEY_BYTES_MAX = 256
@@ -58,11 +58,13 @@ class Messenger:
         *,
         expiry_s: float = DEFAULT_EXPIRY_S,
         is_emergency: bool = False,
+        is_direct: bool = False,
         idempotency_key: str | None = None,
         fix_time_s: float | None = None,
     ) -> OutboxMessage:
         """Save a message for the 16-byte address `recipient` and return it after the commit.
 
+        `is_direct` sends an LXMF message over a link; the member envelope ignores it.
         A call that repeats `idempotency_key` returns the first call's message in its current state.
         A location's `fix_time_s`, in Unix time, replaces the creation time that the recipient sees.
         Raises `InputError` for an invalid argument, and `StorageError` if the message was not saved.
@@ -79,7 +81,11 @@ class Messenger:
                 f"{fix_time_s=} requires a location, and must be between 0 and {CREATED_AT_S_MAX}"
             )
         exchange = self._get_exchange(is_lxmf)
-        encoded = exchange.encode_message(recipient, content, is_emergency, fix_time_s)
+        encoded = (
+            self._outsiders.encode_message(recipient, content, is_direct, fix_time_s)
+            if is_lxmf
+            else self._members.encode_message(recipient, content, is_emergency, fix_time_s)
+        )
         if idempotency_key is not None:
             _validate_text("idempotency_key", idempotency_key, IDEMPOTENCY_KEY_BYTES_MAX)
             if previous := self.store.find_by_idempotency_key(idempotency_key):
@@ -111,26 +117,10 @@ class Messenger:
     def receive_payload(self, payload: Payload, now_s: float) -> None:
         """Handle LXMF traffic or a gateway's answer. Other payload types are ignored."""
         with self._count_errors():
-            match payload:
-                case InboundData(body):
-                    self._outsiders.receive_data(body, now_s)
-                case InboundProof(hash_prefix, signature):
-                    self._outsiders.receive_proof(hash_prefix, signature, now_s)
-                case PathResponse(public_key):
-                    self._outsiders.receive_key(public_key, None, 0, now_s)
-                case Refusal(_, retry_after_s, prefix):
-                    self._outbox.handle_refusal(prefix, retry_after_s, now_s)
-                    self._outsiders.keys.handle_refusal(prefix, retry_after_s, now_s)
+            self._outsiders.receive_payload(payload, now_s)
 
     def is_key_requested(self, address: bytes) -> bool:
         return self._outsiders.keys.is_requested(address)
-
-    def receive_announced_key(
-        self, public_key: bytes, ratchet: bytes | None, emitted_at_s: int, now_s: float
-    ) -> None:
-        """Handle the contents of a verified announce."""
-        with self._count_errors():
-            self._outsiders.receive_key(public_key, ratchet, emitted_at_s, now_s)
 
     def get_timer(self) -> float:
         return min(self._outbox.get_timer(), self._outsiders.get_timer(), self._reply_timer_s)

@@ -50,6 +50,7 @@ class PendingReason(StrEnum):
     QUEUED = "queued"  # Behind other messages in the outbox.
     NO_ROUTE = "no_route"  # Not attached to the mesh, or no uplink.
     AWAITING_KEY = "awaiting_key"  # The recipient's public key is being looked up.
+    STAMP_COST_EXCEEDED = "stamp_cost_exceeded"  # The recipient requires more than `STAMP_COST_MAX`.
     TRANSMITTING = "transmitting"  # In the radio queue.
     AWAITING_PROOF = "awaiting_proof"
     RETRY_BACKOFF = "retry_backoff"  # An attempt timed out and the next is not due yet.

@@ -41,7 +41,8 @@ class NetworkProfile:
     reassembly_count_max: int
     unverified_count_max: int  # LXMF messages held until their senders' keys arrive.
     lookup_timeout_s: float
-    is_lookup_free: bool  # A key lookup uses no airtime.
+    link_count_max: int
+    is_radio: bool  # Lookups use airtime, and LXMF packets have their compact form.
 
 
 RADIO_PROFILE = NetworkProfile(
@@ -54,7 +55,8 @@ RADIO_PROFILE = NetworkProfile(
     reassembly_count_max=32,
     unverified_count_max=4,
     lookup_timeout_s=28,  # Radio duplicate filters suppress an identical packet for 25 s.
-    is_lookup_free=False,
+    link_count_max=16,
+    is_radio=True,
 )
 BACKBONE_PROFILE = NetworkProfile(
     window_min=12,
@@ -66,7 +68,8 @@ BACKBONE_PROFILE = NetworkProfile(
     reassembly_count_max=512,
     unverified_count_max=256,
     lookup_timeout_s=4,
-    is_lookup_free=True,
+    link_count_max=256,
+    is_radio=False,
 )
 
 

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from ridgemesh.backbone.announce import Announce, parse_app_data
 from ridgemesh.crypto.identity import compute_address, exchange_keys
 from ridgemesh.messaging.network import POLL_INTERVAL_S, MessagingContext
 from ridgemesh.messaging.store import Peer
@@ -66,22 +67,33 @@ class PeerKeys:
             if address.startswith(address_prefix) and not lookup.packet.is_emergency:
                 lookup.retry_at_s = max(lookup.retry_at_s, now_s + retry_after_s)
 
-    def save_key(self, public_key: bytes, ratchet: bytes | None, emitted_at_s: int) -> Peer | None:
+    def save_key(self, public_key: bytes, announce: Announce | None) -> Peer | None:
         """Store the answer to a lookup and return it, or return None if no lookup matches `public_key`."""
         context = self._context
         address = compute_address(public_key)
         if address not in self._lookups:
             return None
+        ratchet, emitted_at_s = (announce.ratchet, announce.emission_time_s) if announce else (None, 0)
         for exchange_key in filter(None, (public_key, ratchet)):
             exchange_keys(context.identity.exchange_key, exchange_key)  # Rejects a low-order point.
         peer = context.store.get_peer(address)
         if peer is None or emitted_at_s >= peer.emitted_at_s:
             token_mode = peer.token_mode if peer else None
-            peer = Peer(address, public_key, ratchet, emitted_at_s, context.get_utc_s(), token_mode)
+            name, stamp_cost = parse_app_data(announce.app_data if announce else b"")
+            peer = Peer(
+                address,
+                public_key,
+                ratchet,
+                emitted_at_s,
+                context.get_utc_s(),
+                token_mode,
+                name,
+                stamp_cost or 0,
+            )
             context.store.save_peer(peer)
         context.network.cancel_packet(self._lookups.pop(address).packet)
         return peer
 
-    def save_token_mode(self, peer: Peer, token_mode: int) -> None:
-        if peer.token_mode != token_mode:
+    def save_token_mode(self, peer: Peer, token_mode: int | None) -> None:
+        if token_mode not in (None, peer.token_mode):
             self._context.store.save_peer(peer._replace(token_mode=token_mode))

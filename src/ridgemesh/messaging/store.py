@@ -43,12 +43,15 @@ _MIGRATIONS = (
         ratchet BLOB,
         emitted_at_s INTEGER NOT NULL,
         fetched_at_s REAL NOT NULL,
-        token_mode INTEGER
+        token_mode INTEGER,
+        display_name TEXT,
+        stamp_cost INTEGER NOT NULL
     ) WITHOUT ROWID;
     CREATE TABLE lxmf_attempts (
         packet_hash BLOB PRIMARY KEY,
         message_id BLOB NOT NULL,
-        token_mode INTEGER NOT NULL
+        token_mode INTEGER,
+        remaining_part_count INTEGER NOT NULL
     ) WITHOUT ROWID;
     CREATE INDEX lxmf_attempts_by_message ON lxmf_attempts (message_id);
     CREATE TABLE counters (name TEXT PRIMARY KEY, value INTEGER NOT NULL) WITHOUT ROWID;
@@ -85,6 +88,8 @@ class Peer(NamedTuple):
     emitted_at_s: int
     fetched_at_s: float
     token_mode: int | None
+    display_name: str | None = None
+    stamp_cost: int = 0
 
 
 class LxmfAttempt(NamedTuple):
@@ -92,7 +97,8 @@ class LxmfAttempt(NamedTuple):
 
     packet_hash: bytes
     message_id: bytes
-    token_mode: int
+    token_mode: int | None  # None on a link, whose mode says nothing about single packets.
+    remaining_part_count: int  # Parts of a long text that follow this one.
 
 
 def open_database(path: str | PathLike[str]) -> sqlite3.Connection:

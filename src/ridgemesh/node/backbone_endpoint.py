@@ -1,9 +1,10 @@
 """A coordinator or an outsider: an endpoint with its own connection to a hub."""
 
+from collections import OrderedDict
 from typing import Any
 
-from ridgemesh.backbone.announce import parse_announce
 from ridgemesh.backbone.framing import FrameSplitter
+from ridgemesh.backbone.hub_tables import insert_bounded
 from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec, Stamp
 from ridgemesh.backbone.packet import (
     PATH_REQUEST_ADDRESS,
@@ -11,29 +12,38 @@ from ridgemesh.backbone.packet import (
     Context,
     DestinationType,
     PacketType,
-    create_path_request,
-    create_proof,
+    compute_link_id,
     parse_packet,
 )
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import SIGNATURE_BYTES
+from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.payloads import (
+    PREFIX_BYTES,
     InboundData,
+    InboundLinkRequest,
     InboundProof,
-    OutboundData,
-    OutboundProof,
-    PathRequest,
+    LinkAccept,
+    LinkData,
+    LinkProof,
     parse_payload,
+)
+from ridgemesh.radio.translation import (
+    create_backbone_packet,
+    create_link_packet,
+    create_link_payload,
+    create_path_announce,
 )
 
 PATH_RESPONSE_INTERVAL_S = 5.0
 
 _ORIGIN_SESSION_COUNT_MAX = 4096
+_LINK_ID_COUNT_MAX = 16_384
 
 
 class BackboneEndpointNode(EndpointNode):
@@ -51,6 +61,7 @@ class BackboneEndpointNode(EndpointNode):
             else None
         )
         self._highest_counters: dict[tuple[int, int], int] = {}
+        self._link_ids: OrderedDict[bytes, bytes] = OrderedDict()  # By prefix.
         self._next_path_response_s = now_s
         self.messenger = create_messenger(context, self, BACKBONE_PROFILE, now_s)
         self._session = UplinkSession(
@@ -96,7 +107,8 @@ class BackboneEndpointNode(EndpointNode):
         return self._session.is_ready
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:
-        return self._session.send_packet(self._translate_packet(packet, now_s))
+        backbone_packet = self._translate_packet(packet, now_s)
+        return backbone_packet is None or self._session.send_packet(backbone_packet)
 
     def is_queued(self, packet: Packet) -> bool:
         return False
@@ -104,7 +116,8 @@ class BackboneEndpointNode(EndpointNode):
     def cancel_packet(self, packet: Packet) -> None:
         """Do nothing: a packet is written to the connection at once."""
 
-    def _translate_packet(self, packet: Packet, now_s: float) -> BackbonePacket:
+    def _translate_packet(self, packet: Packet, now_s: float) -> BackbonePacket | None:
+        """Return the backbone form of `packet`, or None if the id of its link has been evicted."""
         if packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF):
             assert self._context.membership is not None and self._codec is not None
             recipient = self._context.membership.roster.get_member(packet.destination)
@@ -113,14 +126,15 @@ class BackboneEndpointNode(EndpointNode):
             member_packet = MemberPacket(is_proof, packet.source, packet.payload, packet.is_emergency)
             body = self._codec.encode_packet(recipient.address, member_packet, now_s)
             return BackbonePacket(PacketType.DATA, recipient.address, body)
-        match parse_payload(packet):
-            case PathRequest(address):
-                return create_path_request(address, self._context.random)
-            case OutboundData(address, body):
-                return BackbonePacket(PacketType.DATA, address, body)
-            case OutboundProof(truncated_hash, signature):
-                return create_proof(truncated_hash, signature)
-        raise AssertionError(f"packet kind {packet.kind.name} has no backbone form")
+        payload = parse_payload(packet)
+        if isinstance(payload, LinkData | LinkProof):
+            link_id = self._link_ids.get(payload.link_prefix)
+            return create_link_packet(payload, link_id, 0) if link_id else None
+        backbone_packet = create_backbone_packet(payload, 0, self._context.random)
+        if packet.kind == PacketKind.LINK:
+            link_id = payload.link_id if isinstance(payload, LinkAccept) else compute_link_id(backbone_packet)
+            insert_bounded(self._link_ids, link_id[:PREFIX_BYTES], link_id, _LINK_ID_COUNT_MAX)
+        return backbone_packet
 
     def _receive_packet(self, packet: BackbonePacket, now_s: float) -> None:
         if packet.packet_type == PacketType.ANNOUNCE:
@@ -129,6 +143,8 @@ class BackboneEndpointNode(EndpointNode):
             is_due = packet.body.startswith(self._address) and now_s >= self._next_path_response_s
             if is_due and self._session.announce_self(now_s, is_path_response=True):
                 self._next_path_response_s = now_s + PATH_RESPONSE_INTERVAL_S
+        elif packet.destination_type == DestinationType.LINK:
+            self.messenger.receive_payload(create_link_payload(packet), now_s)
         elif packet.destination_type != DestinationType.SINGLE or packet.context != Context.NONE:
             return
         elif packet.packet_type == PacketType.PROOF:
@@ -137,15 +153,14 @@ class BackboneEndpointNode(EndpointNode):
             )
         elif packet.packet_type == PacketType.DATA and packet.destination == self._address:
             self._receive_data(packet.body, now_s)
+        elif packet.destination == self._address:
+            self.messenger.receive_payload(InboundLinkRequest(packet.body), now_s)
 
     def _receive_announce(self, packet: BackbonePacket, now_s: float) -> None:
         if packet.destination == self._address:
             self._session.receive_own_announce(packet, now_s)
         elif self.messenger.is_key_requested(packet.destination):
-            announce = parse_announce(packet)
-            self.messenger.receive_announced_key(
-                announce.public_key, announce.ratchet, announce.emission_time_s, now_s
-            )
+            self.messenger.receive_payload(create_path_announce(packet), now_s)
 
     def _receive_data(self, body: bytes, now_s: float) -> None:
         codec, membership = self._codec, self._context.membership
@@ -160,7 +175,7 @@ class BackboneEndpointNode(EndpointNode):
         elif codec and (answer := codec.answer_challenge(self._address, body, now_s)):
             self._session.send_packet(BackbonePacket(PacketType.DATA, *answer))
         else:
-            self.messenger.receive_payload(InboundData(body), now_s)
+            self.messenger.receive_payload(InboundData(truncate_mac(body)), now_s)
 
     def _accept_stamp(self, stamp: Stamp) -> bool:
         """Reject a replayed packet, whose proof would carry a fresh district tag and so use airtime."""

@@ -18,6 +18,7 @@ class RefusalReason(IntEnum):
     TABLE_FULL = 0
     QUOTA_EXCEEDED = 1
     STORAGE_FAILED = 2
+    UNKNOWN_PREFIX = 3
 
 
 class AnnounceRequest(NamedTuple):
@@ -45,6 +46,17 @@ class PathResponse(NamedTuple):
     public_key: bytes
 
 
+class PathAnnounce(NamedTuple):
+    """To a handheld: a whole announce, so that a gateway cannot forge its ratchet or app_data.
+
+    `suffix` is the part of the announce body that follows the name hash.
+    """
+
+    has_ratchet: int
+    public_key: bytes
+    suffix: bytes
+
+
 class Refusal(NamedTuple):
     """To a handheld: its packet for the address or link id that starts with `prefix` was not forwarded."""
 
@@ -54,14 +66,28 @@ class Refusal(NamedTuple):
 
 
 class OutboundData(NamedTuple):
-    """From a handheld: the body of a single DATA packet (flags 0, context 0) for `address`."""
+    """From an endpoint: the body of a single DATA packet (flags 0, context 0) for `address`."""
 
     address: bytes
     body: bytes
 
 
+class CompactData(NamedTuple):
+    """From a handheld: an `OutboundData` whose `body` is the result of `encrypt_compact`."""
+
+    address: bytes
+    body: bytes
+
+
+class PrefixedData(NamedTuple):
+    """From a handheld: a `CompactData` for the only whitelisted remote address that starts with `prefix`."""
+
+    prefix: bytes
+    body: bytes
+
+
 class InboundData(NamedTuple):
-    """To a handheld: the body of a single DATA packet (flags 0, context 0) for its own address."""
+    """To a handheld: the body of a single DATA packet for its own address, after `truncate_mac`."""
 
     body: bytes
 
@@ -121,8 +147,11 @@ Payload = (
     | AnnounceReply
     | PathRequest
     | PathResponse
+    | PathAnnounce
     | Refusal
     | OutboundData
+    | CompactData
+    | PrefixedData
     | InboundData
     | OutboundProof
     | InboundProof
@@ -154,7 +183,12 @@ _LAYOUTS: dict[type[Payload], _Layout] = {
     PathRequest: _Layout(PacketKind.GATEWAY_CONTROL, True, b"\1", (_ADDRESS,)),
     PathResponse: _Layout(PacketKind.GATEWAY_CONTROL, False, b"\1", (_Field(PUBLIC_KEY_BYTES),)),
     Refusal: _Layout(PacketKind.GATEWAY_CONTROL, False, b"\2", (_UINT8, _UINT16, _PREFIX)),
-    OutboundData: _Layout(PacketKind.OUTSIDER_DATA, True, b"", (_ADDRESS, _BODY)),
+    PathAnnounce: _Layout(
+        PacketKind.GATEWAY_CONTROL, False, b"\x10", (_UINT8, _Field(PUBLIC_KEY_BYTES), _BODY)
+    ),
+    OutboundData: _Layout(PacketKind.OUTSIDER_DATA, True, b"\0", (_ADDRESS, _BODY)),
+    CompactData: _Layout(PacketKind.OUTSIDER_DATA, True, b"\1", (_ADDRESS, _BODY)),
+    PrefixedData: _Layout(PacketKind.OUTSIDER_DATA, True, b"\2", (_PREFIX, _BODY)),
     InboundData: _Layout(PacketKind.OUTSIDER_DATA, False, b"", (_BODY,)),
     OutboundProof: _Layout(PacketKind.OUTSIDER_PROOF, True, b"", (_ADDRESS, _SIGNATURE)),
     InboundProof: _Layout(PacketKind.OUTSIDER_PROOF, False, b"", (_PREFIX, _SIGNATURE)),

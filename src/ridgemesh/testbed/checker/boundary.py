@@ -7,12 +7,14 @@ from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.frame import parse_frame
+from ridgemesh.radio.payloads import PathAnnounce
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import (
     FragmentCollector,
+    decode_payload,
     extract_content,
-    find_reply_address,
     list_local_addresses,
+    list_reply_addresses,
 )
 from ridgemesh.testbed.checker.leaks import LeakChecker
 from ridgemesh.testbed.checker.replies import ReplyChecker, Route
@@ -77,10 +79,11 @@ class BoundaryChecker:
                 if hop.next_hop == self._context.district.short_addresses[name]:
                     route = Route(name, frame.sender, self._context.scheduler.now_s)
                     self._routes.update(dict.fromkeys(local_addresses, route))
-                packet = gateway.received_fragments.add_packet(hop.packet)
-                if packet and (address := find_reply_address(packet)):
-                    gateway.leaks.record_reply_address(address)
-                    gateway.replies.record_reply_address(address, packet.source)
+                if packet := gateway.received_fragments.add_packet(hop.packet):
+                    roster = self._context.district.roster
+                    for address in list_reply_addresses(packet, roster, gateway.leaks.resolve_prefix):
+                        gateway.leaks.record_reply_address(address)
+                        gateway.replies.record_reply_address(address, packet.source)
                 gateway.received_payloads.add(hop.packet.payload)
 
     def record_transmission(self, name: str, frame: bytes) -> None:
@@ -98,6 +101,8 @@ class BoundaryChecker:
                 gateway.replies.record_hop(next_hop, item.payload)
                 if packet := gateway.transmitted_fragments.add_packet(item):
                     gateway.replies.record_forwarded_content(extract_content(packet))
+                    if isinstance(payload := decode_payload(packet), PathAnnounce):
+                        gateway.replies.record_forwarded_content(payload.public_key)
                     if item.payload not in gateway.received_payloads:
                         gateway.leaks.check_packet(packet, self._load_targets)
         except MalformedPacketError:

@@ -1,6 +1,7 @@
 """Decoding of observed radio packets, without the memory limits of a node."""
 
 from collections import defaultdict
+from collections.abc import Callable, Iterable
 
 from ridgemesh.backbone.packet import (
     PATH_REQUEST_ADDRESS,
@@ -9,6 +10,8 @@ from ridgemesh.backbone.packet import (
     compute_link_id,
 )
 from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.crypto.roster import Roster
+from ridgemesh.crypto.token import expand_compact_body
 from ridgemesh.radio import payloads
 from ridgemesh.radio.fragments import fragment_packet, split_fragment
 from ridgemesh.radio.packet import Packet, PacketKind
@@ -65,13 +68,24 @@ def compute_reply_address(packet: BackbonePacket) -> bytes:
     return packet.compute_hash()[:ADDRESS_BYTES]
 
 
-def find_reply_address(packet: Packet) -> bytes | None:
-    """Return the packet hash, link id or stranger's address that the radio `packet` mentions."""
+def list_reply_addresses(
+    packet: Packet, roster: Roster, resolve_prefix: Callable[[bytes], Iterable[bytes]]
+) -> list[bytes]:
+    """Return the packet hash, link id or stranger's address that the radio `packet` mentions.
+
+    `resolve_prefix` returns the addresses with that prefix that earlier radio packets mentioned.
+    """
+    sender = roster.get_member(packet.source)
     match decode_payload(packet):
         case payloads.PathRequest(address) | payloads.LinkAccept(address, _):
-            return address
-        case payloads.OutboundData(address, body):
-            return compute_reply_address(BackbonePacket(PacketType.DATA, address, body))
+            return [address]
         case payloads.OutboundLinkRequest(address, body):
-            return compute_reply_address(BackbonePacket(PacketType.LINK_REQUEST, address, body))
-    return None
+            return [compute_reply_address(BackbonePacket(PacketType.LINK_REQUEST, address, body))]
+        case payloads.OutboundData(address, body):
+            addresses = [address]
+        case payloads.CompactData(address, body) | payloads.PrefixedData(address, body) if sender:
+            addresses = [address] if len(address) == ADDRESS_BYTES else sorted(resolve_prefix(address))
+            body = expand_compact_body(sender.public_key, body)
+        case _:
+            return []
+    return [compute_reply_address(BackbonePacket(PacketType.DATA, address, body)) for address in addresses]

@@ -22,6 +22,9 @@ class LeakChecker:
     def record_reply_address(self, address: bytes) -> None:
         self._reply_addresses[address[: payloads.PREFIX_BYTES]].add(address)
 
+    def resolve_prefix(self, prefix: bytes) -> set[bytes]:
+        return self._reply_addresses[prefix]
+
     def record_inbound_packet(self, packet: BackbonePacket) -> None:
         self._bodies[packet.destination].append(packet.body)
 
@@ -55,7 +58,7 @@ class LeakChecker:
     def _list_permitted_destinations(self, packet: Packet, payload: payloads.Payload | None) -> list[bytes]:
         """Return the backbone destinations whose packets may become the radio `packet`."""
         match payload:
-            case payloads.PathResponse(public_key):
+            case payloads.PathResponse(public_key) | payloads.PathAnnounce(_, public_key):
                 address = compute_address(public_key)
                 return list(self._reply_addresses[address[: payloads.PREFIX_BYTES]] & {address})
             case (

@@ -13,6 +13,7 @@ from ridgemesh.backbone.member_packet import MemberPacketCodec
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
 from ridgemesh.crypto.identity import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import compute_reply_address
 from ridgemesh.testbed.district import create_random
@@ -103,7 +104,9 @@ class ReplyChecker:
             handheld = self._short_addresses[packet.destination]
             decoded = self._codec.decode_body(packet.destination, packet.body)
             peer, content = (
-                (decoded[0].source, decoded[0].payload) if decoded else (_ANY_OUTSIDER, packet.body)
+                (decoded[0].source, decoded[0].payload)
+                if decoded
+                else (_ANY_OUTSIDER, truncate_mac(packet.body))
             )
             contact_s = self._contact_times_s.get((handheld, peer), -math.inf)
             exemption = None if decoded else self._charge_untagged_packet(handheld, packet)

@@ -1,0 +1,167 @@
+"""The attempts for one outgoing LXMF message."""
+
+from ridgemesh.backbone.link import Link, LinkState
+from ridgemesh.backbone.lxmf import STAMP_COST_MAX, LxmfMessage, generate_stamp, parse_message
+from ridgemesh.backbone.packet import BackbonePacket, PacketType
+from ridgemesh.backbone.serialization import pack_value, unpack_value
+from ridgemesh.crypto.token import TokenMode, encrypt_compact, encrypt_to_identity, expand_compact_body
+from ridgemesh.messaging.lxmf_links import LinkTable
+from ridgemesh.messaging.model import OutboxMessage, PendingReason
+from ridgemesh.messaging.network import MessagingContext
+from ridgemesh.messaging.peer_keys import PeerKeys
+from ridgemesh.messaging.store import LxmfAttempt, Peer
+from ridgemesh.radio import payloads
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet
+
+# A stock client keeps 512 ratchets and creates at most one in 30 minutes, which covers 10 days.
+_RATCHET_LIFETIME_S = 10 * 86_400
+_ANNOUNCE_REFRESH_S = 1800
+_RADIO_ANNOUNCE_REFRESH_S = 86_400
+_PREFIX_LIFETIME_S = 1500  # A gateway holds the address of a path request for at least 1,800 s.
+_CONFIRMED_MODE_ATTEMPT_COUNT = 3
+_LAST_PART_ATTEMPT_COUNT = 4
+# A copy takes 2-4 s of airtime per hop, and the recipient may have to fetch the sender's key.
+_TIMEOUT_PER_BYTE_S = 0.06
+# With the backoff, later attempts stay within the 2% of a 1 kbit/s channel that a gateway allows.
+_LATE_TIMEOUT_PER_BYTE_S = 0.2
+_LATE_ATTEMPT_COUNT = 3
+
+
+def encode_transfer(parts: list[LxmfMessage], is_direct: bool) -> bytes:
+    """Return the `plaintext` from which `OutsiderTransfer` sends `parts`."""
+    return pack_value([is_direct, [part.encode_direct() for part in parts]])
+
+
+class OutsiderTransfer:
+    """Sends each part after the proof of the previous one. Hubs drop identical packets, so attempts differ.
+
+    With direct delivery, a link request counts as an attempt and so has the outbox's timeout and backoff.
+    """
+
+    destination = UPLINK_ADDRESS
+    timeout_extension_s = 0.0
+
+    def __init__(
+        self,
+        context: MessagingContext,
+        keys: PeerKeys,
+        links: LinkTable,
+        message: OutboxMessage,
+        plaintext: bytes,
+    ) -> None:
+        self._context = context
+        self._keys = keys
+        self._links = links
+        self._message = message
+        self._is_direct, encoded_parts = unpack_value(plaintext)
+        self._parts = list(map(parse_message, encoded_parts))
+        self._stamp_costs = [0] * len(self._parts)  # The cost that each part's stamp meets.
+        self._part_index = 0
+        self._attempt_count = 0  # Since the last proof.
+        self._link: Link | None = None  # That of an unanswered attempt.
+        self._is_prefixed = False  # The last attempt was a `PrefixedData`.
+        self._is_prefix_refused = False
+
+    def prepare_attempt(self, now_s: float) -> PendingReason | None:
+        peer = self._keys.get_peer(self._message.recipient)
+        if peer is None or self._is_refresh_due(peer):
+            self._keys.request_key(self._message.recipient, self._message.is_emergency, now_s)
+        if peer is None:
+            return PendingReason.AWAITING_KEY
+        return PendingReason.STAMP_COST_EXCEEDED if peer.stamp_cost > STAMP_COST_MAX else None
+
+    def create_attempt(self, now_s: float) -> list[Packet]:
+        peer = self._keys.get_peer(self._message.recipient)
+        assert peer is not None
+        if self._attempt_count >= _LAST_PART_ATTEMPT_COUNT and not self._remaining_part_count:
+            self._part_index = 0  # A recipient that lost earlier parts does not prove the last one.
+        packets = self._create_direct_packets(peer, now_s) if self._is_direct else [self._create_packet(peer)]
+        self._attempt_count += 1
+        is_late = self._attempt_count >= _LATE_ATTEMPT_COUNT and not self._message.is_emergency
+        size_bytes = sum(len(packet.payload) for packet in packets)
+        self.timeout_extension_s = size_bytes * (_LATE_TIMEOUT_PER_BYTE_S if is_late else _TIMEOUT_PER_BYTE_S)
+        return packets
+
+    # Each `handle_` method returns whether the next attempt can start without a timeout.
+
+    def handle_part_proof(self, attempt: LxmfAttempt) -> bool:
+        if attempt.remaining_part_count != self._remaining_part_count:
+            return False
+        self._part_index += 1
+        self._attempt_count, self._link = 0, None
+        return True
+
+    def handle_link_established(self, link: Link) -> bool:
+        if link is not self._link:
+            return False
+        self._link = None
+        return True
+
+    def handle_unknown_prefix(self, prefix: bytes) -> bool:
+        if not (self._is_prefixed and self._message.recipient.startswith(prefix)):
+            return False
+        self._is_prefixed, self._is_prefix_refused, self._attempt_count = False, True, 0
+        return True
+
+    @property
+    def _remaining_part_count(self) -> int:
+        return len(self._parts) - 1 - self._part_index
+
+    def _create_direct_packets(self, peer: Peer, now_s: float) -> list[Packet]:
+        link = self._links.find_outgoing_link(peer.public_key)
+        if link is None or link is self._link:
+            link = self._links.replace_outgoing_link(peer.public_key, now_s)
+        is_active = link.state is LinkState.ACTIVE
+        packet_hash = link.send_data(self._stamp_part(peer).encode_direct()) if is_active else None
+        packets = self._links.pop_packets(self._message.is_emergency)
+        if packet_hash:
+            self._record_attempt(packet_hash, None)
+        self._link = link
+        return packets
+
+    def _create_packet(self, peer: Peer) -> Packet:
+        context = self._context
+        plaintext, token_mode = self._stamp_part(peer).encode_opportunistic(), self._select_token_mode(peer)
+        age_s = context.get_utc_s() - peer.fetched_at_s
+        ratchet = peer.ratchet if age_s < _RATCHET_LIFETIME_S else None
+        payload: payloads.Payload
+        if context.profile.is_radio:
+            body = encrypt_compact(
+                context.identity, peer.public_key, plaintext, token_mode, context.random, ratchet
+            )
+            self._is_prefixed = age_s < _PREFIX_LIFETIME_S and not (
+                self._is_prefix_refused or self._attempt_count
+            )
+            if self._is_prefixed:
+                payload = payloads.PrefixedData(peer.address[: payloads.PREFIX_BYTES], body)
+            else:
+                payload = payloads.CompactData(peer.address, body)
+            body = expand_compact_body(context.identity.public_key, body)
+        else:
+            body = encrypt_to_identity(peer.public_key, plaintext, token_mode, context.random, ratchet)
+            payload = payloads.OutboundData(peer.address, body)
+        self._record_attempt(BackbonePacket(PacketType.DATA, peer.address, body).compute_hash(), token_mode)
+        return payloads.create_outbound_packet(context.short_address, payload, self._message.is_emergency)
+
+    def _record_attempt(self, packet_hash: bytes, token_mode: TokenMode | None) -> None:
+        attempt = LxmfAttempt(packet_hash, self._message.message_id, token_mode, self._remaining_part_count)
+        self._context.store.add_lxmf_attempt(attempt)
+
+    def _stamp_part(self, peer: Peer) -> LxmfMessage:
+        """Return the current part, with a stamp if `peer` announced a cost."""
+        index, part = self._part_index, self._parts[self._part_index]
+        if peer.stamp_cost > self._stamp_costs[index]:
+            self._parts[index] = part._replace(stamp=generate_stamp(part.message_id, peer.stamp_cost))
+            self._stamp_costs[index] = peer.stamp_cost
+        return self._parts[index]
+
+    def _is_refresh_due(self, peer: Peer) -> bool:
+        age_s = self._context.get_utc_s() - peer.fetched_at_s
+        if self._context.profile.is_radio:
+            return age_s > _RADIO_ANNOUNCE_REFRESH_S
+        return self._attempt_count > 0 or age_s > _ANNOUNCE_REFRESH_S
+
+    def _select_token_mode(self, peer: Peer) -> TokenMode:
+        if peer.token_mode is not None and self._attempt_count < _CONFIRMED_MODE_ATTEMPT_COUNT:
+            return TokenMode(peer.token_mode)
+        return TokenMode.AES_128 if self._attempt_count % 2 else TokenMode.AES_256
