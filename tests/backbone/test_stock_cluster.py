@@ -1,62 +1,149 @@
-"""A district of real processes on stock hubs, at 1 kbit/s and with 300 announces/s reaching its gateway."""
+"""A district of real processes on stock hubs, with a simulated radio of 1 kbit/s."""
 
 import asyncio
 
 import pytest
 from support.processes import TIMEOUT_S, wait_until
-from support.simulation import create_scenario_document
+from support.simulation import create_chain, create_scenario_document
 
+from ridgemesh.backbone.lxmf import ATTACHMENT_FIELDS
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.run import open_cluster
 from ridgemesh.testbed.generator import DEFAULT_SETTINGS
-from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.testbed.scenario import parse_event, parse_scenario
 
 pytestmark = pytest.mark.interop
 
 
-def send_text(node, recipient, text):
+def send_text(node, recipient, text, **fields):
     """Return the final status of the message."""
-    return node.wait_for_outcome(node.send_message({"to": recipient, "text": text}), TIMEOUT_S)["status"]
+    message = node.send_message({"to": recipient, "text": text, **fields})
+    return node.wait_for_outcome(message, TIMEOUT_S)["status"]
 
 
-def exchange_messages(directories, stock_client):
-    handheld, coordinator = NodeClient(directories["handheld0"]), NodeClient(directories["coordinator0"])
-    wait_until(lambda: handheld.is_running() and coordinator.is_running())
-    assert send_text(handheld, "coordinator0", "Segment 3 clear") == "delivered"
-    assert send_text(coordinator, "handheld0", "Return to base") == "delivered"
+class Conversation:
+    """One of our endpoints and a stock client, which announces only after it has a path to the endpoint."""
 
-    handheld_address = bytes.fromhex(handheld.get_status()["address"])
-    stock_client.resolve_path(handheld_address, TIMEOUT_S)
-    stock_client.send_message(handheld_address, "Is the pass open?")
-    stock_client.wait_for_event("delivered", TIMEOUT_S, content="Is the pass open?")
+    def __init__(self, directory, client):
+        self.node, self.client = NodeClient(directory), client
+        wait_until(self.node.is_running)
+        self.address = bytes.fromhex(self.node.get_status()["address"])
+        self.display_name = client.resolve_path(self.address, TIMEOUT_S)
+        client.send_announce()
 
-    # A stock client proves before it stores, so its proof gives "received" and not "delivered".
-    assert send_text(handheld, stock_client.address.hex(), "Open until dusk") == "received"
-    event = stock_client.wait_for_event("received", content="Open until dusk")
-    assert (event["source"], event["is_verified"]) == (handheld_address.hex(), True)
-    assert stock_client.find_events("received") == []
-    assert [message["text"] for message in handheld.list_inbox()] == ["Return to base", "Is the pass open?"]
+    def send_from_client(self, text, is_direct=False):
+        self.client.send_message(self.address, text, is_direct)
+        self.client.wait_for_event("delivered", TIMEOUT_S, content=text)
+        (message,) = (message for message in self.node.list_inbox() if message["text"] == text)
+        assert (message["sender"], message["display_name"]) == (self.client.address.hex(), "Stock")
+
+    def send_to_client(self, text, is_direct=False):
+        """Return the texts that the client shows."""
+        # A stock client proves before it stores, so its proof gives "received" and not "delivered".
+        assert send_text(self.node, self.client.address.hex(), text, is_direct=is_direct) == "received"
+        values = {"source": self.address.hex(), "is_verified": True, "is_direct": is_direct}
+        texts = [self.client.wait_for_event("received", **values)["content"]]
+        while not texts[-1].endswith(text[-8:]):
+            texts.append(self.client.wait_for_event("received", **values)["content"])
+        assert self.client.find_events("received") == []
+        return texts
+
+    def exchange_by_both_methods(self):
+        for is_direct in True, False:
+            self.send_from_client(f"Is the pass open? {is_direct=}", is_direct)
+            assert self.send_to_client("Open until dusk", is_direct) == ["Open until dusk"]
 
 
-@pytest.mark.parametrize("hub_count", [1, 2])
-def test_handheld_exchanges_messages_with_coordinator_and_stock_client(stock, hub_count):
-    district_hub = stock.start_hub()
-    client_hub = district_hub if hub_count == 1 else stock.start_hub(upstream_port=district_hub.port)
-    stock_client = stock.start_client(client_hub.port)
-    # This gives each stock ingress limiter one earlier sample. With none, the simultaneous announces of the
-    # gateway and the coordinator trip it: see "Limits" in docs/backbone.md.
-    stock_client.send_announce()
-    scenario = parse_scenario(
-        create_scenario_document(handheld_count=1, relay_count=1, backbone=DEFAULT_SETTINGS["backbone"])
-    )
+def run_district(hub, run_steps, **options):
+    """Call `run_steps(directories, apply_event)` in a thread, and return the report."""
+    scenario = parse_scenario(create_scenario_document(**options))
 
-    async def run_district():
-        async with open_cluster(scenario, hub_address=TcpAddress("127.0.0.1", district_hub.port)) as cluster:
-            await asyncio.to_thread(exchange_messages, cluster.directories, stock_client)
+    async def run_cluster():
+        async with open_cluster(scenario, hub_address=TcpAddress("127.0.0.1", hub.port)) as cluster:
+            loop = asyncio.get_running_loop()
+
+            def apply_event(**document):
+                document["at_s"] = cluster.scheduler.now_s
+                event = parse_event(document, 0, scenario.roles, scenario.expiry_s)
+                loop.call_soon_threadsafe(cluster.runner.apply_event, event)
+
+            await asyncio.to_thread(run_steps, cluster.directories, apply_event)
             return await cluster.finish_cluster()
 
-    report = asyncio.run(run_district())
-    # The promise checker knows only scenario events, so it reports the three messages that our nodes showed.
-    assert ["nobody submitted" in violation["detail"] for violation in report["violations"]] == 3 * [True]
-    assert report["backbone"]["dropped"] > 1000
+    return asyncio.run(run_cluster())
+
+
+def assert_only_unscripted_messages(report, shown_count):
+    """The promise checker knows only scenario events, so it reports each message that our nodes showed."""
+    details = [violation["detail"] for violation in report["violations"]]
+    assert ["nobody submitted" in detail for detail in details] == shown_count * [True], details
+
+
+@pytest.mark.parametrize("announces_per_s", [0, 300])
+@pytest.mark.parametrize("hub_count", [1, 2])
+def test_handheld_exchanges_messages_with_coordinator_and_stock_client(stock, hub_count, announces_per_s):
+    district_hub = stock.start_hub()
+    client_hub = district_hub if hub_count == 1 else stock.start_hub(upstream_port=district_hub.port)
+    client = stock.start_client(client_hub.port)
+
+    def run_steps(directories, apply_event):
+        handheld, coordinator = NodeClient(directories["handheld0"]), NodeClient(directories["coordinator0"])
+        wait_until(lambda: handheld.is_running() and coordinator.is_running())
+        assert send_text(handheld, "coordinator0", "Segment 3 clear") == "delivered"
+        assert send_text(coordinator, "handheld0", "Return to base") == "delivered"
+        for name in "handheld0", "coordinator0":
+            conversation = Conversation(directories[name], client)
+            assert conversation.display_name == name
+            conversation.exchange_by_both_methods()
+
+    backbone = DEFAULT_SETTINGS["backbone"] | {"announces_per_s": announces_per_s}
+    report = run_district(district_hub, run_steps, handheld_count=1, relay_count=1, backbone=backbone)
+    assert_only_unscripted_messages(report, 6)
+    assert report["backbone"]["dropped"] >= 30 * announces_per_s
+
+
+def test_stamps_parts_and_rejections(stock):
+    hub = stock.start_hub()
+    client = stock.start_client(hub.port, stamp_cost=8)
+
+    def run_steps(directories, apply_event):
+        conversation = Conversation(directories["handheld0"], client)
+        client.send_message(conversation.address, "x" * 1000, is_direct=True)
+        client.wait_for_event("failed", TIMEOUT_S, content="x" * 1000, is_rejected=True)
+        text = " ".join(f"Höhe{index}" for index in range(60))
+        parts = conversation.send_to_client(text)
+        assert [part[:6] for part in parts] == ["(1/3) ", "(2/3) ", "(3/3) "]
+        assert "".join(part[6:] for part in parts) == text
+        client.send_message(conversation.address, "Photo", fields={ATTACHMENT_FIELDS[1]: b"image"})
+        client.wait_for_event("failed", TIMEOUT_S, content="Photo")
+        assert [message["text"] for message in conversation.node.list_inbox()] == [
+            "Photo\n[unsupported attachment]"
+        ]
+
+    assert_only_unscripted_messages(run_district(hub, run_steps, handheld_count=1), 1)
+
+
+def test_replies_arrive_after_a_gateway_restart_and_a_move(stock):
+    hub = stock.start_hub()
+    client = stock.start_client(hub.port)
+
+    def run_steps(directories, apply_event):
+        gateways = [NodeClient(directories[f"gateway{index}"]) for index in range(2)]
+        conversation = Conversation(directories["handheld0"], client)
+        conversation.send_to_client("Is the road open?")
+        apply_event(type="crash", node="gateway0", duration_s=5)
+        wait_until(lambda: not gateways[0].is_running())
+        wait_until(
+            lambda: gateways[0].is_running() and gateways[0].get_status()["uplink"]["phase"] == "online"
+        )
+        conversation.send_from_client("After the restart")
+
+        apply_event(type="set_links", node="handheld0", links=[["gateway1", 20, 0]])
+        conversation.send_to_client("Moved to the north ridge")
+        assert gateways[1].get_status()["handhelds"]["attached"] == 1
+        conversation.send_from_client("After the move")
+        conversation.send_from_client("Over a link", is_direct=True)
+
+    links = create_chain("gateway0", "relay0", "handheld0")
+    assert_only_unscripted_messages(run_district(hub, run_steps, gateway_count=2, links=links), 3)

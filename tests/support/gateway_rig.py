@@ -181,7 +181,7 @@ class Gateway(HubClient):
             and isinstance(payloads.parse_payload(packet), payloads.AnnounceRequest)
             and self.rig.locations.get(packet.destination) is self
         ):
-            reply = payloads.sign_announce(self.rig.identities[packet.destination], int(self.rig.now_s))
+            reply = self.rig.sign_announce(packet.destination)
             self.rig.schedule_call(self.deliver_payload, packet.destination, reply)
         return True
 
@@ -225,6 +225,10 @@ class Rig:
                 client.boundary.handle_uplink_closed(client.now_s)
             else:
                 client.open_connection()
+
+    def sign_announce(self, handheld):
+        call_sign = self.roster.get_member(handheld).call_sign
+        return payloads.sign_announce(self.identities[handheld], call_sign, int(self.now_s))
 
     def schedule_call(self, callback, *args):
         self.scheduler.call_at(self.now_s + LATENCY_S, callback, *args)

@@ -117,12 +117,16 @@ class StockClient(StockProcess):
     def send_announce(self):
         self._call_method("send_announce")
 
+    def report_path(self, address, advance_time=time.sleep):
+        """Return the client's `has_path` and `display_name` for `address`, without a path request."""
+        self._call_method("report_path", address=address.hex())
+        return self.wait_for_event("path", advance_time=advance_time)
+
     def resolve_path(self, address, timeout_s=30, advance_time=time.sleep):
         """Request a path every 2 s until the client has one, and return the announced display name."""
         deadline_s = time.monotonic() + timeout_s
         while True:
-            self._call_method("report_path", address=address.hex())
-            report = self.wait_for_event("path", advance_time=advance_time)
+            report = self.report_path(address, advance_time)
             if report["has_path"]:
                 return report["display_name"]
             assert time.monotonic() < deadline_s, f"no path to {address.hex()} in {timeout_s=}"

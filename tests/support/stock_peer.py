@@ -61,7 +61,9 @@ class Client:
             desired_method=LXMF.LXMessage.DIRECT if is_direct else LXMF.LXMessage.OPPORTUNISTIC,
         )
         message.register_delivery_callback(lambda _: emit_event("delivered", content=content))
-        message.register_failed_callback(lambda _: emit_event("failed", content=content))
+        message.register_failed_callback(
+            lambda _: emit_event("failed", content=content, is_rejected=message.state == message.REJECTED)
+        )
         self.router.handle_outbound(message)
 
 

@@ -66,6 +66,9 @@ class UplinkSession:
 
     `get_emission_time_s` returns Unix time, or any counter on a node without a clock. The session raises
     it above every emission time that it has sent or that a hub has returned.
+
+    With `is_paced`, the session registers by path response, which a hub does not rebroadcast. It then sets
+    `is_announce_due` until the owner calls `announce_self`.
     """
 
     def __init__(
@@ -78,11 +81,14 @@ class UplinkSession:
         now_s: float,
         get_emission_time_s: Callable[[], float] = lambda: 0,
         app_data: bytes = b"",
+        is_paced: bool = False,
     ) -> None:
         self.state = UplinkState.DISCONNECTED
         self.hub_index = 0
         self.hub_id: bytes | None = None  # That of the last hub at which the session was ready.
         self.connection_count = 0
+        self.is_announce_due = False
+        self._is_paced = is_paced
         self._identity = identity
         self._uplink = uplink
         self._random = random
@@ -157,7 +163,7 @@ class UplinkSession:
         )
         self._needs_replay = False
         if not self._has_announced and not (is_latest and self.hub_id == packet.transport_id):
-            self._send_own_announce(now_s)  # Other hubs may hold an obsolete path or obsolete app_data.
+            self._publish_address(now_s)  # Other hubs may hold an obsolete path or obsolete app_data.
         self.hub_id = packet.transport_id
         self.state = UplinkState.READY
         self._backoff_s = BACKOFF_MIN_S
@@ -247,19 +253,26 @@ class UplinkSession:
         # its rebroadcast, which a second requester would then cancel.
         if not self.is_ready and self._probe_count % 2 == 0:
             self._needs_replay = True
-            self._send_own_announce(now_s)
-            return
-        if now_s >= self._announced_at_s + REANNOUNCE_INTERVAL_S and self.announce_self(now_s):
+            self._publish_address(now_s)
+            if not self._is_paced:
+                return
+        elif now_s >= max(self._announced_at_s + REANNOUNCE_INTERVAL_S, self.next_announce_s):
+            self._publish_address(now_s)
             return
         if self._needs_replay and self.announce_self(now_s, is_path_response=True):  # The checkpoint.
             self._needs_replay = False
         self._write_packet(create_path_request(self._identity.address, self._random))
 
-    def _send_own_announce(self, now_s: float, is_path_response: bool = False) -> None:
+    def _publish_address(self, now_s: float) -> None:
+        self._announced_at_s = now_s
+        self.is_announce_due = True
+        self._send_own_announce(now_s, is_path_response=self._is_paced)
+
+    def _send_own_announce(self, now_s: float, is_path_response: bool) -> None:
         self._emission_time_s = max(self._emission_time_s + 1, int(self._get_emission_time_s()))
         self._has_announced = True
         if not is_path_response:
-            self._announced_at_s = now_s
+            self.is_announce_due = False
         announce = create_announce(self._identity, self._emission_time_s, self._app_data)
         self._write_announce(announce.to_packet(is_path_response=is_path_response), now_s)
 

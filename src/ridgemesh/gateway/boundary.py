@@ -9,6 +9,7 @@ from random import Random
 from typing import Any
 
 from ridgemesh.backbone.member_packet import CONTROL_SOURCE, MemberPacketCodec
+from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_tunnel_synthesis, parse_packet
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.arena import Arena
@@ -73,9 +74,15 @@ class Boundary:
         self._journal = Journal(flash, short_address, identity.private_key)
         self._announces = AnnounceStore(flash)
         self._session = UplinkSession(
-            identity=identity, uplink=uplink, random=random, handle_ready=self._handle_ready, now_s=now_s
+            identity=identity,
+            uplink=uplink,
+            random=random,
+            handle_ready=self._handle_ready,
+            now_s=now_s,
+            is_paced=True,
         )
         codec = MemberPacketCodec(district_key, short_address, random)
+        self._pacer = AnnouncePacer(self._session, codec, roster, short_address, now_s)
         channel = self._channel = PeerChannel(arena, identity, short_address, roster, codec, self._session)
         later_parts = BoundaryFilter, Replicator, HoldQueue, InboundForwarder
         reserved_bytes = RADIO_STATE_BYTES_MIN + sum(part.STATE_BYTES for part in later_parts)
@@ -88,7 +95,9 @@ class Boundary:
         self._filter = BoundaryFilter(arena, whitelist.tables, identity.address, self._receive_packet)
         self._replicator = Replicator(arena, channel, self._journal, whitelist)
         attachments = self._attachments = Attachments(whitelist, channel)
-        paths = self._paths = PathKeeper(whitelist, channel, attachments, self._announces, radio_parameters)
+        paths = self._paths = PathKeeper(
+            whitelist, channel, attachments, self._announces, self._pacer, radio_parameters
+        )
         self._outbound = OutboundForwarder(
             arena, whitelist, channel, self._replicator, attachments, paths, random
         )
@@ -119,6 +128,7 @@ class Boundary:
     def get_timer(self) -> float:
         return min(
             self._session.get_timer(),
+            self._pacer.get_timer(),
             self._replicator.get_timer(),
             self._paths.get_timer(),
             self._outbound.hold_queue.get_timer(),
@@ -130,6 +140,7 @@ class Boundary:
         if now_s < self.get_timer():
             return
         self._session.handle_timer(now_s)
+        self._pacer.handle_timer(now_s)
         self._replicator.handle_timer(now_s)
         self._advance_phase(now_s)
         self._outbound.release_held_packets(now_s)
@@ -240,10 +251,13 @@ class Boundary:
                 channel.send_body(*answer)
             return Verdict.ADMITTED
         decoded = channel.codec.decode_body(packet.destination, packet.body)
-        if decoded is None or decoded[0].source != CONTROL_SOURCE:
+        if decoded is None or decoded[0].source not in (CONTROL_SOURCE, decoded[1].origin):
             return Verdict.UNAUTHENTICATED
         verdict = channel.check_replay(packet, *decoded, now_s)
         if verdict is not Verdict.ADMITTED:
+            return verdict
+        if decoded[0].source != CONTROL_SOURCE:
+            self._pacer.receive_packet(decoded[0], now_s)
             return verdict
         return self._receive_peer_message(decoded[1].origin, *split_message(decoded[0]), now_s)
 

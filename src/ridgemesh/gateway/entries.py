@@ -60,6 +60,7 @@ class PathState(IntEnum):
     REPROBE_DUE = 4
     REPROBE_SENT = 5
     REQUEST_DUE = 6
+    PUBLISH_DUE = 7
 
 
 class _BitFields:

@@ -4,15 +4,17 @@
 
 An answered probe leads from any state to CONFIRMED. Without one, the gateway replays the stored announce,
 probes again, and only then asks the handheld for a new announce, which leads back to ANNOUNCE_DUE.
+An announce that no gateway has sent yet waits in PUBLISH_DUE instead, for a slot of the `AnnouncePacer`.
 """
 
 import math
 import struct
 
-from ridgemesh.backbone.announce import Announce, assemble_announce
+from ridgemesh.backbone.announce import Announce
+from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Member
-from ridgemesh.gateway.announce_store import AnnounceStore
+from ridgemesh.gateway.announce_store import AnnounceStore, StoredAnnounce
 from ridgemesh.gateway.attachments import Attachments
 from ridgemesh.gateway.entries import EntryKind, LocalEntry, PathState
 from ridgemesh.gateway.peers import PeerChannel, PeerMessage
@@ -34,7 +36,7 @@ _ACTIVE_REQUEST_GAP = 3
 _IDLE_REQUEST_GAP = 5
 _UNANSWERED_COUNT_MAX = 6
 _PENDING_WORK_MASK = LocalEntry(peer=0x1FFF, is_path_requested=True, path_state=0b111).encode()
-_ANNOUNCE = struct.Struct(">I64s")  # emission time, signature
+_ANNOUNCE = struct.Struct(">I?64s")  # A `StoredAnnounce`.
 
 
 class PathKeeper:
@@ -44,6 +46,7 @@ class PathKeeper:
         channel: PeerChannel,
         attachments: Attachments,
         store: AnnounceStore,
+        pacer: AnnouncePacer,
         radio_parameters: RadioParameters,
     ) -> None:
         self.announce_count = 0
@@ -52,6 +55,8 @@ class PathKeeper:
         self._channel = channel
         self._attachments = attachments
         self._store = store
+        self._pacer = pacer
+        pacer.use_slot = self._publish_next_announce
         self._reply_airtime_s = radio_parameters.get_airtime_s(_REPLY_FRAME_BYTES)
         self._is_running = False
         self._is_full_check_due = False
@@ -92,23 +97,21 @@ class PathKeeper:
     def receive_announce_reply(
         self, handheld: Member, entry: LocalEntry, reply: AnnounceReply, now_s: float
     ) -> None:
-        announce = assemble_announce(handheld.public_key, reply.emitted_s, reply.signature)
-        if announce.is_valid():
+        announce = StoredAnnounce(reply.emitted_s, False, reply.signature)
+        if announce.to_announce(handheld).is_valid():
             self._unanswered_count //= 2
-            self._store.save_announce(handheld, announce)
-            for home in self._channel.list_home_gateways(handheld.address):
-                self._send_announce_copy(home, announce, now_s)
-            self._set_state(handheld.address, entry, PathState.ANNOUNCE_DUE, now_s)
+            self._replicate_announce(handheld, announce, now_s)
+            self._set_state(handheld.address, entry, PathState.PUBLISH_DUE, now_s)
 
     def receive_announce_copy(self, handheld: Member, content: bytes) -> None:
-        announce = assemble_announce(handheld.public_key, *_ANNOUNCE.unpack(content))
-        if announce.is_valid():
+        announce = StoredAnnounce(*_ANNOUNCE.unpack(content))
+        if announce.to_announce(handheld).is_valid():
             self._store.save_announce(handheld, announce)
 
     def receive_announce_query(self, peer: int, handheld: Member, now_s: float) -> None:
         announce = self._store.load_announce(handheld)
         if announce is not None:
-            self._send_announce_copy(peer, announce, now_s)
+            self._send_announce_copy(peer, handheld, announce, now_s)
 
     def get_timer(self) -> float:
         return min(self._sweep_time_s, self._announce_time_s, self._recheck_time_s)
@@ -154,8 +157,8 @@ class PathKeeper:
         match entry.path_state:
             case PathState.CONFIRMED | PathState.REQUEST_DUE if is_reprobe_due:
                 return PathState.PROBE_DUE
-            case PathState.PROBE_SENT if self._store.load_announce(handheld) is not None:
-                return PathState.ANNOUNCE_DUE
+            case PathState.PROBE_SENT if announce := self._store.load_announce(handheld):
+                return PathState.ANNOUNCE_DUE if announce.is_published else PathState.PUBLISH_DUE
             case PathState.PROBE_SENT | PathState.REPROBE_SENT:
                 return PathState.REQUEST_DUE
         return entry.path_state
@@ -201,18 +204,45 @@ class PathKeeper:
             handheld = self._channel.roster.find_member(address)
             announce = self._store.load_announce(handheld) if handheld else None
             is_due = entry.path_state == PathState.ANNOUNCE_DUE
-            if announce is not None:
-                self.announce_count += 1
-                # A hub does not rebroadcast a path response, so only a plain announce reaches other hubs.
-                packet = announce.to_packet(ANNOUNCE_HOP_COUNT, is_path_response=not is_due)
-                self._channel.session.send_announce(packet, now_s)
+            # A hub would ignore the publication of an announce that it first got as a path response.
+            if handheld and announce and (is_due or announce.is_published or not entry.path_state):
+                self._send_announce(announce.to_announce(handheld), not is_due, now_s)
             entry.is_path_requested = False
             self._set_state(address, entry, PathState.REPROBE_DUE if is_due else entry.path_state, now_s)
         if candidates:
             self._schedule_announce(now_s)
 
-    def _send_announce_copy(self, peer: int, announce: Announce, now_s: float) -> None:
-        content = announce.address + _ANNOUNCE.pack(announce.emission_time_s, announce.signature)
+    def _publish_next_announce(self, now_s: float) -> None:
+        candidates = [
+            (handheld, entry)
+            for address, entry in self._whitelist.iterate_locals(_PENDING_WORK_MASK)
+            if entry.path_state == PathState.PUBLISH_DUE
+            and (handheld := self._channel.roster.find_member(address))
+        ]
+        if not (candidates and self._is_running):
+            return
+        handheld, entry = max(candidates, key=lambda candidate: candidate[1].has_traffic)
+        if announce := self._store.load_announce(handheld):
+            self._send_announce(announce.to_announce(handheld), False, now_s)
+            self._replicate_announce(handheld, announce._replace(is_published=True), now_s)
+        self._set_state(handheld.address, entry, PathState.REPROBE_DUE, now_s)
+        if len(candidates) > 1:
+            self._pacer.request_slot()
+
+    def _send_announce(self, announce: Announce, is_path_response: bool, now_s: float) -> None:
+        # A hub does not rebroadcast a path response, so only a plain announce reaches other hubs.
+        self.announce_count += 1
+        self._channel.session.send_announce(announce.to_packet(ANNOUNCE_HOP_COUNT, is_path_response), now_s)
+
+    def _replicate_announce(self, handheld: Member, announce: StoredAnnounce, now_s: float) -> None:
+        self._store.save_announce(handheld, announce)
+        for home in self._channel.list_home_gateways(handheld.address):
+            self._send_announce_copy(home, handheld, announce, now_s)
+
+    def _send_announce_copy(
+        self, peer: int, handheld: Member, announce: StoredAnnounce, now_s: float
+    ) -> None:
+        content = handheld.address + _ANNOUNCE.pack(*announce)
         self._channel.send_message(peer, PeerMessage.ANNOUNCE, content, now_s)
 
     def _set_state(self, address: bytes, entry: LocalEntry, state: int, now_s: float) -> None:
@@ -220,6 +250,8 @@ class PathKeeper:
         self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
         if state == PathState.ANNOUNCE_DUE:
             self._schedule_announce(now_s)
+        elif state == PathState.PUBLISH_DUE:
+            self._pacer.request_slot()
         if state != PathState.CONFIRMED or entry.peer:
             self.schedule_sweep(now_s)
 

@@ -1,11 +1,14 @@
 """A coordinator or an outsider: an endpoint with its own connection to a hub."""
 
+import math
 from collections import OrderedDict
 from typing import Any
 
+from ridgemesh.backbone.announce import encode_app_data
 from ridgemesh.backbone.framing import FrameSplitter
 from ridgemesh.backbone.hub_tables import insert_bounded
 from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec, Stamp
+from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.backbone.packet import (
     PATH_REQUEST_ADDRESS,
     BackbonePacket,
@@ -18,6 +21,7 @@ from ridgemesh.backbone.packet import (
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import SIGNATURE_BYTES
+from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.node.base import NodeContext
@@ -71,6 +75,13 @@ class BackboneEndpointNode(EndpointNode):
             handle_ready=lambda is_tunnel_restored, now_s: None,  # The outbox polls `can_reach`.
             get_emission_time_s=context.endpoint.get_utc_s,
             now_s=now_s,
+            app_data=encode_app_data(membership.call_sign) if membership else b"",
+            is_paced=membership is not None,
+        )
+        self._pacer = (
+            AnnouncePacer(self._session, self._codec, membership.roster, membership.short_address, now_s)
+            if membership and self._codec
+            else None
         )
 
     def handle_uplink_connected(self, now_s: float) -> None:
@@ -89,10 +100,13 @@ class BackboneEndpointNode(EndpointNode):
                 continue
 
     def get_timer(self) -> float:
-        return min(self._session.get_timer(), self.messenger.get_timer())
+        pacer_timer_s = self._pacer.get_timer() if self._pacer else math.inf
+        return min(self._session.get_timer(), pacer_timer_s, self.messenger.get_timer())
 
     def handle_timer(self, now_s: float) -> None:
         self._session.handle_timer(now_s)
+        if self._pacer:
+            self._pacer.handle_timer(now_s)
         self.messenger.handle_timer(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
@@ -166,7 +180,12 @@ class BackboneEndpointNode(EndpointNode):
         codec, membership = self._codec, self._context.membership
         if codec and membership and (decoded := codec.decode_packet(self._address, body)):
             content, stamp = decoded
-            if self._accept_stamp(stamp):
+            if not self._accept_stamp(stamp):
+                return
+            source = membership.roster.get_member(content.source)
+            if self._pacer and source and source.role is Role.GATEWAY:
+                self._pacer.receive_packet(content, now_s)
+            else:
                 kind = PacketKind.PROOF if content.is_proof else PacketKind.MESSAGE
                 packet = Packet(
                     kind, content.source, membership.short_address, content.payload, content.is_emergency

@@ -25,6 +25,12 @@ class Membership:
     district_key: bytes
     short_address: int
 
+    @property
+    def call_sign(self) -> str:
+        member = self.roster.get_member(self.short_address)
+        assert member is not None, f"short address {self.short_address} is not in the roster"
+        return member.call_sign
+
 
 @dataclass(frozen=True, slots=True)
 class EndpointPorts:

@@ -6,7 +6,7 @@ A handheld sends them to `UPLINK_ADDRESS` and receives them from it. docs/gatewa
 from enum import IntEnum
 from typing import Any, NamedTuple
 
-from ridgemesh.backbone.announce import create_announce
+from ridgemesh.backbone.announce import create_announce, encode_app_data
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import ADDRESS_BYTES, PUBLIC_KEY_BYTES, SIGNATURE_BYTES, Identity
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
@@ -200,9 +200,11 @@ _LAYOUTS: dict[type[Payload], _Layout] = {
 }
 
 
-def sign_announce(identity: Identity, emitted_s: int) -> AnnounceReply:
-    """Sign an announce without ratchet or app_data. Only a later `emitted_s` (UTC) moves a hub's path."""
-    return AnnounceReply(emitted_s, create_announce(identity, emitted_s).signature)
+def sign_announce(identity: Identity, call_sign: str, emitted_s: int) -> AnnounceReply:
+    """Sign an announce with the display name `call_sign`. Only a later `emitted_s` moves a hub's path."""
+    return AnnounceReply(
+        emitted_s, create_announce(identity, emitted_s, encode_app_data(call_sign)).signature
+    )
 
 
 def create_outbound_packet(source: int, payload: Payload, is_emergency: bool = False) -> Packet:

@@ -92,7 +92,8 @@ class ReplyChecker:
             if reply.content in packet.body:
                 self.record_forwarded_content(reply.content)
         if decoded := self._codec.decode_body(packet.destination, packet.body):
-            if peer := self._short_addresses.get(packet.destination):
+            is_own_packet = decoded[0].source == decoded[1].origin  # The gateway reserves an announce slot.
+            if not is_own_packet and (peer := self._short_addresses.get(packet.destination)):
                 self._contact_times_s[decoded[0].source, peer] = now_s
         elif handheld := self._requesters.pop(address := compute_reply_address(packet), None):
             self._awaited[address] = handheld, now_s

@@ -1,0 +1,112 @@
+"""One announce schedule for a whole district.
+
+A hub rebroadcasts the announces of all its connections together, and each downstream hub or client applies
+ingress control to that stream. A node therefore reserves a time slot for each announce of a destination that
+may be new there. The arbiter is the first of the roster's gateways that answers, or else the node itself.
+"""
+
+import math
+import struct
+from collections.abc import Callable
+from itertools import islice
+
+from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec
+from ridgemesh.backbone.packet import BackbonePacket, PacketType
+from ridgemesh.backbone.session import UplinkSession
+from ridgemesh.crypto.roster import Role, Roster
+
+# 600 handhelds and 20 other nodes take 13.5 minutes. journal/announce-pacing.md has the measurements.
+SLOT_INTERVAL_S = 1.3
+
+# Two announces in one tick of a hub trip a limiter that has no earlier sample.
+_FIRST_SLOT_INTERVAL_S = 4.0
+_ARBITER_COUNT = 3
+_REQUESTS_PER_ARBITER = 2
+_REQUEST_TIMEOUT_S = 1.5
+_ARBITER_RESET_INTERVAL_S = 60.0
+_GRANT = struct.Struct(">H")  # The delay until the slot. A request has no payload.
+_GRANT_UNIT_S = 0.005
+
+
+class AnnouncePacer:
+    """Uses each slot for the due announce of `session`, or else for `use_slot` after `request_slot`."""
+
+    def __init__(
+        self,
+        session: UplinkSession,
+        codec: MemberPacketCodec,
+        roster: Roster,
+        own_short_address: int,
+        now_s: float,
+    ) -> None:
+        self.use_slot: Callable[[float], None] = lambda now_s: None
+        self._session = session
+        self._codec = codec
+        self._roster = roster
+        self._own_short_address = own_short_address
+        gateways = (m.short_address for m in roster if m.role is Role.GATEWAY and not m.is_revoked)
+        self._arbiters = (*islice(gateways, _ARBITER_COUNT), own_short_address)
+        self._is_requested = self._is_granted = False
+        self._request_count = 0  # Selects the arbiter.
+        self._deadline_s = now_s  # The granted slot, or the timeout of a request.
+        self._arbiter_reset_s = now_s
+        self._free_slot_s: float | None = None  # As arbiter.
+
+    def request_slot(self) -> None:
+        self._is_requested = True
+
+    def receive_packet(self, packet: MemberPacket, now_s: float) -> None:
+        """Handle a request or grant that has passed the replay check."""
+        if not packet.payload:
+            delay_units = min(math.ceil((self._allocate_slot(now_s) - now_s) / _GRANT_UNIT_S), 0xFFFF)
+            self._send_payload(packet.source, _GRANT.pack(delay_units), now_s)
+        elif len(packet.payload) == _GRANT.size and packet.source in self._arbiters and not self._is_granted:
+            self._accept_grant(packet.source, now_s + _GRANT.unpack(packet.payload)[0] * _GRANT_UNIT_S)
+
+    def get_timer(self) -> float:
+        if not (self._is_requested or self._session.is_announce_due):
+            return math.inf
+        return max(self._deadline_s, self._session.next_announce_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s < self.get_timer():
+            return
+        has_slot = self._is_granted and now_s < self._deadline_s + SLOT_INTERVAL_S
+        self._is_granted = False
+        if not has_slot:
+            self._send_request(now_s)
+        elif self._session.is_announce_due:
+            self._session.announce_self(now_s)
+        else:
+            self._is_requested = False
+            self.use_slot(now_s)
+
+    def _send_request(self, now_s: float) -> None:
+        if now_s >= self._arbiter_reset_s:
+            self._request_count, self._arbiter_reset_s = 0, now_s + _ARBITER_RESET_INTERVAL_S
+        arbiter = self._arbiters[self._request_count // _REQUESTS_PER_ARBITER]
+        if arbiter == self._own_short_address:
+            self._accept_grant(arbiter, self._allocate_slot(now_s))
+            return
+        self._request_count += 1
+        self._deadline_s = now_s + _REQUEST_TIMEOUT_S
+        self._send_payload(arbiter, b"", now_s)
+
+    def _accept_grant(self, arbiter: int, slot_s: float) -> None:
+        self._request_count = self._arbiters.index(arbiter) * _REQUESTS_PER_ARBITER
+        self._is_granted, self._deadline_s = True, slot_s
+
+    def _allocate_slot(self, now_s: float) -> float:
+        if self._free_slot_s is None:
+            # The delay separates this slot from that of a node that found no arbiter just before.
+            slot_s, interval_s = now_s + _FIRST_SLOT_INTERVAL_S, _FIRST_SLOT_INTERVAL_S
+        else:
+            slot_s, interval_s = max(now_s, self._free_slot_s), SLOT_INTERVAL_S
+        self._free_slot_s = slot_s + interval_s
+        return slot_s
+
+    def _send_payload(self, short_address: int, payload: bytes, now_s: float) -> None:
+        if member := self._roster.get_member(short_address):
+            packet = MemberPacket(False, self._own_short_address, payload)
+            body = self._codec.encode_packet(member.address, packet, now_s)
+            self._session.send_packet(BackbonePacket(PacketType.DATA, member.address, body))

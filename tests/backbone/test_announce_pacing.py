@@ -1,0 +1,103 @@
+"""A district's cold start must not trip the ingress control of what lies behind its hub."""
+
+import socket
+import time
+from contextlib import closing, suppress
+
+import pytest
+from support import gateway_rig
+from support.gateway_rig import HubClient, Rig
+from support.stock import LOOPBACK_HOST
+
+from ridgemesh.backbone.ingress import IngressLimiter
+
+
+class DownstreamLimiter(HubClient):
+    """Applies ingress control to the hub's rebroadcasts."""
+
+    def __init__(self, rig):
+        super().__init__(rig)
+        self.addresses = set()
+        self.limiter = IngressLimiter(rig.now_s)
+        self.open_connection()
+
+    def handle_connected(self):
+        pass
+
+    def receive_bytes(self, data):
+        self.received_packets.clear()
+        super().receive_bytes(data)
+        for packet in self.received_packets:
+            if self.limiter.admit_announce(packet, packet.destination in self.addresses, self.rig.now_s):
+                self.addresses.add(packet.destination)
+
+
+class StockHubProxy:
+    """Replaces a rig's `Hub` with sockets to a stock hub, and slows the rig to real time."""
+
+    def __init__(self, port):
+        self._port = port
+        self._sockets = {}
+
+    def start_proxy(self, transport_id, random, send_bytes, close_connection):
+        self._send_bytes, self._started_at_s = send_bytes, time.monotonic()
+        return self
+
+    def add_connection(self, connection_id, now_s):
+        self._sockets[connection_id] = socket.create_connection((LOOPBACK_HOST, self._port))
+
+    def receive_bytes(self, connection_id, data, now_s):
+        self._sockets[connection_id].sendall(data)
+
+    def get_timer(self):
+        return 0
+
+    def handle_timer(self, now_s):
+        time.sleep(max(0, self._started_at_s + now_s - time.monotonic()))
+        self._started_at_s = time.monotonic() - now_s  # Catching up after a stall would cause a burst.
+        for connection_id, connection in self._sockets.items():
+            with suppress(BlockingIOError):
+                self._send_bytes(connection_id, connection.recv(2**20, socket.MSG_DONTWAIT))
+
+    def close(self):
+        for connection in self._sockets.values():
+            connection.close()
+
+
+def power_on_handhelds(rig, gateways):
+    """Attach every handheld at once with its first announce, and return their addresses."""
+    for handheld in rig.handhelds:
+        gateway = gateways[0] if handheld % 5 == 0 else rig.random.choice(gateways)
+        gateway.attach_handheld(handheld)
+        gateway.deliver_payload(handheld, rig.sign_announce(handheld))
+    return {rig.identities[handheld].address for handheld in rig.handhelds}
+
+
+@pytest.mark.parametrize(
+    ("handheld_count", "crashed_count"), [(60, 0), (60, 1), pytest.param(600, 0, marks=pytest.mark.slow)]
+)
+def test_cold_start_does_not_trip_a_downstream_limiter(handheld_count, crashed_count):
+    rig = Rig(gateway_count=12, handheld_count=handheld_count)
+    rig.advance_time(40)
+    for gateway in rig.gateways[:crashed_count]:
+        gateway.crash_node()
+    downstream = DownstreamLimiter(rig)
+    addresses = power_on_handhelds(rig, rig.gateways[crashed_count:])
+    rig.advance_time(60 + 1.4 * handheld_count)
+    assert addresses <= downstream.addresses
+    assert downstream.limiter.held_count == 0
+
+
+@pytest.mark.interop
+@pytest.mark.parametrize("handheld_count", [60, pytest.param(600, marks=pytest.mark.slow)])
+def test_default_client_behind_a_second_stock_hub_learns_every_path(stock, monkeypatch, handheld_count):
+    district_hub = stock.start_hub()
+    client = stock.start_client(stock.start_hub(upstream_port=district_hub.port).port)
+    with closing(StockHubProxy(district_hub.port)) as proxy:
+        monkeypatch.setattr(gateway_rig, "Hub", proxy.start_proxy)
+        monkeypatch.setattr(gateway_rig, "Coordinator", lambda rig: None)  # Its announce is not paced.
+        rig = Rig(gateway_count=12, handheld_count=handheld_count)
+        addresses = power_on_handhelds(rig, rig.gateways)
+        rig.advance_time(45 + 1.35 * handheld_count)
+        addresses |= {gateway.address for gateway in rig.gateways}
+        assert [address for address in addresses if not client.report_path(address)["has_path"]] == []
