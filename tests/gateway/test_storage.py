@@ -13,7 +13,7 @@ from ridgemesh.gateway.journal import Journal, append_checksum
 from ridgemesh.gateway.table import HashTable
 from ridgemesh.testbed.flash import SimulatedFlash
 
-# Keys and values of two byte values make matches across row boundaries likely.
+# Keys of two byte values make matches across row boundaries likely.
 KEYS = st.builds(
     lambda bucket, ones: bytes([bucket]) + (b"\1" * ones).rjust(15, b"\0"),
     st.sampled_from([0, 1, 255]),
@@ -24,7 +24,7 @@ KEYS = st.builds(
 @settings(derandomize=True, deadline=None, max_examples=60)
 @given(st.lists(st.tuples(KEYS, st.sampled_from([None, 0, 1, 257])), max_size=40))
 def test_table_matches_dict(operations):
-    table, expected = HashTable(Arena(1000), "table", 15, 2), {}
+    table, expected = HashTable(Arena(1000), "table", 15, 9), {}
     for key, value in operations:
         assert table.get_value(key) == expected.get(key)
         if value is None:

@@ -83,7 +83,7 @@ def test_full_tables_refuse_without_eviction_and_survive_each_kind_of_restart():
     gateway.deliver_packet(Packet(PacketKind.MESSAGE, handhelds[0], COORDINATOR, b"help", is_emergency=True))
     rig.advance_time(1.1)
     assert count_coordinator_packets(gateway) == 1
-    assert gateway.arena.remaining_bytes >= 11_000
+    assert gateway.arena.remaining_bytes >= 14_100
 
 
 def test_replies_are_admitted_for_thirty_minutes_and_then_expire():
@@ -182,10 +182,10 @@ def test_verified_path_response_reaches_each_requester_once():
     assert set(gateway.list_payloads(payloads.PathResponse)) == {(stranger.public_key,)}
 
 
-@pytest.mark.parametrize("budget_bytes", [20_000, 32_768, 1_000_000])
+@pytest.mark.parametrize("budget_bytes", [23_000, 32_768, 1_000_000])
 def test_tables_scale_with_budget(budget_bytes):
     rig, gateway, handheld = create_attached_rig(budget_bytes=budget_bytes)
-    assert gateway.arena.remaining_bytes >= 11_000
+    assert gateway.arena.remaining_bytes >= 14_100
     rig.assert_reachable(handheld)
 
 

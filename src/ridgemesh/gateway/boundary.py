@@ -32,7 +32,7 @@ from ridgemesh.gateway.table import BUCKET_COUNT
 from ridgemesh.gateway.whitelist import Whitelist
 from ridgemesh.radio.packet import Packet
 
-RADIO_STATE_BYTES_MIN = 11_000
+RADIO_STATE_BYTES_MIN = 14_100
 
 # Handhelds' paths have their own tunnel, so that the gateway can reach its peers before it restores them.
 _HANDHELD_TUNNEL_HASH = sha256(b"ridgemesh handhelds").digest()

@@ -8,6 +8,8 @@ from typing import ClassVar, NamedTuple, Self
 TICK_S = 300
 REPLY_LIFETIME_TICKS = 7
 LOCAL_LIFETIME_TICKS = 63
+# Set in a remote address's value if its journal record names a handheld that awaits a path response.
+PENDING_REQUEST_FLAG = REPLY_LIFETIME_TICKS + 1
 
 
 class EntryKind(IntEnum):
@@ -29,7 +31,7 @@ class Record(NamedTuple):
 class Layout(NamedTuple):
     """A table value holds, from its lowest bit: the lifetime, durable attributes, volatile fields."""
 
-    value_bytes: int
+    value_bits: int
     lifetime_max: int
     attribute_bits: int
 
@@ -43,10 +45,10 @@ class Layout(NamedTuple):
 
 
 LAYOUTS = (  # Indexed by EntryKind.
-    Layout(5, LOCAL_LIFETIME_TICKS, 15),
-    Layout(2, REPLY_LIFETIME_TICKS, 13),
-    Layout(3, REPLY_LIFETIME_TICKS, 13),
-    Layout(3, REPLY_LIFETIME_TICKS, 14),
+    Layout(40, LOCAL_LIFETIME_TICKS, 15),
+    Layout(4, REPLY_LIFETIME_TICKS, 13),  # In memory, PENDING_REQUEST_FLAG replaces the attributes.
+    Layout(18, REPLY_LIFETIME_TICKS, 13),
+    Layout(18, REPLY_LIFETIME_TICKS, 14),
 )
 
 

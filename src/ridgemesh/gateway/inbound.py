@@ -105,12 +105,8 @@ class InboundForwarder:
         return Verdict.ADMITTED
 
     def _receive_announce(self, packet: BackbonePacket, now_s: float) -> Verdict:
-        requesters = [
-            (key, entry)
-            for key in list_requester_keys(packet.destination)
-            if (entry := self._whitelist.get_reply(EntryKind.REMOTE, key)) and entry.handheld
-        ]
-        if not requesters:
+        keys = list(filter(self._whitelist.has_pending_request, list_requester_keys(packet.destination)))
+        if not keys:
             return Verdict.UNSOLICITED
         if not self._channel.acquire_work(packet.destination, now_s):
             return Verdict.RATE_LIMITED
@@ -120,8 +116,12 @@ class InboundForwarder:
             create_path_announce(packet) if has_attributes else payloads.PathResponse(announce.public_key)
         )
         verdict = Verdict.RADIO_UNAVAILABLE
-        for key, entry in requesters:
-            if self._send_payload(entry.handheld, response, None, now_s) is Verdict.ADMITTED:
+        for key in keys:
+            entry = self._whitelist.get_reply(EntryKind.REMOTE, key) or ReplyEntry()  # Reads flash.
+            if (
+                entry.handheld
+                and self._send_payload(entry.handheld, response, None, now_s) is Verdict.ADMITTED
+            ):
                 verdict = Verdict.ADMITTED
                 lifetime_ticks = entry.lifetime_ticks if key == packet.destination else 0
                 self._whitelist.update_entry(EntryKind.REMOTE, key, ReplyEntry(lifetime_ticks), now_s)

@@ -88,6 +88,19 @@ class Journal:
     def read_replica_records(self, owner: int, replica_bucket: int) -> list[Record]:
         return self._read_records(owner, OWN_BUCKET_COUNT + replica_bucket)
 
+    def read_own_attributes(self, kind: int, key: bytes) -> int:
+        """Return the attributes of this gateway's record for `key`, or 0 if there is none."""
+        records = self._read_records(
+            self._own_short_address, self._compute_bucket(self._own_short_address, key)
+        )
+        return next((record.attributes for record in records if record[:2] == (kind, key)), 0)
+
+    def _compute_bucket(self, owner: int, key: bytes) -> int:
+        digest = blake2s(owner.to_bytes(2) + key, key=self._hash_key, digest_size=2).digest()
+        if owner == self._own_short_address:
+            return int.from_bytes(digest) % OWN_BUCKET_COUNT
+        return OWN_BUCKET_COUNT + int.from_bytes(digest) % REPLICA_BUCKET_COUNT
+
     def _read_tick_count(self, offset: int) -> int:
         data = self._flash.read(offset, _HEADER.size + CHECKSUM_BYTES)
         magic, version, tick_count = _HEADER.unpack_from(data)
@@ -124,11 +137,7 @@ class Journal:
 
     def _write_record(self, owner: int, record: Record) -> list[int]:
         """Write `record` unless it is already stored. Return the offsets of the versions that it replaces."""
-        digest = blake2s(owner.to_bytes(2) + record.key, key=self._hash_key, digest_size=2).digest()
-        if owner == self._own_short_address:
-            bucket = int.from_bytes(digest) % OWN_BUCKET_COUNT
-        else:
-            bucket = OWN_BUCKET_COUNT + int.from_bytes(digest) % REPLICA_BUCKET_COUNT
+        bucket = self._compute_bucket(owner, record.key)
         slots = self._read_live_slots(bucket)
         offsets = [offset for offset, slot in slots.items() if slot[:3] == (owner, record.kind, record.key)]
         if record.lifetime_ticks == 0:

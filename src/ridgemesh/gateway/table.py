@@ -11,8 +11,12 @@ CAPACITY_MAX = 0xFFFF
 SUFFIX_BYTES = ADDRESS_BYTES - 1
 
 
-def compute_table_bytes(capacity: int, value_bytes: int) -> int:
-    return capacity * (SUFFIX_BYTES + value_bytes) + _compute_index_bytes(capacity)
+def compute_table_bytes(capacity: int, value_bits: int) -> int:
+    return capacity * SUFFIX_BYTES + _round_to_bytes(capacity * value_bits) + _compute_index_bytes(capacity)
+
+
+def _round_to_bytes(bit_count: int) -> int:
+    return bit_count + 7 >> 3
 
 
 def _compute_index_bytes(capacity: int) -> int:
@@ -22,46 +26,53 @@ def _compute_index_bytes(capacity: int) -> int:
 class HashTable:
     """Rows are contiguous and grouped by the key's first byte, which is therefore not stored.
 
-    Bucket `b` holds rows `index[b]` to `index[b + 1]`. A row is the other 15 key bytes, then the value.
+    Bucket `b` holds rows `index[b]` to `index[b + 1]`. A row is the other 15 key bytes. Values are
+    bit-packed in row order in a separate buffer.
     The boundary filter reads `index`, `rows` and `row_bytes` directly.
     """
 
-    def __init__(self, arena: Arena, name: str, capacity: int, value_bytes: int) -> None:
+    def __init__(self, arena: Arena, name: str, capacity: int, value_bits: int) -> None:
         assert capacity <= CAPACITY_MAX
         self.capacity = capacity
-        self.row_bytes = SUFFIX_BYTES + value_bytes
+        self.row_bytes = SUFFIX_BYTES
         self.rows = arena.allocate_buffer(name, capacity * self.row_bytes)
         index = memoryview(arena.allocate_buffer(f"{name}_index", _compute_index_bytes(capacity)))
         self.index = index.cast("H") if capacity > 0xFF else index
+        self._value_bits = value_bits
+        self._value_mask = (1 << value_bits) - 1
+        self._values = arena.allocate_buffer(f"{name}_values", _round_to_bytes(capacity * value_bits))
 
     def __len__(self) -> int:
         return self.index[BUCKET_COUNT]
 
     def get_value(self, key: bytes) -> int | None:
-        offset = self._find_offset(key)
-        return None if offset < 0 else self._read_value(offset)
+        row = self._find_row(key)
+        return None if row < 0 else self._read_value(row)
 
     def set_value(self, key: bytes, value: int) -> None:
         """Insert or update `key`. The caller has checked that a new key fits."""
-        row = key[1:] + value.to_bytes(self.row_bytes - SUFFIX_BYTES)
-        offset = self._find_offset(key)
-        if offset < 0:
+        assert 0 <= value <= self._value_mask, f"{value=} does not fit {self._value_bits} bits"
+        row = self._find_row(key)
+        if row < 0:
             assert len(self) < self.capacity, f"table is full at {self.capacity} rows"
-            offset = self.index[key[0] + 1] * self.row_bytes
-            self._shift_rows(key[0], offset, 1)
-        self.rows[offset : offset + self.row_bytes] = row
+            row = self.index[key[0] + 1]
+            self._shift_rows(key[0], row, 1)
+            self.rows[row * SUFFIX_BYTES : (row + 1) * SUFFIX_BYTES] = key[1:]
+        self._write_bits(row * self._value_bits, self._value_bits, value)
 
     def remove_key(self, key: bytes) -> None:
-        offset = self._find_offset(key)
-        if offset >= 0:
-            self._shift_rows(key[0], offset + self.row_bytes, -1)
+        row = self._find_row(key)
+        if row >= 0:
+            self._shift_rows(key[0], row + 1, -1)
 
     def list_bucket(self, bucket: int) -> list[tuple[bytes, int]]:
         """Return the (key, value) pairs whose key starts with the byte `bucket`."""
-        start, end = self.index[bucket] * self.row_bytes, self.index[bucket + 1] * self.row_bytes
         return [
-            (bytes([bucket]) + self.rows[offset : offset + SUFFIX_BYTES], self._read_value(offset))
-            for offset in range(start, end, self.row_bytes)
+            (
+                bytes([bucket]) + self.rows[row * SUFFIX_BYTES : (row + 1) * SUFFIX_BYTES],
+                self._read_value(row),
+            )
+            for row in range(self.index[bucket], self.index[bucket + 1])
         ]
 
     def iterate_items(self, mask: int | None = None) -> Iterator[tuple[bytes, int]]:
@@ -69,30 +80,47 @@ class HashTable:
 
         The caller may update or remove the current key.
         """
-        index, rows, row_bytes = self.index, self.rows, self.row_bytes
+        index = self.index
         row = 0
         while row < index[BUCKET_COUNT]:
-            offset = row * row_bytes
-            if mask is None or int.from_bytes(rows[offset + SUFFIX_BYTES : offset + row_bytes]) & mask:
+            if mask is None or self._read_value(row) & mask:
                 bucket = bisect_right(index, row) - 1
                 yield from [item for item in self.list_bucket(bucket) if mask is None or item[1] & mask]
                 row = index[bucket + 1]
             else:
                 row += 1
 
-    def _read_value(self, offset: int) -> int:
-        return int.from_bytes(self.rows[offset + SUFFIX_BYTES : offset + self.row_bytes])
+    def _read_value(self, row: int) -> int:
+        return self._read_bits(row * self._value_bits, self._value_bits)
 
-    def _find_offset(self, key: bytes) -> int:
+    def _read_bits(self, start_bit: int, bit_count: int) -> int:
+        data = self._values[start_bit >> 3 : start_bit + bit_count + 7 >> 3]
+        return int.from_bytes(data, "little") >> (start_bit & 7) & (1 << bit_count) - 1
+
+    def _write_bits(self, start_bit: int, bit_count: int, value: int) -> None:
+        start, end = start_bit >> 3, _round_to_bytes(start_bit + bit_count)
+        difference = (self._read_bits(start_bit, bit_count) ^ value) << (start_bit & 7)
+        updated = int.from_bytes(self._values[start:end], "little") ^ difference
+        self._values[start:end] = updated.to_bytes(end - start, "little")
+
+    def _find_row(self, key: bytes) -> int:
+        """Return the row of `key`, or -1."""
         assert len(key) == ADDRESS_BYTES
         end = self.index[key[0] + 1] * self.row_bytes
         offset = self.rows.find(key[1:], self.index[key[0]] * self.row_bytes, end)
         while offset > 0 and offset % self.row_bytes:  # The match is not aligned to a row.
             offset = self.rows.find(key[1:], offset + 1, end)
-        return offset
+        return offset // self.row_bytes
 
-    def _shift_rows(self, bucket: int, offset: int, row_delta: int) -> None:
-        end, distance = len(self) * self.row_bytes, row_delta * self.row_bytes
+    def _shift_rows(self, bucket: int, first_row: int, row_delta: int) -> None:
+        bit_count = (len(self) - first_row) * self._value_bits
+        values = self._read_bits(first_row * self._value_bits, bit_count)
+        self._write_bits((first_row + row_delta) * self._value_bits, bit_count, values)
+        offset, end, distance = (
+            first_row * self.row_bytes,
+            len(self) * self.row_bytes,
+            row_delta * self.row_bytes,
+        )
         view = memoryview(self.rows)
         view[offset + distance : end + distance] = view[offset:end]
         for later_bucket in range(bucket + 1, BUCKET_COUNT + 1):

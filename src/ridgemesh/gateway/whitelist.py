@@ -6,7 +6,16 @@ from typing import Any, NamedTuple
 
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.gateway.entries import LAYOUTS, TICK_S, EntryKind, LocalEntry, Record, ReplyEntry
+from ridgemesh.gateway.entries import (
+    LAYOUTS,
+    PENDING_REQUEST_FLAG,
+    REPLY_LIFETIME_TICKS,
+    TICK_S,
+    EntryKind,
+    LocalEntry,
+    Record,
+    ReplyEntry,
+)
 from ridgemesh.gateway.journal import Journal
 from ridgemesh.gateway.table import HashTable, compute_table_bytes
 from ridgemesh.radio.payloads import RefusalReason
@@ -50,7 +59,7 @@ def _compute_capacities(arena: Arena, reserved_bytes: int) -> list[int]:
     for percent in range(max(percent_max, _CAPACITY_PERCENT_MIN), _CAPACITY_PERCENT_MIN - 1, -1):
         capacities = [_CAPACITIES[kind] * percent // 100 + _EMERGENCY_RESERVES[kind] for kind in EntryKind]
         table_bytes = sum(
-            compute_table_bytes(capacities[kind], LAYOUTS[kind].value_bytes) for kind in EntryKind
+            compute_table_bytes(capacities[kind], LAYOUTS[kind].value_bits) for kind in EntryKind
         )
         required_bytes = arena.allocated_bytes + table_bytes + reserved_bytes
         if required_bytes <= arena.budget_bytes:
@@ -74,7 +83,7 @@ class Whitelist:
     ) -> None:
         capacities = _compute_capacities(arena, reserved_bytes)
         self.tables = tuple(
-            HashTable(arena, _TABLE_NAMES[kind], capacities[kind], LAYOUTS[kind].value_bytes)
+            HashTable(arena, _TABLE_NAMES[kind], capacities[kind], LAYOUTS[kind].value_bits)
             for kind in EntryKind
         )
         self.next_tick_s = now_s + TICK_S
@@ -93,8 +102,12 @@ class Whitelist:
         return None if value is None else LocalEntry.decode(value)
 
     def get_reply(self, kind: EntryKind, key: bytes) -> ReplyEntry | None:
-        value = self.tables[kind].get_value(key)
+        value = self._load_value(kind, key)
         return None if value is None else ReplyEntry.decode(value)
+
+    def has_pending_request(self, key: bytes) -> bool:
+        """Return whether a handheld awaits a path response for the remote `key`, without reading flash."""
+        return bool((self.tables[EntryKind.REMOTE].get_value(key) or 0) & PENDING_REQUEST_FLAG)
 
     def iterate_locals(self, mask: int = -1) -> Iterator[tuple[bytes, LocalEntry]]:
         """Yield the local entries whose encoded value has any bit of `mask`."""
@@ -115,7 +128,7 @@ class Whitelist:
     def list_records(self, bucket: int) -> list[Record]:
         """Return the records of all tables whose key starts with the byte `bucket`."""
         return [
-            LAYOUTS[kind].create_record(kind, key, value)
+            LAYOUTS[kind].create_record(kind, key, self._expand_value(kind, key, value))
             for kind, table in enumerate(self.tables)
             for key, value in table.list_bucket(bucket)
         ]
@@ -194,17 +207,42 @@ class Whitelist:
         records = []
         for kind, key, value in values:
             record = LAYOUTS[kind].create_record(kind, key, value)
-            if record != LAYOUTS[kind].create_record(kind, key, self.tables[kind].get_value(key) or 0):
+            current = LAYOUTS[kind].create_record(kind, key, self._load_value(kind, key) or 0)
+            if record != current:
                 records.append(record)
+                is_flash_required |= kind == EntryKind.REMOTE and record.attributes not in (
+                    0,
+                    current.attributes,
+                )
         if not self._write_records(records) and is_flash_required:
             raise MentionRefusedError(RefusalReason.STORAGE_FAILED, TICK_S / 5, mentions[0].key)
         for kind, key, value in values:
             if value & LAYOUTS[kind].lifetime_max:
-                self.tables[kind].set_value(key, value)
+                self._store_value(kind, key, value)
             else:
                 self.tables[kind].remove_key(key)
         if records:
             self._replicate_records(records, now_s)
+
+    def _load_value(self, kind: int, key: bytes) -> int | None:
+        value = self.tables[kind].get_value(key)
+        return None if value is None else self._expand_value(kind, key, value)
+
+    def _expand_value(self, kind: int, key: bytes, value: int) -> int:
+        """Replace `PENDING_REQUEST_FLAG` in a remote address's `value` by the requester in the journal."""
+        if kind != EntryKind.REMOTE or not value & PENDING_REQUEST_FLAG:
+            return value
+        entry = ReplyEntry(value & REPLY_LIFETIME_TICKS)
+        try:
+            entry.handheld = self._journal.read_own_attributes(kind, key)
+        except StorageError:
+            self.storage_error_count += 1
+        return entry.encode()
+
+    def _store_value(self, kind: int, key: bytes, value: int) -> None:
+        if kind == EntryKind.REMOTE and value > REPLY_LIFETIME_TICKS:
+            value = value & REPLY_LIFETIME_TICKS | PENDING_REQUEST_FLAG
+        self.tables[kind].set_value(key, value)
 
     def _write_records(self, records: Sequence[Record]) -> bool:
         try:
@@ -218,7 +256,7 @@ class Whitelist:
     def _merge_record(self, record: Record) -> Record | None:
         """Apply `record` to its table, and return the result if the entry changed."""
         layout, table = LAYOUTS[record.kind], self.tables[record.kind]
-        value = table.get_value(record.key)
+        value = self._load_value(record.kind, record.key)
         if value is None and len(table) == table.capacity:
             return None
         if value is not None and record.kind == EntryKind.LOCAL and LocalEntry.decode(value).is_heard:
@@ -230,5 +268,5 @@ class Whitelist:
         )
         if merged == current:
             return None
-        table.set_value(record.key, layout.create_value(merged))
+        self._store_value(record.kind, record.key, layout.create_value(merged))
         return merged
