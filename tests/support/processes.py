@@ -78,7 +78,7 @@ def provision_member(directory, call_sign, port, **settings):
         for short_address, (name, role) in enumerate(MEMBER_ROLES.items(), 1)
     ]
     credentials = DistrictCredentials(
-        authority.public_key, bytes(range(32)), sign_roster(authority, 1, members)
+        authority.public_key, bytes(range(32)), sign_roster(authority, 1, members), bytes(range(32, 64))
     )
     role, address = MEMBER_ROLES[call_sign], TcpAddress("127.0.0.1", port)
     settings.setdefault("modem", ModemAddress("kiss+tcp", str(address)) if role in RADIO_ROLES else None)

@@ -1,5 +1,6 @@
 """What a driver gives a node, and the calls by which it drives the node."""
 
+import hmac
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -17,13 +18,20 @@ if TYPE_CHECKING:
     from ridgemesh.messaging.model import MessageEvent
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Membership:
-    """The district credentials of every role but an outsider."""
+    """The district credentials of every role but an outsider. Updates change them and `roster` in place."""
 
     roster: Roster
-    district_key: bytes
+    district_key: bytes = field(repr=False)
     short_address: int
+    group_secret: bytes = field(default=b"", repr=False)  # Empty at relays and gateways.
+
+    @property
+    def group_key(self) -> bytes:
+        """The key of group traffic. Relays lack `group_secret`; revoked members lack `district_key`."""
+        assert self.group_secret, "only handhelds and coordinators have a group key"
+        return hmac.digest(self.group_secret, b"ridgemesh group key 1" + self.district_key, "sha256")
 
     @property
     def call_sign(self) -> str:

@@ -15,7 +15,7 @@ from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.node.base import Membership
-from ridgemesh.node.config import NodeConfig, format_config, parse_config
+from ridgemesh.node.config import ENDPOINT_ROLES, NodeConfig, format_config, parse_config
 from ridgemesh.node.layout import NodeLayout, read_text_file
 
 KEY_FORMAT_VERSION = 1
@@ -28,6 +28,7 @@ class DistrictCredentials:
     authority_public_key: bytes
     district_key: bytes = field(repr=False)
     roster: bytes = field(repr=False)
+    group_secret: bytes = field(repr=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -127,6 +128,8 @@ def provision_node(
                     layout.authority_key: format_key("authority", credentials.authority_public_key).encode(),
                     layout.roster: credentials.roster,
                 }
+                if config.role in ENDPOINT_ROLES:
+                    contents[layout.group_secret] = format_key("group", credentials.group_secret).encode()
             for path, data in contents.items():
                 write_private_file(path, data, is_durable)
             load_node(layout.directory)
@@ -181,4 +184,6 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity) -> Memb
             f"{layout.config}: role is {role.name.lower()!r}, but the roster lists "
             f"{member.call_sign!r} as {member.role.name.lower()!r}"
         )
-    return Membership(roster, read_key_file(layout.district_key, "district"), member.short_address)
+    district_key = read_key_file(layout.district_key, "district")
+    group_secret = read_key_file(layout.group_secret, "group") if role in ENDPOINT_ROLES else b""
+    return Membership(roster, district_key, member.short_address, group_secret)

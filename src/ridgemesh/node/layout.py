@@ -12,6 +12,7 @@ class NodeLayout:
         self.config = directory / "config.toml"
         self.identity_key = directory / "identity.key"
         self.district_key = directory / "district.key"
+        self.group_secret = directory / "group.key"
         self.authority_key = directory / "authority.pub"
         self.roster = directory / "roster.bin"
         self.api_token = directory / "api.token"

@@ -6,6 +6,7 @@ from random import Random
 from ridgemesh.crypto.identity import KEY_BYTES, Identity, generate_identity
 from ridgemesh.crypto.roster import NAME_BYTES_MAX, Role, Roster, create_member, sign_roster
 from ridgemesh.node.base import Membership
+from ridgemesh.node.config import ENDPOINT_ROLES
 from ridgemesh.testbed.scenario import Scenario
 
 
@@ -18,6 +19,7 @@ def create_random(seed: int, purpose: str) -> Random:
 class District:
     authority: Identity
     district_key: bytes
+    group_secret: bytes
     roster_bytes: bytes
     roster: Roster
     identities: dict[str, Identity]  # By node name.
@@ -26,7 +28,9 @@ class District:
     def get_membership(self, name: str) -> Membership | None:
         if name not in self.short_addresses:
             return None
-        return Membership(self.roster, self.district_key, self.short_addresses[name])
+        short_address = self.short_addresses[name]
+        group_secret = self.group_secret if self.roster.get_role(short_address) in ENDPOINT_ROLES else b""
+        return Membership(self.roster, self.district_key, short_address, group_secret)
 
 
 def create_district(scenario: Scenario) -> District:
@@ -49,4 +53,5 @@ def create_district(scenario: Scenario) -> District:
     ]
     roster_bytes = sign_roster(authority, 1, members)
     roster = Roster(roster_bytes, authority.public_key)
-    return District(authority, district_key, roster_bytes, roster, identities, short_addresses)
+    group_secret = random.randbytes(KEY_BYTES)
+    return District(authority, district_key, group_secret, roster_bytes, roster, identities, short_addresses)

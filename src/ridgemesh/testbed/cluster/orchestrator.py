@@ -207,7 +207,10 @@ class Cluster:
         credentials = None
         if role is not Role.OUTSIDER:
             credentials = DistrictCredentials(
-                district.authority.public_key, district.district_key, district.roster_bytes
+                district.authority.public_key,
+                district.district_key,
+                district.roster_bytes,
+                district.group_secret,
             )
         provision_node(directory, config, district.identities[name], credentials, is_durable=False)
         self.clients[name] = NodeClient(directory)
