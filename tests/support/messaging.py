@@ -14,12 +14,12 @@ from ridgemesh.messaging.store import MessageStore, open_database
 UTC_ORIGIN_S = 1_800_000_000
 
 
-def create_roster(random, roles, revoked_indexes=()):
-    """Return the identities for `roles` and their roster."""
+def create_roster(random, roles, revoked_indexes=(), overrides=None):
+    """Return the identities for `roles` and their roster. `overrides` maps indexes to `Member` fields."""
     authority, *identities = (generate_identity(random) for _ in range(len(roles) + 1))
     members = [
         create_member(index + 1, identity.public_key, role, f"member-{index}")._replace(
-            is_revoked=index in revoked_indexes
+            is_revoked=index in revoked_indexes, **(overrides or {}).get(index, {})
         )
         for index, (identity, role) in enumerate(zip(identities, roles, strict=True))
     ]
@@ -117,10 +117,12 @@ class Endpoint:
 
 
 class MemberNetwork(EventLoop):
-    def __init__(self, member_count=2, seed=1, revoked_indexes=()):
+    def __init__(self, member_count=2, seed=1, revoked_indexes=(), overrides=None):
         super().__init__()
         self.random = Random(seed)
-        identities, self.roster = create_roster(self.random, [Role.HANDHELD] * member_count, revoked_indexes)
+        identities, self.roster = create_roster(
+            self.random, [Role.HANDHELD] * member_count, revoked_indexes, overrides
+        )
         self.get_delays_s = lambda packet: [2]  # One delay per delivered copy.
         self.transmissions = []
         self.endpoints = [Endpoint(self, identity, index) for index, identity in enumerate(identities, 1)]

@@ -4,19 +4,18 @@ from pathlib import Path
 
 import click
 
-from ridgemesh.cli.node_options import json_option, limit_option, node_option
-from ridgemesh.cli.output import format_inbox_message, print_json
+from ridgemesh.cli.node_options import all_option, json_option, limit_option, node_option
+from ridgemesh.cli.output import format_inbox_message, print_newest_messages
 from ridgemesh.daemon.client import NodeClient
 
 
 @click.command("inbox")
 @node_option
 @limit_option
+@all_option
 @json_option
-def command(directory: Path, limit: int | None, as_json: bool) -> None:
+def command(directory: Path, limit: int, should_list_all: bool, as_json: bool) -> None:
     """List received messages, oldest first."""
-    messages = NodeClient(directory).list_inbox(limit)
-    if as_json:
-        print_json(messages)
-    else:
-        click.echo("\n".join(map(format_inbox_message, messages)) or "No messages.")
+    print_newest_messages(
+        NodeClient(directory).list_inbox, None if should_list_all else limit, format_inbox_message, as_json
+    )

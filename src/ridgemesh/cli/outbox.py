@@ -1,11 +1,12 @@
 """`ridgemesh outbox`."""
 
+from functools import partial
 from pathlib import Path
 
 import click
 
-from ridgemesh.cli.node_options import json_option, limit_option, node_option
-from ridgemesh.cli.output import format_outbox_message, print_json
+from ridgemesh.cli.node_options import all_option, json_option, limit_option, node_option
+from ridgemesh.cli.output import format_outbox_message, print_newest_messages
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.messaging.model import MessageStatus
 
@@ -18,11 +19,9 @@ from ridgemesh.messaging.model import MessageStatus
     help="List only messages in this state.",
 )
 @limit_option
+@all_option
 @json_option
-def command(directory: Path, status: str | None, limit: int | None, as_json: bool) -> None:
+def command(directory: Path, status: str | None, limit: int, should_list_all: bool, as_json: bool) -> None:
     """List sent messages and their states, oldest first."""
-    messages = NodeClient(directory).list_outbox(limit, status)
-    if as_json:
-        print_json(messages)
-    else:
-        click.echo("\n".join(map(format_outbox_message, messages)) or "No messages.")
+    list_messages = partial(NodeClient(directory).list_outbox, status=status)
+    print_newest_messages(list_messages, None if should_list_all else limit, format_outbox_message, as_json)

@@ -3,15 +3,25 @@
 import json
 import re
 import time
-from collections.abc import Iterator, Mapping
-from typing import Any
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, TypeVar
 
 import click
 
+from ridgemesh.daemon.incident_schema import DeliveryRecord, PeerRecord
 from ridgemesh.daemon.schema import InboxRecord, MessageRecord, OutboxRecord
 
 # Control characters, line separators and bidirectional overrides could forge or hide terminal output.
 _UNSAFE_CHARACTERS = re.compile("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
+_NOTICE_LABELS = {
+    "group": "[to {team}]",
+    "callout": "[CALL-OUT to {team}]",
+    "sos": "[SOS]",
+    "sos_ack": "[SOS acknowledged]",
+    "sos_cancel": "[SOS cancelled]",
+}
+
+RecordT = TypeVar("RecordT")
 
 
 def escape_text(text: str) -> str:
@@ -22,6 +32,36 @@ def print_json(value: object) -> None:
     click.echo(json.dumps(value, indent=2))
 
 
+def print_record(record: RecordT, format_record: Callable[[RecordT], str], as_json: bool) -> None:
+    if as_json:
+        print_json(record)
+    else:
+        click.echo(format_record(record))
+
+
+def print_records(
+    records: list[RecordT],
+    format_record: Callable[[RecordT], str],
+    as_json: bool,
+    empty_text: str = "No messages.",
+) -> None:
+    print_record(records, lambda records: "\n".join(map(format_record, records)) or empty_text, as_json)
+
+
+def print_newest_messages(
+    list_messages: Callable[[int | None], list[RecordT]],
+    limit: int | None,
+    format_message: Callable[[RecordT], str],
+    as_json: bool,
+) -> None:
+    """Print the newest `limit` messages, or all. Report on standard error if older ones are omitted."""
+    messages = list_messages(limit and limit + 1)
+    if limit and len(messages) > limit:
+        click.echo(f"Listing the newest {limit} messages; use --limit or --all for more.", err=True)
+        del messages[0]
+    print_records(messages, format_message, as_json)
+
+
 def format_time(unix_time_s: float) -> str:
     try:
         return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time_s))
@@ -29,12 +69,34 @@ def format_time(unix_time_s: float) -> str:
         return f"Unix time {unix_time_s}"
 
 
-def format_content(message: MessageRecord) -> str:
-    if "text" in message:
-        return escape_text(message["text"])
+def format_location(location: dict[str, float]) -> str:
     return "location {lat:.5f}, {lon:.5f}, altitude {altitude_m:.0f} m, accuracy {accuracy_m:.0f} m".format(
-        **message["location"]
+        **location
     )
+
+
+def format_content(message: MessageRecord) -> str:
+    parts = []
+    if notice := message.get("notice"):
+        parts.append(_NOTICE_LABELS[notice["kind"]].format(team=notice["team"] or "everyone"))
+    if text := message.get("text"):
+        parts.append(text)
+    if location := message.get("location"):
+        parts.append(format_location(location))
+    return escape_text("  ".join(parts))
+
+
+def format_peer(peer: PeerRecord) -> str:
+    return escape_text(peer["call_sign"] or peer["address"])
+
+
+def format_delivery(delivery: DeliveryRecord) -> str:
+    return f"{format_peer(delivery)}: {_format_status(delivery)}"
+
+
+def _format_status(message: DeliveryRecord | OutboxRecord) -> str:
+    reason = message["pending_reason"]
+    return f"{message['status']} ({reason.replace('_', ' ')})" if reason else message["status"]
 
 
 def _format_message(message: MessageRecord, preposition: str, address: str, detail: str) -> str:
@@ -52,11 +114,9 @@ def format_inbox_message(message: InboxRecord) -> str:
 
 
 def format_outbox_message(message: OutboxRecord) -> str:
-    detail = message["status"]
+    detail = _format_status(message)
     if message["proof"]:
         detail += f" (proof after {message['proof']['proven_at_s'] - message['created_at_s']:.1f} s)"
-    elif message["pending_reason"]:
-        detail += f" ({message['pending_reason'].replace('_', ' ')})"
     return _format_message(message, "to", message["recipient"], detail)
 
 

@@ -6,12 +6,12 @@ from pathlib import Path
 
 import click
 
-from ridgemesh.cli.node_options import json_option, node_option
-from ridgemesh.cli.output import format_outbox_message, print_json
+from ridgemesh.cli.node_options import expiry_option, json_option, node_option
+from ridgemesh.cli.output import format_outbox_message, print_record
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient, ResponseLostError
 from ridgemesh.daemon.schema import SendRequest
-from ridgemesh.messaging.model import DEFAULT_EXPIRY_S, MessageStatus
+from ridgemesh.messaging.model import MessageStatus
 
 WAIT_EXIT_CODES = {
     MessageStatus.DELIVERED: 0,
@@ -47,15 +47,7 @@ def parse_location(text: str) -> dict[str, float]:
 @click.option("--location", metavar="LAT,LON[,ALTITUDE_M[,ACCURACY_M]]", help="Send a location report.")
 @click.option("--emergency", "is_emergency", is_flag=True, help="Send ahead of ordinary traffic.")
 @click.option("--direct", "is_direct", is_flag=True, help="Use a link to an outsider, at more airtime.")
-@click.option(
-    "--expiry",
-    "expiry_s",
-    type=float,
-    default=DEFAULT_EXPIRY_S,
-    show_default=True,
-    metavar="SECONDS",
-    help="Report the message as failed if no proof arrives in this time.",
-)
+@expiry_option
 @click.option("--wait", "should_wait", is_flag=True, help="Wait for the proof or the expiry.")
 @click.option(
     "--timeout",
@@ -104,8 +96,5 @@ def command(
     if should_wait or timeout_s is not None:
         message = client.wait_for_outcome(message, timeout_s)
         exit_code = WAIT_EXIT_CODES[MessageStatus(message["status"])]
-    if as_json:
-        print_json(message)
-    else:
-        click.echo(format_outbox_message(message))
+    print_record(message, format_outbox_message, as_json)
     sys.exit(exit_code)

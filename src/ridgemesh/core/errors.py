@@ -5,6 +5,10 @@ class InputError(ValueError):
     """A user's argument, file or configuration is invalid. The message names the value and the limit."""
 
 
+class NotFoundError(InputError):
+    """No stored object has the given id."""
+
+
 class MalformedPacketError(ValueError):
     """Bytes from a peer failed parsing or authentication. They are dropped without a reply."""
 

@@ -13,31 +13,20 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.events import EventBroker, Subscription
 from ridgemesh.daemon.http_server import HttpServer, create_error_response
 from ridgemesh.daemon.mailbox import Mailbox
-from ridgemesh.daemon.schema import API_PREFIX, KEEPALIVE_INTERVAL_S, PAGE_SIZE_MAX, OutboxRecord
+from ridgemesh.daemon.schema import API_PREFIX, KEEPALIVE_INTERVAL_S, OutboxRecord
+from ridgemesh.daemon.validation import (
+    INTEGER_RANGE,
+    PAGE_SIZE_RANGE,
+    get_query_parameters,
+    parse_body,
+    parse_integers,
+    parse_query,
+)
 from ridgemesh.messaging.model import MessageStatus
 
 SUBSCRIPTION_COUNT_MAX = 16
 
-_ROW_ID_RANGE = range(2**63)
-_PAGE_PARAMETER_RANGES = {
-    "limit": range(1, PAGE_SIZE_MAX + 1),
-    "before_row_id": _ROW_ID_RANGE,
-    "after_row_id": _ROW_ID_RANGE,
-}
-
-
-def _parse_page_parameters(parameters: dict[str, str]) -> dict[str, Any]:
-    for name, text in parameters.items():
-        limits = _PAGE_PARAMETER_RANGES.get(name)
-        if limits is None:
-            raise InputError(f"unknown query parameter {name!r:.80}")
-        if not text.isdecimal() or len(text) > 20 or int(text) not in limits:
-            raise InputError(f"{name} is {text!r:.80}, expected an integer from {limits[0]} to {limits[-1]}")
-    return {name: int(text) for name, text in parameters.items()}
-
-
-def _get_query_parameters(request: Request) -> dict[str, str]:
-    return {name: request.args[name] for name in request.args}
+_PAGE_RANGES = {"limit": PAGE_SIZE_RANGE, "before_row_id": INTEGER_RANGE, "after_row_id": INTEGER_RANGE}
 
 
 async def _close_on_disconnect(reader: asyncio.StreamReader, subscription: Subscription) -> None:
@@ -77,36 +66,36 @@ class NodeApi:
 
     async def _list_inbox(self, request: Request) -> dict[str, Any]:
         mailbox = self._get_mailbox()
-        messages = mailbox.store.list_inbox(**_parse_page_parameters(_get_query_parameters(request)))
+        messages = mailbox.store.list_inbox(**parse_query(request, **_PAGE_RANGES))
         return {"messages": list(map(mailbox.format_inbox_message, messages))}
 
     async def _list_outbox(self, request: Request) -> dict[str, Any]:
         mailbox = self._get_mailbox()
-        parameters = _get_query_parameters(request)
+        parameters = get_query_parameters(request)
         name = parameters.pop("status", "").lower()
         if name and name not in list(MessageStatus):
             raise InputError(f"status is {name!r:.80}, expected one of {', '.join(MessageStatus)}")
         status = MessageStatus(name) if name else None
-        messages = mailbox.store.list_outbox(status=status, **_parse_page_parameters(parameters))
+        messages = mailbox.store.list_outbox(status=status, **parse_integers(parameters, **_PAGE_RANGES))
         return {"messages": list(map(mailbox.format_outbox_message, messages))}
 
     async def _send_message(self, request: Request) -> OutboxRecord:
-        try:
-            body = json.loads(request.body or b"")
-        except (ValueError, RecursionError) as error:
-            raise InputError(f"request body is not valid JSON: {error}") from error
-        return self._get_mailbox().send_message(body)
+        values = parse_body(
+            request,
+            to=str,
+            text=str,
+            location=dict,
+            fix_time_s=float,
+            expiry_s=float,
+            is_emergency=bool,
+            is_direct=bool,
+            idempotency_key=str,
+        )
+        return self._get_mailbox().send_message(values)
 
-    async def _get_outbox_message(self, request: Request, message_id: str) -> OutboxRecord | Response:
+    async def _get_outbox_message(self, request: Request, message_id: str) -> OutboxRecord:
         mailbox = self._get_mailbox()
-        try:
-            binary_id = bytes.fromhex(message_id)
-        except ValueError as error:
-            raise InputError(f"message_id {message_id!r:.80} is not hexadecimal") from error
-        message = mailbox.store.get_outbox_message(binary_id)
-        if message is None:
-            return create_error_response(HTTPStatus.NOT_FOUND, f"outbox has no message {message_id:.80}")
-        return mailbox.format_outbox_message(message)
+        return mailbox.format_outbox_message(mailbox.get_outbox_message(message_id))
 
     async def _open_event_stream(self, request: Request) -> Response:
         if len(self._broker.subscriptions) >= SUBSCRIPTION_COUNT_MAX:

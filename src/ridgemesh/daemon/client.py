@@ -11,6 +11,17 @@ from typing import Any, cast
 from urllib.parse import quote, urlencode
 
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.daemon.incident_schema import (
+    ConversationRecord,
+    GroupRecord,
+    GroupRequest,
+    GroupSummaryRecord,
+    MemberRecord,
+    PositionRecord,
+    SosRecord,
+    SosRequest,
+    TeamRecord,
+)
 from ridgemesh.daemon.port_file import read_port
 from ridgemesh.daemon.schema import (
     API_HOST,
@@ -37,6 +48,10 @@ class ResponseLostError(NodeUnavailableError):
     """The node did not answer a request that it may have executed."""
 
 
+def _join_path(*segments: str) -> str:
+    return "".join(f"/{quote(segment, safe='')}" for segment in segments)
+
+
 class NodeClient:
     """Each call looks up the port again, so a client outlives restarts of its node.
 
@@ -55,18 +70,24 @@ class NodeClient:
     def get_status(self) -> dict[str, Any]:
         return dict(self._request_json("GET", "/status"))
 
+    def list_console_urls(self) -> list[str]:
+        """Return the web console's sign-in links: on loopback, then on `console.listen` if it is set."""
+        status = self.get_status()
+        if "messages" not in status:
+            raise InputError(f"a {status['role']} has no console; use a handheld or coordinator")
+        addresses = f"{API_HOST}:{read_port(self._layout.api_port)}", status["daemon"].get("console_address")
+        return [f"http://{address}/#token={read_api_token(self._layout)}" for address in addresses if address]
+
     def send_message(self, request: SendRequest) -> OutboxRecord:
         """Return once the message is committed to the outbox."""
-        body = json.dumps(request).encode()
-        if len(body) > REQUEST_BODY_BYTES_MAX:
-            raise InputError(
-                f"request has {len(body)} bytes, exceeding {REQUEST_BODY_BYTES_MAX}; "
-                f"a text is limited to {TEXT_BYTES_MAX} bytes"
-            )
-        return cast(OutboxRecord, self._request_json("POST", "/outbox", body))
+        return cast(OutboxRecord, self._post_json("/outbox", request))
 
     def get_outbox_message(self, message_id: str) -> OutboxRecord:
-        return cast(OutboxRecord, self._request_json("GET", f"/outbox/{quote(message_id, safe='')}"))
+        return cast(OutboxRecord, self._request_json("GET", _join_path("outbox", message_id)))
+
+    def resend_message(self, message_id: str) -> OutboxRecord:
+        """Submit a failed message again, at most once, and return the new message."""
+        return cast(OutboxRecord, self._request_json("POST", _join_path("outbox", message_id, "resend")))
 
     def list_inbox(self, limit: int | None = None) -> list[InboxRecord]:
         """Return the newest `limit` messages, or all, oldest first."""
@@ -75,6 +96,67 @@ class NodeClient:
     def list_outbox(self, limit: int | None = None, status: str | None = None) -> list[OutboxRecord]:
         """Return the newest `limit` messages, or all, oldest first."""
         return self._list_messages("/outbox", limit, {"status": status} if status else {})
+
+    def list_members(self) -> list[MemberRecord]:
+        return self._get_list("/members", "members")
+
+    def list_teams(self) -> list[TeamRecord]:
+        return self._get_list("/teams", "teams")
+
+    def list_conversations(self, limit: int | None = None, offset: int = 0) -> list[ConversationRecord]:
+        """Return one page: unread conversations first, then the most recently active."""
+        return self._get_list("/conversations", "conversations", limit=limit, offset=offset)
+
+    def list_conversation_messages(
+        self,
+        peer: str,
+        limit: int | None = None,
+        before_inbox_row_id: int | None = None,
+        before_outbox_row_id: int | None = None,
+    ) -> list[InboxRecord | OutboxRecord]:
+        """Return one page of the texts and notices exchanged with `peer`, newest first."""
+        cursors = {"before_inbox_row_id": before_inbox_row_id, "before_outbox_row_id": before_outbox_row_id}
+        return self._get_list(_join_path("conversations", peer), "messages", limit=limit, **cursors)
+
+    def mark_read(self, message: InboxRecord) -> None:
+        """Mark `message` and the earlier messages of its sender as read."""
+        self._post_json(_join_path("conversations", message["sender"], "read"), {"row_id": message["row_id"]})
+
+    def list_positions(self) -> list[PositionRecord]:
+        """Return the newest position of each correspondent and of this node."""
+        return self._get_list("/positions", "positions")
+
+    def list_track(self, peer: str, since_s: int = 0, limit: int | None = None) -> list[PositionRecord]:
+        """Return the newest positions of `peer` from Unix time `since_s` on, oldest first."""
+        return self._get_list(_join_path("positions", peer), "positions", since_s=since_s, limit=limit)
+
+    def send_group_message(self, request: GroupRequest) -> GroupRecord:
+        return cast(GroupRecord, self._post_json("/groups", request))
+
+    def get_group_message(self, notice_id: str) -> GroupRecord:
+        return cast(GroupRecord, self._request_json("GET", _join_path("groups", notice_id)))
+
+    def resend_group_message(self, notice_id: str) -> GroupRecord:
+        return cast(GroupRecord, self._request_json("POST", _join_path("groups", notice_id, "resend")))
+
+    def list_group_messages(self, limit: int | None = None, offset: int = 0) -> list[GroupSummaryRecord]:
+        return self._get_list("/groups", "groups", limit=limit, offset=offset)
+
+    def send_sos(self, request: SosRequest) -> SosRecord:
+        return cast(SosRecord, self._post_json("/sos", request))
+
+    def get_sos(self, notice_id: str) -> SosRecord:
+        return cast(SosRecord, self._request_json("GET", _join_path("sos", notice_id)))
+
+    def acknowledge_sos(self, notice_id: str) -> SosRecord:
+        return cast(SosRecord, self._request_json("POST", _join_path("sos", notice_id, "acknowledge")))
+
+    def cancel_sos(self, notice_id: str) -> SosRecord:
+        return cast(SosRecord, self._request_json("POST", _join_path("sos", notice_id, "cancel")))
+
+    def list_sos_alerts(self) -> list[SosRecord]:
+        """Return all open alerts and the recent ones, newest first."""
+        return self._get_list("/sos", "alerts")
 
     def wait_for_outcome(self, message: OutboxRecord, timeout_s: float | None = None) -> OutboxRecord:
         """Return `message` once it is final, or as last seen at `timeout_s`.
@@ -108,13 +190,25 @@ class NodeClient:
     def _list_messages(self, path: str, limit: int | None, parameters: dict[str, Any]) -> list[Any]:
         messages: list[Any] = []
         while page_size := PAGE_SIZE_MAX if limit is None else min(PAGE_SIZE_MAX, limit - len(messages)):
-            query = urlencode({**parameters, "limit": page_size})
-            page = self._request_json("GET", f"{path}?{query}")["messages"]
+            page = self._get_list(path, "messages", **parameters, limit=page_size)
             messages += page
             if len(page) < page_size:
                 break
             parameters = {**parameters, "before_row_id": page[-1]["row_id"]}
         return messages[::-1]
+
+    def _get_list(self, path: str, field_name: str, **parameters: object) -> list[Any]:
+        query = urlencode({name: value for name, value in parameters.items() if value is not None})
+        return list(self._request_json("GET", f"{path}?{query}")[field_name])
+
+    def _post_json(self, path: str, request: object) -> Any:
+        body = json.dumps(request).encode()
+        if len(body) > REQUEST_BODY_BYTES_MAX:
+            raise InputError(
+                f"request has {len(body)} bytes, exceeding {REQUEST_BODY_BYTES_MAX}; "
+                f"a text is limited to {TEXT_BYTES_MAX} bytes"
+            )
+        return self._request_json("POST", path, body)
 
     def _request_json(self, method: str, path: str, body: bytes | None = None) -> Any:
         with self._open_response(method, path, body) as response:

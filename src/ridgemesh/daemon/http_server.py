@@ -1,15 +1,16 @@
-"""The loopback HTTP server: authentication, resource limits and error responses."""
+"""The node's HTTP server: authentication, resource limits and error responses."""
 
 import asyncio
 import hmac
 import sqlite3
+from collections.abc import Callable
 from http import HTTPStatus
 from typing import Any, cast
 
 from microdot import Microdot, Request, Response
 
-from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.daemon.schema import API_HOST, REQUEST_BODY_BYTES_MAX
+from ridgemesh.core.errors import InputError, NotFoundError, StorageError
+from ridgemesh.daemon.schema import API_HOST, REQUEST_BODY_BYTES_MAX, STATIC_PREFIX
 
 CONNECTION_COUNT_MAX = 64
 REQUEST_HEAD_BYTES_MAX = 16_384
@@ -41,15 +42,21 @@ class _RequestReader:
 
 
 class HttpServer(Microdot):
-    """Requires `token` on every route. Handlers must be coroutines: microdot runs others in a thread."""
+    """Requires `token` on every route but the console's static files, which contain no node data.
+
+    Handlers must be coroutines: microdot runs others in a thread.
+    """
 
     def __init__(self, token: str) -> None:
         super().__init__()
+        # Called once, at the first request for an unregistered path, so that unused routes cost no memory.
+        self.register_deferred_routes: Callable[[], None] | None = None
         self._token = token.encode()
-        self._listener: asyncio.Server | None = None
+        self._listeners: list[asyncio.Server] = []
         self._timeouts: dict[asyncio.StreamWriter, asyncio.TimerHandle] = {}
         self.before_request(self._authenticate_request)
         self._register_error(InputError, HTTPStatus.BAD_REQUEST)
+        self._register_error(NotFoundError, HTTPStatus.NOT_FOUND)
         self._register_error(StorageError, HTTPStatus.INSUFFICIENT_STORAGE)
         self._register_error(sqlite3.Error, HTTPStatus.INSUFFICIENT_STORAGE)
         for status, message in (
@@ -70,7 +77,15 @@ class HttpServer(Microdot):
 
         self.errorhandler(cause)(handle_error)
 
+    def find_route(self, req: Request) -> Any:
+        if self.register_deferred_routes and super().find_route(req)[0] == HTTPStatus.NOT_FOUND:
+            self.register_deferred_routes()
+            self.register_deferred_routes = None
+        return super().find_route(req)
+
     async def _authenticate_request(self, request: Request) -> Response | None:
+        if request.path == "/" or request.path.startswith(STATIC_PREFIX):
+            return None
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         if scheme.lower() == "bearer" and hmac.compare_digest(token.strip().encode(), self._token):
             return None
@@ -80,19 +95,21 @@ class HttpServer(Microdot):
         response.headers["WWW-Authenticate"] = "Bearer"
         return response
 
-    async def start_listening(self, port: int) -> int:
-        """Listen on loopback and return the bound port."""
+    async def start_listening(self, port: int, host: str = API_HOST, setting_name: str = "api_port") -> int:
+        """Add a listener and return its bound port. An error names `setting_name`."""
         try:
-            listener: asyncio.Server = await cast(Any, self).start_server(API_HOST, port, start_serving=False)
+            listener: asyncio.Server = await cast(Any, self).start_server(host, port, start_serving=False)
             await listener.start_serving()
         except OSError as error:
-            raise InputError(f"cannot listen on api_port={port}: {error.strerror}") from error
-        self._listener = listener
+            raise InputError(
+                f"cannot listen on {host}:{port} ({setting_name}): {error.strerror or error}"
+            ) from error
+        self._listeners.append(listener)
         return int(listener.sockets[0].getsockname()[1])
 
     def stop_listening(self) -> None:
-        if self._listener is not None:
-            self._listener.close()
+        for listener in self._listeners:
+            listener.close()
         for writer in self._timeouts:
             writer.transport.abort()
 

@@ -2,31 +2,39 @@
 
 import re
 import unicodedata
-from dataclasses import asdict, fields
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import fields
 from difflib import get_close_matches
 from typing import TYPE_CHECKING, Any
 
-from ridgemesh.core.errors import InputError
+from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.crypto.roster import Member, Roster
 from ridgemesh.daemon.driver import NodeDriver
-from ridgemesh.daemon.schema import EventRecord, InboxRecord, MessageRecord, OutboxRecord, ProofRecord
-from ridgemesh.messaging.model import Content, InboxMessage, Location, MessageEvent, OutboxMessage
+from ridgemesh.daemon.schema import (
+    EventRecord,
+    InboxRecord,
+    MessageRecord,
+    NoticeRecord,
+    OutboxRecord,
+    ProofRecord,
+)
+from ridgemesh.daemon.validation import parse_hexadecimal
+from ridgemesh.messaging.model import (
+    InboxMessage,
+    Location,
+    MessageEvent,
+    MessageStatus,
+    Notice,
+    OutboxMessage,
+)
 from ridgemesh.node.config import ENDPOINT_ROLES
 
 if TYPE_CHECKING:
     from ridgemesh.node.endpoint import EndpointNode
 
 _ADDRESS_PATTERN = re.compile(r"<?([0-9a-f]{32})>?")  # Reticulum tools print addresses in angle brackets.
-_SEND_FIELD_TYPES: dict[str, tuple[str, tuple[type, ...]]] = {
-    "to": ("a string", (str,)),
-    "text": ("a string", (str,)),
-    "location": ("an object", (dict,)),
-    "fix_time_s": ("a number", (int, float)),
-    "expiry_s": ("a number", (int, float)),
-    "is_emergency": ("true or false", (bool,)),
-    "is_direct": ("true or false", (bool,)),
-    "idempotency_key": ("a string", (str,)),
-}
+_LOCATION_FIELD_NAMES = tuple(field.name for field in fields(Location))
 
 
 def _normalize_call_sign(call_sign: str) -> str:
@@ -67,26 +75,27 @@ def resolve_recipient(recipient: str, roster: Roster | None) -> bytes:
     return member.address
 
 
-def _check_send_request(request: object) -> dict[str, Any]:
-    """Return the fields of `request` that are not null, after checking their names and types."""
-    if not isinstance(request, dict):
-        raise InputError("request body must be a JSON object")
-    values = {name: value for name, value in request.items() if value is not None}
-    for name, value in values.items():
-        if name not in _SEND_FIELD_TYPES:
-            raise InputError(f"unknown field {name!r:.80}, expected one of {', '.join(_SEND_FIELD_TYPES)}")
-        description, types = _SEND_FIELD_TYPES[name]
-        if type(value) not in types:
-            raise InputError(f"{name} is {value!r:.80}, expected {description}")
-        if isinstance(value, str) and re.search("[\ud800-\udfff]", value):
-            raise InputError(f"{name} is not valid Unicode")
-    if "to" not in values or ("text" in values) == ("location" in values):
-        raise InputError("a message requires 'to' and exactly one of 'text' and 'location'")
-    return values
+def resolve_team(name: str, roster: Roster | None) -> str:
+    """Return the roster's spelling of the team `name`, which is matched like a call sign."""
+    teams = sorted({member.team for member in roster or () if member.team and not member.is_revoked})
+    matches = (
+        [name]
+        if name in teams
+        else [team for team in teams if _normalize_call_sign(team) == _normalize_call_sign(name)]
+    )
+    if len(matches) != 1:
+        similar = matches or get_close_matches(name[:80], teams)
+        hint = f"; similar teams: {', '.join(similar)}" if similar else ""
+        raise InputError(f"team {name!r:.80} is {'ambiguous' if matches else 'not in the roster'}{hint}")
+    return matches[0]
 
 
-def _parse_location(values: dict[str, Any]) -> Location:
-    if not {"lat", "lon"} <= values.keys() <= {field.name for field in fields(Location)}:
+def format_location(location: Location) -> dict[str, float]:
+    return {name: getattr(location, name) for name in _LOCATION_FIELD_NAMES}
+
+
+def parse_location(values: dict[str, Any]) -> Location:
+    if not {"lat", "lon"} <= values.keys() <= set(_LOCATION_FIELD_NAMES):
         raise InputError(
             f"location has fields {list(values)!r:.80}, "
             "expected lat, lon and optionally altitude_m and accuracy_m"
@@ -113,10 +122,18 @@ def _format_message(message: InboxMessage | OutboxMessage, peer: Member | None) 
         created_at_s=message.created_at_s,
         is_emergency=message.is_emergency,
     )
-    if isinstance(message.content, str):
-        record["text"] = message.content
-    else:
-        record["location"] = asdict(message.content)
+    match message.content:
+        case str(text):
+            record["text"] = text
+        case Location():
+            record["location"] = format_location(message.content)
+        case Notice(kind, notice_id, text, location, fix_age_s, team):
+            record["text"] = text
+            record["notice"] = NoticeRecord(
+                kind=kind, notice_id=notice_id.hex(), team=team or None, fix_age_s=fix_age_s
+            )
+            if location:
+                record["location"] = format_location(location)
     return record
 
 
@@ -129,7 +146,10 @@ def create_inbox_record(message: InboxMessage, sender: Member | None = None) -> 
 
 
 def create_outbox_record(
-    message: OutboxMessage, recipient: Member | None = None, pending_reason: str | None = None
+    message: OutboxMessage,
+    recipient: Member | None = None,
+    pending_reason: str | None = None,
+    is_resent: bool = False,
 ) -> OutboxRecord:
     return {
         **_format_message(message, recipient),
@@ -138,26 +158,42 @@ def create_outbox_record(
         "status": message.status,
         "pending_reason": pending_reason,
         "proof": _format_proof(message),
+        "is_resent": is_resent,
     }
 
 
 class Mailbox:
     def __init__(self, node: "EndpointNode", driver: NodeDriver, roster: Roster | None) -> None:
         self.store = node.messenger.store
-        self._messenger = node.messenger
+        self.messenger = node.messenger
         self._driver = driver
         self._roster = roster
 
-    def send_message(self, request: object) -> OutboxRecord:
-        """Validate a `SendRequest` and commit it to the outbox."""
-        values = _check_send_request(request)
+    def send_message(self, request: Mapping[str, Any]) -> OutboxRecord:
+        """Commit a `SendRequest`, whose field types have been checked, to the outbox."""
+        values = dict(request)
+        if "to" not in values or ("text" in values) == ("location" in values):
+            raise InputError("a message requires 'to' and exactly one of 'text' and 'location'")
         recipient = resolve_recipient(values.pop("to"), self._roster)
-        content: Content = values.pop("text") if "text" in values else _parse_location(values.pop("location"))
+        content = values.pop("text") if "text" in values else parse_location(values.pop("location"))
+        with self.open_submission() as now_s:
+            return self.format_outbox_message(
+                self.messenger.send_message(recipient, content, now_s, **values)
+            )
+
+    @contextmanager
+    def open_submission(self) -> Iterator[float]:
+        """Yield the node's time for a call that adds to the outbox, then schedule the node's timer."""
         try:
-            message = self._messenger.send_message(recipient, content, self._driver.get_time_s(), **values)
+            yield self._driver.get_time_s()
         finally:
             self._driver.update_timer()
-        return self.format_outbox_message(message)
+
+    def get_outbox_message(self, message_id: str) -> OutboxMessage:
+        message = self.store.get_outbox_message(parse_hexadecimal("message_id", message_id))
+        if message is None:
+            raise NotFoundError(f"outbox has no message {message_id:.80}")
+        return message
 
     def format_inbox_message(self, message: InboxMessage) -> InboxRecord:
         record = create_inbox_record(message, self._find_member(message.sender))
@@ -166,13 +202,19 @@ class Mailbox:
         return record
 
     def format_outbox_message(self, message: OutboxMessage) -> OutboxRecord:
-        pending_reason = self._messenger.get_pending_reason(message.message_id)
-        return create_outbox_record(message, self._find_member(message.recipient), pending_reason)
+        pending_reason = self.messenger.get_pending_reason(message.message_id)
+        is_resent = (
+            message.status is MessageStatus.FAILED and self.store.find_replacement(message) is not None
+        )
+        return create_outbox_record(message, self._find_member(message.recipient), pending_reason, is_resent)
+
+    def format_message(self, message: InboxMessage | OutboxMessage) -> InboxRecord | OutboxRecord:
+        if isinstance(message, InboxMessage):
+            return self.format_inbox_message(message)
+        return self.format_outbox_message(message)
 
     def format_event(self, event: MessageEvent) -> EventRecord:
-        if isinstance(event.message, InboxMessage):
-            return EventRecord(kind=event.kind, message=self.format_inbox_message(event.message))
-        return EventRecord(kind=event.kind, message=self.format_outbox_message(event.message))
+        return EventRecord(kind=event.kind, message=self.format_message(event.message))
 
     def _find_member(self, address: bytes) -> Member | None:
         return self._roster.find_member(address) if self._roster else None

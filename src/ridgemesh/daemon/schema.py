@@ -4,6 +4,7 @@ from typing import Any, NotRequired, TypedDict
 
 API_HOST = "127.0.0.1"
 API_PREFIX = "/api/v1"
+STATIC_PREFIX = "/static/"
 PAGE_SIZE_MAX = 200
 REQUEST_BODY_BYTES_MAX = 32_768
 KEEPALIVE_INTERVAL_S = 15
@@ -20,6 +21,13 @@ class SendRequest(TypedDict):
     idempotency_key: NotRequired[str]
 
 
+class NoticeRecord(TypedDict):
+    kind: str
+    notice_id: str
+    team: str | None
+    fix_age_s: int
+
+
 class MessageRecord(TypedDict):
     row_id: int
     message_id: str
@@ -27,6 +35,7 @@ class MessageRecord(TypedDict):
     display_name: NotRequired[str]  # What an outside sender announced; anyone can choose any name.
     text: NotRequired[str]
     location: NotRequired[dict[str, float]]
+    notice: NotRequired[NoticeRecord]
     created_at_s: float
     is_emergency: bool
 
@@ -49,6 +58,7 @@ class OutboxRecord(MessageRecord):
     status: str
     pending_reason: str | None
     proof: ProofRecord | None
+    is_resent: bool
 
 
 class EventRecord(TypedDict):

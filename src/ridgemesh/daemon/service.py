@@ -10,6 +10,7 @@ import time
 from collections.abc import Coroutine, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
 from random import SystemRandom
 from typing import TYPE_CHECKING, Any, Protocol, cast
@@ -95,9 +96,12 @@ class NodeService:
             mailbox = self._create_mailbox(context)
             if mailbox is not None:
                 self._create_integrations(mailbox)
+                server.register_deferred_routes = partial(self._register_incident_routes, server, mailbox)
             NodeApi(server, self._collect_status, mailbox, self._broker)
             resources.callback(server.stop_listening)
             port = await server.start_listening(config.api_port)
+            if config.listen is not None:
+                await server.start_listening(config.listen.port, config.listen.host, "console.listen")
             try:
                 resources.enter_context(publish_port(layout.api_port, port))
             except OSError as error:  # A full disk must not keep a relay from forwarding.
@@ -147,11 +151,27 @@ class NodeService:
                 config.gpsd, config.report_to, config.report_interval_s, mailbox.send_message
             )
 
+    def _register_incident_routes(self, server: HttpServer, mailbox: Mailbox) -> None:
+        from ridgemesh.daemon.console import Console
+        from ridgemesh.daemon.incident_api import IncidentApi
+
+        Console(server, self._provisioned.config, self._provisioned.layout.directory)
+        tracker = cast("PositionTracker | None", self._integrations.get("gpsd"))
+        IncidentApi(
+            server,
+            mailbox,
+            self._provisioned.config.overdue_after_s,
+            lambda: tracker.fix if tracker else None,
+        )
+
     def _collect_status(self) -> dict[str, Any]:
         now_s = self._driver.get_time_s()
         membership = self._provisioned.membership
         member = membership.roster.get_member(membership.short_address) if membership else None
         daemon: dict[str, Any] = {"process_id": os.getpid(), "uptime_s": round(now_s - self._boot_time_s, 1)}
+        daemon["utc_s"] = time.time()
+        if self._provisioned.config.listen is not None:
+            daemon["console_address"] = str(self._provisioned.config.listen)
         if self._modem is not None:
             daemon["modem"] = str(self._modem.address)
             daemon["is_modem_connected"] = self._modem.connection.is_connected
@@ -163,7 +183,13 @@ class NodeService:
             daemon["dropped_uplink_write_count"] = self._uplink.dropped_write_count
         daemon |= {name: integration.get_status() for name, integration in self._integrations.items()}
         call_sign = member.call_sign if member else None
-        return {"call_sign": call_sign, **self._driver.node.get_status(now_s), "daemon": daemon}
+        roster_number = membership.roster.number if membership else None
+        return {
+            "call_sign": call_sign,
+            "roster_number": roster_number,
+            **self._driver.node.get_status(now_s),
+            "daemon": daemon,
+        }
 
 
 async def wait_for_first(awaitables: Iterable[Coroutine[Any, Any, Any] | asyncio.Future[Any]]) -> None:

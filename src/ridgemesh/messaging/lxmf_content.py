@@ -27,6 +27,7 @@ def create_lxmf_messages(
             fix_time_s=int(fix_time_s or utc_s),
         )
         return [lxmf.create_message(identity, recipient, utc_s, b"", fields=lxmf.encode_telemetry(telemetry))]
+    assert isinstance(content, str), "notices go to roster members only"
     return create_text_messages(identity, recipient, content, utc_s, random)
 
 

@@ -1,7 +1,7 @@
 """An endpoint's messaging interface: submission, and the dispatch of received packets."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -11,8 +11,8 @@ from ridgemesh.messaging.members import ENDPOINT_ROLES, MemberExchange
 from ridgemesh.messaging.model import (
     DEFAULT_EXPIRY_S,
     TEXT_BYTES_MAX,
-    Content,
     Location,
+    Notice,
     OutboxMessage,
     PendingReason,
 )
@@ -35,7 +35,7 @@ class Messenger:
 
     def __init__(self, context: MessagingContext, now_s: float) -> None:
         self.store = context.store
-        self._context = context
+        self.context = context
         self._outbox = Outbox(context, now_s)
         self._members = MemberExchange(context, self._outbox)
         self._outsiders = OutsiderExchange(context, self._outbox, self._send_reply)
@@ -53,7 +53,7 @@ class Messenger:
     def send_message(
         self,
         recipient: bytes,
-        content: Content,
+        content: str | Location,
         now_s: float,
         *,
         expiry_s: float = DEFAULT_EXPIRY_S,
@@ -72,8 +72,7 @@ class Messenger:
         is_lxmf = self._validate_recipient(recipient)
         if not isinstance(content, Location):
             _validate_text("text", content, TEXT_BYTES_MAX)
-        if not 0 < expiry_s <= EXPIRY_S_MAX:
-            raise InputError(f"{expiry_s=} must be above 0 and at most {EXPIRY_S_MAX}")
+        _validate_options(expiry_s, idempotency_key)
         if fix_time_s is not None and not (
             isinstance(content, Location) and 0 < fix_time_s < CREATED_AT_S_MAX
         ):
@@ -86,21 +85,52 @@ class Messenger:
             if is_lxmf
             else self._members.encode_message(recipient, content, is_emergency, fix_time_s)
         )
-        if idempotency_key is not None:
-            _validate_text("idempotency_key", idempotency_key, IDEMPOTENCY_KEY_BYTES_MAX)
-            if previous := self.store.find_by_idempotency_key(idempotency_key):
-                request = recipient, encoded.content, is_emergency
-                if request != (previous.recipient, previous.content, previous.is_emergency):
-                    raise InputError(f"{idempotency_key=} was already used for a different message")
-                return previous
+        if idempotency_key is not None and (previous := self.store.find_by_idempotency_key(idempotency_key)):
+            request = recipient, encoded.content, is_emergency
+            if request != (previous.recipient, previous.content, previous.is_emergency):
+                raise InputError(f"{idempotency_key=} was already used for a different message")
+            return previous
         expires_at_s = encoded.created_at_s + expiry_s
+        fix_age_s = 0 if fix_time_s is None else max(0, round(encoded.created_at_s - fix_time_s))
         message = self.store.add_outbox_message(
-            encoded, recipient, expires_at_s, is_emergency, idempotency_key
+            encoded, recipient, expires_at_s, is_emergency, idempotency_key, fix_age_s
         )
         self._outbox.add_message(
             message, exchange.create_transfer(message, encoded.plaintext), expiry_s, now_s
         )
         return message
+
+    def send_notice(
+        self,
+        recipients: Sequence[bytes],
+        notice: Notice,
+        now_s: float,
+        expiry_s: float,
+        is_emergency: bool,
+        idempotency_key: str | None = None,
+    ) -> list[OutboxMessage]:
+        """Save one message per member in `recipients`, in one commit. The first stores `idempotency_key`."""
+        _validate_text("text", notice.text, TEXT_BYTES_MAX)
+        _validate_options(expiry_s, idempotency_key)
+        for recipient in recipients:
+            # A member that was revoked during an SOS must not block its acknowledgement or cancellation.
+            if not self.context.is_revoked(recipient) and self._validate_recipient(recipient):
+                raise InputError(
+                    f"recipient {recipient.hex()} is outside the roster and can get only messages"
+                )
+        submissions: list[tuple[OutboxMessage, bytes]] = []
+        with self.store.open_transaction():
+            for recipient in recipients:
+                encoded = self._members.encode_message(recipient, notice, is_emergency, None)
+                key = None if submissions else idempotency_key
+                expires_at_s = encoded.created_at_s + expiry_s
+                message = self.store.add_outbox_message(encoded, recipient, expires_at_s, is_emergency, key)
+                submissions.append((message, encoded.plaintext))
+        for message, plaintext in submissions:
+            self._outbox.add_message(
+                message, self._members.create_transfer(message, plaintext), expiry_s, now_s
+            )
+        return [message for message, _ in submissions]
 
     def get_pending_reason(self, message_id: bytes) -> PendingReason | None:
         """Return why the message is still pending, or None if it is not."""
@@ -150,14 +180,14 @@ class Messenger:
         """Return whether `recipient` requires LXMF, or raise `InputError` if it cannot be written to."""
         if len(recipient) != ADDRESS_BYTES:
             raise InputError(f"recipient address has {len(recipient)} bytes, expected {ADDRESS_BYTES}")
-        if recipient == self._context.identity.address:
+        if recipient == self.context.identity.address:
             raise InputError(f"recipient {recipient.hex()} is this node's own address")
-        member = self._context.find_member(recipient)
+        member = self.context.find_member(recipient)
         if member and member.role not in ENDPOINT_ROLES:
             raise InputError(
                 f"recipient {member.call_sign!r} is a {member.role.name.lower()} and has no inbox"
             )
-        if member is None and self._context.is_revoked(recipient):
+        if member is None and self.context.is_revoked(recipient):
             raise InputError(f"recipient {recipient.hex()} is revoked")
         return member is None
 
@@ -167,7 +197,7 @@ class Messenger:
             self._reply_timer_s = min(self._reply_timer_s, now_s + POLL_INTERVAL_S)
 
     def _offer_reply(self, packet: Packet, now_s: float) -> bool:
-        network = self._context.network
+        network = self.context.network
         return network.can_reach(packet.destination, now_s) and network.send_packet(packet, now_s)
 
     @contextmanager
@@ -180,6 +210,13 @@ class Messenger:
         except StorageError as error:
             self._storage_error_count += 1
             self._last_storage_error = str(error)
+
+
+def _validate_options(expiry_s: float, idempotency_key: str | None) -> None:
+    if not 0 < expiry_s <= EXPIRY_S_MAX:
+        raise InputError(f"{expiry_s=} must be above 0 and at most {EXPIRY_S_MAX}")
+    if idempotency_key is not None:
+        _validate_text("idempotency_key", idempotency_key, IDEMPOTENCY_KEY_BYTES_MAX)
 
 
 def _validate_text(name: str, text: str, size_bytes_max: int) -> None:

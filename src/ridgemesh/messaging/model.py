@@ -9,6 +9,8 @@ TEXT_BYTES_MAX = 4096
 DEFAULT_EXPIRY_S = 3600
 ALTITUDE_M_MAX = 1_000_000
 ACCURACY_M_MAX = 1_000_000
+NOTICE_ID_BYTES = 6
+FIX_AGE_S_MAX = 2**24 - 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,7 +34,29 @@ class Location:
                 raise InputError(f"{name}={value!r} is not a number from {minimum} to {maximum}")
 
 
-Content = str | Location
+class NoticeKind(StrEnum):
+    """The index of a kind in this list is its wire value."""
+
+    GROUP = "group"
+    CALLOUT = "callout"  # A group message that consoles keep on screen until it is read.
+    SOS = "sos"
+    SOS_ACK = "sos_ack"
+    SOS_CANCEL = "sos_cancel"
+
+
+@dataclass(frozen=True, slots=True)
+class Notice:
+    """Content for several members. All copies share `notice_id`, as do an SOS and its updates."""
+
+    kind: NoticeKind
+    notice_id: bytes = bytes(NOTICE_ID_BYTES)
+    text: str = ""
+    location: Location | None = None
+    fix_age_s: int = 0  # The age of `location` when the message was created.
+    team: str = ""  # The addressed team of a group message; empty for everyone.
+
+
+Content = str | Location | Notice
 
 
 class MessageStatus(StrEnum):

@@ -90,6 +90,11 @@ class MessagingContext:
     def find_member(self, address: bytes) -> Member | None:
         return self.roster.find_member(address) if self.roster else None
 
+    def list_other_members(self) -> list[Member]:
+        """Return the members that are not revoked, except this endpoint."""
+        members = (member for member in self.roster or () if not member.is_revoked)
+        return [member for member in members if member.short_address != self.short_address]
+
     def is_revoked(self, address: bytes) -> bool:
         return address in self._revoked_addresses
 

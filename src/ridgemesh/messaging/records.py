@@ -9,8 +9,9 @@ from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.envelope import TAG_BYTES
+from ridgemesh.crypto.roster import NAME_BYTES_MAX
 from ridgemesh.messaging.compression import compress_text, decompress_text
-from ridgemesh.messaging.model import TEXT_BYTES_MAX, Content, Location
+from ridgemesh.messaging.model import NOTICE_ID_BYTES, TEXT_BYTES_MAX, Content, Location, Notice, NoticeKind
 
 ENVELOPE_BYTES_MAX = 120  # The radio carries a payload of this size without fragmenting it.
 SEQUENCE_COUNT = 1 << 11
@@ -21,12 +22,18 @@ CREATED_AT_S_MAX = 2**32 - 1
 _MESSAGE_HEADER = struct.Struct(">HI")  # type 3, emergency 1, variant 1, sequence 11 bits; creation time
 _CONTROL_HEADER = struct.Struct(f">B{ID_PREFIX_BYTES}s")  # type 3, flag 1, round 4 bits; message id prefix
 _WIDE_LOCATION = struct.Struct(">iiii")
+_NOTICE_HEADER = struct.Struct(f">B{NOTICE_ID_BYTES}s")  # kind 4, compressed 1, team 1, location 2 bits; id
+_FIX_AGE_BYTES = 3
+_NOTICE_OVERHEAD_BYTES_MAX = _NOTICE_HEADER.size + _WIDE_LOCATION.size + _FIX_AGE_BYTES + 1 + NAME_BYTES_MAX
+_MESSAGE_BYTES_MAX = _MESSAGE_HEADER.size + _NOTICE_OVERHEAD_BYTES_MAX + TEXT_BYTES_MAX
 
 FRAGMENT_DATA_BYTES = ENVELOPE_BYTES_MAX - TAG_BYTES - _CONTROL_HEADER.size - 2
-FRAGMENT_COUNT_MAX = -(-(_MESSAGE_HEADER.size + TEXT_BYTES_MAX) // FRAGMENT_DATA_BYTES)
+FRAGMENT_COUNT_MAX = -(-_MESSAGE_BYTES_MAX // FRAGMENT_DATA_BYTES)
 
 _UNITS_PER_DEGREE = 100_000
 _COMPACT_LOCATION_BYTES = 9
+_NOTICE_LOCATION_SIZES = (0, _COMPACT_LOCATION_BYTES, _WIDE_LOCATION.size)
+_NOTICE_KINDS = tuple(NoticeKind)
 # Mixed-radix digits: latitude, longitude, altitude, accuracy. The product of the radixes is below 2**72.
 _COMPACT_LOCATION_RANGES = (
     range(-9_000_000, 9_000_001),
@@ -43,6 +50,7 @@ class _RecordType(IntEnum):
     FRAGMENT = 3
     QUERY = 4
     REPORT = 5
+    NOTICE = 6
 
 
 class MessageRecord(NamedTuple):
@@ -87,6 +95,8 @@ def encode_canonical_message(message: MessageRecord) -> bytes:
     message = message._replace(variant=0)
     if isinstance(message.content, Location):
         return _encode_message_header(_RecordType.LOCATION, message) + _encode_location(message.content)
+    if isinstance(message.content, Notice):
+        return _encode_message_header(_RecordType.NOTICE, message) + _encode_notice(message.content, None)
     return _encode_message_header(_RecordType.TEXT, message) + message.content.encode()
 
 
@@ -99,6 +109,8 @@ def encode_record(record: Record) -> bytes:
     match record:
         case MessageRecord(content=str(text)) if compressed := compress_text(text):
             return _encode_message_header(_RecordType.COMPRESSED_TEXT, record) + compressed
+        case MessageRecord(content=Notice() as notice) if compressed := compress_text(notice.text):
+            return _encode_message_header(_RecordType.NOTICE, record) + _encode_notice(notice, compressed)
         case MessageRecord():
             return set_variant(encode_canonical_message(record), record.variant)
         case FragmentRecord():
@@ -115,7 +127,7 @@ def encode_record(record: Record) -> bytes:
 def parse_record(plaintext: bytes) -> Record:
     try:
         record_type = _RecordType(plaintext[0] >> 5)
-        if record_type < _RecordType.FRAGMENT:
+        if record_type < _RecordType.FRAGMENT or record_type is _RecordType.NOTICE:
             return _parse_message(record_type, plaintext)
         return _parse_control_record(record_type, plaintext)
     except (IndexError, ValueError, struct.error) as error:
@@ -140,12 +152,47 @@ def _parse_message(record_type: _RecordType, plaintext: bytes) -> MessageRecord:
     content: Content
     if record_type is _RecordType.LOCATION:
         content = _parse_location(body)
+    elif record_type is _RecordType.NOTICE:
+        content = _parse_notice(body)
     else:
-        content = body.decode() if record_type is _RecordType.TEXT else decompress_text(body)
-        if len(content.encode()) > TEXT_BYTES_MAX:
-            raise ValueError(f"text exceeds {TEXT_BYTES_MAX} bytes")
+        content = _parse_text(body, record_type is _RecordType.COMPRESSED_TEXT)
     return MessageRecord(
         created_at_s, flags % SEQUENCE_COUNT, bool(flags >> 12 & 1), content, flags >> 11 & 1
+    )
+
+
+def _parse_text(body: bytes, is_compressed: bool) -> str:
+    text = decompress_text(body) if is_compressed else body.decode()
+    if len(text.encode()) > TEXT_BYTES_MAX:
+        raise ValueError(f"text exceeds {TEXT_BYTES_MAX} bytes")
+    return text
+
+
+def _encode_notice(notice: Notice, compressed_text: bytes | None) -> bytes:
+    body = _encode_location(notice.location) if notice.location else b""
+    flags = _NOTICE_KINDS.index(notice.kind) << 4 | bool(compressed_text) << 3 | bool(notice.team) << 2
+    flags |= _NOTICE_LOCATION_SIZES.index(len(body))
+    if notice.location:
+        body += notice.fix_age_s.to_bytes(_FIX_AGE_BYTES)
+    if team := notice.team.encode():
+        body += bytes([len(team)]) + team
+    return _NOTICE_HEADER.pack(flags, notice.notice_id) + body + (compressed_text or notice.text.encode())
+
+
+def _parse_notice(body: bytes) -> Notice:
+    flags, notice_id = _NOTICE_HEADER.unpack_from(body)
+    offset = _NOTICE_HEADER.size
+    location, fix_age, team = None, b"", b""
+    if location_bytes := _NOTICE_LOCATION_SIZES[flags & 3]:
+        encoded_location, fix_age = struct.unpack_from(f"{location_bytes}s{_FIX_AGE_BYTES}s", body, offset)
+        location = _parse_location(encoded_location)
+        offset += location_bytes + _FIX_AGE_BYTES
+    if flags & 4:
+        (team,) = struct.unpack_from(f"x{body[offset]}s", body, offset)
+        offset += 1 + len(team)
+    text = _parse_text(body[offset:], bool(flags & 8))
+    return Notice(
+        _NOTICE_KINDS[flags >> 4], notice_id, text, location, int.from_bytes(fix_age), team.decode()
     )
 
 

@@ -1,28 +1,47 @@
 """The SQLite inbox, outbox and outsider keys. Every write is durable when its method returns."""
 
 import sqlite3
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import astuple
 from os import PathLike
 from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.messaging.model import Content, InboxMessage, Location, MessageStatus, OutboxMessage
+from ridgemesh.messaging.model import (
+    Content,
+    InboxMessage,
+    Location,
+    MessageStatus,
+    Notice,
+    NoticeKind,
+    OutboxMessage,
+)
 
 PAGE_SIZE_DEFAULT = 100
 
-_CONTENT_COLUMNS = ("text", "lat", "lon", "altitude_m", "accuracy_m")
+_LOCATION_COLUMNS = ("lat", "lon", "altitude_m", "accuracy_m")
 _MESSAGE_COLUMNS = """
     row_id INTEGER PRIMARY KEY,
     message_id BLOB NOT NULL UNIQUE,
     text TEXT, lat REAL, lon REAL, altitude_m NUMERIC, accuracy_m NUMERIC,
+    notice_kind TEXT, notice_id BLOB, fix_age_s INTEGER NOT NULL DEFAULT 0, team TEXT,
     created_at_s REAL NOT NULL,
     is_emergency INTEGER NOT NULL"""
 
 # Entry i upgrades schema version i to i + 1. Append to this list; never edit a released entry.
 _MIGRATIONS = (
     f"""
-    CREATE TABLE inbox ({_MESSAGE_COLUMNS}, sender BLOB NOT NULL, received_at_s REAL NOT NULL);
+    CREATE TABLE inbox (
+        {_MESSAGE_COLUMNS},
+        sender BLOB NOT NULL,
+        received_at_s REAL NOT NULL,
+        fixed_at_s REAL AS (min(created_at_s, received_at_s) - fix_age_s)
+    );
     CREATE INDEX inbox_by_sender ON inbox (sender);
+    CREATE INDEX inbox_texts ON inbox (sender) WHERE text IS NOT NULL;
+    CREATE INDEX inbox_positions ON inbox (sender, fixed_at_s) WHERE lat IS NOT NULL;
+    CREATE INDEX inbox_notices ON inbox (notice_kind, notice_id) WHERE notice_kind IS NOT NULL;
     CREATE TABLE outbox (
         {_MESSAGE_COLUMNS},
         recipient BLOB NOT NULL,
@@ -31,9 +50,14 @@ _MIGRATIONS = (
         plaintext BLOB,
         idempotency_key TEXT,
         status TEXT NOT NULL DEFAULT 'pending',
-        proven_at_s REAL, signature BLOB, signed_bytes BLOB, public_key BLOB
+        proven_at_s REAL, signature BLOB, signed_bytes BLOB, public_key BLOB,
+        fixed_at_s REAL AS (created_at_s - fix_age_s)
     );
     CREATE INDEX outbox_by_recipient ON outbox (recipient);
+    CREATE INDEX outbox_texts ON outbox (recipient) WHERE text IS NOT NULL;
+    CREATE INDEX outbox_positions ON outbox (row_id) WHERE lat IS NOT NULL;
+    CREATE INDEX outbox_notices ON outbox (notice_kind, notice_id, recipient, proven_at_s)
+        WHERE notice_kind IS NOT NULL;
     CREATE INDEX outbox_by_status ON outbox (status);
     CREATE INDEX outbox_unproven ON outbox (message_id) WHERE signature IS NULL;
     CREATE UNIQUE INDEX outbox_by_key ON outbox (idempotency_key) WHERE idempotency_key IS NOT NULL;
@@ -57,6 +81,40 @@ _MIGRATIONS = (
     CREATE TABLE counters (name TEXT PRIMARY KEY, value INTEGER NOT NULL) WITHOUT ROWID;
     CREATE TRIGGER delete_proven_attempts AFTER UPDATE OF signature ON outbox BEGIN
         DELETE FROM lxmf_attempts WHERE message_id = NEW.message_id;
+    END;
+
+    -- Triggers keep these summaries in the same commit as the messages.
+    CREATE TABLE contacts (
+        address BLOB PRIMARY KEY,
+        heard_at_s REAL,  -- Creation of the newest message from the address.
+        active_at_s REAL,  -- The newest text or notice in either direction.
+        position_row_id INTEGER,
+        read_row_id INTEGER NOT NULL DEFAULT 0,
+        unread_count INTEGER NOT NULL DEFAULT 0
+    ) WITHOUT ROWID;
+    CREATE TABLE sent_notices (
+        first_row_id INTEGER PRIMARY KEY, notice_kind TEXT, notice_id BLOB, UNIQUE (notice_id, notice_kind)
+    );
+    CREATE TABLE urgent_messages (row_id INTEGER PRIMARY KEY);  -- Inbox rows that await a person.
+    CREATE TRIGGER summarize_inbox AFTER INSERT ON inbox BEGIN
+        INSERT INTO urgent_messages SELECT NEW.row_id
+            WHERE NEW.notice_kind = 'callout' OR NEW.is_emergency AND NEW.notice_kind IS NULL;
+        INSERT OR IGNORE INTO contacts (address) VALUES (NEW.sender);
+        UPDATE contacts SET
+            heard_at_s = max(coalesce(heard_at_s, 0), min(NEW.created_at_s, NEW.received_at_s)),
+            active_at_s = iif(NEW.text IS NULL, active_at_s, NEW.received_at_s),
+            unread_count = unread_count + (NEW.text IS NOT NULL),
+            position_row_id = (
+                SELECT row_id FROM inbox WHERE sender = NEW.sender AND lat IS NOT NULL
+                ORDER BY fixed_at_s DESC, row_id DESC LIMIT 1
+            )
+        WHERE address = NEW.sender;
+    END;
+    CREATE TRIGGER summarize_outbox AFTER INSERT ON outbox WHEN NEW.text IS NOT NULL BEGIN
+        INSERT INTO contacts (address, active_at_s) VALUES (NEW.recipient, NEW.created_at_s)
+            ON CONFLICT DO UPDATE SET active_at_s = NEW.created_at_s;
+        INSERT OR IGNORE INTO sent_notices
+            SELECT NEW.row_id, NEW.notice_kind, NEW.notice_id WHERE NEW.notice_kind IS NOT NULL;
     END;
     """,
 )
@@ -157,24 +215,53 @@ class MessageStore:
         rows = self._select_page("outbox", limit, before_row_id, after_row_id, filters)
         return list(map(_parse_outbox_row, rows))
 
+    def select_inbox(self, clause: str, *parameters: object) -> list[InboxMessage]:
+        """Return the messages that the SQL `clause`, which follows "FROM inbox", selects."""
+        rows = self.execute_statement(f"SELECT inbox.* FROM inbox {clause}", *parameters)
+        return list(map(_parse_inbox_row, rows))
+
+    def select_outbox(self, clause: str, *parameters: object) -> list[OutboxMessage]:
+        """Return the messages that the SQL `clause`, which follows "FROM outbox", selects."""
+        rows = self.execute_statement(f"SELECT outbox.* FROM outbox {clause}", *parameters)
+        return list(map(_parse_outbox_row, rows))
+
+    @contextmanager
+    def open_transaction(self) -> Iterator[None]:
+        """Commit the enclosed writes together on exit, or none of them after an exception."""
+        self.execute_statement("BEGIN IMMEDIATE")
+        try:
+            yield
+            self.execute_statement("COMMIT")
+        finally:
+            if self._database.in_transaction:
+                self.execute_statement("ROLLBACK")
+
     def get_outbox_message(self, message_id: bytes) -> OutboxMessage | None:
-        rows = self._execute("SELECT * FROM outbox WHERE message_id = ?", message_id)
+        rows = self.execute_statement("SELECT * FROM outbox WHERE message_id = ?", message_id)
         return _parse_outbox_row(rows[0]) if rows else None
 
     def find_by_idempotency_key(self, idempotency_key: str) -> OutboxMessage | None:
-        rows = self._execute("SELECT * FROM outbox WHERE idempotency_key = ?", idempotency_key)
+        rows = self.execute_statement("SELECT * FROM outbox WHERE idempotency_key = ?", idempotency_key)
         return _parse_outbox_row(rows[0]) if rows else None
+
+    def find_replacement(self, message: OutboxMessage) -> OutboxMessage | None:
+        """Return the message that was created by resending `message`."""
+        if not isinstance(message.content, Notice):
+            return self.find_by_idempotency_key(get_resend_key(message))
+        clause = "WHERE notice_kind = ? AND notice_id = ? AND recipient = ? AND +row_id > ?"
+        parameters = message.content.kind, message.content.notice_id, message.recipient, message.row_id
+        return next(iter(self.select_outbox(clause, *parameters)), None)
 
     def list_pending_messages(self) -> list[tuple[OutboxMessage, bool, bytes]]:
         """Return each pending message with its `is_lxmf` and `plaintext`, oldest first."""
-        rows = self._execute("SELECT * FROM outbox WHERE status = 'pending' ORDER BY row_id")
+        rows = self.execute_statement("SELECT * FROM outbox WHERE status = 'pending' ORDER BY row_id")
         return [(_parse_outbox_row(row), bool(row["is_lxmf"]), row["plaintext"]) for row in rows]
 
     def list_unproven_failures(
         self, first_byte_min: int, first_byte_max: int, limit: int
     ) -> list[OutboxMessage]:
         """Return the newest failed member messages with no proof, by the first byte of the message id."""
-        rows = self._execute(
+        rows = self.execute_statement(
             "SELECT * FROM outbox INDEXED BY outbox_unproven WHERE message_id BETWEEN ? AND ?"
             " AND signature IS NULL AND status = 'failed' AND NOT is_lxmf ORDER BY row_id DESC LIMIT ?",
             bytes([first_byte_min]),
@@ -190,8 +277,10 @@ class MessageStore:
         expires_at_s: float,
         is_emergency: bool,
         idempotency_key: str | None,
+        fix_age_s: int = 0,
     ) -> OutboxMessage:
-        values = encoded._asdict()
+        """Save a message. `fix_age_s` is the age of a location report's fix; a notice has its own."""
+        values: dict[str, Any] = encoded._asdict() | {"fix_age_s": fix_age_s}
         values |= _encode_content(values.pop("content"))
         values |= {"recipient": recipient, "expires_at_s": expires_at_s}
         values |= {"is_emergency": is_emergency, "idempotency_key": idempotency_key}
@@ -199,7 +288,7 @@ class MessageStore:
 
     def mark_failed(self, message_id: bytes) -> OutboxMessage:
         """End the pending message `message_id` as failed."""
-        rows = self._execute(
+        rows = self.execute_statement(
             "UPDATE outbox SET plaintext = NULL, status = iif(status = 'pending', 'failed', status)"
             " WHERE message_id = ? RETURNING *",
             message_id,
@@ -208,7 +297,7 @@ class MessageStore:
 
     def save_proof(self, message_id: bytes, proof: VerifiedProof, proven_at_s: float) -> OutboxMessage:
         """Store `proof`. A pending message becomes delivered or received; a failed one stays failed."""
-        rows = self._execute(
+        rows = self.execute_statement(
             "UPDATE outbox SET signature = ?, signed_bytes = ?, public_key = ?, proven_at_s = ?,"
             " status = iif(status = 'pending', iif(is_lxmf, 'received', 'delivered'), status),"
             " plaintext = NULL WHERE message_id = ? RETURNING *",
@@ -229,7 +318,7 @@ class MessageStore:
     def find_inbox_id(self, sender: bytes, id_prefix: bytes) -> bytes | None:
         """Return the id of a saved message from `sender` that starts with `id_prefix`."""
         # The unary plus excludes the sender index, which is the less selective one.
-        rows = self._execute(
+        rows = self.execute_statement(
             "SELECT message_id FROM inbox WHERE message_id BETWEEN ? AND ? AND +sender = ? LIMIT 1",
             id_prefix,
             _get_upper_bound(id_prefix),
@@ -238,7 +327,7 @@ class MessageStore:
         return rows[0][0] if rows else None
 
     def get_peer(self, address: bytes) -> Peer | None:
-        rows = self._execute("SELECT * FROM peers WHERE address = ?", address)
+        rows = self.execute_statement("SELECT * FROM peers WHERE address = ?", address)
         return Peer(*rows[0]) if rows else None
 
     def save_peer(self, peer: Peer) -> None:
@@ -249,12 +338,12 @@ class MessageStore:
 
     def find_lxmf_attempt(self, hash_prefix: bytes) -> LxmfAttempt | None:
         query = "SELECT * FROM lxmf_attempts WHERE packet_hash BETWEEN ? AND ? LIMIT 1"
-        rows = self._execute(query, hash_prefix, _get_upper_bound(hash_prefix))
+        rows = self.execute_statement(query, hash_prefix, _get_upper_bound(hash_prefix))
         return LxmfAttempt(*rows[0]) if rows else None
 
     def advance_counter(self, name: str, minimum: int) -> int:
         """Return a value of at least `minimum` that exceeds every earlier result for `name`."""
-        rows = self._execute(
+        rows = self.execute_statement(
             "INSERT INTO counters VALUES (?, ?)"
             " ON CONFLICT DO UPDATE SET value = max(value + 1, excluded.value) RETURNING value",
             name,
@@ -281,15 +370,15 @@ class MessageStore:
         filters = {condition: value for condition, value in filters.items() if value is not None}
         order = "DESC" if after_row_id is None else "ASC"
         query = f"SELECT * FROM {table} WHERE {' AND '.join(filters) or 1} ORDER BY row_id {order} LIMIT ?"
-        return self._execute(query, *filters.values(), limit)
+        return self.execute_statement(query, *filters.values(), limit)
 
     def _write_row(self, command: str, values: dict[str, Any]) -> list[sqlite3.Row]:
         placeholders = ", ".join("?" * len(values))
         statement = f"{command} ({', '.join(values)}) VALUES ({placeholders}) RETURNING *"
-        return self._execute(statement, *values.values())
+        return self.execute_statement(statement, *values.values())
 
-    def _execute(self, statement: str, *parameters: object) -> list[sqlite3.Row]:
-        """Run `statement` as its own transaction, which commits when the last row is fetched."""
+    def execute_statement(self, statement: str, *parameters: object) -> list[sqlite3.Row]:
+        """Run `statement`. Outside `open_transaction`, it commits when the last row is fetched."""
         try:
             cursor = self._database.cursor()
             cursor.row_factory = sqlite3.Row
@@ -298,20 +387,38 @@ class MessageStore:
             raise StorageError(f"message database failed: {error}") from error
 
 
+def get_resend_key(message: OutboxMessage) -> str:
+    """Return the idempotency key under which the text of `message` is resent."""
+    return f"resend:{message.message_id.hex()}"
+
+
 def _get_upper_bound(hash_prefix: bytes) -> bytes:
     return hash_prefix.ljust(32, b"\xff")
 
 
 def _encode_content(content: Content) -> dict[str, Any]:
-    values = (content, None, None, None, None) if isinstance(content, str) else (None, *astuple(content))
-    return dict(zip(_CONTENT_COLUMNS, values, strict=True))
+    if isinstance(content, str):
+        return {"text": content}
+    if isinstance(content, Location):
+        return dict(zip(_LOCATION_COLUMNS, astuple(content), strict=True))
+    values = {name: getattr(content, name) for name in ("notice_id", "text", "fix_age_s", "team")}
+    location_values = _encode_content(content.location) if content.location else {}
+    return values | location_values | {"notice_kind": content.kind}
+
+
+def _parse_content(row: sqlite3.Row) -> Content:
+    location = None if row["lat"] is None else Location(*(row[name] for name in _LOCATION_COLUMNS))
+    text: str = row["text"]
+    if row["notice_kind"] is None:
+        return location or text
+    return Notice(
+        NoticeKind(row["notice_kind"]), row["notice_id"], text, location, row["fix_age_s"], row["team"]
+    )
 
 
 def _parse_message_row(row: sqlite3.Row, *extra_columns: str) -> dict[str, Any]:
-    text, *location = (row[name] for name in _CONTENT_COLUMNS)
     fields = {name: row[name] for name in ("row_id", "message_id", "created_at_s", *extra_columns)}
-    content = Location(*location) if text is None else text
-    return fields | {"content": content, "is_emergency": bool(row["is_emergency"])}
+    return fields | {"content": _parse_content(row), "is_emergency": bool(row["is_emergency"])}
 
 
 def _parse_inbox_row(row: sqlite3.Row) -> InboxMessage:

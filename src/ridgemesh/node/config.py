@@ -1,6 +1,7 @@
 """A node's `config.toml`. One table of settings drives parsing, validation and the comments."""
 
 import json
+import re
 import tomllib
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field, fields
@@ -47,6 +48,11 @@ class NodeConfig:
     radio: RadioParameters = field(default_factory=RadioParameters)
     hubs: tuple[TcpAddress, ...] = ()
     api_port: int = 0
+    listen: TcpAddress | None = None
+    tile_file: str | None = None
+    tile_url: str | None = None
+    tile_attribution: str | None = None
+    overdue_after_s: float = 1800
     state_budget_bytes: int = DEFAULT_STATE_BUDGET_BYTES
     memory_limit_mib: int = 96
     watchdog_timeout_s: float = 30
@@ -102,6 +108,14 @@ def _parse_hubs(value: object) -> tuple[TcpAddress, ...]:
     return tuple(map(parse_tcp_address, value if isinstance(value, list) else [value]))
 
 
+def _parse_tile_url(value: object) -> str:
+    url = _parse_text(value)
+    placeholders = set(re.findall(r"\{(.*?)\}", url)) - {"s", "r"}
+    if not (url.lower().startswith(("http://", "https://")) and placeholders == {"x", "y", "z"}):
+        raise InputError("expected an http:// or https:// URL with the placeholders {z}, {x} and {y}")
+    return url
+
+
 @dataclass(frozen=True, slots=True)
 class _Range:
     """Validates a number. Integer limits require an integer value."""
@@ -141,6 +155,18 @@ _SETTINGS = (
     _Setting("radio.sense_delay_s", _Range(0.0, 60.0), "Time to detect a carrier.", RADIO_ROLES),
     _Setting("radio.duty_cycle_percent", _Range(0.1, 100.0), "Airtime limit in any hour.", RADIO_ROLES),
     _Setting("backbone.hubs", _parse_hubs, 'Hubs as "HOST:PORT", in failover order.', UPLINK_ROLES, True),
+    _Setting(
+        "console.listen", parse_tcp_address, 'Also serve the console on this "HOST:PORT".', ENDPOINT_ROLES
+    ),
+    _Setting("console.tile_file", _parse_text, "Offline map: a raster MBTiles file.", ENDPOINT_ROLES),
+    _Setting("console.tile_url", _parse_tile_url, "Online map: a URL with {z}, {x} and {y}.", ENDPOINT_ROLES),
+    _Setting("console.tile_attribution", _parse_text, "The map provider's credit.", ENDPOINT_ROLES),
+    _Setting(
+        "console.overdue_after_s",
+        _Range(1.0, 86_400.0),
+        "A team is overdue after this silence.",
+        ENDPOINT_ROLES,
+    ),
     _Setting("limits.state_budget_bytes", _Range(1, 2**30), "Size of all routing state.", RADIO_ROLES),
     _Setting("limits.memory_limit_mib", _Range(64, 2**20), "OS limit on process data memory.", ROUTER_ROLES),
     _Setting("limits.watchdog_timeout_s", _Range(0.5, 3600.0), "A stall of this length ends the process."),

@@ -1,0 +1,94 @@
+"""`ridgemesh sos`."""
+
+from pathlib import Path
+
+import click
+
+from ridgemesh.cli.node_options import json_option, node_option
+from ridgemesh.cli.output import (
+    escape_text,
+    format_delivery,
+    format_location,
+    format_peer,
+    format_time,
+    print_record,
+    print_records,
+)
+from ridgemesh.cli.send import parse_location
+from ridgemesh.core.errors import InputError
+from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.incident_schema import SosRecord, SosRequest
+
+
+def _format_alert(alert: SosRecord) -> str:
+    location = alert["location"]
+    fix_time = format_time(alert["created_at_s"] - alert["fix_age_s"])
+    lines = [
+        f"{format_time(alert['created_at_s'])}  SOS {alert['notice_id']} "
+        f"from {format_peer(alert)}  {alert['state']}",
+        escape_text(alert["text"]),
+        f"{format_location(location)}, at {fix_time}" if location else "no position",
+        *map(format_delivery, alert["deliveries"]),
+        *(
+            f"acknowledged by {format_peer(record)} at {format_time(record['acknowledged_at_s'])}"
+            for record in alert["acknowledgements"]
+        ),
+    ]
+    return "\n  ".join(filter(None, lines))
+
+
+@click.group("sos")
+def command() -> None:
+    """Send, list, acknowledge or cancel an SOS."""
+
+
+@command.command("send")
+@click.argument("words", nargs=-1, metavar="[TEXT]...")
+@node_option
+@click.option(
+    "--to", "recipients", multiple=True, metavar="CALL_SIGN", help="Repeatable.  [default: all coordinators]"
+)
+@click.option("--location", metavar="LAT,LON", help="The position.  [default: the node's newest]")
+@json_option
+def send_alert(
+    words: tuple[str, ...], directory: Path, recipients: tuple[str, ...], location: str | None, as_json: bool
+) -> None:
+    """Send an SOS with this node's position."""
+    request = SosRequest(text=" ".join(words), to=list(recipients))
+    if location is not None:
+        request["location"] = parse_location(location)
+    print_record(NodeClient(directory).send_sos(request), _format_alert, as_json)
+
+
+@command.command("list")
+@node_option
+@json_option
+def list_alerts(directory: Path, as_json: bool) -> None:
+    """List open and recent alerts with their acknowledgements, newest first."""
+    print_records(NodeClient(directory).list_sos_alerts(), _format_alert, as_json, "No alerts.")
+
+
+@command.command("acknowledge")
+@click.argument("notice_id", metavar="ID")
+@node_option
+@json_option
+def acknowledge_alert(notice_id: str, directory: Path, as_json: bool) -> None:
+    """Tell the sender that a person has seen the SOS."""
+    print_record(NodeClient(directory).acknowledge_sos(notice_id), _format_alert, as_json)
+
+
+@command.command("cancel")
+@click.argument("notice_ids", nargs=-1, metavar="[ID]...")
+@node_option
+@json_option
+def cancel_alerts(notice_ids: tuple[str, ...], directory: Path, as_json: bool) -> None:
+    """Cancel the given alerts, or all that this node sent."""
+    client = NodeClient(directory)
+    notice_ids = notice_ids or tuple(
+        alert["notice_id"]
+        for alert in client.list_sos_alerts()
+        if alert["is_own"] and alert["state"] != "cancelled"
+    )
+    if not notice_ids:
+        raise InputError("this node has no SOS to cancel")
+    print_records(list(map(client.cancel_sos, notice_ids)), _format_alert, as_json)

@@ -1,0 +1,292 @@
+"""The API's routes for members, conversations, positions, group messages and SOS alerts."""
+
+from collections.abc import Callable
+from typing import Any
+from urllib.parse import unquote
+
+from microdot import Request
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.daemon.http_server import HttpServer
+from ridgemesh.daemon.incident_schema import (
+    ConversationRecord,
+    DeliveryRecord,
+    GroupRecord,
+    GroupSummaryRecord,
+    MemberRecord,
+    PeerRecord,
+    PositionRecord,
+    SosRecord,
+)
+from ridgemesh.daemon.mailbox import Mailbox, format_location, parse_location, resolve_recipient, resolve_team
+from ridgemesh.daemon.schema import API_PREFIX, OutboxRecord
+from ridgemesh.daemon.validation import (
+    INTEGER_RANGE,
+    PAGE_SIZE_RANGE,
+    parse_body,
+    parse_hexadecimal,
+    parse_query,
+)
+from ridgemesh.messaging import conversations, positions
+from ridgemesh.messaging.groups import GroupMessage, GroupService
+from ridgemesh.messaging.members import ENDPOINT_ROLES
+from ridgemesh.messaging.model import Location, NoticeKind, OutboxMessage
+from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_message
+from ridgemesh.messaging.positions import Position
+from ridgemesh.messaging.sos import SosAlert, SosService
+from ridgemesh.messaging.teams import list_team_statuses
+
+
+class IncidentApi:
+    """Registers its routes on `server`. `get_fix` returns the GPS receiver's location and its Unix time."""
+
+    def __init__(
+        self,
+        server: HttpServer,
+        mailbox: Mailbox,
+        overdue_after_s: float,
+        get_fix: Callable[[], tuple[Location, float] | None],
+    ) -> None:
+        self._mailbox = mailbox
+        self._store = mailbox.store
+        self._context = mailbox.messenger.context
+        self._overdue_after_s = overdue_after_s
+        self._get_fix = get_fix
+        self._groups = GroupService(mailbox.messenger)
+        self._sos = SosService(mailbox.messenger)
+        for method, path, handler in (
+            ("POST", "/outbox/<message_id>/resend", self._resend_message),
+            ("GET", "/members", self._list_members),
+            ("GET", "/teams", self._list_teams),
+            ("GET", "/conversations", self._list_conversations),
+            ("GET", "/conversations/<peer>", self._list_conversation_messages),
+            ("POST", "/conversations/<peer>/read", self._mark_read),
+            ("GET", "/positions", self._list_positions),
+            ("GET", "/positions/<peer>", self._list_track),
+            ("GET", "/urgent", self._list_urgent_messages),
+            ("POST", "/urgent/<message_id>/dismiss", self._dismiss_urgent_message),
+            ("GET", "/groups", self._list_group_messages),
+            ("POST", "/groups", self._send_group_message),
+            ("GET", "/groups/<notice_id>", self._get_group_message),
+            ("POST", "/groups/<notice_id>/resend", self._resend_group_message),
+            ("GET", "/sos", self._list_alerts),
+            ("POST", "/sos", self._send_alert),
+            ("GET", "/sos/<notice_id>", self._get_alert),
+            ("POST", "/sos/<notice_id>/acknowledge", self._acknowledge_alert),
+            ("POST", "/sos/<notice_id>/cancel", self._cancel_alert),
+        ):
+            server.route(API_PREFIX + path, [method])(handler)
+
+    async def _resend_message(self, request: Request, message_id: str) -> OutboxRecord:
+        mailbox = self._mailbox
+        message = mailbox.get_outbox_message(message_id)
+        with mailbox.open_submission() as now_s:
+            return mailbox.format_outbox_message(resend_message(mailbox.messenger, message, now_s))
+
+    async def _list_members(self, request: Request) -> dict[str, list[MemberRecord]]:
+        heard_times_s = conversations.get_heard_times(self._store)
+        records = [
+            MemberRecord(
+                address=member.address.hex(),
+                call_sign=member.call_sign,
+                role=member.role.name.lower(),
+                team=member.team,
+                heard_at_s=heard_times_s.get(member.address),
+            )
+            for member in self._context.list_other_members()
+            if member.role in ENDPOINT_ROLES
+        ]
+        return {"members": records}
+
+    async def _list_teams(self, request: Request) -> dict[str, Any]:
+        statuses = list_team_statuses(
+            self._context.list_other_members(),
+            conversations.get_heard_times(self._store),
+            self._context.get_utc_s(),
+            self._overdue_after_s,
+        )
+        return {"teams": [status._asdict() for status in statuses]}
+
+    async def _list_conversations(self, request: Request) -> dict[str, Any]:
+        page = parse_query(request, limit=PAGE_SIZE_RANGE, offset=INTEGER_RANGE)
+        records: list[ConversationRecord] = [
+            {
+                **self._format_peer(peer),
+                "unread_count": unread_count,
+                "last_message": self._mailbox.format_message(last_message),
+            }
+            for peer, unread_count, last_message in conversations.list_conversations(self._store, **page)
+        ]
+        return {"conversations": records, "unread_count": conversations.count_unread_messages(self._store)}
+
+    async def _list_conversation_messages(self, request: Request, peer: str) -> dict[str, Any]:
+        page = parse_query(
+            request,
+            limit=PAGE_SIZE_RANGE,
+            before_inbox_row_id=INTEGER_RANGE,
+            before_outbox_row_id=INTEGER_RANGE,
+        )
+        messages = conversations.list_conversation_messages(self._store, self._resolve_peer(peer), **page)
+        return {"messages": list(map(self._mailbox.format_message, messages))}
+
+    async def _mark_read(self, request: Request, peer: str) -> dict[str, Any]:
+        row_id = parse_body(request, row_id=float).get("row_id")
+        if type(row_id) is not int or row_id not in INTEGER_RANGE:
+            raise InputError(f"row_id is {row_id!r:.80}, expected the row_id of an inbox message")
+        conversations.mark_read(self._store, self._resolve_peer(peer), row_id)
+        return {}
+
+    async def _list_positions(self, request: Request) -> dict[str, list[PositionRecord]]:
+        newest_positions = positions.list_newest_positions(self._store)
+        if own_position := self._find_own_position():
+            newest_positions.append(own_position)
+        return {"positions": self._format_positions(newest_positions)}
+
+    async def _list_track(self, request: Request, peer: str) -> dict[str, list[PositionRecord]]:
+        page = parse_query(
+            request, limit=range(1, positions.TRACK_POINT_COUNT_MAX + 1), since_s=INTEGER_RANGE
+        )
+        track = positions.list_track(self._store, self._resolve_peer(peer), **page)
+        return {"positions": self._format_positions(track)}
+
+    async def _list_urgent_messages(self, request: Request) -> dict[str, Any]:
+        messages = conversations.list_urgent_messages(self._store)
+        return {"messages": list(map(self._mailbox.format_inbox_message, messages))}
+
+    async def _dismiss_urgent_message(self, request: Request, message_id: str) -> dict[str, Any]:
+        conversations.dismiss_urgent_message(self._store, parse_hexadecimal("message_id", message_id))
+        return {}
+
+    async def _list_group_messages(self, request: Request) -> dict[str, list[GroupSummaryRecord]]:
+        page = parse_query(request, limit=PAGE_SIZE_RANGE, offset=INTEGER_RANGE)
+        return {"groups": list(map(_format_group_summary, self._groups.list_group_messages(**page)))}
+
+    async def _send_group_message(self, request: Request) -> GroupRecord:
+        values = parse_body(
+            request,
+            text=str,
+            team=str,
+            is_to_everyone=bool,
+            is_callout=bool,
+            expiry_s=float,
+            idempotency_key=str,
+        )
+        if "text" not in values or ("team" in values) == values.pop("is_to_everyone", False):
+            raise InputError("a group message requires 'text' and either 'team' or 'is_to_everyone': true")
+        team = resolve_team(values.pop("team"), self._context.roster) if "team" in values else None
+        with self._mailbox.open_submission() as now_s:
+            return self._format_group(
+                self._groups.send_group_message(team, values.pop("text"), now_s, **values)
+            )
+
+    async def _get_group_message(self, request: Request, notice_id: str) -> GroupRecord:
+        return self._format_group(self._groups.get_group_message(_parse_notice_id(notice_id)))
+
+    async def _resend_group_message(self, request: Request, notice_id: str) -> GroupRecord:
+        with self._mailbox.open_submission() as now_s:
+            return self._format_group(self._groups.resend_group_message(_parse_notice_id(notice_id), now_s))
+
+    async def _list_alerts(self, request: Request) -> dict[str, list[SosRecord]]:
+        alerts = self._sos.list_alerts(**parse_query(request, limit=PAGE_SIZE_RANGE))
+        return {"alerts": list(map(self._format_alert, alerts))}
+
+    async def _send_alert(self, request: Request) -> SosRecord:
+        context = self._context
+        values = parse_body(request, to=list, text=str, location=dict, expiry_s=float, idempotency_key=str)
+        recipients = [resolve_recipient(str(name), context.roster) for name in values.pop("to", ())]
+        position = (
+            Position(context.identity.address, parse_location(values.pop("location")), context.get_utc_s())
+            if "location" in values
+            else self._find_own_position()
+        )
+        with self._mailbox.open_submission() as now_s:
+            return self._format_alert(self._sos.send_alert(position, now_s, recipients=recipients, **values))
+
+    async def _get_alert(self, request: Request, notice_id: str) -> SosRecord:
+        return self._format_alert(self._sos.get_alert(_parse_notice_id(notice_id)))
+
+    async def _acknowledge_alert(self, request: Request, notice_id: str) -> SosRecord:
+        with self._mailbox.open_submission() as now_s:
+            return self._format_alert(self._sos.acknowledge_alert(_parse_notice_id(notice_id), now_s))
+
+    async def _cancel_alert(self, request: Request, notice_id: str) -> SosRecord:
+        with self._mailbox.open_submission() as now_s:
+            return self._format_alert(self._sos.cancel_alert(_parse_notice_id(notice_id), now_s))
+
+    def _resolve_peer(self, path_segment: str) -> bytes:
+        return resolve_recipient(unquote(path_segment), self._context.roster)
+
+    def _find_own_position(self) -> Position | None:
+        """Return the newer of the GPS fix and the last position that this node sent."""
+        address, fix = self._context.identity.address, self._get_fix()
+        candidates = (
+            positions.find_own_position(self._store, address),
+            Position(address, *fix) if fix else None,
+        )
+        return max(filter(None, candidates), key=lambda position: position.fixed_at_s, default=None)
+
+    def _format_peer(self, address: bytes) -> PeerRecord:
+        member = self._context.find_member(address)
+        return PeerRecord(address=address.hex(), call_sign=member.call_sign if member else None)
+
+    def _format_positions(self, track: list[Position]) -> list[PositionRecord]:
+        peers = {address: self._format_peer(address) for address in {position.address for position in track}}
+        return [
+            {**peers[address], "location": format_location(location), "fixed_at_s": fixed_at_s}
+            for address, location, fixed_at_s in track
+        ]
+
+    def _format_delivery(self, message: OutboxMessage) -> DeliveryRecord:
+        return {
+            **self._format_peer(message.recipient),
+            "message_id": message.message_id.hex(),
+            "status": message.status,
+            "pending_reason": self._mailbox.messenger.get_pending_reason(message.message_id),
+            "proven_at_s": message.proven_at_s,
+        }
+
+    def _format_group(self, group_message: GroupMessage) -> GroupRecord:
+        deliveries = list_deliveries(self._store, get_notice(group_message.message))
+        return {
+            **_format_group_summary(group_message),
+            "deliveries": list(map(self._format_delivery, deliveries)),
+        }
+
+    def _format_alert(self, alert: SosAlert) -> SosRecord:
+        notice = get_notice(alert.message)
+        return {
+            **self._format_peer(self._sos.get_author(alert.message)),
+            "notice_id": notice.notice_id.hex(),
+            "is_own": isinstance(alert.message, OutboxMessage),
+            "state": alert.state,
+            "text": notice.text,
+            "location": format_location(notice.location) if notice.location else None,
+            "fix_age_s": notice.fix_age_s,
+            "created_at_s": alert.message.created_at_s,
+            "deliveries": list(map(self._format_delivery, alert.deliveries)),
+            "acknowledgements": [
+                {
+                    **self._format_peer(self._sos.get_author(message)),
+                    "acknowledged_at_s": message.created_at_s,
+                }
+                for message in alert.acknowledgements
+            ],
+            "cancelled_at_s": alert.cancellation.created_at_s if alert.cancellation else None,
+        }
+
+
+def _parse_notice_id(text: str) -> bytes:
+    return parse_hexadecimal("notice_id", text)
+
+
+def _format_group_summary(group_message: GroupMessage) -> GroupSummaryRecord:
+    notice = get_notice(group_message.message)
+    return GroupSummaryRecord(
+        notice_id=notice.notice_id.hex(),
+        text=notice.text,
+        team=notice.team or None,
+        is_callout=notice.kind is NoticeKind.CALLOUT,
+        created_at_s=group_message.message.created_at_s,
+        member_count=group_message.member_count,
+        proven_count=group_message.proven_count,
+    )

@@ -1,0 +1,88 @@
+"""The JSON objects of the incident routes, described in docs/api.md."""
+
+from typing import Any, NotRequired, TypedDict
+
+
+class PeerRecord(TypedDict):
+    address: str
+    call_sign: str | None
+
+
+class MemberRecord(PeerRecord):
+    role: str
+    team: str
+    heard_at_s: float | None
+
+
+class TeamRecord(TypedDict):
+    name: str
+    member_count: int
+    heard_at_s: float | None
+    state: str
+
+
+class PositionRecord(PeerRecord):
+    location: dict[str, float]
+    fixed_at_s: float
+
+
+class ConversationRecord(PeerRecord):
+    """`last_message` is an `InboxRecord` or an `OutboxRecord`."""
+
+    unread_count: int
+    last_message: Any
+
+
+class DeliveryRecord(PeerRecord):
+    message_id: str
+    status: str
+    pending_reason: str | None
+    proven_at_s: float | None
+
+
+class GroupRequest(TypedDict):
+    text: str
+    team: NotRequired[str]
+    is_to_everyone: NotRequired[bool]
+    is_callout: NotRequired[bool]
+    expiry_s: NotRequired[float]
+    idempotency_key: NotRequired[str]
+
+
+class GroupSummaryRecord(TypedDict):
+    notice_id: str
+    text: str
+    team: str | None
+    is_callout: bool
+    created_at_s: float
+    member_count: int
+    proven_count: int
+
+
+class GroupRecord(GroupSummaryRecord):
+    deliveries: list[DeliveryRecord]
+
+
+class SosRequest(TypedDict, total=False):
+    to: list[str]
+    text: str
+    location: dict[str, float]
+    expiry_s: float
+    idempotency_key: str
+
+
+class AcknowledgementRecord(PeerRecord):
+    acknowledged_at_s: float
+
+
+class SosRecord(PeerRecord):
+    notice_id: str
+    is_own: bool
+    state: str
+    text: str
+    location: dict[str, float] | None
+    fix_age_s: int
+    created_at_s: float
+    deliveries: list[DeliveryRecord]
+    acknowledgements: list[AcknowledgementRecord]
+    cancelled_at_s: float | None

@@ -1,0 +1,72 @@
+// The node's HTTP API. The token travels in a header, never in a cookie, so no other site can use it.
+
+const REQUEST_TIMEOUT_MS = 20_000;
+const STREAM_TIMEOUT_MS = 40_000; // The node sends a keepalive every 15 s.
+const RECONNECT_DELAY_MS = 2_000;
+
+export class AuthenticationError extends Error {}
+
+export function saveToken(token) {
+  localStorage.setItem("token", token.trim());
+}
+
+export function waitForDelay(delayMs) {
+  return new Promise((resolve) => setTimeout(resolve, delayMs));
+}
+
+export async function sendRequest(path, options = {}) {
+  const headers = { Authorization: `Bearer ${encodeURIComponent(localStorage.getItem("token"))}` };
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const response = await fetch(`/api/v1${path}`, { headers, signal, ...options }).catch((cause) => {
+    throw new Error("No connection to the node.", { cause });
+  });
+  if (response.status === 401) throw new AuthenticationError("The token is not valid.");
+  if (!response.ok) throw new Error((await response.json()).error);
+  return response;
+}
+
+export async function getJson(path) {
+  return (await sendRequest(path)).json();
+}
+
+export async function postJson(path, body = {}) {
+  const response = await sendRequest(path, { method: "POST", body: JSON.stringify(body) });
+  requestRefresh();
+  return response.json();
+}
+
+export function requestRefresh() {
+  dispatchEvent(new Event("refresh"));
+}
+
+/** Return a function that posts to `path`. A retry of a failed request reuses its idempotency key. */
+export function createSender(path) {
+  let previous = null;
+  return async (body, volatileFields = {}) => {
+    const fingerprint = JSON.stringify(body);
+    if (previous?.fingerprint !== fingerprint) {
+      previous = { fingerprint, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+    }
+    const result = await postJson(path, { ...body, ...volatileFields, idempotency_key: previous.key });
+    previous = null;
+    return result;
+  };
+}
+
+/** Request a refresh whenever the event stream delivers data, reconnecting forever. */
+export async function watchEvents() {
+  for (;;) {
+    const controller = new AbortController();
+    try {
+      const reader = (await sendRequest("/events", { signal: controller.signal })).body.getReader();
+      for (let isDone = false; !isDone; requestRefresh()) {
+        const timer = setTimeout(() => controller.abort(), STREAM_TIMEOUT_MS);
+        isDone = (await reader.read()).done;
+        clearTimeout(timer);
+      }
+    } catch {
+      // Polling continues without the stream and reports a lost connection.
+    }
+    await waitForDelay(RECONNECT_DELAY_MS);
+  }
+}

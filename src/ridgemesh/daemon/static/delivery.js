@@ -1,0 +1,51 @@
+// The delivery state of an outbox message, in words that need no manual.
+
+import { postJson } from "./api.js";
+import { createButton, createChip, createElement, createLine } from "./dom.js";
+import { formatName, formatTime } from "./format.js";
+
+const PENDING_REASONS = {
+  queued: "Waiting behind other messages",
+  no_route: "No route yet; will keep trying",
+  awaiting_key: "Looking up the recipient's key",
+  transmitting: "Transmitting",
+  awaiting_proof: "Sent; waiting for confirmation",
+  retry_backoff: "No answer yet; will try again",
+  refused: "The gateway is full; will try again",
+  storage_failed: "This node cannot write to its disk",
+};
+
+/** `delivery` is an outbox message, or an entry of a notice's `deliveries`. */
+function describeDelivery(delivery) {
+  const provenAtS = delivery.proven_at_s ?? delivery.proof?.proven_at_s;
+  switch (delivery.status) {
+    case "pending":
+      return ["warning", "Pending", PENDING_REASONS[delivery.pending_reason] ?? delivery.pending_reason];
+    case "delivered":
+      return ["success", "Delivered", ""];
+    case "received":
+      return ["info", "Received", "Reached an outside app, which may not have saved it"];
+    default:
+      if (provenAtS) return ["neutral", "Failed", `Confirmed late, at ${formatTime(provenAtS)}`];
+      return ["danger", "Failed", delivery.is_resent ? "Sent again as a new message" : "No confirmation in time"];
+  }
+}
+
+export function createDeliveryState(delivery) {
+  const [tone, label, explanation] = describeDelivery(delivery);
+  return [createChip(tone, label), explanation && createElement("small", {}, explanation)];
+}
+
+/** Return a Resend button, or null if `delivery` cannot or need not be resent. */
+export function createResendButton(delivery) {
+  const isLocationReport = delivery.location && !delivery.notice;
+  const isSettled = delivery.is_resent || delivery.proof || delivery.proven_at_s;
+  if (delivery.status !== "failed" || isSettled || isLocationReport) return null;
+  return createButton("button", "Resend", () => postJson(`/outbox/${delivery.message_id}/resend`));
+}
+
+export function createDeliveryRow(delivery) {
+  const [chip, explanation] = createDeliveryState(delivery);
+  const name = createElement("strong", {}, formatName(delivery));
+  return createElement("div.row", {}, createLine(name, chip, createResendButton(delivery)), explanation);
+}

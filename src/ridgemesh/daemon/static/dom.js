@@ -1,0 +1,108 @@
+// Element construction. Strings always become text nodes, so no message is ever parsed as HTML.
+
+import { formatAge } from "./format.js";
+
+/** `selector` is "tag.class.class". Function attributes are event listeners; empty children are skipped. */
+export function createElement(selector, attributes = {}, ...children) {
+  const [tag, ...classNames] = selector.split(".");
+  const element = document.createElement(tag);
+  element.classList.add(...classNames);
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") element.addEventListener(name, value);
+    else element.setAttribute(name, value);
+  }
+  element.append(...children.filter(Boolean));
+  return element;
+}
+
+const renderedRows = new WeakMap();
+
+/** Show one row per item. Rows of unchanged items stay in the document, so a refresh loses no tap. */
+export function renderList(container, items, createRow) {
+  const previousRows = renderedRows.get(container) ?? new Map();
+  const rows = new Map();
+  for (const item of items) {
+    const key = JSON.stringify(item);
+    rows.set(key, previousRows.get(key) ?? createRow(item));
+  }
+  for (const [key, row] of previousRows) if (!rows.has(key)) row.remove();
+  let next = container.firstChild;
+  for (const row of rows.values()) {
+    if (row === next) next = row.nextSibling;
+    else container.insertBefore(row, next);
+  }
+  renderedRows.set(container, rows);
+}
+
+const ROW_COUNT_MAX = 100;
+
+/** Render at most ROW_COUNT_MAX of `items`, followed by the count of the omitted ones. */
+export function renderTruncatedList(container, items, createRow) {
+  const omittedCount = items.length - ROW_COUNT_MAX;
+  const shownItems = omittedCount > 0 ? [...items.slice(0, ROW_COUNT_MAX), { omittedCount }] : items;
+  renderList(container, shownItems, (item) =>
+    item.omittedCount ? createElement("small.row", {}, `${omittedCount} more. Search to find them.`) : createRow(item),
+  );
+}
+
+export function showError(error) {
+  const dialog = document.querySelector("#error-dialog");
+  dialog.querySelector("p").textContent = error.message;
+  dialog.querySelector("button").onclick = () => dialog.close();
+  dialog.showModal();
+}
+
+async function runAction(button, action) {
+  if (button.disabled) return;
+  button.disabled = true;
+  try {
+    await action();
+  } catch (error) {
+    showError(error);
+  } finally {
+    button.disabled = false;
+  }
+}
+
+/** Return a button that is disabled while `action` runs, and shows its error. */
+export function createButton(selector, label, action) {
+  return createElement(selector, { type: "button", click: (event) => runAction(event.currentTarget, action) }, label);
+}
+
+/** Return a form whose button behaves like that of `createButton`. */
+export function createForm(selector, action, ...children) {
+  const submit = (event) => {
+    event.preventDefault();
+    runAction(event.currentTarget.querySelector("button"), action);
+  };
+  return createElement(selector, { submit }, ...children);
+}
+
+export function createChip(tone, ...children) {
+  return createElement(`span.chip.${tone}`, {}, ...children);
+}
+
+export function createLine(...children) {
+  return createElement("div.line", {}, ...children);
+}
+
+export function createSearchInput(label, input) {
+  return createElement("input", { type: "search", placeholder: label, "aria-label": label, input });
+}
+
+export function createDetailToolbar(backHref, title, ...actions) {
+  const back = createElement("a.button.back", { href: backHref }, "‹ Back");
+  return createElement("div.toolbar", {}, back, createElement("h1", {}, title), ...actions);
+}
+
+/** Return an element that shows the age of the Unix time `timeS`; `updateAges` keeps it current. */
+export function createAge(timeS) {
+  return createElement("span", { "data-time-s": timeS }, formatAge(timeS));
+}
+
+export function updateAges() {
+  for (const element of document.querySelectorAll("[data-time-s]")) {
+    const age = formatAge(Number(element.dataset.timeS));
+    if (element.textContent !== age) element.textContent = age;
+  }
+}

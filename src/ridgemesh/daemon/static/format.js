@@ -1,0 +1,59 @@
+// Text for times, names and message content.
+
+let clockOffsetS = 0;
+
+/** Measure ages against the node's clock, which also stamps the messages. */
+export function setNodeTime(timeS) {
+  clockOffsetS = timeS - Date.now() / 1000;
+}
+
+export function getAgeS(timeS) {
+  return Date.now() / 1000 + clockOffsetS - timeS;
+}
+
+export function formatAge(timeS) {
+  const minutes = Math.floor(getAgeS(timeS) / 60);
+  if (minutes < 1) return "just now";
+  if (minutes < 120) return `${minutes} min ago`;
+  return minutes < 2880 ? `${Math.floor(minutes / 60)} h ago` : `${Math.floor(minutes / 1440)} days ago`;
+}
+
+const TIME_OPTIONS = { hour: "2-digit", minute: "2-digit", hourCycle: "h23" };
+const timeFormat = new Intl.DateTimeFormat([], TIME_OPTIONS);
+const dateTimeFormat = new Intl.DateTimeFormat([], { ...TIME_OPTIONS, month: "short", day: "numeric" });
+
+export function formatTime(timeS) {
+  const date = new Date(timeS * 1000);
+  if (Number.isNaN(date.getTime())) return "invalid time"; // A sender chooses its message's creation time.
+  return (date.toDateString() === new Date().toDateString() ? timeFormat : dateTimeFormat).format(date);
+}
+
+export function getAddress(record) {
+  return record.address ?? record.sender ?? record.recipient;
+}
+
+export function formatName(record) {
+  return record.call_sign ?? `Outsider ${getAddress(record).slice(0, 12)}`;
+}
+
+export const compareNames = new Intl.Collator([], { numeric: true }).compare;
+
+/** Return whether one of `names` contains `query`, ignoring letter case and separators. */
+export function matchesQuery(query, ...names) {
+  const normalizeName = (name) => (name ?? "").toLowerCase().replace(/[\s_-]/g, "");
+  return !query || names.some((name) => normalizeName(name).includes(normalizeName(query)));
+}
+
+export function formatGroupTitle(isCallout, team) {
+  return `${isCallout ? "Call-out" : "Message"} to ${team ?? "everyone"}`;
+}
+
+const SOS_LABELS = { sos: "SOS", sos_ack: "SOS acknowledged", sos_cancel: "SOS cancelled" };
+
+/** Return the label that distinguishes `message` from a routine text, or null. */
+export function formatLabel(message) {
+  const { notice } = message;
+  if (notice) return SOS_LABELS[notice.kind] ?? formatGroupTitle(notice.kind === "callout", notice.team);
+  if (message.is_emergency) return "Emergency";
+  return message.location ? "Position report" : null;
+}

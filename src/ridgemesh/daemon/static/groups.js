@@ -1,0 +1,119 @@
+// The Call-outs view: one message to a team or to everyone, and the members whose proof is missing.
+
+import { createSender, getJson, postJson } from "./api.js";
+import { createDeliveryRow } from "./delivery.js";
+import {
+  createAge, createButton, createChip, createDetailToolbar, createElement, createForm, createLine,
+  createSearchInput, renderList, renderTruncatedList,
+} from "./dom.js";
+import { compareNames, formatGroupTitle, formatName, formatTime, matchesQuery } from "./format.js";
+
+function createComposer(members) {
+  const sendGroupMessage = createSender("/groups");
+  const teamSizes = new Map();
+  for (const { team } of members) if (team) teamSizes.set(team, (teamSizes.get(team) ?? 0) + 1);
+  const teams = [...teamSizes.keys()].sort(compareNames);
+  const target = createElement(
+    "select",
+    { required: "", "aria-label": "Recipients" },
+    new Option("Choose the recipients", ""),
+    new Option(`Everyone (${members.length})`, JSON.stringify({ is_to_everyone: true })),
+    ...teams.map((team) => new Option(`${team} (${teamSizes.get(team)})`, JSON.stringify({ team }))),
+  );
+  const text = createElement("textarea", { rows: 4, required: "", placeholder: "Message", "aria-label": "Message" });
+  const callout = createElement("input", { type: "checkbox", checked: "" });
+  const submitMessage = async () => {
+    const group = await sendGroupMessage({ ...JSON.parse(target.value), text: text.value, is_callout: callout.checked });
+    location.hash = `groups/${group.notice_id}`;
+  };
+  const form = createForm(
+    "form.page.stack",
+    submitMessage,
+    target,
+    text,
+    createElement("label.line", {}, callout, "Call-out: alert each member until it is read"),
+    createElement("button.primary", {}, "Send"),
+  );
+  return { elements: [createDetailToolbar("#groups", "New call-out"), createElement("div.scroll", {}, form)], refreshView() {} };
+}
+
+function createSummary({ group, failedCount }) {
+  const resendMessage = () => postJson(`/groups/${group.notice_id}/resend`);
+  return createElement(
+    "div.card.stack",
+    {},
+    createLine(
+      createElement("h2", {}, formatGroupTitle(group.is_callout, group.team)),
+      createElement("small", {}, formatTime(group.created_at_s)),
+    ),
+    createElement("p.text", {}, group.text),
+    createElement("progress", { value: group.proven_count, max: group.member_count }),
+    createElement("strong", {}, `Reached ${group.proven_count} of ${group.member_count}`),
+    failedCount > 1 && createButton("button.primary", `Resend to all ${failedCount} failed`, resendMessage),
+  );
+}
+
+function createDeliveryCard(id, title) {
+  const [heading, rows] = [createElement("h2"), createElement("div")];
+  const element = createElement("section.card.stack", { id, hidden: "" }, heading, rows);
+  const renderDeliveries = (deliveries, query) => {
+    element.hidden = !deliveries.length;
+    heading.textContent = `${title} (${deliveries.length})`;
+    renderTruncatedList(rows, deliveries.filter((delivery) => matchesQuery(query, formatName(delivery))), createDeliveryRow);
+  };
+  return { element, renderDeliveries };
+}
+
+function createProgress(noticeId) {
+  let deliveries = [];
+  const summary = createElement("div");
+  const [missing, reached] = [createDeliveryCard("missing", "Missing"), createDeliveryCard("reached", "Reached")];
+  const renderCards = () => {
+    missing.renderDeliveries(deliveries.filter((delivery) => !delivery.proven_at_s), search.value);
+    reached.renderDeliveries(deliveries.filter((delivery) => delivery.proven_at_s), search.value);
+  };
+  const search = createSearchInput("Find a call sign", renderCards);
+  const page = createElement("div.page.stack", {}, summary, search, missing.element, reached.element);
+  return {
+    elements: [createDetailToolbar("#groups", "Delivery"), createElement("div.scroll", {}, page)],
+    async refreshView() {
+      const { deliveries: records, ...group } = await getJson(`/groups/${noticeId}`);
+      deliveries = records.sort((left, right) => compareNames(formatName(left), formatName(right)));
+      const failedCount = deliveries.filter((delivery) => delivery.status === "failed" && !delivery.proven_at_s).length;
+      renderList(summary, [{ group, failedCount }], createSummary);
+      renderCards();
+    },
+  };
+}
+
+function createGroupRow(group, selectedId) {
+  const missingCount = group.member_count - group.proven_count;
+  return createElement(
+    "a.row",
+    { href: `#groups/${group.notice_id}`, "aria-current": group.notice_id === selectedId },
+    createLine(
+      createElement("strong", {}, formatGroupTitle(group.is_callout, group.team)),
+      createElement("small", {}, createAge(group.created_at_s)),
+    ),
+    createLine(
+      createElement("p.preview", {}, group.text),
+      missingCount ? createChip("warning", `${missingCount} missing`) : createChip("success", "All reached"),
+    ),
+  );
+}
+
+export function createView(selection, state) {
+  const list = createElement("div.scroll", { "data-empty": "Nothing sent yet." });
+  const newLink = createElement("a.button.primary", { href: "#groups/new" }, "New call-out or team message");
+  const detail = selection && selection !== "new" ? createProgress(selection) : createComposer(state.members);
+  return {
+    elements: [
+      createElement("section.pane.sidebar", {}, createElement("div.toolbar", {}, createElement("div.pane", {}, newLink)), list),
+      createElement("section.pane.detail", {}, ...detail.elements),
+    ],
+    async refreshView() {
+      const [{ groups }] = await Promise.all([getJson("/groups"), detail.refreshView()]);
+      renderList(list, groups, (group) => createGroupRow(group, selection));
+    },
+  };
+}

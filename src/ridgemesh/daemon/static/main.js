@@ -1,0 +1,136 @@
+// Sign-in, routing by URL fragment (#view/selection), and the refresh loop.
+//
+// A view module exports `createView(selection, state)`, which returns `elements` and `refreshView()`, and
+// optionally `changeSelection(selection)` and `closeView()`. Only the loop calls `refreshView`, one call at
+// a time, so an older response never overwrites a newer one.
+
+import { renderAlerts, startAlarm } from "./alerts.js";
+import { AuthenticationError, getJson, requestRefresh, saveToken, waitForDelay, watchEvents } from "./api.js";
+import { createChip, createElement, createForm, updateAges } from "./dom.js";
+import { compareNames, formatName, setNodeTime } from "./format.js";
+import * as groups from "./groups.js";
+import * as map from "./map.js";
+import * as messages from "./messages.js";
+import * as sos from "./sos.js";
+import * as teams from "./teams.js";
+
+const VIEW_MODULES = new Map(Object.entries({ messages, map, teams, groups, sos }));
+const POLL_INTERVAL_MS = 3000; // Pending reasons and overdue states change without an event.
+
+const state = {};
+const main = document.querySelector("main");
+let route = {};
+
+/** Move a token from the URL fragment to storage, so that it leaves the address bar. */
+function importToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (!token) return false;
+  saveToken(token);
+  history.replaceState(null, "", "/");
+  return true;
+}
+
+function showSignIn() {
+  const input = createElement("input", { type: "password", required: "", "aria-label": "Token", placeholder: "Token" });
+  const submitToken = async () => {
+    saveToken(input.value);
+    await getJson("/status");
+    location.reload();
+  };
+  const form = createForm(
+    "form.page.stack",
+    submitToken,
+    createElement("h1", {}, "Sign in"),
+    createElement("p", {}, "Open the link that “ridgemesh console” prints, or paste the content of the node's api.token file."),
+    input,
+    createElement("button.primary", {}, "Sign in"),
+  );
+  document.querySelector("nav").hidden = true;
+  main.replaceChildren(createElement("section.scroll", {}, form));
+}
+
+async function fetchMembers() {
+  return (await getJson("/members")).members.sort((left, right) => compareNames(left.call_sign, right.call_sign));
+}
+
+async function refreshState() {
+  const [status, { alerts }, urgent, { conversations, unread_count: unreadCount }, teamList, members] = await Promise.all([
+    ...["/status", "/sos", "/urgent", "/conversations", "/teams"].map(getJson),
+    state.members ?? fetchMembers(),
+  ]);
+  const isRosterChanged = state.status && state.status.roster_number !== status.roster_number;
+  state.members = isRosterChanged ? await fetchMembers() : members;
+  Object.assign(state, { status, alerts, urgentMessages: urgent.messages, conversations, unreadCount, teams: teamList.teams });
+  setNodeTime(status.daemon.utc_s);
+}
+
+function describeLink({ daemon }) {
+  if ("modem" in daemon) return daemon.is_modem_connected ? ["success", "Radio on"] : ["danger", "No radio"];
+  return daemon.connected_hub ? ["success", "Hub connected"] : ["danger", "No hub"];
+}
+
+function renderHeader() {
+  const { status, unreadCount } = state;
+  // Teams report to coordinators, so their silence means nothing to a handheld.
+  const overdueCount = status.role === "coordinator" && state.teams.filter((team) => team.state === "overdue").length;
+  const openAlertCount = renderAlerts(state);
+  document.title = `${openAlertCount ? "SOS! " : ""}${unreadCount ? `(${unreadCount}) ` : ""}${formatName(status)} · ridgemesh`;
+  document.querySelector("#call-sign").textContent = formatName(status);
+  document.querySelector("#link-state").replaceChildren(createChip(...describeLink(status)));
+  document.querySelector("#unread-count").textContent = unreadCount > 99 ? "99+" : unreadCount || "";
+  document.querySelector("#overdue-count").textContent = overdueCount || "";
+  document.querySelector("nav").hidden = false;
+}
+
+/** Show the view that the URL fragment names. */
+function applyRoute() {
+  const [requestedName, selection = ""] = location.hash.slice(1).split("/");
+  const name = VIEW_MODULES.has(requestedName) ? requestedName : "messages";
+  if (name === route.name && selection === route.selection) return;
+  main.classList.toggle("has-selection", Boolean(selection));
+  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
+  let { view } = route;
+  const safeSelection = selection.replace(/\W/g, ""); // Views insert it into API paths.
+  if (name === route.name && view.changeSelection) {
+    view.changeSelection(safeSelection);
+  } else {
+    view?.closeView?.();
+    view = VIEW_MODULES.get(name).createView(safeSelection, state);
+    main.replaceChildren(...view.elements);
+  }
+  route = { name, selection, view };
+}
+
+async function runRefreshLoop() {
+  const errorBanner = document.querySelector("#connection-error");
+  let resolveRequest;
+  addEventListener("refresh", () => resolveRequest());
+  for (;;) {
+    const requested = new Promise((resolve) => (resolveRequest = resolve));
+    const startMs = performance.now();
+    try {
+      await refreshState();
+      renderHeader();
+      applyRoute();
+      await route.view.refreshView();
+      errorBanner.textContent = "";
+    } catch (error) {
+      if (error instanceof AuthenticationError) return showSignIn();
+      errorBanner.textContent = `This page is not up to date. ${error.message}`;
+    }
+    updateAges();
+    // An equal idle time keeps a burst of events from saturating the node.
+    await waitForDelay(Math.min(performance.now() - startMs, POLL_INTERVAL_MS));
+    await Promise.race([requested, waitForDelay(POLL_INTERVAL_MS)]);
+  }
+}
+
+importToken();
+addEventListener("hashchange", () => {
+  if (importToken()) return location.reload();
+  if (state.status) applyRoute();
+  requestRefresh();
+});
+startAlarm();
+runRefreshLoop();
+watchEvents();

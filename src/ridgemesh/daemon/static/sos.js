@@ -1,0 +1,98 @@
+// The SOS view: the send button, and the sent and received alerts.
+
+import { createAlertActions, createAlertPosition } from "./alerts.js";
+import { createSender, getJson, postJson, requestRefresh } from "./api.js";
+import { formatCoordinates } from "./coordinates.js";
+import { createDeliveryRow } from "./delivery.js";
+import { createAge, createButton, createChip, createElement, createLine, renderList } from "./dom.js";
+import { formatName, formatTime, getAgeS } from "./format.js";
+
+const FRESH_FIX_AGE_MAX_S = 60;
+const BROWSER_ACCURACY_MAX_M = 500;
+const STATE_CHIPS = {
+  open: ["danger", "Not acknowledged"],
+  acknowledged: ["success", "Acknowledged"],
+  cancelled: ["neutral", "Cancelled"],
+};
+
+function createAlertCard(alert) {
+  const cancelAlert = () => confirm("Tell the recipients that you no longer need help?") && postJson(`/sos/${alert.notice_id}/cancel`);
+  const history = [
+    `Sent ${formatTime(alert.created_at_s)}`,
+    ...alert.acknowledgements.map((record) => `acknowledged by ${formatName(record)} ${formatTime(record.acknowledged_at_s)}`),
+    alert.cancelled_at_s && `cancelled ${formatTime(alert.cancelled_at_s)}`,
+  ];
+  return createElement(
+    "article.card.stack",
+    {},
+    createLine(
+      createElement("h2", {}, alert.is_own ? "Your SOS" : `SOS from ${formatName(alert)}`),
+      createChip(...STATE_CHIPS[alert.state]),
+    ),
+    createElement("p.text", {}, alert.text),
+    createAlertPosition(alert),
+    createElement("small", {}, history.filter(Boolean).join(" · ")),
+    alert.is_own
+      ? createElement("div", {}, ...alert.deliveries.map(createDeliveryRow))
+      : createElement("div.line.wrap", {}, ...createAlertActions(alert)),
+    alert.is_own && alert.state !== "cancelled" && createButton("button", "Cancel SOS", cancelAlert),
+  );
+}
+
+export function createView(selection, state) {
+  const sendAlert = createSender("/sos");
+  let nodePosition = null;
+  let browserFix = null;
+  let watchId = null;
+  const isNodePositionFresh = () => nodePosition && getAgeS(nodePosition.fixed_at_s) < FRESH_FIX_AGE_MAX_S;
+
+  /** Return the browser's location if it is fresh and the node's is not. An SOS never waits for a fix. */
+  function getBrowserLocation() {
+    if (isNodePositionFresh() || !browserFix || Date.now() - browserFix.timestamp > FRESH_FIX_AGE_MAX_S * 1000) return null;
+    const { latitude, longitude, altitude, accuracy } = browserFix.coords;
+    return { lat: latitude, lon: longitude, altitude_m: altitude ?? 0, accuracy_m: accuracy };
+  }
+
+  function watchBrowserPosition() {
+    const saveFix = (fix) => {
+      // A fix derived from the network address can be many kilometers off.
+      if (fix.coords.accuracy <= BROWSER_ACCURACY_MAX_M) browserFix = fix;
+      requestRefresh();
+    };
+    watchId ??= navigator.geolocation?.watchPosition(saveFix, null, { enableHighAccuracy: true });
+  }
+
+  function describePosition() {
+    const browserLocation = getBrowserLocation();
+    if (browserLocation) return [`Position: ${formatCoordinates(browserLocation)}, from this browser`];
+    if (!nodePosition) return ["No position is known. Describe where you are."];
+    return [`Position: ${formatCoordinates(nodePosition.location)}, `, createAge(nodePosition.fixed_at_s)];
+  }
+
+  async function submitAlert() {
+    await sendAlert({ text: text.value }, { location: getBrowserLocation() });
+    text.value = "";
+  }
+
+  const label = "What happened? (optional)";
+  const text = createElement("input", { placeholder: label, "aria-label": label });
+  const position = createElement("small", { id: "sos-position" });
+  const list = createElement("div.stack");
+  const composer = createElement(
+    "div.card.stack",
+    {},
+    createButton("button.sos-button", "Send SOS", submitAlert),
+    text,
+    createElement("div", {}, createElement("p", {}, "One tap alerts every coordinator."), position),
+  );
+  return {
+    elements: [createElement("section.scroll", {}, createElement("div.page.stack", {}, composer, list))],
+    async refreshView() {
+      renderList(list, state.alerts, createAlertCard);
+      nodePosition = (await getJson("/positions")).positions.find(({ address }) => address === state.status.address);
+      if (list.isConnected && state.status.role === "handheld" && !isNodePositionFresh()) watchBrowserPosition();
+      position.replaceChildren(...describePosition());
+    },
+    closeView: () => watchId && navigator.geolocation.clearWatch(watchId),
+  };
+}

@@ -1,0 +1,86 @@
+"""The sender's side of group messages and call-outs. Each member's copy travels by unicast."""
+
+from typing import NamedTuple
+
+from ridgemesh.core.errors import InputError, NotFoundError
+from ridgemesh.messaging.members import ENDPOINT_ROLES
+from ridgemesh.messaging.messenger import Messenger
+from ridgemesh.messaging.model import DEFAULT_EXPIRY_S, MessageStatus, Notice, NoticeKind, OutboxMessage
+from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_notice, submit_notice
+
+GROUP_PAGE_SIZE_DEFAULT = 20
+
+_GROUP_ROWS = "SELECT first_row_id FROM sent_notices WHERE notice_kind IN ('group', 'callout')"
+
+
+class GroupMessage(NamedTuple):
+    """`message` is the first member's outbox entry. A late proof counts in `proven_count`."""
+
+    message: OutboxMessage
+    member_count: int
+    proven_count: int
+
+
+class GroupService:
+    def __init__(self, messenger: Messenger) -> None:
+        self._messenger = messenger
+        self._store = messenger.store
+
+    def send_group_message(
+        self,
+        team: str | None,
+        text: str,
+        now_s: float,
+        *,
+        is_callout: bool = False,
+        expiry_s: float = DEFAULT_EXPIRY_S,
+        idempotency_key: str | None = None,
+    ) -> GroupMessage:
+        """Save `text` for each other handheld and coordinator of `team`, or of the roster if it is None."""
+        context = self._messenger.context
+        recipients = [
+            member.address
+            for member in context.list_other_members()
+            if member.role in ENDPOINT_ROLES and team in (None, member.team)
+        ]
+        if not recipients:
+            raise InputError(f"{'the roster' if team is None else f'team {team!r}'} has no other member")
+        notice = Notice(NoticeKind.CALLOUT if is_callout else NoticeKind.GROUP, text=text, team=team or "")
+        return self.get_group_message(
+            submit_notice(self._messenger, recipients, notice, now_s, expiry_s, False, idempotency_key)
+        )
+
+    def resend_group_message(self, notice_id: bytes, now_s: float) -> GroupMessage:
+        """Submit the message again for each member whose entry failed without a proof."""
+        group_message = self.get_group_message(notice_id)
+        recipients = [
+            message.recipient
+            for message in list_deliveries(self._store, get_notice(group_message.message))
+            if message.status is MessageStatus.FAILED and message.signature is None
+        ]
+        resend_notice(self._messenger, group_message.message, recipients, now_s)
+        return group_message
+
+    def get_group_message(self, notice_id: bytes) -> GroupMessage:
+        messages = self._store.select_outbox(f"WHERE row_id = ({_GROUP_ROWS} AND notice_id = ?)", notice_id)
+        if not messages:
+            raise NotFoundError(f"no group message has the id {notice_id.hex():.80}")
+        return self._count_proofs(messages[0])
+
+    def list_group_messages(
+        self, limit: int = GROUP_PAGE_SIZE_DEFAULT, offset: int = 0
+    ) -> list[GroupMessage]:
+        """Return one page of the group messages that this node sent, newest first."""
+        page = f"{_GROUP_ROWS} ORDER BY first_row_id DESC LIMIT ? OFFSET ?"
+        messages = self._store.select_outbox(f"WHERE row_id IN ({page}) ORDER BY row_id DESC", limit, offset)
+        return list(map(self._count_proofs, messages))
+
+    def _count_proofs(self, message: OutboxMessage) -> GroupMessage:
+        notice = get_notice(message)
+        (counts,) = self._store.execute_statement(
+            "SELECT count(*), count(proven_at_s) FROM (SELECT min(proven_at_s) AS proven_at_s FROM outbox"
+            " WHERE notice_kind = ? AND notice_id = ? GROUP BY recipient)",
+            notice.kind,
+            notice.notice_id,
+        )
+        return GroupMessage(message, *counts)

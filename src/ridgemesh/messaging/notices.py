@@ -1,0 +1,94 @@
+"""Submission and delivery state of notices, which have one outbox entry and one proof per recipient."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.messaging.messenger import EXPIRY_S_MAX, Messenger
+from ridgemesh.messaging.model import (
+    FIX_AGE_S_MAX,
+    NOTICE_ID_BYTES,
+    InboxMessage,
+    Location,
+    MessageStatus,
+    Notice,
+    OutboxMessage,
+)
+from ridgemesh.messaging.store import MessageStore, get_resend_key
+
+
+def get_notice(message: InboxMessage | OutboxMessage) -> Notice:
+    assert isinstance(message.content, Notice)
+    return message.content
+
+
+def clamp_fix_age_s(age_s: float) -> int:
+    return min(max(round(age_s), 0), FIX_AGE_S_MAX)
+
+
+def submit_notice(
+    messenger: Messenger,
+    recipients: Sequence[bytes],
+    notice: Notice,
+    now_s: float,
+    expiry_s: float,
+    is_emergency: bool,
+    idempotency_key: str | None,
+) -> bytes:
+    """Save `notice` under a new id for all `recipients` or none, and return the id.
+
+    A call that repeats `idempotency_key` returns the first call's id.
+    """
+    if idempotency_key is not None and (previous := messenger.store.find_by_idempotency_key(idempotency_key)):
+        match previous.content:
+            case Notice(kind=notice.kind, text=notice.text, team=notice.team):
+                return previous.content.notice_id
+        raise InputError(f"{idempotency_key=} was already used for a different message")
+    notice = replace(notice, notice_id=messenger.context.random.randbytes(NOTICE_ID_BYTES))
+    messenger.send_notice(recipients, notice, now_s, expiry_s, is_emergency, idempotency_key)
+    return notice.notice_id
+
+
+def list_deliveries(store: MessageStore, notice: Notice) -> list[OutboxMessage]:
+    """Return one outbox entry per recipient: a proven one if there is one, and otherwise the newest."""
+    messages = store.select_outbox(
+        "WHERE notice_kind = ? AND notice_id = ? ORDER BY signature IS NOT NULL, row_id",
+        notice.kind,
+        notice.notice_id,
+    )
+    return list({message.recipient: message for message in messages}.values())
+
+
+def resend_notice(
+    messenger: Messenger, message: OutboxMessage, recipients: Sequence[bytes], now_s: float
+) -> list[OutboxMessage]:
+    """Submit the notice of `message` again, with the same id, lifetime and priority."""
+    notice = get_notice(message)
+    if notice.location:
+        elapsed_s = messenger.context.get_utc_s() - message.created_at_s
+        notice = replace(notice, fix_age_s=clamp_fix_age_s(notice.fix_age_s + elapsed_s))
+    return messenger.send_notice(recipients, notice, now_s, _get_lifetime_s(message), message.is_emergency)
+
+
+def resend_message(messenger: Messenger, message: OutboxMessage, now_s: float) -> OutboxMessage:
+    """Submit the content of the failed `message` as a new message. Further calls create no other."""
+    if message.status is not MessageStatus.FAILED:
+        raise InputError(f"message is {message.status}; only a failed message can be resent")
+    if isinstance(message.content, Location):
+        raise InputError("a location report cannot be resent; send the current location")
+    if replacement := messenger.store.find_replacement(message):
+        return replacement
+    if isinstance(message.content, Notice):
+        return resend_notice(messenger, message, [message.recipient], now_s)[0]
+    return messenger.send_message(
+        message.recipient,
+        message.content,
+        now_s,
+        expiry_s=_get_lifetime_s(message),
+        is_emergency=message.is_emergency,
+        idempotency_key=get_resend_key(message),
+    )
+
+
+def _get_lifetime_s(message: OutboxMessage) -> float:
+    return min(message.expires_at_s - message.created_at_s, EXPIRY_S_MAX)
