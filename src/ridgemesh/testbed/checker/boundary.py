@@ -11,10 +11,10 @@ from ridgemesh.radio.payloads import PathAnnounce
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import (
     FragmentCollector,
+    MentionDecoder,
     decode_payload,
     extract_content,
     list_local_addresses,
-    list_reply_addresses,
 )
 from ridgemesh.testbed.checker.leaks import LeakChecker
 from ridgemesh.testbed.checker.replies import ReplyChecker, Route
@@ -26,6 +26,7 @@ class _GatewayObserver:
     def __init__(self, context: CheckContext, name: str, routes: dict[int, Route]) -> None:
         self.leaks = LeakChecker(context, name)
         self.replies = ReplyChecker(context, name, routes)
+        self.mentions = MentionDecoder(context.district.roster)
         self.received_payloads: set[bytes] = set()
         self.received_fragments = FragmentCollector()
         self.transmitted_fragments = FragmentCollector()
@@ -80,8 +81,7 @@ class BoundaryChecker:
                     route = Route(name, frame.sender, self._context.scheduler.now_s)
                     self._routes.update(dict.fromkeys(local_addresses, route))
                 if packet := gateway.received_fragments.add_packet(hop.packet):
-                    roster = self._context.district.roster
-                    for address in list_reply_addresses(packet, roster, gateway.leaks.resolve_prefix):
+                    for address in gateway.mentions.list_reply_addresses(packet):
                         gateway.leaks.record_reply_address(address)
                         gateway.replies.record_reply_address(address, packet.source)
                 gateway.received_payloads.add(hop.packet.payload)

@@ -1,7 +1,6 @@
 """Decoding of observed radio packets, without the memory limits of a node."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
 
 from ridgemesh.backbone.packet import (
     PATH_REQUEST_ADDRESS,
@@ -68,24 +67,32 @@ def compute_reply_address(packet: BackbonePacket) -> bytes:
     return packet.compute_hash()[:ADDRESS_BYTES]
 
 
-def list_reply_addresses(
-    packet: Packet, roster: Roster, resolve_prefix: Callable[[bytes], Iterable[bytes]]
-) -> list[bytes]:
-    """Return the packet hash, link id or stranger's address that the radio `packet` mentions.
+class MentionDecoder:
+    """Decodes one gateway's received packets. A prefix refers to an address in an earlier one."""
 
-    `resolve_prefix` returns the addresses with that prefix that earlier radio packets mentioned.
-    """
-    sender = roster.get_member(packet.source)
-    match decode_payload(packet):
-        case payloads.PathRequest(address) | payloads.LinkAccept(address, _):
-            return [address]
-        case payloads.OutboundLinkRequest(address, body):
-            return [compute_reply_address(BackbonePacket(PacketType.LINK_REQUEST, address, body))]
-        case payloads.OutboundData(address, body):
-            addresses = [address]
-        case payloads.CompactData(address, body) | payloads.PrefixedData(address, body) if sender:
-            addresses = [address] if len(address) == ADDRESS_BYTES else sorted(resolve_prefix(address))
-            body = expand_compact_body(sender.public_key, body)
-        case _:
-            return []
-    return [compute_reply_address(BackbonePacket(PacketType.DATA, address, body)) for address in addresses]
+    def __init__(self, roster: Roster) -> None:
+        self._roster = roster
+        self._addresses: defaultdict[bytes, set[bytes]] = defaultdict(set)  # By prefix.
+
+    def list_reply_addresses(self, packet: Packet) -> list[bytes]:
+        """Return the packet hash, link id or stranger's address that the radio `packet` mentions."""
+        payload = decode_payload(packet)
+        if address := getattr(payload, "address", None):
+            self._addresses[address[: payloads.PREFIX_BYTES]].add(address)
+        match payload:
+            case payloads.PathRequest(address) | payloads.LinkAccept(address, _):
+                return [address]
+            case payloads.OutboundLinkRequest(address, body):
+                return [compute_reply_address(BackbonePacket(PacketType.LINK_REQUEST, address, body))]
+            case payloads.OutboundData(address, body):
+                addresses = [address]
+            case payloads.CompactData(address, body) | payloads.PrefixedData(address, body) if (
+                sender := self._roster.get_member(packet.source)
+            ):
+                addresses = [address] if len(address) == ADDRESS_BYTES else sorted(self._addresses[address])
+                body = expand_compact_body(sender.public_key, body)
+            case _:
+                return []
+        return [
+            compute_reply_address(BackbonePacket(PacketType.DATA, address, body)) for address in addresses
+        ]

@@ -22,9 +22,6 @@ class LeakChecker:
     def record_reply_address(self, address: bytes) -> None:
         self._reply_addresses[address[: payloads.PREFIX_BYTES]].add(address)
 
-    def resolve_prefix(self, prefix: bytes) -> set[bytes]:
-        return self._reply_addresses[prefix]
-
     def record_inbound_packet(self, packet: BackbonePacket) -> None:
         self._bodies[packet.destination].append(packet.body)
 
