@@ -12,6 +12,7 @@ import click
 from ridgemesh.testbed.scenario import load_scenario
 
 _PRINTED_VIOLATION_COUNT_MAX = 20
+_PRINTED_RADIO_COUNT = 3
 _PARAMETERS = (
     click.argument("scenario_path", metavar="SCENARIO", type=click.Path(dir_okay=False, path_type=Path)),
     click.option("--json", "as_json", is_flag=True, help="Print the report as JSON."),
@@ -43,7 +44,16 @@ def _format_counts(counts: dict[str, float]) -> str:
 
 def format_report(report: dict[str, Any]) -> str:
     rows = {"messages": _format_counts(report["messages"]), "all": format_times(report)}
-    rows |= {f"{name} ({group['measured']})": format_times(group) for name, group in report["groups"].items()}
+    for name, group in report["groups"].items():
+        has_completion = name.startswith("label:") and group["completion_s"] is not None
+        completion = f"; all proven in {group['completion_s']:.0f} s" if has_completion else ""
+        rows[f"{name} ({group['measured']})"] = format_times(group) + completion
+    if name := report["worst_neighborhood"]:
+        group = report["neighborhoods"][name]
+        rows["worst_neighborhood"] = f"{name} ({group['measured']}): {format_times(group)}"
+    rows["proven_per_hour"] = f"{report['proven_per_hour']:,}"
+    for name, times_s in list(report["radio_time_s"].items())[:_PRINTED_RADIO_COUNT]:
+        rows[f"seconds at {name}"] = _format_counts(times_s)
     rows |= {name: _format_counts(report[name]) for name in ("airtime_s", "frames", "backbone", "replies")}
     rows |= {name: str(report[name]) for name in ("max_duty_cycle", "peak_state_bytes", "watchdog_resets")}
     rows["violations"] = str(len(report["violations"]))

@@ -148,13 +148,18 @@ def extract_packets(frame: bytes) -> list[Packet]:
     return [hop.packet for hop in parse_frame(frame).hops]
 
 
+def classify_packet(packet: Packet) -> str:
+    """Return the class of the packet's bytes: payload, proof or control."""
+    kind = packet.payload[0] if packet.kind is PacketKind.FRAGMENT and packet.payload else packet.kind
+    return _BYTE_CLASSES.get(kind, "payload")
+
+
 def measure_frame(frame: bytes) -> dict[str, int]:
     """Return the frame's byte count by class: payload, proof, header and control."""
     parsed = parse_frame(frame)
     sizes = Counter(payload=0, proof=0)
     sizes["control"] = len(parsed.acks) * ACK_BYTES + sum(map(len, parsed.controls.values()))
     for packet, _, _ in parsed.hops:
-        kind = packet.payload[0] if packet.kind is PacketKind.FRAGMENT and packet.payload else packet.kind
-        sizes[_BYTE_CLASSES.get(kind, "payload")] += len(packet.payload)
+        sizes[classify_packet(packet)] += len(packet.payload)
     sizes["header"] = len(frame) - sizes.total()
     return dict(sizes)

@@ -3,7 +3,6 @@
 Capacity is defined on this generator's output, so the order of its random draws must not change.
 """
 
-import math
 from copy import deepcopy
 from dataclasses import dataclass, field, fields
 from itertools import combinations
@@ -12,16 +11,18 @@ from typing import Any
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.testbed.scenario import FORMAT_VERSION
+from ridgemesh.testbed.shapes import TeamMovement, load_prose
 from ridgemesh.testbed.terrain import (
     HANDHELD_MAST_M,
     RELAY_LINK_MARGIN_DB_MIN,
     RELAY_MAST_M,
-    TEAM_SIZE,
-    Point,
     Terrain,
+    ValleyTerrain,
     compute_coordinates,
+    create_link,
     generate_handheld_points,
     generate_relay_points,
+    list_valley_points,
     perturb_point,
     select_gateways,
 )
@@ -42,6 +43,10 @@ DEFAULT_SETTINGS: JsonObject = {
     "backbone": {"destinations": 50000, "announces_per_s": 300, "latency_s": 0.08},
     "state_budget_bytes": 65536,
 }
+
+_LOCATION_SHARE = 0.58  # Of exchanges.
+_MESSAGES_PER_EXCHANGE = 1.12  # 12% of exchanges draw a reply, and `load` counts every message.
+_TEXT_BURST_S = 30
 
 _LANDMARKS = (
     "north ridge", "the saddle", "upper basin", "creek crossing", "old mine road", "trailhead",
@@ -72,7 +77,7 @@ _BASE_TEXTS = (
 )
 
 
-def _define_option(default: float, description: str, minimum: int | None = None) -> Any:
+def _define_option(default: float | str, description: str, minimum: int | None = None) -> Any:
     return field(default=default, metadata={"description": description, "minimum": minimum})
 
 
@@ -93,11 +98,19 @@ class GeneratorOptions:
     dense: bool = _define_option(False, "Every relay hears every other relay.")
     faults: bool = _define_option(False, "Inject a fault every 240 s.")
     duty_cycle: float = _define_option(100.0, "Each radio's airtime limit, in percent of any hour.")
+    chain_length: int = _define_option(0, "Put relays in valleys, this many in a row behind a gateway.", 0)
+    team_size: int = _define_option(6, "Handhelds per team.", 1)
+    moving_teams: int = _define_option(0, "Number of teams that walk at 4 km/h.", 0)
+    trackers: bool = _define_option(False, "Every handheld sends its locations at one fixed interval.")
+    prose: str = _define_option("", "Use model-written prose: 'all', or language codes such as de,ja.")
+    text_burst: bool = _define_option(False, "A coordinator texts every handheld in 30 s, and each replies.")
+    overload: float = _define_option(1.0, "Factor on the load at the start of the measured phase.", 1)
+    overload_duration: int = _define_option(900, "Seconds that --overload lasts.", 0)
 
     def __post_init__(self) -> None:
         for option in fields(self):
             value, minimum = getattr(self, option.name), option.metadata["minimum"]
-            if minimum is not None and value < minimum:
+            if minimum is not None and not value >= minimum:
                 raise InputError(f"{option.name}={value} is below the minimum of {minimum}")
         if not 0.1 <= self.duty_cycle <= 100:
             raise InputError(f"duty_cycle={self.duty_cycle} is not from 0.1 to 100 percent")
@@ -105,6 +118,23 @@ class GeneratorOptions:
             raise InputError(f"gateways={self.gateways} exceeds relays={self.relays}, which includes them")
         if self.faults and not self.gateways:
             raise InputError("faults requires at least one gateway, but gateways=0")
+        if self.overload > 100:
+            raise InputError(f"overload={self.overload} exceeds the maximum of 100")
+        if self.chain_length and self.relays > self.gateways * (self.chain_length + 1):
+            raise InputError(
+                f"relays={self.relays} do not fit gateways={self.gateways} "
+                f"valleys with chain_length={self.chain_length}"
+            )
+        self.list_prose_texts()
+
+    def list_prose_texts(self) -> list[str]:
+        prose = load_prose()
+        languages = self.prose.lower().replace(",", " ").split()
+        if languages == ["all"]:
+            languages = list(prose)
+        if not prose.keys() >= set(languages):
+            raise InputError(f"prose={self.prose!r} is not 'all' or a list of {', '.join(prose)}")
+        return [text for language in languages for text in prose[language]]
 
 
 def _generate_text(random: Random, templates: tuple[str, ...]) -> str:
@@ -119,22 +149,35 @@ def _generate_text(random: Random, templates: tuple[str, ...]) -> str:
     )
 
 
+def _create_send(at_s: float, sender: str, recipient: str, **content: Any) -> JsonObject:
+    return {"at_s": round(at_s, 2), "type": "send", "from": sender, "to": recipient, **content}
+
+
 class _Generator:
     def __init__(self, options: GeneratorOptions) -> None:
         self._options = options
         self._random = random = Random(options.seed)
-        self._terrain = terrain = Terrain(random)
-        relay_points = generate_relay_points(random, terrain, options.relays)
-        gateway_indices = select_gateways(relay_points, options.gateways)
+        self._terrain = terrain = (ValleyTerrain if options.chain_length else Terrain)(random)
+        if options.chain_length:
+            relay_points = list_valley_points(options.relays, options.gateways, options.chain_length)
+            gateway_indices = set(range(options.gateways))
+        else:
+            relay_points = generate_relay_points(random, terrain, options.relays)
+            gateway_indices = select_gateways(relay_points, options.gateways)
         self._relays = {
             f"{'gateway' if index in gateway_indices else 'relay'}{index:02}": point
             for index, point in enumerate(relay_points)
         }
-        handheld_points = generate_handheld_points(random, terrain, relay_points, options.handhelds)
+        handheld_points = generate_handheld_points(
+            random, terrain, relay_points, options.handhelds, options.team_size
+        )
         self._handhelds = {f"handheld{index:03}": point for index, point in enumerate(handheld_points)}
         self._coordinators = [f"coordinator{index:02}" for index in range(options.coordinators)]
         self._outsiders = [f"outsider{index:04}" for index in range(options.outsiders)]
         self._end_s = options.warmup + options.duration
+        names, team_size = list(self._handhelds), options.team_size
+        self._teams = [names[index : index + team_size] for index in range(0, len(names), team_size)]
+        self._movement = TeamMovement(terrain, self._relays, self._handhelds)
 
     def list_nodes(self) -> list[JsonObject]:
         points = self._relays | self._handhelds
@@ -153,11 +196,15 @@ class _Generator:
             if self._options.dense and name_b in self._relays:
                 margin_db = max(margin_db, RELAY_LINK_MARGIN_DB_MIN)
             if margin_db >= 0:
-                loss = 0.03 + 0.87 * math.exp(-margin_db / 2.5)
-                links.append([name_a, name_b, round(margin_db, 1), round(loss, 3)])
+                links.append(create_link(name_a, name_b, margin_db))
         return links
 
     def generate_events(self) -> list[JsonObject]:
+        options = self._options
+        # A separate stream keeps the other traffic the same with and without these shapes.
+        shape_random = Random(f"shapes/{options.seed}")
+        moving_teams = self._teams[: options.moving_teams]
+        moves = self._movement.generate_events(shape_random, moving_teams, options.warmup // 2, self._end_s)
         events = self._generate_sends()
         for event in [e for e in events if "text" in e and e["to"] in self._coordinators][::25]:
             event["priority"] = "emergency"
@@ -167,10 +214,45 @@ class _Generator:
         ]
         if self._options.faults:
             events += self._generate_faults()
-        return sorted(events, key=lambda event: event["at_s"])
+        if options.text_burst:
+            events += self._generate_text_burst(shape_random)
+        if texts := options.list_prose_texts():
+            events = [e | {"text": shape_random.choice(texts)} if "text" in e else e for e in events]
+        return sorted(events + moves, key=lambda event: event["at_s"])
 
-    def _generate_location(self, point: Point) -> dict[str, float]:
-        fix = perturb_point(self._random, point, 0.05)
+    def _generate_text_burst(self, random: Random) -> list[JsonObject]:
+        coordinator, events = self._coordinators[0], []
+        for index, name in enumerate(self._handhelds):
+            at_s = self._options.warmup + _TEXT_BURST_S * index / len(self._handhelds)
+            reply_at_s = at_s + random.uniform(60, 300)
+            events += [
+                _create_send(at_s, coordinator, name, text=_generate_text(random, _BASE_TEXTS)),
+                _create_send(reply_at_s, name, coordinator, text=_generate_text(random, _FIELD_TEXTS)),
+            ]
+        return [event | {"label": "text_burst"} for event in events]
+
+    def _get_exchange_rate_per_s(self, at_s: float) -> float:
+        options = self._options
+        factor = options.overload if 0 <= at_s - options.warmup < options.overload_duration else 1
+        return factor * options.load / _MESSAGES_PER_EXCHANGE / 3600
+
+    def _generate_tracker_sends(self, team_coordinators: list[str]) -> list[JsonObject]:
+        """Return periodic locations at the rate of the random ones, with a random phase per handheld."""
+        events = []
+        for index, name in enumerate(self._handhelds):
+            peer = team_coordinators[index // self._options.team_size]
+            at_s = self._options.warmup / 2
+            at_s += self._random.random() * self._get_tracker_interval_s(at_s)
+            while at_s < self._end_s:
+                events.append(_create_send(at_s, name, peer, location=self._generate_location(name, at_s)))
+                at_s += self._get_tracker_interval_s(at_s)
+        return events
+
+    def _get_tracker_interval_s(self, at_s: float) -> float:
+        return len(self._handhelds) / (_LOCATION_SHARE * self._get_exchange_rate_per_s(at_s))
+
+    def _generate_location(self, name: str, at_s: float) -> dict[str, float]:
+        fix = perturb_point(self._random, self._movement.get_point(name, at_s), 0.05)
         altitude_m = round(self._terrain.get_elevation_m(fix))
         return {
             **compute_coordinates(fix),
@@ -181,25 +263,21 @@ class _Generator:
     def _generate_sends(self) -> list[JsonObject]:
         random, coordinators, names = self._random, self._coordinators, list(self._handhelds)
         coordinator_weights = [1 / (rank + 1) for rank in range(len(coordinators))]
-        team_count = math.ceil(len(names) / TEAM_SIZE)
-        team_coordinators = random.choices(coordinators, coordinator_weights, k=team_count)
+        team_coordinators = random.choices(coordinators, coordinator_weights, k=len(self._teams))
         sender_weights = [1 / (rank + 20) for rank in random.sample(range(len(names)), len(names))]
         events: list[JsonObject] = []
 
         def add_send(at_s: float, sender: str, recipient: str, **content: Any) -> None:
             if at_s < self._end_s:
-                events.append(
-                    {"at_s": round(at_s, 2), "type": "send", "from": sender, "to": recipient, **content}
-                )
+                events.append(_create_send(at_s, sender, recipient, **content))
 
-        # 12% of exchanges draw a reply; the arrival rate is scaled so that `load` counts every message.
         at_s = self._options.warmup / 2
-        while (at_s := at_s + random.expovariate(self._options.load / 1.12 / 3600)) < self._end_s:
+        while (at_s := at_s + random.expovariate(self._get_exchange_rate_per_s(at_s))) < self._end_s:
             index = random.choices(range(len(names)), sender_weights)[0]
-            name, team_index, kind = names[index], index // TEAM_SIZE, random.random()
+            name, team_index, kind = names[index], index // self._options.team_size, random.random()
             peer = team_coordinators[team_index]
-            if kind < 0.58:
-                add_send(at_s, name, peer, location=self._generate_location(self._handhelds[name]))
+            if kind < _LOCATION_SHARE:
+                add_send(at_s, name, peer, location=self._generate_location(name, at_s))
             elif kind < 0.82:
                 if self._outsiders and kind < 0.61:
                     peer = random.choice(self._outsiders)
@@ -212,9 +290,13 @@ class _Generator:
             elif kind < 0.90:
                 add_send(at_s, peer, name, text=_generate_text(random, _BASE_TEXTS))
             else:
-                pool = names[team_index * TEAM_SIZE : (team_index + 1) * TEAM_SIZE] if kind < 0.96 else names
+                pool = self._teams[team_index] if kind < 0.96 else names
                 peers = [n for n in pool if n != name] or [n for n in names if n != name]
                 add_send(at_s, name, random.choice(peers), text=_generate_text(random, _FIELD_TEXTS))
+        if self._options.trackers:
+            return [event for event in events if "text" in event] + self._generate_tracker_sends(
+                team_coordinators
+            )
         return events
 
     def _generate_faults(self) -> list[JsonObject]:

@@ -193,8 +193,12 @@ class Modem:
         if transmission is not self._transmission:
             return
         self._transmission = None
-        for receiver, signal in transmission.signals.items():
-            receiver._finish_reception(transmission.frame, signal)
+        frame, end_s = transmission.frame, min(transmission.end_s, self._scheduler.now_s)
+        outcomes = {
+            receiver.name: receiver._finish_reception(frame, signal)
+            for receiver, signal in transmission.signals.items()
+        }
+        self._medium.record_outcomes(self.name, frame, transmission.start_s, end_s, outcomes)
         if self._host is None:
             return
         self._queue.popleft()
@@ -203,14 +207,16 @@ class Modem:
         if not self._medium.is_plain_tnc:
             self._host.handle_ready()
 
-    def _finish_reception(self, frame: bytes, signal: _Signal) -> None:
+    def _finish_reception(self, frame: bytes, signal: _Signal) -> str:
+        """Schedule the delivery of `frame` unless it was lost, and return the outcome."""
         self._signals.remove(signal)
         if self._is_deferring:
             self._resume_access()
         random = self._medium.random
         if signal.failure or random.random() < signal.loss:
-            self.counters[signal.failure or "link_loss"] += 1
-            return
+            outcome = signal.failure or "link_loss"
+            self.counters[outcome] += 1
+            return outcome
         self.counters["received"] += 1
         margin_db = None if self._medium.is_plain_tnc else _quantize_margin_db(signal.margin_db)
         delivery_s = signal.end_s + self._parameters.latency_s + random.random() * self._parameters.jitter_s
@@ -218,6 +224,7 @@ class Modem:
             delivery_s = self._last_delivery_s + _DELIVERY_INTERVAL_MIN_S
         self._last_delivery_s = delivery_s
         self._scheduler.call_at(delivery_s, self._deliver_frame, frame, margin_db, self._power_cycle_count)
+        return "received"
 
     def _deliver_frame(self, frame: bytes, margin_db: float | None, power_cycle_count: int) -> None:
         if self._host is not None and power_cycle_count == self._power_cycle_count:
@@ -229,7 +236,7 @@ def _quantize_margin_db(margin_db: float) -> float:
     return int(margin_db * 4) / 4 if margin_db < REPORTED_MARGIN_DB_MAX else float(REPORTED_MARGIN_DB_MAX)
 
 
-def _ignore_frame(name: str, frame: bytes) -> None:
+def _ignore_frame(name: str, frame: bytes, *details: object) -> None:
     pass
 
 
@@ -237,7 +244,9 @@ class Medium:
     """The channel and its `modems`, by node name.
 
     `record_transmission(name, frame)` is called when a frame starts, and `record_reception(name, frame)`
-    just before a host gets one. With `is_plain_tnc`, modems send neither READY nor signal reports.
+    just before a host gets one. `record_outcomes(name, frame, start_s, end_s, outcomes)` is called when a
+    frame ends, with the outcome at each neighbor.
+    With `is_plain_tnc`, modems send neither READY nor signal reports.
     """
 
     def __init__(
@@ -251,6 +260,7 @@ class Medium:
         is_plain_tnc: bool = False,
         record_transmission: Callable[[str, bytes], None] = _ignore_frame,
         record_reception: Callable[[str, bytes], None] = _ignore_frame,
+        record_outcomes: Callable[[str, bytes, float, float, dict[str, str]], None] = _ignore_frame,
     ) -> None:
         self.parameters: RadioParameters = parameters
         self.scheduler: Scheduler = scheduler
@@ -258,6 +268,7 @@ class Medium:
         self.is_plain_tnc = is_plain_tnc
         self.record_transmission = record_transmission
         self.record_reception = record_reception
+        self.record_outcomes = record_outcomes
         self.modems = {name: Modem(self, name) for name in names}
         self._add_links(links)
 

@@ -10,7 +10,9 @@ from typing import Any, TextIO
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.messaging.model import EventKind, InboxMessage, MessageEvent
 from ridgemesh.messaging.store import MessageStore
+from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.radio.frame import measure_frame
+from ridgemesh.testbed.airtime import AirtimeLedger
 from ridgemesh.testbed.checker.boundary import BoundaryChecker
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.messages import MessageChecker, is_same_content
@@ -37,6 +39,8 @@ class Recorder:
         self._context = CheckContext(scenario, district, scheduler, self.record_violation)
         self.messages = MessageChecker(self._context)
         self.boundary = BoundaryChecker(self._context)
+        routers = scenario.get_names(*ROUTER_ROLES)
+        self.airtime = AirtimeLedger(scenario, {name: district.short_addresses[name] for name in routers})
         self.skipped_events: list[SendEvent] = []
         self.violation_times_s: dict[tuple[str, str, str], float] = {}  # By promise, node and detail.
         self.class_airtimes_s: dict[str, float] = defaultdict(float, payload=0, proof=0, header=0, control=0)

@@ -1,7 +1,8 @@
 """The figures of a run. docs/testbed.md defines each field."""
 
 import math
-from collections import Counter
+from bisect import bisect_left
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -15,6 +16,8 @@ from ridgemesh.testbed.scenario import Scenario, SendEvent
 ON_TIME_LIMIT_S = 120
 DISTANT_HOP_COUNT = 3
 USABLE_LINK_LOSS_MAX = 0.5
+TIMELINE_INTERVAL_S = 60
+NEIGHBORHOOD_SAMPLE_COUNT_MIN = 20
 
 
 def compute_time_to_proof_s(record: MessageRecord) -> float:
@@ -29,6 +32,16 @@ def find_distant_handhelds(scenario: Scenario) -> set[str]:
     for _ in range(DISTANT_HOP_COUNT - 1):
         reached |= {b for a, b in pairs if a in reached and scenario.roles[a] in ROUTER_ROLES}
     return set(scenario.get_names(Role.HANDHELD)) - reached
+
+
+def assign_neighborhoods(scenario: Scenario) -> dict[str, str]:
+    """Return, for each handheld in coverage, the relay or gateway that it hears best at the start."""
+    return {
+        handheld: router
+        for link in sorted(scenario.links, key=lambda link: link.margin_db)
+        for handheld, router in ((link.a, link.b), (link.b, link.a))
+        if scenario.roles[handheld] is Role.HANDHELD and scenario.roles[router] in ROUTER_ROLES
+    }
 
 
 def _summarize_times(records: Sequence[MessageRecord]) -> dict[str, Any]:
@@ -54,11 +67,69 @@ def _summarize_groups(scenario: Scenario, records: Sequence[MessageRecord]) -> d
         "three_or_more_hops": lambda event: distant_handhelds & {event.sender, event.recipient},
     }
     groups = {name: [r for r in records if is_member(r.event)] for name, is_member in predicates.items()}
-    return {name: {"measured": len(group), **_summarize_times(group)} for name, group in groups.items()}
+    for label in sorted({record.event.label for record in records if record.event.label}):
+        groups[f"label:{label}"] = [record for record in records if record.event.label == label]
+    return {name: _summarize_group(group) for name, group in groups.items()}
+
+
+def _summarize_group(records: Sequence[MessageRecord]) -> dict[str, Any]:
+    proof_times_s = [record.delivered_at_s for record in records if record.delivered_at_s is not None]
+    completion_s = None
+    if records and len(proof_times_s) == len(records):
+        completion_s = round(max(proof_times_s) - min(record.event.at_s for record in records), 3)
+    counts = {"measured": len(records), "delivered": len(proof_times_s)}
+    return counts | _summarize_times(records) | {"completion_s": completion_s}
+
+
+def _summarize_neighborhoods(scenario: Scenario, records: Sequence[MessageRecord]) -> dict[str, Any]:
+    routers = assign_neighborhoods(scenario)
+    groups = defaultdict(list)
+    for record in records:
+        for router in {
+            routers[name] for name in (record.event.sender, record.event.recipient) if name in routers
+        }:
+            groups[router].append(record)
+    summaries = {router: _summarize_group(group) for router, group in groups.items()}
+    names = sorted(summaries, key=lambda name: (summaries[name]["on_time_share"], name))
+    sampled_names = (name for name in names if len(groups[name]) >= NEIGHBORHOOD_SAMPLE_COUNT_MIN)
+    return {
+        "neighborhoods": {name: summaries[name] for name in names},
+        "worst_neighborhood": next(sampled_names, None),
+    }
+
+
+def _create_timeline(
+    scenario: Scenario, records: Sequence[MessageRecord], now_s: float
+) -> list[dict[str, Any]]:
+    """Summarize each interval after the warm-up. `records` includes the messages of the warm-up."""
+    records = sorted(records, key=lambda record: record.event.at_s)
+    send_times_s = [record.event.at_s for record in records]
+    proof_times_s = sorted(r.delivered_at_s for r in records if r.delivered_at_s is not None)
+    failure_times_s = sorted(r.failed_at_s for r in records if r.failed_at_s is not None)
+    timeline = []
+    for index in range(math.ceil((now_s - scenario.warmup_s) / TIMELINE_INTERVAL_S)):
+        start_s = scenario.warmup_s + index * TIMELINE_INTERVAL_S
+        end_s = start_s + TIMELINE_INTERVAL_S
+        sent_count, proven_count = bisect_left(send_times_s, end_s), bisect_left(proof_times_s, end_s)
+        submitted = records[bisect_left(send_times_s, start_s) : sent_count]
+        timeline.append(
+            {
+                "at_s": start_s,
+                "submitted": len(submitted),
+                "on_time_share": _summarize_times(submitted)["on_time_share"],
+                "proven": proven_count - bisect_left(proof_times_s, start_s),
+                "backlog": sent_count - proven_count - bisect_left(failure_times_s, end_s),
+            }
+        )
+    return timeline
 
 
 def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s: float) -> dict[str, Any]:
-    records = [r for r in recorder.messages.records.values() if scenario.is_measured(r.event.at_s)]
+    all_records = list(recorder.messages.records.values())
+    records = [record for record in all_records if scenario.is_measured(record.event.at_s)]
+    proven_count = sum(
+        r.delivered_at_s is not None and scenario.is_measured(r.delivered_at_s) for r in all_records
+    )
     measured_s = min(scenario.duration_s, now_s - scenario.warmup_s)
     busiest_airtime_s = max(recorder.node_airtimes_s.values(), default=0)
     return {
@@ -70,7 +141,11 @@ def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s:
             "skipped": sum(scenario.is_measured(event.at_s) for event in recorder.skipped_events),
         },
         **_summarize_times(records),
+        "proven_per_hour": round(proven_count * 3600 / measured_s) if measured_s > 0 else 0,
         "groups": _summarize_groups(scenario, records),
+        **_summarize_neighborhoods(scenario, records),
+        "timeline": _create_timeline(scenario, all_records, now_s),
+        "radio_time_s": recorder.airtime.summarize_radios(measured_s),
         "airtime_s": {name: round(airtime_s, 3) for name, airtime_s in recorder.class_airtimes_s.items()},
         "max_duty_cycle": round(busiest_airtime_s / measured_s, 5) if measured_s > 0 else 0,
         "frames": dict(sum((Counter(modem.counters) for modem in medium.modems.values()), Counter[str]())),

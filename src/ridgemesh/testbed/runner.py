@@ -57,6 +57,7 @@ class ScenarioRunner:
             is_plain_tnc=is_plain_tnc,
             record_transmission=self.recorder.record_transmission,
             record_reception=self.recorder.boundary.record_reception,
+            record_outcomes=self.recorder.airtime.record_frame,
         )
         create_hub = create_hub or partial(Hub, HUB_TRANSPORT_ID, create_random(scenario.seed, "hub"))
         self.backbone = BackboneNetwork(scenario, scheduler, create_hub, self.recorder.boundary)

@@ -5,7 +5,7 @@ import json
 import math
 import zlib
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, cast, get_args
 
@@ -44,6 +44,7 @@ class SendEvent(Event):
     content: str | dict[str, float]  # A text, or `lat`, `lon`, `altitude_m` and `accuracy_m`.
     expiry_s: float
     is_emergency: bool
+    label: str | None = None  # The report summarizes the messages of each label as a group.
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,6 +88,7 @@ class Scenario:
     roles: dict[str, Role]  # By node name, in file order.
     links: list[Link]
     events: list[Event]
+    coordinates: dict[str, tuple[float, float]] = field(default_factory=dict)  # `lat`, `lon`; for display.
 
     @property
     def end_s(self) -> float:
@@ -195,7 +197,10 @@ def parse_event(value: object, index: int, roles: Mapping[str, Role], default_ex
         sender, recipient = (reader.read_node(key, roles, ENDPOINT_ROLES) for key in ("from", "to"))
         expiry_s = reader.read_number("expiry_s") if reader.has_value("expiry_s") else default_expiry_s
         is_emergency = reader.read_choice("priority", ("normal", "emergency"), "normal") == "emergency"
-        return SendEvent(index, at_s, sender, recipient, _parse_content(reader), expiry_s, is_emergency)
+        label = reader.read_string("label") if reader.has_value("label") else None
+        return SendEvent(
+            index, at_s, sender, recipient, _parse_content(reader), expiry_s, is_emergency, label
+        )
     if event_type == "set_links":
         node = reader.read_node("node", roles, RADIO_ROLES)
         return SetLinksEvent(index, at_s, node, _parse_links(reader, roles, node))
@@ -224,8 +229,17 @@ def _parse_roles(reader: _ObjectReader) -> dict[str, Role]:
     return roles
 
 
+def _parse_coordinates(reader: _ObjectReader) -> dict[str, tuple[float, float]]:
+    nodes = [_ObjectReader(item, path) for item, path in reader.read_items("nodes")]
+    return {
+        node.read_string("name"): (node.read_number("lat", -90, 90), node.read_number("lon", -180, 180))
+        for node in nodes
+        if node.has_value("lat") and node.has_value("lon")
+    }
+
+
 def _parse_radio(reader: _ObjectReader) -> RadioParameters:
-    required_names = [field.name for field in fields(RadioParameters) if field.name != "duty_cycle_percent"]
+    required_names = [item.name for item in fields(RadioParameters) if item.name != "duty_cycle_percent"]
     values: dict[str, Any] = {name: reader.read_number(name) for name in required_names}
     if "duty_cycle_percent" in reader.values:
         values["duty_cycle_percent"] = reader.read_number("duty_cycle_percent", 0.1, 100)
@@ -261,6 +275,7 @@ def parse_scenario(document: object) -> Scenario:
             parse_event(item, index, roles, expiry_s)
             for index, (item, _) in enumerate(reader.read_items("events"))
         ],
+        coordinates=_parse_coordinates(reader),
     )
 
 

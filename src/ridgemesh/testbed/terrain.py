@@ -2,17 +2,18 @@
 
 import math
 from random import Random
+from typing import Any
 
 Point = tuple[float, float]  # Kilometers east and north of the origin.
 
 KM2_PER_RELAY = 36.0
-TEAM_SIZE = 6
 RELAY_MAST_M = 10.0
 HANDHELD_MAST_M = 1.5
 RELAY_LINK_MARGIN_DB_MIN = 8.0
 COVERAGE_MARGIN_DB_MIN = 6.0
 
 _GRID_SIZE = 64
+_VALLEY_SPACING_KM = 6.5  # On level ground a relay hears the next at 9.5 dB, and not the one after it.
 _PROFILE_SEGMENT_COUNT = 16
 _ORIGIN_LAT, _ORIGIN_LON = 46.8, -121.9
 
@@ -53,6 +54,26 @@ class Terrain:
         return south * (1 - v) + north * v
 
 
+class ValleyTerrain(Terrain):
+    """Level valleys that run north from a plain, with a 600 m ridge between neighbors."""
+
+    def get_elevation_m(self, point: Point) -> float:
+        x, y = point
+        return 900 + 600 * math.sin(math.pi * x / _VALLEY_SPACING_KM) ** 2 * min(max(y / 2, 0), 1)
+
+
+def list_valley_points(relay_count: int, gateway_count: int, chain_length: int) -> list[Point]:
+    """Return a gateway's point at the mouth of each valley, then chains of `chain_length` relays."""
+    cells = [(valley_index, -1) for valley_index in range(gateway_count)]
+    cells += [divmod(index, chain_length) for index in range(relay_count - gateway_count)]
+    return [(column * _VALLEY_SPACING_KM, (row + 1) * _VALLEY_SPACING_KM) for column, row in cells]
+
+
+def create_link(name_a: str, name_b: str, margin_db: float) -> list[Any]:
+    """Return an entry of a scenario's `links`."""
+    return [name_a, name_b, round(margin_db, 1), round(0.03 + 0.87 * math.exp(-margin_db / 2.5), 3)]
+
+
 def compute_coordinates(point: Point) -> dict[str, float]:
     return {"lat": round(_ORIGIN_LAT + point[1] / 111.2, 5), "lon": round(_ORIGIN_LON + point[0] / 76.1, 5)}
 
@@ -90,7 +111,7 @@ def select_gateways(points: list[Point], gateway_count: int) -> set[int]:
 
 
 def generate_handheld_points(
-    random: Random, terrain: Terrain, relay_points: list[Point], handheld_count: int
+    random: Random, terrain: Terrain, relay_points: list[Point], handheld_count: int, team_size: int
 ) -> list[Point]:
     """Put up to a fifth of the teams in search areas (one per 40 relays) and the rest near any relay."""
     search_areas = [random.choice(relay_points) for _ in range(math.ceil(len(relay_points) / 40))]
@@ -100,7 +121,7 @@ def generate_handheld_points(
             center = perturb_point(random, search_areas[len(points) * len(search_areas) // handheld_count], 5)
         else:
             center = perturb_point(random, random.choice(relay_points), 2.5)
-        team = [perturb_point(random, center, 0.2) for _ in range(TEAM_SIZE)]
+        team = [perturb_point(random, center, 0.2) for _ in range(team_size)]
         if all(terrain.is_covered(p, HANDHELD_MAST_M, relay_points, COVERAGE_MARGIN_DB_MIN) for p in team):
             points += team
     return points[:handheld_count]

@@ -1,0 +1,82 @@
+"""Optional parts of a generated scenario: moving teams and prose in several languages."""
+
+import math
+import tomllib
+from importlib.resources import files
+from random import Random
+from typing import Any
+
+from ridgemesh.testbed.terrain import (
+    COVERAGE_MARGIN_DB_MIN,
+    HANDHELD_MAST_M,
+    RELAY_MAST_M,
+    Point,
+    Terrain,
+    create_link,
+)
+
+MOVE_INTERVAL_S = 300
+WALKING_SPEED_KM_H = 4
+_HEADING_ATTEMPT_COUNT = 8
+
+
+def load_prose() -> dict[str, list[str]]:
+    """Return model-written messages by language code."""
+    return tomllib.loads(files(__package__).joinpath("prose.toml").read_text("utf-8"))
+
+
+class TeamMovement:
+    """Moves teams in straight lines, turning where a member would leave the relays' coverage."""
+
+    def __init__(self, terrain: Terrain, relays: dict[str, Point], handhelds: dict[str, Point]) -> None:
+        self._terrain = terrain
+        self._relays = relays
+        self._tracks = {name: [(0.0, point)] for name, point in handhelds.items()}
+
+    def get_point(self, name: str, at_s: float = math.inf) -> Point:
+        return next(point for start_s, point in reversed(self._tracks[name]) if start_s <= at_s)
+
+    def generate_events(
+        self, random: Random, teams: list[list[str]], start_s: int, end_s: int
+    ) -> list[dict[str, Any]]:
+        """Return `set_links` events. The steps of `teams` are spread evenly over each interval."""
+        headings = [random.uniform(0, math.tau) for _ in teams]
+        events: list[dict[str, Any]] = []
+        for interval_start_s in range(start_s, end_s, MOVE_INTERVAL_S):
+            for index, team in enumerate(teams):
+                at_s = round(interval_start_s + MOVE_INTERVAL_S * index / len(teams), 2)
+                for _ in range(_HEADING_ATTEMPT_COUNT):
+                    if self._move_team(team, headings[index], at_s):
+                        events += [
+                            {"at_s": at_s, "type": "set_links", "node": name, "links": self._list_links(name)}
+                            for name in team
+                        ]
+                        break
+                    headings[index] = random.uniform(0, math.tau)
+        return events
+
+    def _move_team(self, team: list[str], heading: float, at_s: float) -> bool:
+        """Move `team` by one step and return True, unless that would take a member out of coverage."""
+        step_km = WALKING_SPEED_KM_H * MOVE_INTERVAL_S / 3600
+        east_km, north_km = step_km * math.sin(heading), step_km * math.cos(heading)
+        points = [(x + east_km, y + north_km) for x, y in map(self.get_point, team)]
+        relays = list(self._relays.values())
+        if not all(
+            self._terrain.is_covered(p, HANDHELD_MAST_M, relays, COVERAGE_MARGIN_DB_MIN) for p in points
+        ):
+            return False
+        for name, point in zip(team, points, strict=True):
+            self._tracks[name].append((at_s, point))
+        return True
+
+    def _list_links(self, name: str) -> list[list[Any]]:
+        point = self.get_point(name)
+        peers = [(peer, peer_point, RELAY_MAST_M) for peer, peer_point in self._relays.items()]
+        peers += [
+            (peer, track[-1][1], HANDHELD_MAST_M) for peer, track in self._tracks.items() if peer != name
+        ]
+        return [
+            create_link(name, peer, margin_db)
+            for peer, peer_point, mast_m in peers
+            if (margin_db := self._terrain.get_margin_db(point, HANDHELD_MAST_M, peer_point, mast_m)) >= 0
+        ]

@@ -1,0 +1,56 @@
+import pytest
+from support.simulation import create_scenario_document, create_simulation
+
+from ridgemesh.radio.frame import TAG_BYTES, Hop, encode_header, encode_hop
+from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.testbed.airtime import TIME_CLASSES, AirtimeLedger
+from ridgemesh.testbed.scenario import parse_scenario
+
+
+def create_frame(next_hop, kind, payload):
+    hop = Hop(Packet(kind, 9, next_hop, payload), next_hop, True)
+    return encode_header(9, 0) + encode_hop(hop, 9, None) + bytes(TAG_BYTES)
+
+
+def test_ledger_assigns_every_second_to_one_class():
+    scenario = parse_scenario(create_scenario_document(warmup_s=10, duration_s=100))
+    ledger = AirtimeLedger(scenario, {"gateway0": 1})
+    message = create_frame(1, PacketKind.MESSAGE, bytes(50))
+    frame_s = scenario.radio.get_airtime_s(len(message))
+    for start_s, frame, outcome in [
+        (10 - frame_s / 2, create_frame(1, PacketKind.MESSAGE, b"a" * 50), "link_loss"),
+        (20, message, "received"),
+        (30, message, "received"),
+        (40, create_frame(2, PacketKind.MESSAGE, bytes(50)), "received"),
+        (50, message, "collision"),
+        (50.1, message, "collision"),
+        (59.8, message, "half_duplex"),
+    ]:
+        ledger.record_frame("handheld0", frame, start_s, start_s + frame_s, {"gateway0": outcome})
+    ledger.record_frame("gateway0", create_frame(2, PacketKind.PROOF, bytes(50)), 60, 60 + frame_s, {})
+
+    expected = dict.fromkeys(TIME_CLASSES, 0) | {"payload": 0.4, "proof": 0.4, "header": 2 * (frame_s - 0.4)}
+    expected |= {"retry": frame_s, "overheard": frame_s, "link_loss": frame_s / 2, "collision": frame_s + 0.3}
+    expected["idle"] = 100 - sum(expected.values())
+    assert ledger.summarize_radios(100)["gateway0"] == pytest.approx(expected, abs=0.001)
+
+
+def test_report_locates_late_messages_in_space_and_time():
+    simulation = create_simulation(gateway_count=2)
+    connected, isolated = simulation.handhelds
+    simulation.apply_event("set_links", node=isolated, links=[])
+    for _ in range(20):
+        for sender in connected, isolated:
+            sender.send_text(simulation.coordinators[0].address, "Copy")
+        simulation.advance_time(30)
+    simulation.advance_time(180)
+    report = simulation.create_report()
+
+    assert report["worst_neighborhood"] == "gateway1"
+    assert [group["on_time_share"] for group in report["neighborhoods"].values()] == [0, 1]
+    assert report["proven_per_hour"] == 80
+    assert [row["on_time_share"] for row in report["timeline"]] == [None] * 2 + [0.5] * 10 + [None] * 3
+    assert sum(row["proven"] for row in report["timeline"]) == report["timeline"][-1]["backlog"] == 20
+    assert report["radio_time_s"]["gateway0"]["payload"] > 0 == report["radio_time_s"]["gateway1"]["payload"]
+    for times_s in report["radio_time_s"].values():
+        assert sum(times_s.values()) == pytest.approx(900, abs=0.01)
