@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 LOOPBACK_HOST = "127.0.0.1"
+DEBUG_LOG_LEVEL = 6
 POLL_INTERVAL_S = 0.05
 
 
@@ -37,13 +38,13 @@ def format_client_interface(port, has_ingress_control=True):
 class StockProcess:
     """A running `stock_peer.py`. `address` is a hub's transport id or a client's LXMF address."""
 
-    def __init__(self, directory, interfaces, client_options=None):
+    def __init__(self, directory, interfaces, client_options=None, log_level=DEBUG_LOG_LEVEL):
         self.directory = directory
         self._client_options = client_options
         directory.mkdir(parents=True)
         (directory / "config").write_text(
             f"[reticulum]\nenable_transport = {client_options is None}\nshare_instance = No\n"
-            f"[logging]\nloglevel = 6\n[interfaces]\n{interfaces}"
+            f"[logging]\nloglevel = {log_level}\n[interfaces]\n{interfaces}"
         )
 
     def start_process(self):
@@ -55,6 +56,7 @@ class StockProcess:
             stdout=subprocess.PIPE,
             text=True,
         )
+        self.process_id = self._process.pid
         self._reader = threading.Thread(target=self._read_events, daemon=True)
         self._reader.start()
         self.address = bytes.fromhex(self.wait_for_event("ready", timeout_s=60)["address"])
@@ -97,14 +99,14 @@ class StockProcess:
 class StockHub(StockProcess):
     """A transport node with a default TCP server, chained to the hub at `upstream_port` if one is given."""
 
-    def __init__(self, directory, upstream_port=None):
+    def __init__(self, directory, upstream_port=None, log_level=DEBUG_LOG_LEVEL):
         self.port = find_free_port()
         interfaces = format_interface(
             "server", type="TCPServerInterface", listen_ip=LOOPBACK_HOST, listen_port=self.port
         )
         if upstream_port is not None:
             interfaces += format_client_interface(upstream_port)
-        super().__init__(directory, interfaces)
+        super().__init__(directory, interfaces, log_level=log_level)
 
 
 class StockClient(StockProcess):

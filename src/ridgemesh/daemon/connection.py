@@ -19,12 +19,12 @@ def enable_keepalive(transport: asyncio.BaseTransport) -> None:
 
 
 class BoundedConnection(asyncio.BufferedProtocol):
-    """Reads at most `READ_SIZE_BYTES` per loop turn, so that one peer cannot starve timers or the radio."""
+    """Reads at most `read_size_bytes` per loop turn, so that one peer cannot starve timers or the radio."""
 
-    def __init__(self, write_buffer_bytes_max: int) -> None:
+    def __init__(self, write_buffer_bytes_max: int, read_size_bytes: int = READ_SIZE_BYTES) -> None:
         self.transport: asyncio.Transport | None = None
         self._write_buffer_bytes_max = write_buffer_bytes_max
-        self._read_buffer = memoryview(bytearray(READ_SIZE_BYTES))
+        self._read_buffer = memoryview(bytearray(read_size_bytes))
 
     def handle_connected(self, transport: asyncio.Transport) -> None:
         raise NotImplementedError

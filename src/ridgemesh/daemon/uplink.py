@@ -7,11 +7,13 @@ from collections.abc import Callable, Sequence
 
 from ridgemesh.daemon.connection import BoundedConnection
 from ridgemesh.daemon.driver import NodeDriver
+from ridgemesh.daemon.read_coalescer import ReadCoalescer
 from ridgemesh.node.config import TcpAddress
 
 # Fixed sizes disable the kernel's autotuning, which would otherwise queue megabytes of a flood.
 SOCKET_BUFFER_BYTES = 32_768
 WRITE_BUFFER_BYTES_MAX = 4096
+READ_SIZE_BYTES = 16_384
 
 _logger = logging.getLogger(__name__)
 
@@ -20,7 +22,7 @@ class _HubConnection(BoundedConnection):
     """One connection attempt. After `abandon_connection` it reports nothing to the node."""
 
     def __init__(self, address: TcpAddress, driver: NodeDriver, report_error: Callable[[str], None]) -> None:
-        super().__init__(WRITE_BUFFER_BYTES_MAX)
+        super().__init__(WRITE_BUFFER_BYTES_MAX, READ_SIZE_BYTES)
         self.address = address
         self.is_abandoned = False
         self._report_error = report_error
@@ -44,11 +46,13 @@ class _HubConnection(BoundedConnection):
             return
         for option in socket.SO_RCVBUF, socket.SO_SNDBUF:
             transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, option, SOCKET_BUFFER_BYTES)
+        self._coalescer = ReadCoalescer(transport, asyncio.get_running_loop())
         _logger.info("hub %s connected", self.address)
         self._driver.call_handler(self._driver.node.handle_uplink_connected)
 
     def receive_bytes(self, data: bytes) -> None:
         if not self.is_abandoned:
+            self._coalescer.record_read(len(data))
             self._driver.call_handler(self._driver.node.receive_uplink_bytes, data)
 
     def connection_lost(self, exc: Exception | None) -> None:
