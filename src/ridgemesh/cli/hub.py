@@ -17,7 +17,8 @@ def command(listen_address: str) -> None:
     import asyncio
 
     from ridgemesh.daemon.hub_server import HubServer
-    from ridgemesh.daemon.service import wait_for_first, wait_for_stop_signal
+    from ridgemesh.daemon.service import wait_for_stop_signal
+    from ridgemesh.daemon.tasks import wait_for_first
     from ridgemesh.node.config import parse_tcp_address
 
     address = parse_tcp_address(listen_address, port_min=0)

@@ -21,6 +21,7 @@ SUBCOMMAND_NAMES = (
     "group",
     "sos",
     "status",
+    "export",
     "scenario",
     "sim",
     "cluster",

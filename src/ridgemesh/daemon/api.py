@@ -50,6 +50,7 @@ class NodeApi:
         self._mailbox = mailbox
         self._broker = broker
         server.get(f"{API_PREFIX}/status")(self._get_status)
+        server.get(f"{API_PREFIX}/metrics")(self._get_metrics)
         server.get(f"{API_PREFIX}/inbox")(self._list_inbox)
         server.get(f"{API_PREFIX}/outbox")(self._list_outbox)
         server.post(f"{API_PREFIX}/outbox")(self._send_message)
@@ -63,6 +64,11 @@ class NodeApi:
 
     async def _get_status(self, request: Request) -> dict[str, Any]:
         return self._collect_status()
+
+    async def _get_metrics(self, request: Request) -> Response:
+        from ridgemesh.daemon.metrics import CONTENT_TYPE, format_metrics
+
+        return Response(format_metrics(self._collect_status()), headers={"Content-Type": CONTENT_TYPE})
 
     async def _list_inbox(self, request: Request) -> dict[str, Any]:
         mailbox = self._get_mailbox()

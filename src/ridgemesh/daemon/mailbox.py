@@ -59,15 +59,19 @@ def _find_call_sign(call_sign: str, members: list[Member]) -> Member:
     return matches[0]
 
 
+def resolve_address(name: str, roster: Roster | None) -> bytes:
+    """Return the address of `name`, a call sign or a hexadecimal address."""
+    if match := _ADDRESS_PATTERN.fullmatch(re.sub(r"[\s:-]", "", name.lower())):
+        return bytes.fromhex(match[1])
+    return _find_call_sign(name, list(roster or ())).address
+
+
 def resolve_recipient(recipient: str, roster: Roster | None) -> bytes:
-    """Return the address that `recipient`, a call sign or a hexadecimal address, names."""
-    if match := _ADDRESS_PATTERN.fullmatch(re.sub(r"[\s:-]", "", recipient.lower())):
-        address = bytes.fromhex(match[1])
-        member = roster.find_member(address) if roster else None
-        if member is None:
-            return address
-    else:
-        member = _find_call_sign(recipient, list(roster or ()))
+    """Like `resolve_address`, but refuse a member that cannot receive messages."""
+    address = resolve_address(recipient, roster)
+    member = roster.find_member(address) if roster else None
+    if member is None:
+        return address
     if member.is_revoked:
         raise InputError(f"member {member.call_sign!r} is revoked")
     if member.role not in ENDPOINT_ROLES:

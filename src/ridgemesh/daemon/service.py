@@ -7,7 +7,7 @@ import resource
 import signal
 import threading
 import time
-from collections.abc import Coroutine, Iterable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from functools import partial
@@ -26,6 +26,7 @@ from ridgemesh.daemon.modem import KissModem
 from ridgemesh.daemon.port_file import publish_port
 from ridgemesh.daemon.rnode import RNodeModem
 from ridgemesh.daemon.schema import API_HOST
+from ridgemesh.daemon.tasks import wait_for_first
 from ridgemesh.daemon.tracker import PositionTracker
 from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
@@ -46,7 +47,7 @@ from ridgemesh.node.layout import read_api_token
 if TYPE_CHECKING:
     from ridgemesh.node.endpoint import EndpointNode
 
-# Thread stacks count against the memory limit. Threads serve only the watchdog and name lookups.
+# Thread stacks count against the memory limit. Threads serve only the watchdog and blocking I/O.
 THREAD_STACK_BYTES = 2**20
 RESOLVER_THREAD_COUNT = 4
 
@@ -150,6 +151,16 @@ class NodeService:
             self._integrations["gpsd"] = PositionTracker(
                 config.gpsd, config.report_to, config.report_interval_s, mailbox.send_message
             )
+        if config.cot:
+            from ridgemesh.daemon.feeds import CotFeed
+
+            self._integrations["cot"] = CotFeed(config.cot, mailbox.messenger)
+        if config.caltopo_url and config.caltopo_connect_key:
+            from ridgemesh.daemon.feeds import CalTopoFeed
+
+            self._integrations["caltopo"] = CalTopoFeed(
+                config.caltopo_url, config.caltopo_connect_key, mailbox.messenger
+            )
 
     def _register_incident_routes(self, server: HttpServer, mailbox: Mailbox) -> None:
         from ridgemesh.daemon.console import Console
@@ -190,19 +201,6 @@ class NodeService:
             **self._driver.node.get_status(now_s),
             "daemon": daemon,
         }
-
-
-async def wait_for_first(awaitables: Iterable[Coroutine[Any, Any, Any] | asyncio.Future[Any]]) -> None:
-    """Wait until one of `awaitables` ends, cancel the others, and raise its exception if it has one."""
-    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
-    try:
-        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-    for task in finished:
-        task.result()
 
 
 async def wait_for_stop_signal() -> None:

@@ -21,6 +21,7 @@ RADIO_ROLES = (Role.HANDHELD, Role.RELAY, Role.GATEWAY)
 UPLINK_ROLES = (Role.GATEWAY, Role.COORDINATOR, Role.OUTSIDER)
 ENDPOINT_ROLES = (Role.HANDHELD, Role.COORDINATOR, Role.OUTSIDER)
 ROUTER_ROLES = (Role.RELAY, Role.GATEWAY)
+_ENDPOINT_MEMBER_ROLES = (Role.HANDHELD, Role.COORDINATOR)
 
 
 class TcpAddress(NamedTuple):
@@ -59,6 +60,9 @@ class NodeConfig:
     gpsd: TcpAddress | None = None
     report_to: str | None = None
     report_interval_s: float = 600
+    cot: str | None = None
+    caltopo_url: str | None = None
+    caltopo_connect_key: str | None = field(default=None, repr=False)
 
 
 def parse_tcp_address(text: object, port_min: int = 1) -> TcpAddress:
@@ -93,6 +97,19 @@ def _parse_text(value: object) -> str:
     if not isinstance(value, str) or not value.strip():
         raise InputError("expected a non-empty string")
     return value.strip()
+
+
+def _parse_cot_url(value: object) -> str:
+    scheme, target = _split_url(value, ("tcp", "udp"))
+    return f"{scheme}://{parse_tcp_address(target)}"
+
+
+def _parse_server_url(value: object) -> str:
+    match = re.fullmatch(r"(https?)://([\w.-]+|\[[0-9a-f:]+\])(:\d+)?/?", _parse_text(value).lower())
+    if match is None:  # The value is not quoted, because a pasted path can hold a key.
+        raise InputError("expected http:// or https:// and a host, without a path")
+    parse_tcp_address(match[2] + (match[3] or ":80"))
+    return match[0].rstrip("/")
 
 
 def _parse_role(value: object) -> Role:
@@ -175,8 +192,15 @@ _SETTINGS = (
         "position.report_to", _parse_text, "Call sign or address that gets position reports.", ENDPOINT_ROLES
     ),
     _Setting("position.report_interval_s", _Range(1.0, 86400.0), "Time between reports.", ENDPOINT_ROLES),
+    _Setting("feeds.cot", _parse_cot_url, "TAK: tcp://HOST:PORT or udp://HOST:PORT.", _ENDPOINT_MEMBER_ROLES),
+    _Setting("feeds.caltopo_url", _parse_server_url, "The CalTopo server.", _ENDPOINT_MEMBER_ROLES),
+    _Setting("feeds.caltopo_connect_key", _parse_text, "Its key for live tracks.", _ENDPOINT_MEMBER_ROLES),
 )
-_PREREQUISITE_KEYS = {"position.report_to": "position.gpsd"}
+_PREREQUISITE_KEYS = {
+    "position.report_to": "position.gpsd",
+    "feeds.caltopo_url": "feeds.caltopo_connect_key",
+    "feeds.caltopo_connect_key": "feeds.caltopo_url",
+}
 
 
 def _flatten_document(document: dict[str, Any]) -> Iterator[tuple[str, Any]]:

@@ -1,0 +1,177 @@
+"""Live map feeds. Each sends the store's current state, so an outage needs no queue."""
+
+import asyncio
+import socket
+import time
+from collections.abc import Awaitable, Callable, Hashable
+from contextlib import closing
+from functools import partial
+from http import HTTPStatus
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from urllib.parse import quote, urlencode, urlsplit
+
+from ridgemesh.crypto.roster import Member
+from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector, open_tcp_streams
+from ridgemesh.daemon.tasks import wait_for_first
+from ridgemesh.feeds.cot import STALE_AFTER_S, encode_alert, encode_position
+from ridgemesh.messaging.messenger import Messenger
+from ridgemesh.messaging.model import InboxMessage
+from ridgemesh.messaging.notices import get_notice
+from ridgemesh.messaging.positions import Position, list_newest_positions
+from ridgemesh.messaging.sos import SosAlert, SosService
+from ridgemesh.node.config import parse_tcp_address
+
+POLL_INTERVAL_S = 1.0
+COT_REFRESH_INTERVAL_S = 60
+COT_EVENT_GAP_S = 0.001  # Keeps a refresh from overflowing a UDP receiver or stalling the event loop.
+ACKNOWLEDGED_ALERT_LIFETIME_S = 86_400
+CALTOPO_FIX_AGE_MAX_S = 180
+READ_SIZE_BYTES = 65_536
+
+
+def _find_member_positions(messenger: Messenger) -> dict[bytes, tuple[Member, Position]]:
+    """Return the newest positions by address. Anyone may send a location, so only members count."""
+    return {
+        position.address: (member, position)
+        for position in list_newest_positions(messenger.store)
+        if (member := messenger.context.find_member(position.address)) and not member.is_revoked
+    }
+
+
+def _is_alert_current(alert: SosAlert, utc_s: float) -> bool:
+    message = alert.cancellation or alert.message
+    if not isinstance(message, InboxMessage):
+        return False
+    lifetime_s = STALE_AFTER_S if alert.cancellation else ACKNOWLEDGED_ALERT_LIFETIME_S
+    return alert.state == "open" or utc_s < message.received_at_s + lifetime_s
+
+
+class CotFeed:
+    """Sends each change at once, and everything on connecting and every `COT_REFRESH_INTERVAL_S`."""
+
+    def __init__(self, url: str, messenger: Messenger) -> None:
+        self._scheme, _, target = url.partition("://")
+        self._address = parse_tcp_address(target)
+        self._messenger = messenger
+        self._connection = Reconnector(f"Cursor on Target feed {url}")
+        self._sent_count = 0
+        self._alerts_without_position = 0
+
+    async def maintain_connection(self) -> None:
+        await self._connection.run_forever(self._serve_tcp if self._scheme == "tcp" else self._serve_udp)
+
+    def get_status(self) -> dict[str, object]:
+        return self._connection.get_status() | {
+            "sent_count": self._sent_count,
+            "alerts_without_position": self._alerts_without_position,
+        }
+
+    async def _serve_tcp(self) -> None:
+        reader, writer = await open_tcp_streams(self._address, READ_SIZE_BYTES)
+
+        async def send_event(event: bytes) -> None:
+            writer.write(event)
+            await writer.drain()
+
+        async def discard_input() -> None:  # A TAK server sends every client's events to every other.
+            while await reader.read(READ_SIZE_BYTES):
+                await asyncio.sleep(0)
+
+        try:
+            await wait_for_first([self._send_changes(send_event), discard_input()])
+        finally:
+            writer.transport.abort()
+
+    async def _serve_udp(self) -> None:
+        loop = asyncio.get_running_loop()
+        family, *_, address = (await loop.getaddrinfo(*self._address, type=socket.SOCK_DGRAM))[0]
+        with socket.socket(family, socket.SOCK_DGRAM) as sender:
+            sender.setblocking(False)
+            await self._send_changes(lambda event: loop.sock_sendto(sender, event, address))
+
+    async def _send_changes(self, send_event: Callable[[bytes], Awaitable[object]]) -> None:
+        self._connection.mark_connected()
+        while True:
+            sent_states = set()
+            refresh_due_s = time.monotonic() + COT_REFRESH_INTERVAL_S
+            while time.monotonic() < refresh_due_s:
+                for state, encode_event in self._list_events().items():
+                    if state not in sent_states:
+                        await send_event(encode_event())
+                        sent_states.add(state)
+                        self._sent_count += 1
+                        await asyncio.sleep(COT_EVENT_GAP_S)
+                await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _list_events(self) -> dict[Hashable, Callable[[], bytes]]:
+        """Return an encoder for each current event, alerts first, keyed by the state that it reports."""
+        utc_s = time.time()
+        positions = _find_member_positions(self._messenger)
+        events: dict[Hashable, Callable[[], bytes]] = {}
+        sos = SosService(self._messenger)
+        alerts = [alert for alert in sos.list_alerts() if _is_alert_current(alert, utc_s)]
+        for alert in alerts:
+            # An event requires a point, and 0, 0 would be taken for one.
+            if entry := positions.get(sos.get_author(alert.message)):
+                notice = get_notice(alert.message)
+                state = (*entry, notice.notice_id, notice.text, alert.cancellation is not None)
+                events[state] = partial(encode_alert, *state, utc_s)
+        self._alerts_without_position = len(alerts) - len(events)
+        for member, position in positions.values():
+            if utc_s < position.fixed_at_s + STALE_AFTER_S:
+                events[position] = partial(encode_position, member, position)
+        return events
+
+
+class CalTopoFeed:
+    """A report carries no time, so only a member's newest fix is sent, and only while it is fresh."""
+
+    def __init__(self, base_url: str, connect_key: str, messenger: Messenger) -> None:
+        self._base_url = urlsplit(base_url)
+        self._path = f"{self._base_url.path}/api/v1/position/report/{quote(connect_key, safe='')}"
+        self._messenger = messenger
+        self._connection = Reconnector(f"CalTopo feed {base_url}")
+        self._reported_positions: dict[bytes, Position] = {}
+        self._sent_count = 0
+
+    async def maintain_connection(self) -> None:
+        await self._connection.run_forever(self._report_positions)
+
+    def get_status(self) -> dict[str, object]:
+        return self._connection.get_status() | {"sent_count": self._sent_count}
+
+    async def _report_positions(self) -> None:
+        while True:
+            # A request can take seconds, so the store is read again after each.
+            due_entries = [
+                (member, position)
+                for member, position in _find_member_positions(self._messenger).values()
+                if position != self._reported_positions.get(member.address)
+                and time.time() - position.fixed_at_s <= CALTOPO_FIX_AGE_MAX_S
+            ]
+            if due_entries:
+                await self._report_position(*min(due_entries, key=lambda entry: entry[1].fixed_at_s))
+            else:
+                await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _report_position(self, member: Member, position: Position) -> None:
+        location = position.location
+        query = urlencode(
+            {"id": member.call_sign, "lat": f"{location.lat:.5f}", "lng": f"{location.lon:.5f}"}
+        )
+        status = await asyncio.to_thread(self._send_request, query)
+        if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
+            self._reported_positions[member.address] = position  # Repeating it would give the same result.
+        if status >= HTTPStatus.MULTIPLE_CHOICES:
+            raise OSError(f"HTTP status {status}")
+        self._connection.mark_connected()
+        self._sent_count += 1
+
+    def _send_request(self, query: str) -> int:
+        connection_class = HTTPSConnection if self._base_url.scheme == "https" else HTTPConnection
+        try:
+            with closing(connection_class(self._base_url.netloc, timeout=CONNECT_TIMEOUT_S)) as connection:
+                connection.request("GET", f"{self._path}?{query}")
+                return connection.getresponse().status
+        except HTTPException as error:  # Its message can quote the request, which holds the key.
+            raise OSError(f"invalid HTTP response ({type(error).__name__})") from None

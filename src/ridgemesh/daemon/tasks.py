@@ -1,0 +1,18 @@
+"""Structured use of asyncio tasks."""
+
+import asyncio
+from collections.abc import Coroutine, Iterable
+from typing import Any
+
+
+async def wait_for_first(awaitables: Iterable[Coroutine[Any, Any, Any] | asyncio.Future[Any]]) -> None:
+    """Wait until one of `awaitables` ends, cancel the others, and raise its exception if it has one."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    for task in finished:
+        task.result()

@@ -1,0 +1,1 @@
+"""Map formats: GPX, GeoJSON and Cursor on Target."""

@@ -1,0 +1,64 @@
+"""Cursor on Target events, as TAK reads them."""
+
+from xml.etree.ElementTree import Element, SubElement, tostring
+
+from ridgemesh.crypto.roster import Member
+from ridgemesh.feeds.text import format_utc, replace_invalid_characters
+from ridgemesh.messaging.positions import Position
+
+STALE_AFTER_S = 1800
+
+_POSITION_TYPE = "a-f-G-U-C"
+_ALERT_TYPE = "b-a-o-tbl"
+_CANCELLATION_TYPE = "b-a-o-can"
+_UNKNOWN_VALUE = "9999999.0"
+
+
+def _get_uid(member: Member) -> str:
+    return f"ridgemesh-{member.address.hex()}"
+
+
+def _encode_event(
+    uid: str, event_type: str, position: Position, time_s: float, detail: Element, text: str = ""
+) -> bytes:
+    location, start, stale = position.location, format_utc(time_s), format_utc(time_s + STALE_AFTER_S)
+    event = Element(
+        "event", version="2.0", uid=uid, type=event_type, how="m-g", time=start, start=start, stale=stale
+    )
+    # `hae` is the height above the ellipsoid, which differs from our altitude by up to 100 m.
+    SubElement(
+        event,
+        "point",
+        lat=f"{location.lat:.6f}",
+        lon=f"{location.lon:.6f}",
+        hae=_UNKNOWN_VALUE,
+        ce=str(location.accuracy_m or _UNKNOWN_VALUE),
+        le=_UNKNOWN_VALUE,
+    )
+    altitude = f", {location.altitude_m:.0f} m above sea level" if location.altitude_m else ""
+    SubElement(
+        detail, "remarks"
+    ).text = f"{text} [fix at {format_utc(position.fixed_at_s)}{altitude}]".lstrip()
+    event.append(detail)
+    return replace_invalid_characters(tostring(event, "unicode")).encode()
+
+
+def encode_position(member: Member, position: Position) -> bytes:
+    detail = Element("detail")
+    SubElement(detail, "contact", callsign=member.call_sign)
+    return _encode_event(_get_uid(member), _POSITION_TYPE, position, position.fixed_at_s, detail)
+
+
+def encode_alert(
+    member: Member, position: Position, notice_id: bytes, text: str, is_cancelled: bool, utc_s: float
+) -> bytes:
+    """Encode an SOS or its cancellation. Both have the same uid."""
+    detail = Element("detail")
+    SubElement(detail, "link", uid=_get_uid(member), type=_POSITION_TYPE, relation="p-p")
+    SubElement(detail, "contact", callsign=f"{member.call_sign}-Alert")
+    attributes = {"cancel": "true"} if is_cancelled else {"type": "911 Alert"}
+    SubElement(detail, "emergency", attributes).text = member.call_sign
+    uid = f"{_get_uid(member)}-{notice_id.hex()}-9-1-1"
+    return _encode_event(
+        uid, _CANCELLATION_TYPE if is_cancelled else _ALERT_TYPE, position, utc_s, detail, text
+    )

@@ -1,0 +1,82 @@
+"""Received positions as waypoints and tracks, read from the inbox in constant memory."""
+
+import math
+import sqlite3
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from ridgemesh.crypto.roster import Roster
+
+_POINT_COLUMNS = "fixed_at_s, lat, lon, altitude_m, accuracy_m"
+_POSITIONS = "FROM inbox WHERE lat IS NOT NULL AND fixed_at_s >= ? AND fixed_at_s < ?"
+
+
+class Point(NamedTuple):
+    """An `altitude_m` or `accuracy_m` of 0 is unknown."""
+
+    time_s: float
+    lat: float
+    lon: float
+    altitude_m: float
+    accuracy_m: float
+
+
+class Waypoint(NamedTuple):
+    kind: str  # "newest", "sos" or "emergency".
+    name: str
+    address: bytes
+    point: Point
+    text: str
+
+
+class Track(NamedTuple):
+    name: str
+    address: bytes
+    points: Iterator[Point]
+
+
+@dataclass(frozen=True, slots=True)
+class TrackQuery:
+    """Selects fixes from `since_s` up to but excluding `until_s`, of `senders` or else of everyone."""
+
+    database: sqlite3.Connection
+    roster: Roster | None
+    senders: Collection[bytes] = ()
+    since_s: float = -math.inf
+    until_s: float = math.inf
+
+    def generate_waypoints(self) -> Iterator[Waypoint]:
+        """Yield each sender's newest position, then every position that was sent as an emergency."""
+        for sender, point in self._find_newest_points():
+            yield Waypoint("newest", self._get_name(sender), sender, point, "")
+        rows = self._select_rows(
+            f"sender, notice_kind, text, {_POINT_COLUMNS}", "AND is_emergency ORDER BY row_id"
+        )
+        for sender, notice_kind, text, *values in rows:
+            if not self.senders or sender in self.senders:
+                kind = notice_kind or "emergency"
+                name = f"{kind.upper()} {self._get_name(sender)}"
+                yield Waypoint(kind, name, sender, Point(*values), text or "")
+
+    def generate_tracks(self) -> Iterator[Track]:
+        """Yield a track, in order of fix time, for each sender with at least one position."""
+        for sender, _ in self._find_newest_points():
+            yield Track(self._get_name(sender), sender, self._select_points(sender, "fixed_at_s, row_id"))
+
+    def _find_newest_points(self) -> Iterator[tuple[bytes, Point]]:
+        rows = self.database.execute("SELECT address FROM contacts WHERE position_row_id IS NOT NULL")
+        for sender in sorted(self.senders or [address for (address,) in rows], key=self._get_name):
+            for point in self._select_points(sender, "fixed_at_s DESC, row_id DESC LIMIT 1"):
+                yield sender, point
+
+    def _select_points(self, sender: bytes, order: str) -> Iterator[Point]:
+        return map(Point._make, self._select_rows(_POINT_COLUMNS, f"AND sender = ? ORDER BY {order}", sender))
+
+    def _select_rows(self, columns: str, clause: str, *parameters: object) -> sqlite3.Cursor:
+        query = f"SELECT {columns} {_POSITIONS} {clause}"
+        return self.database.execute(query, (self.since_s, self.until_s, *parameters))
+
+    def _get_name(self, address: bytes) -> str:
+        member = self.roster.find_member(address) if self.roster else None
+        return member.call_sign if member else address.hex()

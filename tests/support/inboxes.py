@@ -1,0 +1,24 @@
+"""Messages written straight into a provisioned node's inbox."""
+
+import os
+from contextlib import closing
+
+from support.processes import create_identity
+
+from ridgemesh.messaging.model import InboxMessage, Notice
+from ridgemesh.messaging.store import MessageStore, open_database
+from ridgemesh.node.layout import NodeLayout
+
+
+def add_inbox_messages(directory, messages):
+    """Save each (call sign, Unix time, content) of `messages`, in one commit."""
+    layout = NodeLayout(directory)
+    layout.state_directory.mkdir(exist_ok=True)
+    with closing(open_database(layout.database)) as database:
+        store = MessageStore(database)
+        with store.open_transaction():
+            for call_sign, time_s, content in messages:
+                sender, is_emergency = create_identity(call_sign).address, isinstance(content, Notice)
+                store.add_inbox_message(
+                    InboxMessage(0, os.urandom(32), sender, content, time_s, time_s, is_emergency)
+                )
