@@ -111,7 +111,8 @@ def test_replayed_packets_never_reach_the_radio(is_disk_erased):
         gateway.crash_node()
         gateway.flash.data[:] = bytes(len(gateway.flash.data))
         gateway.start_node()
-        rig.advance_time(12)
+        while not gateway.is_uplink_available:
+            rig.advance_time(0.08)
     for _ in range(2):
         gateway.radio_packets.clear()
         for packet in captured:

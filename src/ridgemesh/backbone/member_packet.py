@@ -4,6 +4,9 @@ The origin (the gateway or coordinator that tags a packet) stamps it with a rand
 counter and its own monotonic clock. A gateway that has no replay window for that session returns the packet
 to the origin inside a challenge. If the packet is recent, the origin sends it again with the challenge's
 nonce, which proves that the session is live. Neither side needs UTC, a disk or a queue.
+
+A packet is recent if it is younger than both `CHALLENGE_TIMEOUT_S` and the challenger's uptime, because the
+challenger may have admitted an older one before it restarted.
 """
 
 import hmac
@@ -18,6 +21,7 @@ CONTROL_SOURCE = 0  # The source of packets between gateways, which never reach 
 TAG_BYTES = 12
 NONCE_BYTES = 12
 CHALLENGE_TIMEOUT_S = 10
+CLOCK_TICKS_PER_S = 20
 
 # The first byte of a body gives its type and format version.
 _MEMBER_FORMAT = b"\xd1"
@@ -25,7 +29,9 @@ _CONTROL_FORMAT = b"\xb1"
 _CHALLENGE_FORMAT = b"\xc1"
 # format, flags, source, origin, session id, counter, origin's clock, nonce
 _HEADER = struct.Struct(f">cBHHIII{NONCE_BYTES}s")
-_CHALLENGE_HEADER = struct.Struct(f">c{NONCE_BYTES}s{ADDRESS_BYTES}s")
+_CHALLENGE_HEADER = struct.Struct(
+    f">c{NONCE_BYTES}sB{ADDRESS_BYTES}s"
+)  # format, nonce, age limit, destination
 _NONCE = struct.Struct(">QI")  # challenger's boot id and clock
 _FLAG_PROOF = 1
 _FLAG_EMERGENCY = 2
@@ -47,7 +53,7 @@ class Stamp(NamedTuple):
     origin: int
     session_id: int
     counter: int
-    clock_s: int
+    clock_ticks: int
     nonce: bytes
 
 
@@ -73,16 +79,18 @@ class MemberPacketCodec:
         self._counter = (self._counter + 1) % _UINT32_RANGE
         if self._counter == 0:
             self._session_id = (self._session_id + 1) % _UINT32_RANGE
-        clock_s = int(now_s) % _UINT32_RANGE
-        return Stamp(self._short_address, self._session_id, self._counter, clock_s, bytes(NONCE_BYTES))
+        clock_ticks = convert_to_ticks(now_s)
+        return Stamp(self._short_address, self._session_id, self._counter, clock_ticks, bytes(NONCE_BYTES))
 
     def create_nonce(self, now_s: float) -> bytes:
         """Return a nonce that `is_nonce_fresh` accepts for `CHALLENGE_TIMEOUT_S`, until the next boot."""
-        return _NONCE.pack(self._boot_id, int(now_s) % _UINT32_RANGE)
+        return _NONCE.pack(self._boot_id, convert_to_ticks(now_s))
 
     def is_nonce_fresh(self, nonce: bytes, now_s: float) -> bool:
-        boot_id, clock_s = _NONCE.unpack(nonce)
-        return bool(boot_id == self._boot_id) and _is_recent(clock_s, now_s)
+        boot_id, clock_ticks = _NONCE.unpack(nonce)
+        return bool(boot_id == self._boot_id) and _is_recent(
+            clock_ticks, convert_to_ticks(CHALLENGE_TIMEOUT_S), now_s
+        )
 
     def decode_body(self, destination: bytes, body: bytes) -> tuple[MemberPacket, Stamp] | None:
         """Decode as `decode_packet` does, but accept packets from `CONTROL_SOURCE` too."""
@@ -93,23 +101,28 @@ class MemberPacketCodec:
         packet = MemberPacket(bool(flags & _FLAG_PROOF), source, payload, bool(flags & _FLAG_EMERGENCY))
         return packet, Stamp(*stamp)
 
-    def create_challenge(self, origin_address: bytes, nonce: bytes, destination: bytes, body: bytes) -> bytes:
-        """Return a body for `origin_address` that asks it to send `body` again with `nonce`."""
-        header = _CHALLENGE_HEADER.pack(_CHALLENGE_FORMAT, nonce, destination)
+    def create_challenge(
+        self, origin_address: bytes, destination: bytes, body: bytes, uptime_s: float, now_s: float
+    ) -> bytes:
+        """Return a body for `origin_address` that asks it to send `body` again with a new nonce."""
+        age_ticks_max = convert_to_ticks(min(uptime_s, CHALLENGE_TIMEOUT_S))
+        header = _CHALLENGE_HEADER.pack(
+            _CHALLENGE_FORMAT, self.create_nonce(now_s), age_ticks_max, destination
+        )
         return self._append_tag(origin_address, header + body)
 
     def answer_challenge(self, own_address: bytes, body: bytes, now_s: float) -> tuple[bytes, bytes] | None:
         """Return the (destination, body) to send, or None unless `body` challenges a recent own packet."""
         if not self._verify_body(own_address, body, (_CHALLENGE_FORMAT,), _CHALLENGE_HEADER.size):
             return None
-        _, nonce, destination = _CHALLENGE_HEADER.unpack_from(body)
+        _, nonce, age_ticks_max, destination = _CHALLENGE_HEADER.unpack_from(body)
         decoded = self.decode_body(destination, body[_CHALLENGE_HEADER.size : -TAG_BYTES])
         if decoded is None:
             return None
         packet, stamp = decoded
         if (stamp.origin, stamp.session_id) != (self._short_address, self._session_id):
             return None
-        if not _is_recent(stamp.clock_s, now_s):
+        if not _is_recent(stamp.clock_ticks, age_ticks_max, now_s):
             return None
         return destination, self.encode_body(destination, packet, stamp._replace(nonce=nonce))
 
@@ -132,5 +145,9 @@ class MemberPacketCodec:
         )
 
 
-def _is_recent(clock_s: int, now_s: float) -> bool:
-    return (int(now_s) - clock_s) % _UINT32_RANGE <= CHALLENGE_TIMEOUT_S
+def convert_to_ticks(time_s: float) -> int:
+    return int(time_s * CLOCK_TICKS_PER_S) % _UINT32_RANGE
+
+
+def _is_recent(clock_ticks: int, age_ticks_max: int, now_s: float) -> bool:
+    return (convert_to_ticks(now_s) - clock_ticks) % _UINT32_RANGE <= age_ticks_max

@@ -83,7 +83,9 @@ class Boundary:
         )
         codec = MemberPacketCodec(district_key, short_address, random)
         self._pacer = AnnouncePacer(self._session, codec, roster, short_address, now_s)
-        channel = self._channel = PeerChannel(arena, identity, short_address, roster, codec, self._session)
+        channel = self._channel = PeerChannel(
+            arena, identity, short_address, roster, codec, self._session, now_s
+        )
         later_parts = BoundaryFilter, Replicator, HoldQueue, InboundForwarder
         reserved_bytes = RADIO_STATE_BYTES_MIN + sum(part.STATE_BYTES for part in later_parts)
         # A very long list of gateways shortens the radio's queue, not the whitelist.

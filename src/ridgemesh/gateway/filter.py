@@ -18,7 +18,7 @@ from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.gateway.entries import EntryKind
 from ridgemesh.gateway.table import HashTable
 
-# The largest valid packet has 714 bytes: a challenge that holds a forwarded 560-byte radio payload.
+# The largest valid packet has 715 bytes: a challenge that holds a forwarded 560-byte radio payload.
 PACKET_BYTES_MAX = 720
 
 _KIND_BY_FLAGS = {

@@ -63,6 +63,7 @@ class OutboundForwarder:
         self._replicator = replicator
         self._attachments = attachments
         self._paths = paths
+        paths.handle_new_path = self._repeat_messages
         self._random = random
 
     def receive_radio_packet(self, packet: Packet, now_s: float) -> bool:
@@ -81,7 +82,8 @@ class OutboundForwarder:
 
     def release_held_packets(self, now_s: float) -> None:
         while (packet := self.hold_queue.pop_packet(self._replicator.is_replicated, now_s)) is not None:
-            with suppress(MentionRefusedError):  # Its prefix can have become ambiguous meanwhile.
+            # Meanwhile, its prefix can have become ambiguous or its recipient can have been revoked.
+            with suppress(MentionRefusedError, MalformedPacketError):
                 self._send_packet(packet, now_s)
 
     def send_keepalives(self) -> None:
@@ -89,6 +91,12 @@ class OutboundForwarder:
             if entry.is_initiator:
                 keepalive = payloads.LinkData(link_id, Context.KEEPALIVE, KEEPALIVE_REQUEST)
                 self._channel.session.send_packet(create_link_packet(keepalive, link_id, 0))
+
+    def _repeat_messages(self, source: int, now_s: float) -> None:
+        """Have coordinators prove again the recent messages of `source`, which had no hub path."""
+        for packet in self.hold_queue.pop_copies(source, now_s):
+            with suppress(MalformedPacketError):  # The recipient can have been revoked meanwhile.
+                self._send_packet(packet, now_s)
 
     def _handle_packet(self, packet: Packet, is_from_peer: bool, now_s: float) -> bool:
         handheld = self._channel.roster.get_member(packet.source)
@@ -218,8 +226,10 @@ class OutboundForwarder:
         """Write `packet`, whose mentions are stored, to the uplink."""
         payload = self._parse_payload(packet)
         match payload:
-            case Member(address=address):
+            case Member(address=address, role=role):
                 is_proof = packet.kind == PacketKind.PROOF
+                if role is Role.COORDINATOR and not is_proof:  # Repeating it costs no airtime.
+                    self.hold_queue.append_copy(packet, now_s)
                 member_packet = MemberPacket(is_proof, packet.source, packet.payload, packet.is_emergency)
                 body = self._channel.codec.encode_packet(address, member_packet, now_s)
                 backbone_packet = BackbonePacket(PacketType.DATA, address, body)

@@ -9,8 +9,8 @@ An announce that no gateway has sent yet waits in PUBLISH_DUE instead, for a slo
 
 import math
 import struct
+from collections.abc import Callable
 
-from ridgemesh.backbone.announce import Announce
 from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Member
@@ -40,6 +40,9 @@ _ANNOUNCE = struct.Struct(">I?64s")  # A `StoredAnnounce`.
 
 
 class PathKeeper:
+    # Assigned after construction. It takes the short address of a handheld that has just been announced.
+    handle_new_path: Callable[[int, float], None]
+
     def __init__(
         self,
         whitelist: Whitelist,
@@ -206,7 +209,7 @@ class PathKeeper:
             is_due = entry.path_state == PathState.ANNOUNCE_DUE
             # A hub would ignore the publication of an announce that it first got as a path response.
             if handheld and announce and (is_due or announce.is_published or not entry.path_state):
-                self._send_announce(announce.to_announce(handheld), not is_due, now_s)
+                self._send_announce(handheld, announce, not is_due, now_s)
             entry.is_path_requested = False
             self._set_state(address, entry, PathState.REPROBE_DUE if is_due else entry.path_state, now_s)
         if candidates:
@@ -223,16 +226,20 @@ class PathKeeper:
             return
         handheld, entry = max(candidates, key=lambda candidate: candidate[1].has_traffic)
         if announce := self._store.load_announce(handheld):
-            self._send_announce(announce.to_announce(handheld), False, now_s)
+            self._send_announce(handheld, announce, False, now_s)
             self._replicate_announce(handheld, announce._replace(is_published=True), now_s)
         self._set_state(handheld.address, entry, PathState.REPROBE_DUE, now_s)
         if len(candidates) > 1:
             self._pacer.request_slot()
 
-    def _send_announce(self, announce: Announce, is_path_response: bool, now_s: float) -> None:
+    def _send_announce(
+        self, handheld: Member, announce: StoredAnnounce, is_path_response: bool, now_s: float
+    ) -> None:
         # A hub does not rebroadcast a path response, so only a plain announce reaches other hubs.
         self.announce_count += 1
-        self._channel.session.send_announce(announce.to_packet(ANNOUNCE_HOP_COUNT, is_path_response), now_s)
+        packet = announce.to_announce(handheld).to_packet(ANNOUNCE_HOP_COUNT, is_path_response)
+        if self._channel.session.send_announce(packet, now_s) and not is_path_response:
+            self.handle_new_path(handheld.short_address, now_s)
 
     def _replicate_announce(self, handheld: Member, announce: StoredAnnounce, now_s: float) -> None:
         self._store.save_announce(handheld, announce)

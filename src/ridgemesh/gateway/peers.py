@@ -80,12 +80,14 @@ class PeerChannel:
         roster: Roster,
         codec: MemberPacketCodec,
         session: UplinkSession,
+        now_s: float,
     ) -> None:
         self.own_short_address = own_short_address
         self.roster = roster
         self.codec = codec
         self.session = session
         self._identity = identity
+        self._booted_at_s = now_s
         self._windows = ReplayWindows(arena)
         self._work_limiter = RateLimiter(arena, "work_limits", 8)
         self._key_cache = arena.allocate_buffer("peer_keys", _CACHED_KEY_COUNT * _CACHED_KEY.size)
@@ -145,8 +147,10 @@ class PeerChannel:
         )
         # The limit is for each packet, so that replays of old packets cannot starve a new one.
         if verdict is Verdict.CHALLENGED and self.acquire_work(packet.body, now_s):
-            nonce = self.codec.create_nonce(now_s)
-            challenge = self.codec.create_challenge(origin.address, nonce, packet.destination, packet.body)
+            uptime_s = now_s - self._booted_at_s
+            challenge = self.codec.create_challenge(
+                origin.address, packet.destination, packet.body, uptime_s, now_s
+            )
             self.send_body(origin.address, challenge)
         return verdict
 
@@ -168,5 +172,7 @@ class PeerChannel:
         return key
 
     def _compute_mac(self, peer: Member, recipient: int, stamp: Stamp, message: bytes) -> bytes:
-        context = _MAC_CONTEXT.pack(recipient, stamp.origin, stamp.session_id, stamp.counter, stamp.clock_s)
+        context = _MAC_CONTEXT.pack(
+            recipient, stamp.origin, stamp.session_id, stamp.counter, stamp.clock_ticks
+        )
         return blake2s(context + message, key=self._get_pairwise_key(peer), digest_size=_MAC_BYTES).digest()

@@ -3,13 +3,13 @@
 import struct
 from collections.abc import Callable
 
-from ridgemesh.backbone.member_packet import Stamp
+from ridgemesh.backbone.member_packet import CLOCK_TICKS_PER_S, Stamp, convert_to_ticks
 from ridgemesh.core.arena import Arena
 from ridgemesh.gateway.filter import Verdict
 
 ORIGIN_COUNT_MAX = 33
 # A packet that seems older or newer than this is challenged, which also corrects clock drift.
-_CLOCK_TOLERANCE_S = 30
+_CLOCK_TOLERANCE_TICKS = 30 * CLOCK_TICKS_PER_S
 _WINDOW_BITS = 32
 _UINT32_MASK = 0xFFFF_FFFF
 _WINDOW = struct.Struct(
@@ -33,8 +33,8 @@ class ReplayWindows:
         for index, window in enumerate(_WINDOW.iter_unpack(self._windows)):  # noqa: B007
             if window[0] == stamp.origin:
                 break
-        origin, session_id, clock_offset_s, highest_counter, bitmap = window
-        observed_offset_s = int(now_s) - stamp.clock_s & _UINT32_MASK
+        origin, session_id, clock_offset_ticks, highest_counter, bitmap = window
+        observed_offset_ticks = convert_to_ticks(now_s) - stamp.clock_ticks & _UINT32_MASK
         is_known_session = (origin, session_id) == (stamp.origin, stamp.session_id)
         if is_known_session:
             distance = highest_counter - stamp.counter
@@ -47,14 +47,14 @@ class ReplayWindows:
                 bitmap |= 1 << distance
         else:
             highest_counter, bitmap = stamp.counter, _UINT32_MASK
-        clock_error_s = observed_offset_s - clock_offset_s + _CLOCK_TOLERANCE_S & _UINT32_MASK
+        clock_error_ticks = observed_offset_ticks - clock_offset_ticks + _CLOCK_TOLERANCE_TICKS & _UINT32_MASK
         if has_fresh_nonce:
-            clock_offset_s = observed_offset_s
-        elif not is_known_session or clock_error_s > 2 * _CLOCK_TOLERANCE_S:
+            clock_offset_ticks = observed_offset_ticks
+        elif not is_known_session or clock_error_ticks > 2 * _CLOCK_TOLERANCE_TICKS:
             return Verdict.CHALLENGED
         if not verify_origin():
             return Verdict.UNAUTHENTICATED
         offset = index * _WINDOW.size
-        updated = _WINDOW.pack(stamp.origin, stamp.session_id, clock_offset_s, highest_counter, bitmap)
+        updated = _WINDOW.pack(stamp.origin, stamp.session_id, clock_offset_ticks, highest_counter, bitmap)
         self._windows[: offset + _WINDOW.size] = updated + self._windows[:offset]
         return Verdict.ADMITTED

@@ -51,7 +51,8 @@ class AttemptPlanner:
         return [set_variant(self._plaintext, self._round_number if self._is_emergency else 0)]
 
     def is_report_current(self, report: ReportRecord) -> bool:
-        return self._unanswered_count > 0 and report.round_number == self._round_number
+        """Return whether `report` answers an unanswered attempt: a round trip can outlast several."""
+        return (self._round_number - report.round_number) % ROUND_COUNT < self._unanswered_count
 
     def apply_report(self, report: ReportRecord) -> bool:
         """Replace the known mask, as a recipient that restarts loses fragments. Return whether it grew."""

@@ -17,6 +17,8 @@ _WINDOW_MIN_S = 2.0
 _WINDOW_PER_MEMBER_S = 0.25
 _WINDOW_MAX_S = 40.0
 _POWER_ON_WINDOW_FACTOR = 20
+_JOIN_DELAY_SHARE_MIN = 1 / 12
+_JOIN_DELAY_GROWTH = 3
 _SOLICITATION_INTERVAL_WITH_TRAFFIC_S = 20.0
 _CONFIRMATION_DELAY_S = 240.0
 _LEASE_REFRESH_INTERVAL_S = 7200.0
@@ -32,8 +34,26 @@ class HandheldRouter(Router):
         self._attach_due_s = math.inf
         self._refresh_due_s = math.inf
         self._silence_timeout_s = self._draw_delay_s(PARENT_SILENCE_TIMEOUT_S, PARENT_SILENCE_TIMEOUT_S + 90)
-        power_on_delay_s = self._draw_delay_s(2 * self._window_s, _POWER_ON_WINDOW_FACTOR * self._window_s)
-        self._schedule_solicitation(ANY_RELAY, now_s + power_on_delay_s)
+        self._booted_at_s = now_s
+        self._join_delay_max_s = self._draw_delay_s(
+            2 * self._window_s, _POWER_ON_WINDOW_FACTOR * self._window_s
+        )
+        self._join_delay_s = _JOIN_DELAY_SHARE_MIN * self._join_delay_max_s
+        self._schedule_solicitation(ANY_RELAY, now_s + self._join_delay_s)
+
+    def receive_foreign_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
+        if self.solicitation_due_s == self._booted_at_s + self._join_delay_s:  # Idle since the boot.
+            self._extend_join_delay(beacon)
+        super().receive_foreign_beacon(beacon, sender, now_s)
+
+    def _extend_join_delay(self, beacon: Beacon) -> None:
+        """Postpone the first solicitation if `beacon` shows that other nodes are joining too."""
+        if beacon.mesh_time_s < _POWER_ON_WINDOW_FACTOR * self._window_s:
+            self._join_delay_s = self._join_delay_max_s
+        else:
+            growth = _JOIN_DELAY_GROWTH ** len(beacon.nonces)
+            self._join_delay_s = min(growth * self._join_delay_s, self._join_delay_max_s)
+        self.solicitation_due_s = self._booted_at_s + self._join_delay_s
 
     def can_reach(self, destination: int, now_s: float) -> bool:
         """Return whether a route may exist. Because traffic is waiting, a missing parent is sought now."""
