@@ -139,7 +139,7 @@ def test_replies_arrive_after_a_gateway_restart_and_a_move(stock):
         )
         conversation.send_from_client("After the restart")
 
-        apply_event(type="set_links", node="handheld0", links=[["gateway1", 20, 0]])
+        apply_event(type="set_links", node="handheld0", links=create_chain("gateway1", "handheld0"))
         conversation.send_to_client("Moved to the north ridge")
         assert gateways[1].get_status()["handhelds"]["attached"] == 1
         conversation.send_from_client("After the move")
