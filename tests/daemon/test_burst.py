@@ -8,7 +8,7 @@ from support.gateway_process import create_flood, open_gateway, read_memory_byte
 from ridgemesh.testbed.load import generate_announces
 
 # The 2,832 keys of full tables would take over 270,000 bytes in a dict.
-HEAP_GROWTH_BYTES_MAX = 32_768
+HEAP_GROWTH_BYTES_MAX = 16_384
 RESIDENT_GROWTH_BYTES_MAX = 2**20
 
 

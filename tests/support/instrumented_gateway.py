@@ -29,6 +29,8 @@ def execute_command():
         sha256(b"".join(key for key, _ in table.iterate_items())).hexdigest()
         for table in node.boundary.whitelist.tables
     ]
+    # Each class pattern of a `match` leaves a string in the interpreter's fixed-size attribute cache.
+    sys._clear_type_cache()
     gc.collect()
     pickle.dump((tracemalloc.get_traced_memory()[0], key_digests), sys.stdout.buffer)
     sys.stdout.flush()
