@@ -11,6 +11,7 @@ challenger may have admitted an older one before it restarted.
 
 import hmac
 import struct
+from collections.abc import Sequence
 from hashlib import blake2s
 from random import Random
 from typing import NamedTuple
@@ -61,11 +62,15 @@ class MemberPacketCodec:
     """Tags and verifies bodies for the gateway or coordinator at `short_address`. Create one per boot."""
 
     def __init__(self, district_key: bytes, short_address: int, random: Random) -> None:
-        self._key = hmac.digest(district_key, b"ridgemesh member packet tag", "sha256")
+        self.set_district_keys([district_key])
         self._short_address = short_address
         self._session_id = random.getrandbits(32)
         self._boot_id = random.getrandbits(64)
         self._counter = 0
+
+    def set_district_keys(self, district_keys: Sequence[bytes]) -> None:
+        """Tag with the first of `district_keys`, and accept any of them."""
+        self._keys = [hmac.digest(key, b"ridgemesh member packet tag", "sha256") for key in district_keys]
 
     def encode_packet(self, destination: bytes, packet: MemberPacket, now_s: float) -> bytes:
         """Return a body for the 16-byte `destination`. Every call gives different bytes."""
@@ -133,7 +138,7 @@ class MemberPacketCodec:
         return self._append_tag(destination, header + packet.payload)
 
     def _append_tag(self, destination: bytes, content: bytes) -> bytes:
-        return content + blake2s(destination + content, key=self._key, digest_size=TAG_BYTES).digest()
+        return content + _compute_tag(self._keys[0], destination, content)
 
     def _verify_body(
         self, destination: bytes, body: bytes, formats: tuple[bytes, ...], header_bytes: int
@@ -141,8 +146,15 @@ class MemberPacketCodec:
         return (
             body.startswith(formats)
             and len(body) >= header_bytes + TAG_BYTES
-            and hmac.compare_digest(body, self._append_tag(destination, body[:-TAG_BYTES]))
+            and any(
+                hmac.compare_digest(body[-TAG_BYTES:], _compute_tag(key, destination, body[:-TAG_BYTES]))
+                for key in self._keys
+            )
         )
+
+
+def _compute_tag(key: bytes, destination: bytes, content: bytes) -> bytes:
+    return blake2s(destination + content, key=key, digest_size=TAG_BYTES).digest()
 
 
 def convert_to_ticks(time_s: float) -> int:

@@ -8,7 +8,6 @@ may be new there. The arbiter is the first of the roster's gateways that answers
 import math
 import struct
 from collections.abc import Callable
-from itertools import islice
 
 from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
@@ -44,13 +43,17 @@ class AnnouncePacer:
         self._codec = codec
         self._roster = roster
         self._own_short_address = own_short_address
-        gateways = (m.short_address for m in roster if m.role is Role.GATEWAY and not m.is_revoked)
-        self._arbiters = (*islice(gateways, _ARBITER_COUNT), own_short_address)
         self._is_requested = self._is_granted = False
         self._request_count = 0  # Selects the arbiter.
         self._deadline_s = now_s  # The granted slot, or the timeout of a request.
         self._arbiter_reset_s = now_s
         self._free_slot_s: float | None = None  # As arbiter.
+
+    @property
+    def _arbiters(self) -> list[int]:
+        """The padding keeps `_request_count` in range when a gateway is revoked."""
+        gateways = self._roster.list_short_addresses(Role.GATEWAY)[:_ARBITER_COUNT]
+        return gateways + [self._own_short_address] * (_ARBITER_COUNT + 1 - len(gateways))
 
     def request_slot(self) -> None:
         self._is_requested = True

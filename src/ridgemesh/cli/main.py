@@ -10,6 +10,11 @@ from ridgemesh.core.errors import InputError, StorageError
 # Each name is a module of this package that defines a click command named `command`.
 SUBCOMMAND_NAMES = (
     "demo",
+    "provision",
+    "district",
+    "publish",
+    "card",
+    "join",
     "run",
     "hub",
     "console",

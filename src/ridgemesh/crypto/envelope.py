@@ -23,10 +23,10 @@ _BLOCK_BYTES = 16
 class EnvelopeCipher:
     """The two directional keys that `identity` shares with the holder of `peer_public_key`."""
 
-    def __init__(self, identity: Identity, peer_public_key: bytes) -> None:
+    def __init__(self, identity: Identity, peer_public_key: bytes, domain: bytes = _KEY_DOMAIN) -> None:
         secret = exchange_keys(identity.exchange_key, peer_public_key)
-        self._send_key = _derive_key(secret, identity.public_key, peer_public_key)
-        self._receive_key = _derive_key(secret, peer_public_key, identity.public_key)
+        self._send_key = _derive_key(secret, domain, identity.public_key, peer_public_key)
+        self._receive_key = _derive_key(secret, domain, peer_public_key, identity.public_key)
 
     def encrypt_envelope(self, plaintext: bytes) -> bytes:
         tag = _compute_tag(self._send_key, plaintext)
@@ -43,9 +43,9 @@ class EnvelopeCipher:
         return plaintext
 
 
-def _derive_key(secret: bytes, sender_public_key: bytes, recipient_public_key: bytes) -> bytes:
+def _derive_key(secret: bytes, domain: bytes, sender_public_key: bytes, recipient_public_key: bytes) -> bytes:
     """Return an HMAC key followed by an AES-256 key."""
-    info = _KEY_DOMAIN + sender_public_key + recipient_public_key
+    info = domain + sender_public_key + recipient_public_key
     return HKDF(SHA256(), 2 * KEY_BYTES, salt=None, info=info).derive(secret)
 
 

@@ -1,5 +1,10 @@
-"""The district's member list, signed by its authority and readable in place from a mapped file."""
+"""The district's member list, signed by its authority and readable in place from a mapped file.
 
+An update is one change followed by the signature of the roster that results. Each roster logs its changes
+with the preceding signatures, so any holder can produce the updates that lead to it.
+"""
+
+import re
 import struct
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
@@ -7,18 +12,32 @@ from enum import IntEnum
 from mmap import mmap
 from typing import NamedTuple
 
-from ridgemesh.core.errors import InputError
+from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.identity import SIGNATURE_BYTES, Identity, compute_address, verify_signature
+from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
 
 FORMAT_VERSION = 1
 MEMBER_COUNT_MAX = 8000  # Short addresses have 13 bits; 0 and the values above this are reserved.
 NAME_BYTES_MAX = 48
 
 _MAGIC = b"ridgemesh roster"
-_HEADER = struct.Struct(">16sBIH")  # magic, format version, roster number, member count
+_HEADER = struct.Struct(">16sBHHH")  # magic, format version, roster number, key epoch, member count
 _RECORD = struct.Struct(f">16s64sB?{NAME_BYTES_MAX}s{NAME_BYTES_MAX}s")
 _ROLE_OFFSET = 80
 _INDEX_ENTRY = struct.Struct(">16sH")  # address, short address; sorted
+_LOG_ENTRY = struct.Struct(">BH64s")  # change type, short address or 0, signature of the preceding roster
+_ADDITION = struct.Struct(">B64sBB")  # change type, public key, role, call sign size; both names follow
+
+UPDATE_BYTES_MAX = _ADDITION.size + 2 * NAME_BYTES_MAX + SIGNATURE_BYTES
+
+
+class ChangeType(IntEnum):
+    ADDITION = 1
+    REVOCATION = 2
+    KEY_REPLACEMENT = 3
+
+
+KEY_REPLACEMENT = bytes([ChangeType.KEY_REPLACEMENT])
 
 
 class Role(IntEnum):
@@ -44,13 +63,46 @@ class Member(NamedTuple):
     team: str
 
 
+def check_name_size(field: str, value: str) -> None:
+    if len(value.encode(errors="replace")) > NAME_BYTES_MAX:
+        raise InputError(f"{field} {value!r:.80} exceeds {NAME_BYTES_MAX} bytes")
+
+
 def create_member(
     short_address: int, public_key: bytes, role: Role, call_sign: str, team: str = ""
 ) -> Member:
-    for field, value in ("call sign", call_sign), ("team", team):
-        if len(value.encode()) > NAME_BYTES_MAX:
-            raise InputError(f"{field} {value!r} exceeds {NAME_BYTES_MAX} bytes")
+    check_name_size("call sign", call_sign)
+    check_name_size("team", team)
     return Member(short_address, compute_address(public_key), public_key, role, False, call_sign, team)
+
+
+def encode_addition(member: Member) -> bytes:
+    call_sign = member.call_sign.encode()
+    header = _ADDITION.pack(ChangeType.ADDITION, member.public_key, member.role, len(call_sign))
+    return header + call_sign + member.team.encode()
+
+
+def parse_addition(change: bytes, short_address: int) -> Member:
+    try:
+        _, public_key, role, call_sign_bytes = _ADDITION.unpack_from(change)
+        names = change[_ADDITION.size :]
+        call_sign, team = names[:call_sign_bytes].decode(), names[call_sign_bytes:].decode()
+        return create_member(short_address, public_key, Role(role), call_sign, team)
+    except (struct.error, ValueError) as error:
+        raise MalformedPacketError(f"member record is invalid: {error}") from error
+
+
+def encode_revocation(short_address: int) -> bytes:
+    return bytes([ChangeType.REVOCATION]) + short_address.to_bytes(2)
+
+
+def _encode_record(member: Member) -> bytes:
+    names = member.call_sign.encode(), member.team.encode()
+    return _RECORD.pack(member.address, member.public_key, member.role, member.is_revoked, *names)
+
+
+def _get_record_offset(short_address: int) -> int:
+    return _HEADER.size + (short_address - 1) * _RECORD.size
 
 
 def sign_roster(authority: Identity, number: int, members: Sequence[Member]) -> bytes:
@@ -58,11 +110,8 @@ def sign_roster(authority: Identity, number: int, members: Sequence[Member]) -> 
     if len(members) > MEMBER_COUNT_MAX:
         raise InputError(f"roster has {len(members)} members, exceeding {MEMBER_COUNT_MAX}")
     assert all(member.short_address == index for index, member in enumerate(members, 1))
-    parts = [_HEADER.pack(_MAGIC, FORMAT_VERSION, number, len(members))]
-    parts += (
-        _RECORD.pack(m.address, m.public_key, m.role, m.is_revoked, m.call_sign.encode(), m.team.encode())
-        for m in members
-    )
+    parts = [_HEADER.pack(_MAGIC, FORMAT_VERSION, number, 0, len(members))]
+    parts += map(_encode_record, members)
     parts += sorted(_INDEX_ENTRY.pack(m.address, m.short_address) for m in members)
     body = b"".join(parts)
     return body + authority.sign(body)
@@ -74,14 +123,26 @@ class Roster:
     def __init__(self, data: bytes | mmap, authority_public_key: bytes) -> None:
         if len(data) < _HEADER.size + SIGNATURE_BYTES or data[: len(_MAGIC)] != _MAGIC:
             raise InputError("roster is truncated or is not a roster file")
-        _, version, number, member_count = _HEADER.unpack_from(data)
+        version = _HEADER.unpack_from(data)[1]
         if version != FORMAT_VERSION:
             raise InputError(f"roster has format version {version}, expected {FORMAT_VERSION}")
         if not verify_signature(authority_public_key, data[-SIGNATURE_BYTES:], data[:-SIGNATURE_BYTES]):
             raise InputError("roster is corrupt or was not signed by this district's authority")
+        self.authority_public_key = authority_public_key
+        self.replace_data(data)
+
+    def replace_data(self, data: bytes | mmap) -> None:
+        """Become the verified roster `data`."""
+        _, _, number, key_epoch, member_count = _HEADER.unpack_from(data)
         self.number: int = number
+        self.key_epoch: int = key_epoch
         self._member_count: int = member_count
+        self._index_offset = _get_record_offset(member_count + 1)
+        self._log_offset: int = self._index_offset + member_count * _INDEX_ENTRY.size
         self._data = data
+
+    def __bytes__(self) -> bytes:
+        return self._data[:]
 
     def __len__(self) -> int:
         return self._member_count
@@ -106,19 +167,83 @@ class Roster:
 
     def find_member(self, address: bytes) -> Member | None:
         """Return the member with the 16-byte `address`, or None if it is unlisted or revoked."""
-        index = bisect_left(range(self._member_count), (address, 0), key=self._read_index_entry)
-        if index == self._member_count:
+        return self.get_member(self._find_short_address(address))
+
+    def is_revoked(self, address: bytes) -> bool:
+        short_address = self._find_short_address(address)
+        return short_address != 0 and self.get_role(short_address) is None
+
+    def list_short_addresses(self, role: Role) -> list[int]:
+        """Return the members of `role` that are not revoked, in ascending order."""
+        roles = self._data[_HEADER.size + _ROLE_OFFSET : self._index_offset : _RECORD.size]
+        return [match.end() for match in re.finditer(bytes([role]), roles) if self.get_role(match.end())]
+
+    def get_update(self, number: int) -> bytes | None:
+        """Return the update that leads to roster `number`, or None if this roster's log lacks it."""
+        log_end = len(self._data) - SIGNATURE_BYTES
+        offset = log_end - (self.number - number + 1) * _LOG_ENTRY.size
+        if not self._log_offset <= offset < log_end:
             return None
+        change_type, short_address, _ = _LOG_ENTRY.unpack_from(self._data, offset)
+        signature = self._data[offset : offset + 2 * _LOG_ENTRY.size][-SIGNATURE_BYTES:]
+        if change_type == ChangeType.ADDITION:
+            return encode_addition(self._read_record(short_address)) + signature
+        return (encode_revocation(short_address) if short_address else KEY_REPLACEMENT) + signature
+
+    def apply_update(self, update: bytes) -> bytes:
+        """Return the data of the next roster, or raise `MalformedPacketError`. This roster is unchanged."""
+        body, signature = self._apply_change(update[:-SIGNATURE_BYTES]), update[-SIGNATURE_BYTES:]
+        if not verify_signature(self.authority_public_key, signature, body):
+            raise MalformedPacketError(f"update is not this district's successor of roster {self.number}")
+        return body + signature
+
+    def sign_change(self, authority: Identity, change: bytes) -> None:
+        """Become the next roster."""
+        body = self._apply_change(change)
+        self.replace_data(body + authority.sign(body))
+
+    def _apply_change(self, change: bytes) -> bytes:
+        body = bytearray(self._data[:-SIGNATURE_BYTES])
+        key_epoch, member_count = self.key_epoch, self._member_count
+        short_address = int.from_bytes(change[1:3])
+        if change == KEY_REPLACEMENT:
+            key_epoch += 1
+        elif change == encode_revocation(short_address) and self.get_role(short_address):
+            body[_get_record_offset(short_address) + _ROLE_OFFSET + 1] = True
+        elif change.startswith(bytes([ChangeType.ADDITION])):
+            short_address = member_count = member_count + 1
+            member = parse_addition(change, short_address)
+            offset = self._index_offset + self._search_index(member.address) * _INDEX_ENTRY.size
+            body[offset:offset] = _INDEX_ENTRY.pack(member.address, short_address)
+            body[self._index_offset : self._index_offset] = _encode_record(member)
+        else:
+            raise MalformedPacketError(f"change {change[:3].hex()} does not apply to roster {self.number}")
+        if key_epoch > KEY_EPOCH_MAX or member_count > MEMBER_COUNT_MAX:
+            raise MalformedPacketError(
+                f"a district is limited to {MEMBER_COUNT_MAX} members, revoked ones included, "
+                f"and {KEY_EPOCH_MAX} key replacements"
+            )
+        _HEADER.pack_into(body, 0, _MAGIC, FORMAT_VERSION, self.number + 1, key_epoch, member_count)
+        return bytes(body) + _LOG_ENTRY.pack(change[0], short_address, self._data[-SIGNATURE_BYTES:])
+
+    def _search_index(self, address: bytes) -> int:
+        return bisect_left(range(self._member_count), (address, 0), key=self._read_index_entry)
+
+    def _find_short_address(self, address: bytes) -> int:
+        """Return 0 if `address` is unlisted."""
+        index = self._search_index(address)
+        if index == self._member_count:
+            return 0
         found_address, short_address = self._read_index_entry(index)
-        return self.get_member(short_address) if found_address == address else None
+        return short_address if found_address == address else 0
 
     def _read_record(self, short_address: int) -> Member:
-        offset = _HEADER.size + (short_address - 1) * _RECORD.size
+        offset = _get_record_offset(short_address)
         address, public_key, role, is_revoked, *names = _RECORD.unpack_from(self._data, offset)
         call_sign, team = (name.rstrip(b"\0").decode() for name in names)
         return Member(short_address, address, public_key, Role(role), is_revoked, call_sign, team)
 
     def _read_index_entry(self, index: int) -> tuple[bytes, int]:
-        offset = _HEADER.size + self._member_count * _RECORD.size + index * _INDEX_ENTRY.size
+        offset = self._index_offset + index * _INDEX_ENTRY.size
         address, short_address = _INDEX_ENTRY.unpack_from(self._data, offset)
         return address, short_address

@@ -7,7 +7,7 @@ from contextlib import closing, contextmanager
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from pathlib import Path
-from typing import Any, cast
+from typing import Any, Literal, cast
 from urllib.parse import quote, urlencode
 
 from ridgemesh.core.errors import InputError, StorageError
@@ -81,6 +81,10 @@ class NodeClient:
     def send_message(self, request: SendRequest) -> OutboxRecord:
         """Return once the message is committed to the outbox."""
         return cast(OutboxRecord, self._post_json("/outbox", request))
+
+    def apply_membership_item(self, item: Literal["update", "key"], data: bytes) -> None:
+        """Return once the node has stored the next signed roster update, or its wrapped district key."""
+        self._request_json("POST", f"/membership/{item}", json.dumps({"hex": data.hex()}).encode())
 
     def get_outbox_message(self, message_id: str) -> OutboxRecord:
         return cast(OutboxRecord, self._request_json("GET", _join_path("outbox", message_id)))

@@ -1,7 +1,6 @@
 """Translation between the API's JSON objects and an endpoint's messenger."""
 
 import re
-import unicodedata
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import fields
@@ -9,6 +8,7 @@ from difflib import get_close_matches
 from typing import TYPE_CHECKING, Any
 
 from ridgemesh.core.errors import InputError, NotFoundError
+from ridgemesh.crypto.call_signs import find_call_sign, normalize_call_sign
 from ridgemesh.crypto.roster import Member, Roster
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.schema import (
@@ -33,37 +33,16 @@ from ridgemesh.node.config import ENDPOINT_ROLES
 if TYPE_CHECKING:
     from ridgemesh.node.endpoint import EndpointNode
 
-_ADDRESS_PATTERN = re.compile(r"<?([0-9a-f]{32})>?")  # Reticulum tools print addresses in angle brackets.
+# Reticulum tools print addresses in angle brackets.
+_ADDRESS_PATTERN = re.compile(r"(?:0x|lxmf@|lxmf//)?<?([0-9a-f]{32})>?")
 _LOCATION_FIELD_NAMES = tuple(field.name for field in fields(Location))
-
-
-def _normalize_call_sign(call_sign: str) -> str:
-    return re.sub(r"[\s_-]+", " ", unicodedata.normalize("NFKC", call_sign).casefold()).strip()
-
-
-def _find_call_sign(call_sign: str, members: list[Member]) -> Member:
-    matches = [member for member in members if member.call_sign == call_sign]
-    if not matches:
-        normalized = _normalize_call_sign(call_sign)
-        matches = [member for member in members if _normalize_call_sign(member.call_sign) == normalized]
-    matches = [member for member in matches if not member.is_revoked] or matches
-    if len(matches) > 1:
-        choices = ", ".join(f"{member.call_sign} ({member.address.hex()})" for member in matches[:5])
-        raise InputError(f"call sign {call_sign!r} is ambiguous; use one of these addresses: {choices}")
-    if not matches:
-        similar = get_close_matches(call_sign[:80], [member.call_sign for member in members])
-        hint = f"; similar call signs: {', '.join(similar)}" if similar else ""
-        raise InputError(
-            f"{call_sign!r:.80} is not a known call sign or a 32-digit hexadecimal address{hint}"
-        )
-    return matches[0]
 
 
 def resolve_address(name: str, roster: Roster | None) -> bytes:
     """Return the address of `name`, a call sign or a hexadecimal address."""
     if match := _ADDRESS_PATTERN.fullmatch(re.sub(r"[\s:-]", "", name.lower())):
         return bytes.fromhex(match[1])
-    return _find_call_sign(name, list(roster or ())).address
+    return find_call_sign(name, list(roster or ())).address
 
 
 def resolve_recipient(recipient: str, roster: Roster | None) -> bytes:
@@ -85,7 +64,7 @@ def resolve_team(name: str, roster: Roster | None) -> str:
     matches = (
         [name]
         if name in teams
-        else [team for team in teams if _normalize_call_sign(team) == _normalize_call_sign(name)]
+        else [team for team in teams if normalize_call_sign(team) == normalize_call_sign(name)]
     )
     if len(matches) != 1:
         similar = matches or get_close_matches(name[:80], teams)

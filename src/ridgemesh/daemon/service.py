@@ -22,6 +22,7 @@ from ridgemesh.daemon.events import EventBroker
 from ridgemesh.daemon.flash import FileFlash
 from ridgemesh.daemon.http_server import HttpServer
 from ridgemesh.daemon.mailbox import Mailbox
+from ridgemesh.daemon.membership_api import register_membership_routes
 from ridgemesh.daemon.modem import KissModem
 from ridgemesh.daemon.port_file import publish_port
 from ridgemesh.daemon.rnode import RNodeModem
@@ -99,6 +100,7 @@ class NodeService:
                 self._create_integrations(mailbox)
                 server.register_deferred_routes = partial(self._register_incident_routes, server, mailbox)
             NodeApi(server, self._collect_status, mailbox, self._broker)
+            register_membership_routes(server, self._driver)
             resources.callback(server.stop_listening)
             port = await server.start_listening(config.api_port)
             if config.listen is not None:

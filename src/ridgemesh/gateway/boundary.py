@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from enum import StrEnum
 from hashlib import sha256
 from random import Random
-from typing import Any
+from typing import Any, Protocol
 
 from ridgemesh.backbone.member_packet import CONTROL_SOURCE, MemberPacketCodec
 from ridgemesh.backbone.pacing import AnnouncePacer
@@ -36,7 +36,6 @@ RADIO_STATE_BYTES_MIN = 14_100
 
 # Handhelds' paths have their own tunnel, so that the gateway can reach its peers before it restores them.
 _HANDHELD_TUNNEL_HASH = sha256(b"ridgemesh handhelds").digest()
-_RING_BUDGET_BYTES = 32
 _SURVEY_PROBES_PER_STEP = 100
 _SURVEY_STEP_S = 0.05
 
@@ -46,6 +45,16 @@ class Phase(StrEnum):
     CATCHING_UP = "catching_up"
     SURVEYING = "surveying"  # Probing for paths that moved meanwhile, which the tunnel will take back.
     ONLINE = "online"
+
+
+class UpdatePort(Protocol):
+    """The exchange of roster updates and district keys with other backbone members."""
+
+    def handle_uplink_ready(self, now_s: float) -> None: ...
+
+    def has_valid_tag(self, body: bytes) -> bool: ...
+
+    def receive_body(self, body: bytes, now_s: float) -> None: ...
 
 
 class Boundary:
@@ -66,6 +75,7 @@ class Boundary:
         now_s: float,
     ) -> None:
         self.phase = Phase.OFFLINE
+        self.updates: UpdatePort | None = None
         self._identity = identity
         self._random = random
         self._has_been_online = False
@@ -82,14 +92,13 @@ class Boundary:
             is_paced=True,
         )
         codec = MemberPacketCodec(district_key, short_address, random)
+        self.set_district_keys = codec.set_district_keys
         self._pacer = AnnouncePacer(self._session, codec, roster, short_address, now_s)
         channel = self._channel = PeerChannel(
             arena, identity, short_address, roster, codec, self._session, now_s
         )
         later_parts = BoundaryFilter, Replicator, HoldQueue, InboundForwarder
         reserved_bytes = RADIO_STATE_BYTES_MIN + sum(part.STATE_BYTES for part in later_parts)
-        # A very long list of gateways shortens the radio's queue, not the whitelist.
-        reserved_bytes -= max(0, arena.get_buffer_sizes()["gateway_ring"] - _RING_BUDGET_BYTES)
         whitelist = Whitelist(
             arena, reserved_bytes, self._journal, short_address, self._replicate_records, now_s
         )
@@ -104,6 +113,14 @@ class Boundary:
             arena, whitelist, channel, self._replicator, attachments, paths, random
         )
         self._inbound = InboundForwarder(arena, whitelist, channel, attachments, paths, radio_parameters)
+
+    @property
+    def session(self) -> UplinkSession:
+        return self._session
+
+    def handle_membership_change(self, now_s: float) -> None:
+        self._replicator.handle_membership_change(now_s)
+        self._advance_phase(now_s)
 
     def receive_radio_packet(self, packet: Packet, now_s: float) -> bool:
         """Handle an authenticated packet. Return False if the radio must not acknowledge it."""
@@ -181,6 +198,8 @@ class Boundary:
     def _handle_ready(self, is_tunnel_restored: bool, now_s: float) -> None:
         # Probes test each path, so `is_tunnel_restored` is not needed.
         self.phase = Phase.CATCHING_UP
+        if self.updates:
+            self.updates.handle_uplink_ready(now_s)
         self._replicator.handle_uplink_ready(now_s)
         self._advance_phase(now_s)
 
@@ -247,6 +266,11 @@ class Boundary:
 
     def _receive_own_packet(self, packet: BackbonePacket, now_s: float) -> Verdict:
         channel = self._channel
+        if self.updates and self.updates.has_valid_tag(packet.body):
+            if not channel.acquire_work(packet.body, now_s):
+                return Verdict.RATE_LIMITED
+            self.updates.receive_body(packet.body, now_s)
+            return Verdict.ADMITTED
         answer = channel.codec.answer_challenge(packet.destination, packet.body, now_s)
         if answer is not None:
             if channel.acquire_work(packet.body, now_s):

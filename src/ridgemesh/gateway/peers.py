@@ -91,24 +91,22 @@ class PeerChannel:
         self._windows = ReplayWindows(arena)
         self._work_limiter = RateLimiter(arena, "work_limits", 8)
         self._key_cache = arena.allocate_buffer("peer_keys", _CACHED_KEY_COUNT * _CACHED_KEY.size)
-        gateways = [m.short_address for m in roster if m.role is Role.GATEWAY and not m.is_revoked]
-        self._gateways = memoryview(arena.allocate_buffer("gateway_ring", 2 * len(gateways))).cast("H")
-        for index, short_address in enumerate(gateways):
-            self._gateways[index] = short_address
 
     def list_ring_neighbors(self, count: int, direction: int) -> list[int]:
         """Return up to `count` gateways after (`direction` 1) or before (-1) this one in roster order."""
-        own_index, ring_size = bisect_left(self._gateways, self.own_short_address), len(self._gateways)
+        gateways = self.roster.list_short_addresses(Role.GATEWAY)
+        own_index, ring_size = bisect_left(gateways, self.own_short_address), len(gateways)
         steps = range(1, min(count + 1, ring_size))
-        return [self._gateways[(own_index + direction * step) % ring_size] for step in steps]
+        return [gateways[(own_index + direction * step) % ring_size] for step in steps]
 
     def list_home_gateways(self, address: bytes) -> list[int]:
         """Return the two gateways that keep a copy of the announce of the handheld at `address`."""
-        index, ring_size = int.from_bytes(address[:4]), len(self._gateways)
-        return [self._gateways[(index + step) % ring_size] for step in range(min(2, ring_size))]
+        gateways = self.roster.list_short_addresses(Role.GATEWAY)
+        index, ring_size = int.from_bytes(address[:4]), len(gateways)
+        return [gateways[(index + step) % ring_size] for step in range(min(2, ring_size))]
 
     def is_gateway(self, short_address: int) -> bool:
-        return short_address in self._gateways
+        return self.roster.get_role(short_address) is Role.GATEWAY
 
     def acquire_work(self, key: bytes, now_s: float) -> bool:
         """Return whether `key` may cause one more public-key operation or backbone reply."""

@@ -67,7 +67,7 @@ class Replicator:
         self._journal = journal
         self._whitelist = whitelist
         successors = channel.list_ring_neighbors(SUCCESSOR_COUNT, 1)
-        self._buffer = arena.allocate_buffer("replica_peers", len(successors) * _SUCCESSOR.size)
+        self._buffer = arena.allocate_buffer("replica_peers", self.STATE_BYTES)
         self._suspicion_time_s = self._catch_up_deadline_s = self._retry_time_s = math.inf
         self._retry_interval_s = _RETRY_MIN_S
         self._resync_time_s = math.inf
@@ -80,10 +80,18 @@ class Replicator:
         self._request_missing_pages(now_s)
         for predecessor in self._channel.list_ring_neighbors(SUCCESSOR_COUNT, -1):
             self._channel.send_message(predecessor, PeerMessage.RESTARTED, b"", now_s)
-        if self.is_caught_up or not self._buffer:
+        if self.is_caught_up or not self._load_successors():
             self._finish_catch_up(now_s)
         else:
             self._catch_up_deadline_s = now_s + CATCH_UP_TIMEOUT_S
+
+    def handle_membership_change(self, now_s: float) -> None:
+        """Follow a change of the gateway ring, and repeat a catch-up that a retired key made fail."""
+        previous = {successor.short_address: successor for successor in self._load_successors()}
+        addresses = self._channel.list_ring_neighbors(SUCCESSOR_COUNT, 1)
+        self._store_successors([previous.get(address) or _Successor(address) for address in addresses])
+        if self._channel.session.is_ready and (addresses != list(previous) or not self.is_caught_up):
+            self.handle_uplink_ready(now_s)
 
     def replicate_records(self, records: Sequence[Record], now_s: float) -> None:
         if not self._channel.session.is_ready:
@@ -207,9 +215,10 @@ class Replicator:
             self._resync_time_s = now_s + _RETRY_MIN_S
 
     def _load_successors(self) -> list[_Successor]:
-        return [_Successor(*fields) for fields in _SUCCESSOR.iter_unpack(self._buffer)]
+        return [_Successor(*fields) for fields in _SUCCESSOR.iter_unpack(self._buffer) if fields[0]]
 
     def _store_successors(self, successors: list[_Successor]) -> None:
+        self._buffer[:] = bytes(self.STATE_BYTES)
         for index, successor in enumerate(successors):
             _SUCCESSOR.pack_into(self._buffer, index * _SUCCESSOR.size, *vars(successor).values())
         self._suspicion_time_s = min((s.suspicion_time_s for s in successors), default=math.inf)

@@ -53,7 +53,8 @@ class MemberTransfer:
         self._is_emergency = is_emergency
 
     def prepare_attempt(self, now_s: float) -> PendingReason | None:
-        return None if self._recipient else PendingReason.NO_ROUTE
+        is_member = self._recipient and self._exchange.is_member(self._recipient)
+        return None if is_member else PendingReason.NO_ROUTE
 
     def create_attempt(self, now_s: float) -> list[Packet]:
         assert self._recipient is not None
@@ -98,6 +99,11 @@ class MemberExchange:
         return MemberTransfer(
             self, self._context.find_member(message.recipient), planner, message.is_emergency
         )
+
+    def is_member(self, member: Member) -> bool:
+        """Return False once `member` has been revoked."""
+        roster = self._context.roster
+        return roster is not None and roster.get_role(member.short_address) is not None
 
     def create_envelope_packet(self, recipient: Member, plaintext: bytes, is_emergency: bool) -> Packet:
         envelope = self._get_cipher(recipient.public_key).encrypt_envelope(plaintext)

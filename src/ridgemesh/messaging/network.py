@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cached_property
 from random import Random
 from typing import Protocol
 
@@ -96,11 +95,7 @@ class MessagingContext:
         return [member for member in members if member.short_address != self.short_address]
 
     def is_revoked(self, address: bytes) -> bool:
-        return address in self._revoked_addresses
-
-    @cached_property
-    def _revoked_addresses(self) -> frozenset[bytes]:
-        return frozenset(member.address for member in self.roster or () if member.is_revoked)
+        return self.roster is not None and self.roster.is_revoked(address)
 
     def accept_message(
         self, message_id: bytes, sender: bytes, content: Content, created_at_s: float, is_emergency: bool

@@ -19,6 +19,7 @@ from ridgemesh.backbone.packet import (
     parse_packet,
 )
 from ridgemesh.backbone.session import UplinkSession
+from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import SIGNATURE_BYTES
 from ridgemesh.crypto.roster import Role
@@ -26,6 +27,8 @@ from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
+from ridgemesh.node.updates.backbone_exchange import BackboneExchange
+from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.payloads import (
     PREFIX_BYTES,
@@ -72,7 +75,7 @@ class BackboneEndpointNode(EndpointNode):
             identity=context.identity,
             uplink=context.uplink,
             random=context.random,
-            handle_ready=lambda is_tunnel_restored, now_s: None,  # The outbox polls `can_reach`.
+            handle_ready=self._handle_ready,
             get_emission_time_s=context.endpoint.get_utc_s,
             now_s=now_s,
             app_data=encode_app_data(membership.call_sign) if membership else b"",
@@ -83,6 +86,15 @@ class BackboneEndpointNode(EndpointNode):
             if membership and self._codec
             else None
         )
+        self._updates: BackboneExchange | None = None
+        if self._codec:
+            self.updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), now_s)
+            self.updater.subscribe_to_keys(self._codec.set_district_keys)
+            self._updates = BackboneExchange(self.updater, self._session)
+
+    def _handle_ready(self, is_tunnel_restored: bool, now_s: float) -> None:
+        if self._updates:  # The outbox needs no call: it polls `can_reach`.
+            self._updates.handle_uplink_ready(now_s)
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self._splitter.reset()
@@ -101,18 +113,25 @@ class BackboneEndpointNode(EndpointNode):
 
     def get_timer(self) -> float:
         pacer_timer_s = self._pacer.get_timer() if self._pacer else math.inf
-        return min(self._session.get_timer(), pacer_timer_s, self.messenger.get_timer())
+        update_timer_s = (
+            min(self.updater.timer_s, self._updates.timer_s) if self.updater and self._updates else math.inf
+        )
+        return min(self._session.get_timer(), update_timer_s, pacer_timer_s, self.messenger.get_timer())
 
     def handle_timer(self, now_s: float) -> None:
         self._session.handle_timer(now_s)
         if self._pacer:
             self._pacer.handle_timer(now_s)
+        if self.updater and self._updates:
+            self.updater.handle_timer(now_s)
+            self._updates.handle_timer(now_s)
         self.messenger.handle_timer(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return {
             "role": self._context.role.name.lower(),
             "address": self._address.hex(),
+            "membership": self.updater and self.updater.get_status(),
             "uplink": self._session.get_status(),
             "messages": self.messenger.get_status(now_s),
         }
@@ -135,7 +154,8 @@ class BackboneEndpointNode(EndpointNode):
         if packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF):
             assert self._context.membership is not None and self._codec is not None
             recipient = self._context.membership.roster.get_member(packet.destination)
-            assert recipient is not None
+            if recipient is None:
+                return None  # It was revoked while a reply waited.
             is_proof = packet.kind == PacketKind.PROOF
             member_packet = MemberPacket(is_proof, packet.source, packet.payload, packet.is_emergency)
             body = self._codec.encode_packet(recipient.address, member_packet, now_s)
@@ -193,6 +213,8 @@ class BackboneEndpointNode(EndpointNode):
                 self.messenger.receive_member_packet(packet, now_s)
         elif codec and (answer := codec.answer_challenge(self._address, body, now_s)):
             self._session.send_packet(BackbonePacket(PacketType.DATA, *answer))
+        elif self._updates and self._updates.has_valid_tag(body):
+            self._updates.receive_body(body, now_s)
         else:
             self.messenger.receive_payload(InboundData(truncate_mac(body)), now_s)
 

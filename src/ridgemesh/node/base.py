@@ -4,18 +4,30 @@ import hmac
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from mmap import mmap
 from random import Random
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Protocol
 
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES
 from ridgemesh.core.ports import Flash, ModemPort, RadioParameters, UplinkPort
 from ridgemesh.crypto.identity import Identity
+from ridgemesh.crypto.key_chain import derive_earlier_key
 from ridgemesh.crypto.roster import Role, Roster
 
 if TYPE_CHECKING:
     from sqlite3 import Connection
 
     from ridgemesh.messaging.model import MessageEvent
+    from ridgemesh.node.updates.updater import MembershipUpdater
+
+
+class MembershipStore(Protocol):
+    """Replaces provisioned data atomically and durably, or raises `StorageError`."""
+
+    def save_roster(self, data: bytes) -> bytes | mmap:
+        """Return a view of the stored `data`."""
+
+    def save_district_key(self, key: bytes, epoch: int, base_epoch: int) -> None: ...
 
 
 @dataclass(slots=True)
@@ -26,12 +38,25 @@ class Membership:
     district_key: bytes = field(repr=False)
     short_address: int
     group_secret: bytes = field(default=b"", repr=False)  # Empty at relays and gateways.
+    key_epoch: int = 0  # That of `district_key`.
+    base_epoch: int = 0  # That of the oldest key that is still accepted.
+    store: MembershipStore | None = None  # The simulator keeps this object instead.
 
     @property
     def group_key(self) -> bytes:
         """The key of group traffic. Relays lack `group_secret`; revoked members lack `district_key`."""
+        return self.list_group_keys()[0]
+
+    def list_group_keys(self) -> list[bytes]:
+        """Return the keys to try on received group traffic, starting with `group_key`."""
         assert self.group_secret, "only handhelds and coordinators have a group key"
-        return hmac.digest(self.group_secret, b"ridgemesh group key 1" + self.district_key, "sha256")
+        keys = self.list_district_keys()
+        return [hmac.digest(self.group_secret, b"ridgemesh group key 1" + key, "sha256") for key in keys]
+
+    def list_district_keys(self) -> list[bytes]:
+        """Return the accepted keys, newest first."""
+        epoch_counts = range(self.key_epoch - self.base_epoch + 1)
+        return [derive_earlier_key(self.district_key, epoch_count) for epoch_count in epoch_counts]
 
     @property
     def call_sign(self) -> str:
@@ -71,6 +96,8 @@ class Node:
     `now_s` is a monotonic clock with an arbitrary origin, which may change at each boot. After every
     call, the driver reads `get_timer` and calls `handle_timer` at that time.
     """
+
+    updater: "MembershipUpdater | None" = None  # An outsider has none.
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
         """Handle a frame; `margin_db` is None if the modem sends no signal reports."""

@@ -211,11 +211,25 @@ def _flatten_document(document: dict[str, Any]) -> Iterator[tuple[str, Any]]:
             yield name, value
 
 
-def parse_config(text: str) -> NodeConfig:
+def _parse_document(text: str) -> dict[str, Any]:
     try:
-        document = dict(_flatten_document(tomllib.loads(text)))
+        return dict(_flatten_document(tomllib.loads(text)))
     except (tomllib.TOMLDecodeError, RecursionError) as error:
         raise InputError(f"invalid TOML: {error}") from error
+
+
+def parse_config(text: str) -> NodeConfig:
+    return _create_config(_parse_document(text))
+
+
+def parse_shared_config(text: str, role: Role) -> NodeConfig:
+    """Parse settings that a whole district shares, ignoring those that do not apply to `role`."""
+    ignored_keys = {setting.key for setting in _SETTINGS if role not in setting.roles}
+    document = {key: value for key, value in _parse_document(text).items() if key not in ignored_keys}
+    return _create_config(document | {"role": role.name})
+
+
+def _create_config(document: dict[str, Any]) -> NodeConfig:
     version = document.pop("format", None)
     if version != FORMAT_VERSION:
         raise InputError(f"format is {version!r}, but this release reads format = {FORMAT_VERSION}")

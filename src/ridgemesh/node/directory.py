@@ -4,6 +4,7 @@ import fcntl
 import mmap
 import os
 import secrets
+import struct
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -13,12 +14,15 @@ from pathlib import Path
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.identity import Identity
+from ridgemesh.crypto.key_chain import derive_earlier_key
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.node.base import Membership
 from ridgemesh.node.config import ENDPOINT_ROLES, NodeConfig, format_config, parse_config
 from ridgemesh.node.layout import NodeLayout, read_text_file
 
 KEY_FORMAT_VERSION = 1
+
+_DISTRICT_KEY = struct.Struct(">32sHH")  # key, its epoch, oldest accepted epoch
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,6 +33,7 @@ class DistrictCredentials:
     district_key: bytes = field(repr=False)
     roster: bytes = field(repr=False)
     group_secret: bytes = field(repr=False)
+    key_epoch: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -97,6 +102,77 @@ def read_key_file(path: Path, kind: str, is_secret: bool = True) -> bytes:
     return key
 
 
+def _format_district_key(key: bytes, epoch: int, base_epoch: int) -> bytes:
+    return format_key("district", _DISTRICT_KEY.pack(key, epoch, base_epoch)).encode()
+
+
+def _map_file(path: Path) -> mmap.mmap:
+    with path.open("rb") as file:
+        return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+
+
+@dataclass(frozen=True, slots=True)
+class _DirectoryStore:
+    """The `MembershipStore` of a node directory."""
+
+    layout: NodeLayout
+
+    def save_roster(self, data: bytes) -> mmap.mmap:
+        with convert_storage_errors(f"write {self.layout.roster}"):
+            write_private_file(self.layout.roster, data)
+            return _map_file(self.layout.roster)
+
+    def save_district_key(self, key: bytes, epoch: int, base_epoch: int) -> None:
+        with convert_storage_errors(f"write {self.layout.district_key}"):
+            write_private_file(self.layout.district_key, _format_district_key(key, epoch, base_epoch))
+
+
+def format_node_files(
+    layout: NodeLayout, config: NodeConfig, identity: Identity, credentials: DistrictCredentials | None
+) -> dict[Path, bytes]:
+    contents = {
+        layout.config: format_config(config).encode(),
+        layout.identity_key: format_key("identity", identity.private_key).encode(),
+        layout.api_token: generate_api_token(),
+    }
+    if credentials is not None:
+        epoch = credentials.key_epoch
+        contents |= {
+            layout.district_key: _format_district_key(credentials.district_key, epoch, epoch),
+            layout.authority_key: format_key("authority", credentials.authority_public_key).encode(),
+            layout.roster: credentials.roster,
+        }
+        if config.role in ENDPOINT_ROLES:
+            contents[layout.group_secret] = format_key("group", credentials.group_secret).encode()
+    return contents
+
+
+@contextmanager
+def stage_directory(directory: Path, is_durable: bool = True) -> Iterator[Path]:
+    """Yield a private directory that, on success, becomes `directory`, which must be absent or empty."""
+    action = f"provision {directory}"
+    with convert_storage_errors(action):
+        if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+            raise InputError(f"cannot {action}: it exists and is not an empty directory")
+        directory.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(prefix=".provision.", dir=directory.parent) as temporary_directory:
+            staging_directory = Path(temporary_directory) / "staging"
+            staging_directory.mkdir(mode=0o700)
+            yield staging_directory
+            staging_directory.rename(directory)
+        if is_durable:
+            sync_directory(directory.parent)
+
+
+def load_roster(path: Path, authority_public_key: bytes) -> Roster:
+    try:
+        return Roster(_map_file(path), authority_public_key)
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error.strerror}") from error
+    except ValueError as error:
+        raise InputError(f"{path}: {error}") from error
+
+
 def provision_node(
     directory: Path,
     config: NodeConfig,
@@ -109,33 +185,12 @@ def provision_node(
 
     `credentials` is None for an outsider. `is_durable=False` skips fsync, for temporary districts.
     """
-    action = f"provision {directory}"
-    with convert_storage_errors(action):
-        if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
-            raise InputError(f"cannot {action}: it exists and is not an empty directory")
-        directory.parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(prefix=".provision.", dir=directory.parent) as staging_directory:
-            layout = NodeLayout(Path(staging_directory) / "node")
-            layout.directory.mkdir(mode=0o700)
-            contents = {
-                layout.config: format_config(config).encode(),
-                layout.identity_key: format_key("identity", identity.private_key).encode(),
-                layout.api_token: generate_api_token(),
-            }
-            if credentials is not None:
-                contents |= {
-                    layout.district_key: format_key("district", credentials.district_key).encode(),
-                    layout.authority_key: format_key("authority", credentials.authority_public_key).encode(),
-                    layout.roster: credentials.roster,
-                }
-                if config.role in ENDPOINT_ROLES:
-                    contents[layout.group_secret] = format_key("group", credentials.group_secret).encode()
-            for path, data in contents.items():
-                write_private_file(path, data, is_durable)
-            load_node(layout.directory)
-            layout.directory.rename(directory)
-        if is_durable:
-            sync_directory(directory.parent)
+    with stage_directory(directory, is_durable) as staging_directory:
+        for path, data in format_node_files(
+            NodeLayout(staging_directory), config, identity, credentials
+        ).items():
+            write_private_file(path, data, is_durable)
+        load_node(staging_directory)
 
 
 @contextmanager
@@ -147,7 +202,7 @@ def lock_directory(directory: Path) -> Iterator[None]:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise InputError(f"another process is already running the node in {directory}") from None
+            raise InputError(f"another process is already running in {directory}") from None
         yield
     finally:
         os.close(descriptor)
@@ -169,13 +224,7 @@ def load_node(directory: Path) -> ProvisionedNode:
 
 def _load_membership(layout: NodeLayout, role: Role, identity: Identity) -> Membership:
     authority_public_key = read_key_file(layout.authority_key, "authority", is_secret=False)
-    try:
-        with layout.roster.open("rb") as file:
-            roster = Roster(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ), authority_public_key)
-    except OSError as error:
-        raise InputError(f"cannot read {layout.roster}: {error.strerror}") from error
-    except ValueError as error:
-        raise InputError(f"{layout.roster}: {error}") from error
+    roster = load_roster(layout.roster, authority_public_key)
     member = roster.find_member(identity.address)
     if member is None:
         raise InputError(f"{layout.roster}: address {identity.address.hex()} is not listed or is revoked")
@@ -184,6 +233,11 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity) -> Memb
             f"{layout.config}: role is {role.name.lower()!r}, but the roster lists "
             f"{member.call_sign!r} as {member.role.name.lower()!r}"
         )
-    district_key = read_key_file(layout.district_key, "district")
+    district_key, key_epoch, base_epoch = _DISTRICT_KEY.unpack(read_key_file(layout.district_key, "district"))
+    if key_epoch > roster.key_epoch:
+        # A restored roster lacks revocations, so the node must not pass the newer key on until it has them.
+        district_key = derive_earlier_key(district_key, key_epoch - roster.key_epoch)
+        key_epoch = base_epoch = roster.key_epoch
     group_secret = read_key_file(layout.group_secret, "group") if role in ENDPOINT_ROLES else b""
-    return Membership(roster, district_key, member.short_address, group_secret)
+    store = _DirectoryStore(layout)
+    return Membership(roster, district_key, member.short_address, group_secret, key_epoch, base_epoch, store)

@@ -6,6 +6,7 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.relay import RadioNode
+from ridgemesh.node.updates.backbone_exchange import BackboneExchange
 
 
 class GatewayNode(RadioNode):
@@ -26,6 +27,9 @@ class GatewayNode(RadioNode):
         )
         super().__init__(context, arena, self.boundary.receive_radio_packet, now_s)
         self.boundary.attach_radio(self.radio, now_s)
+        self._updates = self.boundary.updates = BackboneExchange(self.updater, self.boundary.session)
+        self.updater.subscribe_to_keys(self.boundary.set_district_keys)
+        self.updater.listeners.append(self.boundary.handle_membership_change)
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self.boundary.handle_uplink_connected(now_s)
@@ -37,10 +41,11 @@ class GatewayNode(RadioNode):
         self.boundary.receive_uplink_bytes(data, now_s)
 
     def get_timer(self) -> float:
-        return min(self.radio.get_timer(), self.boundary.get_timer())
+        return min(super().get_timer(), self.boundary.get_timer(), self._updates.timer_s)
 
     def handle_timer(self, now_s: float) -> None:
         self.boundary.handle_timer(now_s)
+        self._updates.handle_timer(now_s)
         super().handle_timer(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:

@@ -35,7 +35,7 @@ class HandheldNode(RadioNode, EndpointNode):
             self._send_announce(now_s)
 
     def get_timer(self) -> float:
-        radio_timer_s, messenger_timer_s = self.radio.get_timer(), self.messenger.get_timer()
+        radio_timer_s, messenger_timer_s = super().get_timer(), self.messenger.get_timer()
         return radio_timer_s if radio_timer_s < messenger_timer_s else messenger_timer_s
 
     def handle_timer(self, now_s: float) -> None:

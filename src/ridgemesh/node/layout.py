@@ -40,6 +40,17 @@ def read_text_file(path: Path) -> str:
         raise InputError(f"{path} is corrupt or is not UTF-8 text") from error
 
 
+def read_binary_file(path: Path, size_bytes_max: int) -> bytes:
+    try:
+        with path.open("rb") as file:
+            data = file.read(size_bytes_max + 1)
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error.strerror}") from error
+    if len(data) > size_bytes_max:
+        raise InputError(f"{path} exceeds the limit of {size_bytes_max} bytes")
+    return data
+
+
 def read_api_token(layout: NodeLayout) -> str:
     token = read_text_file(layout.api_token).strip()
     if len(token) < 32 or not (token.isascii() and token.isalnum()):

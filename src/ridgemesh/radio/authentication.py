@@ -1,6 +1,7 @@
 """Frame tags. A tag covers the mesh time without carrying it, so a recorded frame soon becomes invalid."""
 
 import hmac
+from collections.abc import Sequence
 from enum import Enum, auto
 
 from ridgemesh.core.arena import Arena
@@ -30,34 +31,39 @@ def _compute_tag(key: bytes, body: bytes, timebase_id: bytes | None, period: int
 
 class FrameAuthenticator:
     def __init__(self, district_key: bytes, clock: MeshClock, arena: Arena, time_scale: float) -> None:
-        self._key = hmac.digest(district_key, b"ridgemesh radio frame 1", "sha256")
+        self.set_district_keys([district_key])
         self._clock = clock
         self._time_scale = time_scale
         lifetime_s = (_PERIOD_S + _DELAY_MAX_S + _LEAD_MAX_S) * time_scale
         self._seen_tags = RecentKeys(arena, "radio_replay_filter", _REPLAY_TAG_COUNT, lifetime_s)
 
+    def set_district_keys(self, district_keys: Sequence[bytes]) -> None:
+        """Seal with the first of `district_keys`, and accept any of them."""
+        self._keys = [hmac.digest(key, b"ridgemesh radio frame 1", "sha256") for key in district_keys]
+
     def seal_frame(self, body: bytes, now_s: float) -> bytes:
         period = int(self._clock.get_mesh_time_s(now_s) / self._time_scale // _PERIOD_S)
-        return body + _compute_tag(self._key, body, self._clock.timebase_id, period)
+        return body + _compute_tag(self._keys[0], body, self._clock.timebase_id, period)
 
     def seal_untimed_frame(self, body: bytes) -> bytes:
         """Seal a frame that nodes of any timebase can verify: a solicitation, or one with a beacon."""
-        return body + _compute_tag(self._key, body, None, 0)
+        return body + _compute_tag(self._keys[0], body, None, 0)
 
     def check_frame(self, frame: bytes, now_s: float) -> Freshness:
         body, tag = frame[:-TAG_BYTES], frame[-TAG_BYTES:]
         scaled_time_s = self._clock.get_mesh_time_s(now_s) / self._time_scale
         period = int((scaled_time_s + _LEAD_MAX_S) // _PERIOD_S)
         while (period + 1) * _PERIOD_S > scaled_time_s - _DELAY_MAX_S:
-            if hmac.compare_digest(tag, _compute_tag(self._key, body, self._clock.timebase_id, period)):
-                return self._record_tag(tag, now_s)
+            for key in self._keys:
+                if hmac.compare_digest(tag, _compute_tag(key, body, self._clock.timebase_id, period)):
+                    return self._record_tag(tag, now_s)
             period -= 1
         return Freshness.INVALID
 
     def check_untimed_frame(self, frame: bytes, beacon: Beacon | None, now_s: float) -> Freshness:
         """Check a frame from `seal_untimed_frame`, which is current only if its `beacon` says so."""
         body, tag = frame[:-TAG_BYTES], frame[-TAG_BYTES:]
-        if not hmac.compare_digest(tag, _compute_tag(self._key, body, None, 0)):
+        if not any(hmac.compare_digest(tag, _compute_tag(key, body, None, 0)) for key in self._keys):
             return Freshness.INVALID
         oldest_time_s = self._clock.get_mesh_time_s(now_s) - _DELAY_MAX_S * self._time_scale
         if beacon and beacon.timebase_id == self._clock.timebase_id and beacon.mesh_time_s >= oldest_time_s:

@@ -38,6 +38,7 @@ class ControlType(IntEnum):
 
     BEACON = 0
     SOLICITATION = 1
+    UPDATE = 5  # Alone in its frame, which has its own tag.
 
 
 class Hop(NamedTuple):

@@ -19,7 +19,7 @@ from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, Packet
 from ridgemesh.radio.queue import QueueEntry
 from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.router import Router, RouterContext
-from ridgemesh.radio.transceiver import Transceiver
+from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
 
 MTU_BYTES_MIN = 96  # The longest beacon has 86 bytes.
 
@@ -44,6 +44,7 @@ class RadioNetwork:
         random: Random,
         deliver_packet: Callable[[Packet, float], bool],
         now_s: float,
+        updates: UpdateExchange | None = None,
     ) -> None:
         if parameters.mtu_bytes < MTU_BYTES_MIN:
             raise InputError(f"mtu_bytes={parameters.mtu_bytes} is below the minimum of {MTU_BYTES_MIN}")
@@ -58,6 +59,8 @@ class RadioNetwork:
         self._router: Router = (HandheldRouter if self._is_handheld else RelayRouter)(context, now_s)
         self._link = self._router.link
         self._transceiver = Transceiver(short_address, roster, self._router, authenticator, parameters, now_s)
+        self._transceiver.updates = updates
+        self.set_district_keys = authenticator.set_district_keys
         self._access: ChannelAccess = CsmaAccess(role, self._transceiver, modem, parameters, random)
 
     @property

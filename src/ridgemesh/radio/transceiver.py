@@ -1,6 +1,7 @@
 """Assembly of outgoing frames, and authentication and dispatch of incoming ones."""
 
 import math
+from typing import Protocol
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
@@ -19,6 +20,20 @@ from ridgemesh.radio.frame import (
 )
 from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.router import Router
+
+
+class UpdateExchange(Protocol):
+    """Sends and receives UPDATE frames, which reach nodes that lack the district key or the mesh time."""
+
+    due_s: float
+
+    def take_frame(self, now_s: float) -> bytes | None:
+        """Return the whole frame, of at most 96 bytes, that was due at `due_s`."""
+
+    def receive_frame(self, frame: Frame, data: bytes, margin_db: float | None, now_s: float) -> None: ...
+
+    def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
+        """Handle unauthenticated evidence that `sender` lacks an update."""
 
 
 class Transceiver:
@@ -41,13 +56,15 @@ class Transceiver:
         self._parameters = parameters
         is_limited = parameters.duty_cycle_percent < 100
         self.limiter = DutyCycleLimiter(parameters, self._get_emergency_due_s, now_s) if is_limited else None
+        self.updates: UpdateExchange | None = None
         self.sent_count = 0
         self.received_count = 0
         self.rejected_count = 0
 
     @property
     def control_due_s(self) -> float:
-        return min(self._router.beacon_due_s, self._router.solicitation_due_s)
+        update_due_s = self.updates.due_s if self.updates else math.inf
+        return min(self._router.beacon_due_s, self._router.solicitation_due_s, update_due_s)
 
     def build_frame(self, limit_bytes: int, now_s: float) -> bytes | None:
         """Return a frame of the items that are due, within `limit_bytes`, or None if none can be sent."""
@@ -60,6 +77,8 @@ class Transceiver:
         return min((entry.due_s for entry in entries if entry.is_emergency), default=math.inf)
 
     def _assemble_frame(self, limit_bytes: int, now_s: float) -> bytes | None:
+        if self.updates and self.updates.due_s <= now_s and (frame := self.updates.take_frame(now_s)):
+            return frame
         router = self._router
         header = body = encode_header(self.own_address, self.sent_count % SEQUENCE_MODULUS)
         if router.solicitation_due_s <= now_s:
@@ -90,6 +109,9 @@ class Transceiver:
         except MalformedPacketError:
             self.rejected_count += 1
             return None
+        if self.updates and ControlType.UPDATE in frame.controls:
+            self.updates.receive_frame(frame, data, margin_db, now_s)
+            return None
         if frame.sender == self.own_address or self._roster.get_role(frame.sender) is None:
             freshness = Freshness.INVALID
         elif beacon or solicitation:
@@ -98,6 +120,8 @@ class Transceiver:
             freshness = self._authenticator.check_frame(data, now_s)
         if freshness is Freshness.INVALID:
             self.rejected_count += 1
+            if self.updates and (beacon or solicitation):
+                self.updates.handle_stale_neighbor(frame.sender, now_s)
             return None
 
         self.received_count += 1

@@ -1,9 +1,11 @@
 """The keys and the roster of a scenario's district, derived from its seed. For tests only."""
 
+from copy import copy
 from dataclasses import dataclass
 from random import Random
 
 from ridgemesh.crypto.identity import KEY_BYTES, Identity, generate_identity
+from ridgemesh.crypto.key_chain import derive_district_key
 from ridgemesh.crypto.roster import NAME_BYTES_MAX, Role, Roster, create_member, sign_roster
 from ridgemesh.node.base import Membership
 from ridgemesh.node.config import ENDPOINT_ROLES
@@ -30,13 +32,13 @@ class District:
             return None
         short_address = self.short_addresses[name]
         group_secret = self.group_secret if self.roster.get_role(short_address) in ENDPOINT_ROLES else b""
-        return Membership(self.roster, self.district_key, short_address, group_secret)
+        return Membership(copy(self.roster), self.district_key, short_address, group_secret)
 
 
 def create_district(scenario: Scenario) -> District:
     random = create_random(scenario.seed, "district")
     authority = generate_identity(random)
-    district_key = random.randbytes(KEY_BYTES)
+    group_secret = random.randbytes(KEY_BYTES)
     identities = {name: generate_identity(random) for name in scenario.roles}
     member_names = [name for name, role in scenario.roles.items() if role is not Role.OUTSIDER]
     # Scenario files list teammates together; the roster must not reveal who is near whom.
@@ -53,5 +55,5 @@ def create_district(scenario: Scenario) -> District:
     ]
     roster_bytes = sign_roster(authority, 1, members)
     roster = Roster(roster_bytes, authority.public_key)
-    group_secret = random.randbytes(KEY_BYTES)
+    district_key = derive_district_key(authority, 0)
     return District(authority, district_key, group_secret, roster_bytes, roster, identities, short_addresses)

@@ -46,6 +46,8 @@ class SimulatedHost:
         self.address = district.identities[name].address
         self.node: Node | None = None
         self.flash = SimulatedFlash() if self.role is Role.GATEWAY else None
+        # A node changes this in place, at the point where the daemon would have stored the change.
+        self.membership = district.get_membership(name)
         self.database = open_database(":memory:") if self.role in ENDPOINT_ROLES else None
         self._random = create_random(scenario.seed, f"host/{name}")
         self.utc_error_s = self._random.uniform(-UTC_ERROR_S_MAX, UTC_ERROR_S_MAX)
@@ -83,7 +85,7 @@ class SimulatedHost:
             role=self.role,
             identity=self._district.identities[self.name],
             random=create_random(self._scenario.seed, f"node/{self.name}/{self._boot_count}"),
-            membership=self._district.get_membership(self.name),
+            membership=self.membership,
             radio_parameters=self._scenario.radio,
             state_budget_bytes=self._scenario.state_budget_bytes,
             modem=modem,
@@ -195,4 +197,5 @@ class SimulatedHost:
 
     def _measure_heap_bytes(self) -> int:
         modem = self._runner.medium.modems[self.name]
-        return measure_heap_bytes(self.node, excluded=[self, self.flash, modem, self._district.roster])
+        assert self.membership is not None
+        return measure_heap_bytes(self.node, excluded=[self, self.flash, modem, self.membership.roster])

@@ -72,6 +72,7 @@ class Simulator:
             self._snapshots[name, snapshot_id] = bytes(flash.data)
 
     def replace_disk(self, name: str, disk: Disk, snapshot_id: int) -> None:
+        self.hosts[name].membership = self.district.get_membership(name)
         if self.hosts[name].flash:
             self.hosts[name].flash = SimulatedFlash(
                 self._snapshots[name, snapshot_id] if disk == "stale" else None

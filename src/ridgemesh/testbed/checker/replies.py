@@ -12,6 +12,7 @@ from typing import NamedTuple
 from ridgemesh.backbone.member_packet import MemberPacketCodec
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
 from ridgemesh.crypto.identity import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
+from ridgemesh.crypto.key_chain import derive_district_key
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.testbed.checker.context import CheckContext
@@ -64,6 +65,7 @@ class ReplyChecker:
         self._names = {short_address: name for name, short_address in district.short_addresses.items()}
         self._short_addresses = {member.address: member.short_address for member in district.roster}
         self._codec = MemberPacketCodec(district.district_key, 0, create_random(0, "checker"))
+        self._codec.set_district_keys([district.district_key, derive_district_key(district.authority, 1)])
         self._requesters: dict[bytes, int] = {}  # By reply address; heard on the radio.
         self._awaited: dict[bytes, tuple[int, float]] = {}  # By reply address; also forwarded.
         self._contact_times_s: dict[tuple[int, int], float] = {}  # By handheld and peer.

@@ -1,0 +1,57 @@
+"""Options shared by the commands that write a node's configuration."""
+
+import json
+import re
+from collections.abc import Callable, Iterable, Sequence
+
+import click
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.roster import Role
+from ridgemesh.node.config import FORMAT_VERSION, UPLINK_ROLES, parse_shared_config
+
+
+def add_setting_options(command: Callable[..., None]) -> Callable[..., None]:
+    hub_option = click.option(
+        "--hub",
+        "hubs",
+        multiple=True,
+        metavar="HOST:PORT",
+        help="A backbone hub. Repeat it in failover order.",
+    )
+    modem_option = click.option(
+        "--modem",
+        default="kiss+tcp://127.0.0.1:8001",
+        show_default=True,
+        metavar="URL",
+        help="The radio modem.",
+    )
+    set_option = click.option(
+        "--set",
+        "assignments",
+        multiple=True,
+        metavar="SETTING=VALUE",
+        help="Any other setting, such as radio.bitrate_bps=1200. May be repeated.",
+    )
+    return hub_option(modem_option(set_option(command)))
+
+
+def format_settings(
+    hubs: Sequence[str], modem: str, assignments: Sequence[str], roles: Iterable[Role]
+) -> str:
+    """Return the options as TOML, after validating them for each of `roles`."""
+    values = {"radio.modem": json.dumps(modem)} | ({"backbone.hubs": json.dumps(hubs)} if hubs else {})
+    for assignment in assignments:
+        match = re.fullmatch(r"\s*([\w.]+)\s*=\s*(.+?)\s*", assignment)
+        if match is None:
+            raise InputError(f"--set {assignment!r} is not SETTING=VALUE")
+        key, value = match.groups()
+        is_toml = re.fullmatch(r"""true|false|-?\d+(\.\d+)?|["'\[].*""", value)
+        values[key] = value if is_toml else json.dumps(value, ensure_ascii=False)
+    lines = ["# Settings of the nodes that are added from now on.", f"format = {FORMAT_VERSION}"]
+    settings = "\n".join([*lines, *(f"{key} = {value}" for key, value in values.items()), ""])
+    for role in sorted(set(roles)):
+        if role in UPLINK_ROLES and "backbone.hubs" not in values:
+            raise InputError(f"a {role.name.lower()} requires --hub HOST:PORT")
+        parse_shared_config(settings, role)
+    return settings

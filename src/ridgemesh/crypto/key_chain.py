@@ -1,0 +1,58 @@
+"""District keys by epoch, and their encryption for one device.
+
+Each key is the hash of the next, and only the authority holds the end of the chain. A member can therefore
+derive every earlier key and verify a later one, whoever sent it, but cannot compute a later one.
+"""
+
+import hmac
+import struct
+from hashlib import sha256
+from typing import NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.envelope import TAG_BYTES, EnvelopeCipher
+from ridgemesh.crypto.identity import KEY_BYTES, Identity
+
+KEY_EPOCH_MAX = 4095
+
+_GRANT = struct.Struct(f">{KEY_BYTES}sHHH")
+_GRANT_DOMAIN = b"ridgemesh key grant 1"
+WRAPPED_GRANT_BYTES = TAG_BYTES + _GRANT.size
+
+
+class KeyGrant(NamedTuple):
+    """The key of `epoch`, which began to replace that of `base_epoch` `age_s` ago."""
+
+    key: bytes
+    epoch: int
+    base_epoch: int = 0
+    age_s: int = 0
+
+
+def derive_earlier_key(key: bytes, epoch_count: int) -> bytes:
+    for _ in range(epoch_count):
+        key = sha256(b"ridgemesh key chain 1" + key).digest()
+    return key
+
+
+def derive_district_key(authority: Identity, epoch: int) -> bytes:
+    assert 0 <= epoch <= KEY_EPOCH_MAX
+    last_key = hmac.digest(authority.private_key, b"ridgemesh district key 1", "sha256")
+    return derive_earlier_key(last_key, KEY_EPOCH_MAX - epoch)
+
+
+def derive_group_secret(authority: Identity) -> bytes:
+    return hmac.digest(authority.private_key, b"ridgemesh group secret 1", "sha256")
+
+
+def wrap_grant(sender: Identity, recipient_public_key: bytes, grant: KeyGrant, nonce: bytes = b"") -> bytes:
+    """Encrypt `grant` for one device, as the answer to its request with `nonce`."""
+    cipher = EnvelopeCipher(sender, recipient_public_key, _GRANT_DOMAIN + nonce)
+    return cipher.encrypt_envelope(_GRANT.pack(*grant))
+
+
+def unwrap_grant(recipient: Identity, sender_public_key: bytes, data: bytes, nonce: bytes = b"") -> KeyGrant:
+    if len(data) != WRAPPED_GRANT_BYTES:
+        raise MalformedPacketError(f"key grant has {len(data)} bytes, expected {WRAPPED_GRANT_BYTES}")
+    cipher = EnvelopeCipher(recipient, sender_public_key, _GRANT_DOMAIN + nonce)
+    return KeyGrant(*_GRANT.unpack(cipher.decrypt_envelope(data)))

@@ -1,0 +1,1 @@
+"""Distribution of roster updates and district keys between running nodes."""

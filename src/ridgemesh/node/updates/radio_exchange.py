@@ -1,0 +1,170 @@
+"""Roster updates and keys over one radio hop: nodes advertise their version, and those behind it ask.
+
+The frames need no current key, mesh time or route, so a node rejoins however long it was away.
+"""
+
+import hmac
+import math
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.roster import Role
+from ridgemesh.node.base import NodeContext
+from ridgemesh.node.updates.updater import MembershipUpdater, MessageType, UpdateMessage, parse_message
+from ridgemesh.radio.clock import compute_time_scale
+from ridgemesh.radio.frame import TAG_BYTES, ControlType, Frame, encode_control, encode_header
+
+_NO_ADDRESS = 0
+_ADDRESS_BYTES = 2
+_CHUNK_BYTES = 77  # Fills the smallest MTU.
+_ADVERTISEMENT_INTERVAL_MIN_S = 8.0
+_ADVERTISEMENT_INTERVAL_MAX_S = 600.0
+_TRANSITION_INTERVAL_S = 60.0  # The longest interval while the old key is still in use.
+_TRIGGER_INTERVAL_S = 15.0  # Between advertisements that other nodes' frames cause.
+_RESPONSE_AIRTIME_SHARE = 0.3
+_ROUTER_WINDOW_S = 3.0
+_HANDHELD_WINDOW_MIN_S = 10.0
+_WINDOW_PER_MEMBER_S = 0.25
+_WINDOW_MAX_S = 180.0
+_BACKOFF_EXPONENT_MAX = 3
+_RESPONSE_TIMEOUT_S = 6.0
+_REQUESTS_PER_SERVER = 6
+
+
+class RadioExchange:
+    """Implements `UpdateExchange` in a fixed number of scalars. It is silent until the first update."""
+
+    def __init__(self, context: NodeContext, updater: MembershipUpdater, now_s: float) -> None:
+        self.due_s = math.inf
+        self._updater = updater
+        self._membership = updater.membership
+        self._random = context.random
+        self._parameters = context.radio_parameters
+        self._time_scale = compute_time_scale(context.radio_parameters)
+        self._is_handheld = context.role is Role.HANDHELD
+        self._advertised_version = (1, 0)
+        self._advertisement_interval_s = _ADVERTISEMENT_INTERVAL_MAX_S
+        self._advertisement_due_s = self._request_due_s = self._response_due_s = math.inf
+        self._trigger_allowed_s = self._response_allowed_s = now_s
+        self._server = _NO_ADDRESS
+        self._server_margin_db = 0.0
+        self._request_count = 0  # Since the last useful response.
+        self._pending_request: tuple[int, UpdateMessage] | None = None
+        updater.listeners.append(self._handle_change)
+        if not self._is_handheld:
+            self._handle_change(now_s)
+
+    def take_frame(self, now_s: float) -> bytes | None:
+        message: UpdateMessage | None
+        if self._pending_request and self._response_due_s <= now_s:
+            target, request = self._pending_request
+            self._pending_request, self._response_due_s = None, math.inf
+            if message := self._updater.create_response(target, request, _CHUNK_BYTES, now_s):
+                airtime_s = self._parameters.get_airtime_s(len(self._encode_frame(target, message)))
+                self._response_allowed_s = now_s + airtime_s / _RESPONSE_AIRTIME_SHARE
+        elif self._request_due_s <= now_s:
+            target, message = self._server, self._take_request(now_s)
+        else:
+            target, message = _NO_ADDRESS, self._take_advertisement(now_s)
+        self._update_due_time()
+        return message and self._encode_frame(target, message)
+
+    def receive_frame(self, frame: Frame, data: bytes, margin_db: float | None, now_s: float) -> None:
+        updater, body = self._updater, frame.controls[ControlType.UPDATE]
+        if not hmac.compare_digest(data, self._append_tag(data[:-TAG_BYTES])):
+            return
+        try:
+            message = parse_message(body[_ADDRESS_BYTES:])
+        except MalformedPacketError:
+            return
+        is_addressed = int.from_bytes(body[:_ADDRESS_BYTES]) == self._membership.short_address
+        if updater.is_behind(message):
+            self._receive_newer_message(frame.sender, message, is_addressed, margin_db or 0.0, now_s)
+        elif message.version == updater.version:
+            if self._is_handheld:  # Another node in range serves this version.
+                self._advertisement_due_s = math.inf
+        elif message.message_type == MessageType.ADVERTISEMENT:
+            self.handle_stale_neighbor(frame.sender, now_s)
+        elif message.message_type == MessageType.REQUEST and is_addressed and not self._pending_request:
+            self._pending_request = frame.sender, message
+            self._response_due_s = max(now_s, self._response_allowed_s)
+        self._update_due_time()
+
+    def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
+        roster = self._membership.roster
+        if roster.number > 1 and roster.get_role(sender) and not self._updater.is_revoked:
+            delay_s = (
+                self._draw_delay_s(10, 60) if self._is_handheld else self._draw_delay_s(0, _ROUTER_WINDOW_S)
+            )
+            due_s = max(now_s + delay_s, self._trigger_allowed_s)
+            self._advertisement_due_s = min(self._advertisement_due_s, due_s)
+            self._update_due_time()
+
+    def _receive_newer_message(
+        self, sender: int, message: UpdateMessage, is_addressed: bool, margin_db: float, now_s: float
+    ) -> None:
+        updater = self._updater
+        if not self._server or margin_db > self._server_margin_db or self._request_count > 1:
+            self._server, self._server_margin_db = sender, margin_db
+        # Every node in range uses a chunk, whichever of them asked for it.
+        is_usable = is_addressed or message.message_type == MessageType.UPDATE_CHUNK
+        if is_usable and updater.receive_response(sender, message, now_s):
+            self._request_count, self._request_due_s = 0, math.inf
+        if not updater.is_behind(message):
+            self._server, self._request_due_s = _NO_ADDRESS, math.inf
+        elif self._request_due_s == math.inf:
+            is_key_obsolete = (
+                message.message_type == MessageType.ADVERTISEMENT
+                and int.from_bytes(message.payload) > self._membership.key_epoch
+            )
+            window_s = _ROUTER_WINDOW_S if is_addressed else self._compute_window_s()
+            if self._is_handheld and not (is_addressed or is_key_obsolete):
+                window_s += len(self._membership.roster) * _WINDOW_PER_MEMBER_S
+            self._request_due_s = now_s + self._draw_delay_s(0, min(window_s, _WINDOW_MAX_S))
+
+    def _take_request(self, now_s: float) -> UpdateMessage:
+        self._request_count += 1
+        delay_s = self._draw_delay_s(_RESPONSE_TIMEOUT_S, _RESPONSE_TIMEOUT_S + self._compute_window_s())
+        self._request_due_s = now_s + delay_s
+        if self._request_count % _REQUESTS_PER_SERVER == 0:
+            self._server, self._request_due_s = _NO_ADDRESS, math.inf
+        return self._updater.create_request()
+
+    def _take_advertisement(self, now_s: float) -> UpdateMessage:
+        interval_s = min(2 * self._advertisement_interval_s, _ADVERTISEMENT_INTERVAL_MAX_S)
+        self._advertisement_interval_s = interval_s
+        is_last = self._is_handheld and interval_s == _ADVERTISEMENT_INTERVAL_MAX_S
+        if self._updater.send_epoch < self._membership.key_epoch:
+            interval_s = min(interval_s, _TRANSITION_INTERVAL_S)
+        self._advertisement_due_s = (
+            math.inf if is_last else now_s + self._draw_delay_s(interval_s / 2, interval_s)
+        )
+        self._trigger_allowed_s = now_s + _TRIGGER_INTERVAL_S * self._time_scale
+        payload = self._updater.send_epoch.to_bytes(2)
+        return UpdateMessage(MessageType.ADVERTISEMENT, self._updater.version, payload)
+
+    def _handle_change(self, now_s: float) -> None:
+        is_new = self._updater.version != self._advertised_version
+        self._advertised_version = self._updater.version
+        # A handheld advertises only an update that was published on it.
+        if is_new and not (self._is_handheld and self._server):
+            self._advertisement_interval_s = _ADVERTISEMENT_INTERVAL_MIN_S
+            delay_s = self._draw_delay_s(_ADVERTISEMENT_INTERVAL_MIN_S / 2, _ADVERTISEMENT_INTERVAL_MIN_S)
+            self._advertisement_due_s = now_s + delay_s
+            self._update_due_time()
+
+    def _compute_window_s(self) -> float:
+        window_s = _HANDHELD_WINDOW_MIN_S if self._is_handheld else _ROUTER_WINDOW_S
+        return window_s * (1 << min(self._request_count, _BACKOFF_EXPONENT_MAX))
+
+    def _draw_delay_s(self, minimum_s: float, maximum_s: float) -> float:
+        return self._random.uniform(minimum_s, maximum_s) * self._time_scale
+
+    def _update_due_time(self) -> None:
+        self.due_s = min(self._advertisement_due_s, self._request_due_s, self._response_due_s)
+
+    def _encode_frame(self, target: int, message: UpdateMessage) -> bytes:
+        item = encode_control(ControlType.UPDATE, target.to_bytes(_ADDRESS_BYTES) + message.encode())
+        return self._append_tag(encode_header(self._membership.short_address, 0) + item)
+
+    def _append_tag(self, body: bytes) -> bytes:
+        return body + self._updater.compute_tag(body)[:TAG_BYTES]

@@ -1,0 +1,211 @@
+"""A district directory: the authority's key and roster, the node directories, and the update file."""
+
+import os
+import re
+import unicodedata
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from copy import copy
+from importlib.resources import files
+from pathlib import Path
+from random import SystemRandom
+from typing import NamedTuple
+
+from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.crypto.call_signs import find_call_sign, normalize_call_sign
+from ridgemesh.crypto.identity import Identity, generate_identity
+from ridgemesh.crypto.key_chain import derive_district_key, derive_group_secret
+from ridgemesh.crypto.roster import (
+    KEY_REPLACEMENT,
+    Member,
+    Role,
+    Roster,
+    create_member,
+    encode_addition,
+    encode_revocation,
+    sign_roster,
+)
+from ridgemesh.node.config import NodeConfig, parse_shared_config
+from ridgemesh.node.directory import (
+    DistrictCredentials,
+    convert_storage_errors,
+    format_key,
+    format_node_files,
+    load_roster,
+    lock_directory,
+    read_key_file,
+    stage_directory,
+    write_private_file,
+)
+from ridgemesh.node.layout import NodeLayout, read_text_file
+from ridgemesh.provisioning.spreadsheet import RosterRow
+from ridgemesh.provisioning.update_file import encode_update_file
+
+_UNIT_NAME = "ridgemesh@.service"
+_KEY_KIND = "authority-private"
+
+
+class DistrictLayout:
+    def __init__(self, directory: Path) -> None:
+        self.authority_key = directory / "authority.key"
+        self.roster = directory / "roster.bin"
+        self.settings = directory / "settings.toml"
+        self.update_file = directory / "district.update"
+        self.nodes_directory = directory / "nodes"
+
+
+class Applicant(NamedTuple):
+    """A future member. Without a `public_key`, it gets a new key and a node directory."""
+
+    row: RosterRow
+    public_key: bytes | None = None
+
+
+class District:
+    """Each change is validated in full before anything is written."""
+
+    def __init__(self, layout: DistrictLayout, authority: Identity, roster: Roster) -> None:
+        self.layout = layout
+        self.roster = roster
+        self._authority = authority
+
+    def add_members(self, applicants: Sequence[Applicant]) -> list[tuple[Member, Path | None]]:
+        """Add those of `applicants` that are not yet members. Return them with their node directories."""
+        members, identities = self._create_members(applicants)
+        configs = {role: self._read_config(role) for role in sorted({member.role for member in identities})}
+        if len(self.roster):
+            self._commit_changes(list(map(encode_addition, members)))
+        else:
+            self._commit_roster(Roster(sign_roster(self._authority, 1, members), self._authority.public_key))
+        # The roster goes first: a failure may leave a member to revoke, never two rosters with one number.
+        with convert_storage_errors(f"write to {self.layout.nodes_directory}"):
+            directories = self._write_nodes(identities, configs)
+        return [(member, directories.get(member)) for member in members]
+
+    def replace_key(self, revoked_call_signs: Sequence[str] = ()) -> list[Member]:
+        """Revoke members, then start a new key epoch. Return the members that this call revoked."""
+        matches = {find_call_sign(call_sign, list(self.roster)) for call_sign in revoked_call_signs}
+        members = sorted(member for member in matches if not member.is_revoked)
+        changes = [encode_revocation(member.short_address) for member in members]
+        self._commit_changes([*changes, KEY_REPLACEMENT] if members or not matches else [])
+        return members
+
+    def _create_members(self, applicants: Sequence[Applicant]) -> tuple[list[Member], dict[Member, Identity]]:
+        active = {normalize_call_sign(m.call_sign): m for m in self.roster if not m.is_revoked}
+        teams = {normalize_call_sign(member.team): member.team for member in active.values()}
+        public_keys = {member.public_key for member in self.roster}
+        members: list[Member] = []
+        identities = {}
+        for row, card_key in applicants:
+            team = teams.setdefault(normalize_call_sign(row.team), row.team)
+            if existing := active.get(normalize_call_sign(row.call_sign)):
+                if (existing.role, existing.team) != (row.role, team) or card_key not in (
+                    None,
+                    existing.public_key,
+                ):
+                    raise InputError(
+                        f"{existing.call_sign!r} is already a member with another role, team or key; "
+                        "revoke it first or use another call sign"
+                    )
+                continue
+            if card_key in public_keys:
+                raise InputError(
+                    f"the key of {row.call_sign!r} is in use or revoked; create a new key and card"
+                )
+            identity = generate_identity(SystemRandom())
+            short_address = len(self.roster) + len(members) + 1
+            member = create_member(
+                short_address, card_key or identity.public_key, row.role, row.call_sign, team
+            )
+            members.append(member)
+            active[normalize_call_sign(row.call_sign)] = member
+            public_keys.add(member.public_key)
+            if card_key is None:
+                identities[member] = identity
+        return members, identities
+
+    def _read_config(self, role: Role) -> NodeConfig:
+        try:
+            return parse_shared_config(read_text_file(self.layout.settings), role)
+        except InputError as error:
+            raise InputError(f"{self.layout.settings.name}: {error}") from error
+
+    def _commit_changes(self, changes: Sequence[bytes]) -> None:
+        roster = copy(self.roster)
+        try:
+            for change in changes:
+                roster.sign_change(self._authority, change)
+            self._commit_roster(roster)
+        except MalformedPacketError as error:
+            raise InputError(str(error)) from error
+
+    def _commit_roster(self, roster: Roster) -> None:
+        update_file = encode_update_file(self._authority, roster)
+        for path, data in (self.layout.roster, bytes(roster)), (self.layout.update_file, update_file):
+            with convert_storage_errors(f"write {path}"):
+                write_private_file(path, data)
+        self.roster = roster
+
+    def _write_nodes(
+        self, identities: dict[Member, Identity], configs: dict[Role, NodeConfig]
+    ) -> dict[Member, Path]:
+        authority, epoch = self._authority, self.roster.key_epoch
+        credentials = DistrictCredentials(
+            authority.public_key,
+            derive_district_key(authority, epoch),
+            bytes(self.roster),
+            derive_group_secret(authority),
+            epoch,
+        )
+        directories = {}
+        for member, identity in identities.items():
+            directory = directories[member] = self._select_directory(member)
+            with stage_directory(directory, is_durable=False) as staging_directory:
+                layout = NodeLayout(staging_directory)
+                for path, data in format_node_files(
+                    layout, configs[member.role], identity, credentials
+                ).items():
+                    if path != layout.roster or not self._link_roster(path):
+                        write_private_file(path, data, is_durable=False)
+        if directories:
+            os.sync()  # One flush instead of two for each file.
+        return directories
+
+    def _select_directory(self, member: Member) -> Path:
+        """Return an unused directory whose name is also a valid systemd instance name."""
+        ascii_name = (
+            unicodedata.normalize("NFKD", member.call_sign.casefold()).encode("ascii", "ignore").decode()
+        )
+        name = "-".join(re.findall("[a-z0-9]+", ascii_name)) or member.role.name.lower()
+        while (self.layout.nodes_directory / name).exists():
+            name += f"_{member.short_address}"
+        return self.layout.nodes_directory / name
+
+    def _link_roster(self, path: Path) -> bool:
+        """Hard-link the roster if the file system can: copies take 8.5 GB at 6,600 members."""
+        try:
+            path.hardlink_to(self.layout.roster)
+        except OSError:
+            return False
+        return True
+
+
+def create_district(directory: Path, rows: Sequence[RosterRow], settings: str) -> Roster:
+    """Create `directory` completely or not at all. `settings` is TOML for `parse_shared_config`."""
+    authority = generate_identity(SystemRandom())
+    with stage_directory(directory) as staging_directory:
+        layout = DistrictLayout(staging_directory)
+        write_private_file(layout.authority_key, format_key(_KEY_KIND, authority.private_key).encode())
+        write_private_file(layout.settings, settings.encode())
+        (staging_directory / _UNIT_NAME).write_bytes(files(__package__).joinpath(_UNIT_NAME).read_bytes())
+        district = District(layout, authority, Roster(sign_roster(authority, 0, []), authority.public_key))
+        district.add_members(list(map(Applicant, rows)))
+    return district.roster
+
+
+@contextmanager
+def open_district(directory: Path) -> Iterator[District]:
+    layout = DistrictLayout(directory)
+    authority = Identity(read_key_file(layout.authority_key, _KEY_KIND))
+    with lock_directory(directory):
+        yield District(layout, authority, load_roster(layout.roster, authority.public_key))

@@ -1,0 +1,20 @@
+"""Publication of roster changes in a simulated district."""
+
+from copy import copy
+
+from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
+from ridgemesh.testbed.district import District
+from ridgemesh.testbed.simulated_host import SimulatedHost
+
+
+def publish_changes(district: District, host: SimulatedHost, *changes: bytes) -> None:
+    """Sign `changes` on top of the roster of `host`, and apply them there as `ridgemesh publish` does."""
+    assert host.node is not None and host.node.updater is not None
+    updater = host.node.updater
+    roster = copy(updater.membership.roster)
+    for change in changes:
+        roster.sign_change(district.authority, change)
+        updater.apply_update(roster.get_update(roster.number) or b"", host.now_s)
+    update_file = parse_update_file(encode_update_file(district.authority, roster))
+    updater.apply_authority_grant(update_file.get_wrapped_grant(updater.membership.short_address), host.now_s)
+    host.schedule_timer()

@@ -1,0 +1,184 @@
+"""The commands of docs/provisioning.md."""
+
+import re
+import shlex
+import shutil
+import subprocess
+import textwrap
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+from support.processes import assert_text_is_delivered, start_command, wait_until
+from support.serial_devices import SerialTnc
+
+from ridgemesh.cli.main import main
+from ridgemesh.core.errors import InputError
+from ridgemesh.daemon.client import NodeClient
+from ridgemesh.node.directory import load_node
+from ridgemesh.provisioning.update_file import read_update_file
+
+ROSTER = (
+    "call sign,role,team\nAlpha 1,handheld,Alpha\nLost,handheld,ALPHA\nNorth,gateway,\nBase,coordinator,\n"
+)
+
+
+def run_line(command_line, expected_status=0):
+    result = CliRunner().invoke(main, shlex.split(command_line), catch_exceptions=False)
+    assert result.exit_code == expected_status, result.output
+    return result.output
+
+
+def read_tree():
+    return {path: path.read_bytes() for path in Path().rglob("*") if path.is_file()}
+
+
+def join_by_card(call_sign, role, options=""):
+    card = run_line(f"card own.key {call_sign} --role {role}")
+    Path("mail.txt").write_text("My card:\n> " + "\n> ".join(textwrap.wrap(card.lower(), 60)))
+    (join_line,) = re.findall("ridgemesh (join .*)", run_line("district add d --card mail.txt"))
+    join_line = join_line.replace("KEY_FILE ", "own.key d/").replace("DIRECTORY", f"d/nodes/{call_sign}")
+    run_line(f"{join_line} {options}")
+
+
+@pytest.fixture(autouse=True)
+def enter_working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("roster.csv").write_text(ROSTER)
+
+
+@pytest.fixture
+def nodes_directory():
+    run_line("provision roster.csv d --hub 127.0.0.1:4242 --set radio.bitrate_bps=1200")
+    return Path("d/nodes")
+
+
+def test_provisioned_nodes_load_and_hold_only_their_own_secrets(nodes_directory):
+    nodes = {path.name: load_node(path) for path in nodes_directory.iterdir()}
+    assert sorted(nodes) == ["alpha-1", "base", "lost", "north"]
+    assert nodes["north"].config.radio.bitrate_bps == 1200
+    assert {member.team for member in nodes["base"].membership.roster} == {"Alpha", ""}
+    assert nodes["lost"].membership.group_key == nodes["base"].membership.group_key
+    assert not (nodes_directory / "north/group.key").exists()
+    assert {path.stat().st_mode & 0o077 for path in (Path("d"), *Path("d").rglob("*.key"))} == {0}
+    assert "ExecStart=" in Path("d/ridgemesh@.service").read_text()
+
+
+@pytest.mark.parametrize(
+    ("command_line", "expected_message"),
+    [
+        ("provision roster.csv d --hub 127.0.0.1:1", "not an empty directory"),
+        ("provision roster.csv e", "requires --hub"),
+        ("provision roster.csv e --hub 127.0.0.1:1 --set radio.bitrate=1", "radio.bitrate_bps"),
+        ("district revoke d lost alpha1", "similar call signs: Alpha 1"),
+        ("district add d conflict.csv", "'Lost' is already a member"),
+        ("district add d --card RIDGEMESH-CARD-1:AAAA.", "incomplete or was altered"),
+        ("publish roster.csv -n d/nodes/base", "not a version 1 update file"),
+        ("join d/nodes/base/identity.key d/district.update e --district 00", "not signed by district 00"),
+    ],
+)
+def test_refused_command_changes_nothing(nodes_directory, command_line, expected_message):
+    Path("conflict.csv").write_text("call sign,role\nNew,relay\nlost,relay\n")
+    expected_files = read_tree()
+    assert expected_message in run_line(command_line, expected_status=2)
+    assert read_tree() == expected_files
+
+
+def test_revoked_call_sign_can_be_issued_again_and_its_old_key_opens_nothing(nodes_directory):
+    run_line("district revoke d LOST")
+    assert "Already revoked" in run_line("district revoke d lost")
+    Path("roster.csv").write_text(ROSTER + "../Запад,relay\n")
+    assert run_line("district add d roster.csv").count("Added") == 2
+    old_node, new_node = load_node(nodes_directory / "lost"), load_node(nodes_directory / "lost_5")
+    assert (new_node.membership.roster.number, new_node.membership.key_epoch) == (5, 1)
+    assert old_node.membership.roster.number == 1
+    assert load_node(nodes_directory / "relay").membership.short_address == 6
+    with pytest.raises(InputError):
+        read_update_file(Path("d/district.update")).unwrap_credentials(old_node.identity, 2)
+    assert "revokes this node" in run_line("publish d/district.update -n d/nodes/lost", expected_status=2)
+
+
+def test_card_owner_gets_the_current_keys(nodes_directory):
+    run_line("district replace-key d")
+    join_by_card("guest", "handheld")
+    Path("roster.csv").write_text(ROSTER + "New,handheld\n")
+    run_line("district add d roster.csv")
+    guest, member = (load_node(nodes_directory / name).membership for name in ("guest", "new"))
+    assert (guest.district_key, guest.group_key, guest.key_epoch) == (
+        member.district_key,
+        member.group_key,
+        1,
+    )
+
+
+def test_altered_card_is_refused(nodes_directory):
+    card = run_line("card own.key Guest --qr card.png").split()[0]
+    assert Path("card.png").read_bytes().startswith(b"\x89PNG")
+    altered_card = card[:30] + ("B" if card[30] == "A" else "A") + card[31:]
+    assert "signature is invalid" in run_line(f"district add d --card {altered_card}", expected_status=2)
+
+
+def test_change_made_on_a_restored_backup_is_reported(nodes_directory):
+    shutil.copytree("d", "backup")
+    join_by_card("guest", "relay")
+    run_line("district revoke backup lost")
+    assert "conflicts" in run_line("publish backup/district.update -n d/nodes/guest", expected_status=2)
+    shutil.copy("d/nodes/guest/roster.bin", "backup")
+    run_line("district revoke backup lost")
+    assert "is not running" in run_line("publish backup/district.update -n d/nodes/guest", expected_status=2)
+
+
+@contextmanager
+def run_directory(name):
+    with start_command("run", f"d/nodes/{name}"):
+        client = NodeClient(Path("d/nodes", name))
+        wait_until(client.is_running)
+        yield client
+
+
+def wait_for_key(client):
+    wait_until(lambda: client.get_status()["membership"]["key_epoch"] == 1, timeout_s=600)
+
+
+@pytest.mark.slow
+def test_changes_spread_between_real_processes(tmp_path):
+    with ExitStack() as stack:
+        hub = stack.enter_context(start_command("hub", "--listen", "127.0.0.1:0", stderr=subprocess.PIPE))
+        hub_address = re.search(r"127\.0\.0\.1:\d+", hub.stderr.readline())[0]
+        gateway_tnc, handheld_tnc = (
+            stack.enter_context(SerialTnc(tmp_path / name)) for name in ("tnc0", "tnc1")
+        )
+        gateway_tnc.peer, handheld_tnc.peer = handheld_tnc, gateway_tnc
+        run_line(f"provision roster.csv d --hub {hub_address} --modem kiss+serial://{handheld_tnc.path}")
+        config_path = Path("d/nodes/north/config.toml")
+        config_path.write_text(config_path.read_text().replace("tnc1", "tnc0"))
+        shutil.copytree("d/nodes/north", "d/nodes/north-wiped")
+        base = stack.enter_context(run_directory("base"))
+
+        with run_directory("north") as gateway, run_directory("lost") as lost:
+            assert_text_is_delivered(lost, base, "before")
+            join_by_card("guest", "coordinator", f"--hub {hub_address}")
+            run_line("district revoke d lost")
+            for _ in range(2):
+                assert "roster 4 and key epoch 1" in run_line("publish d/district.update -n d/nodes/base")
+            wait_for_key(gateway)
+            wait_until(lambda: lost.get_status()["membership"]["is_revoked"])
+            message = lost.send_message({"to": "base", "text": "after", "expiry_s": 15})
+            assert lost.wait_for_outcome(message)["status"] == "failed"
+            assert lost.get_status()["membership"]["key_epoch"] == 0
+            with pytest.raises(InputError, match="revoked"):
+                base.send_message({"to": "lost", "text": "after"})
+            with pytest.raises(InputError, match="cannot apply the update"):
+                base.apply_membership_item("update", bytes(70))
+        assert load_node(Path("d/nodes/north")).membership.key_epoch == 1
+
+        with (
+            run_directory("north-wiped"),
+            run_directory("alpha-1") as absent,
+            run_directory("guest") as guest,
+        ):
+            wait_for_key(absent)
+            wait_for_key(guest)
+            assert_text_is_delivered(absent, guest, "rejoined")
+        assert [message["text"] for message in base.list_inbox()] == ["before"]

@@ -1,0 +1,238 @@
+"""Roster updates and key replacement in simulated districts."""
+
+from copy import copy
+from dataclasses import replace
+from random import Random
+
+import pytest
+from support.simulation import create_chain, create_simulation
+
+from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.crypto.key_chain import KeyGrant, derive_district_key, wrap_grant
+from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, create_member, encode_addition, encode_revocation
+from ridgemesh.messaging.model import MessageStatus
+from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S, MessageType, UpdateMessage
+from ridgemesh.radio.frame import ControlType, parse_frame
+from ridgemesh.testbed.authority import publish_changes
+
+LINKS = [
+    *create_chain("gateway0", "relay0", "relay1", "handheld0", loss=0.05),
+    *create_chain("relay1", "handheld1", loss=0.05),
+    *create_chain("gateway1", "handheld2", loss=0.05),
+]
+
+
+def create_district(seed=1, links=LINKS, **options):
+    return create_simulation(seed, links=links, backbone={"announces_per_s": 0.1}, **options)
+
+
+def revoke_node(simulation, node, publisher=None):
+    host = (publisher or simulation.coordinators[0]).host
+    publish_changes(
+        simulation.district, host, encode_revocation(node.host.membership.short_address), KEY_REPLACEMENT
+    )
+
+
+def create_addition(role, call_sign="Ü" * 24):
+    return encode_addition(
+        create_member(0, generate_identity(Random(call_sign)).public_key, role, call_sign, "t" * 48)
+    )
+
+
+def list_outdated_nodes(simulation, key_epoch=1):
+    return [node for node in simulation.nodes.values() if node.host.membership.key_epoch < key_epoch]
+
+
+def assert_text_is_delivered(simulation, sender, recipient):
+    message_id = sender.send_text(recipient.address, "Segment 3 clear")
+    simulation.wait_until(lambda: sender.get_status(message_id) is MessageStatus.DELIVERED, timeout_s=900)
+
+
+def list_frames(simulation):
+    return [bytes.fromhex(line["frame"]) for line in simulation.read_trace("transmitted")]
+
+
+def test_district_without_updates_sends_no_update_frame():
+    simulation = create_district()
+    assert_text_is_delivered(simulation, simulation.handhelds[0], simulation.coordinators[0])
+    assert not any(ControlType.UPDATE in parse_frame(frame).controls for frame in list_frames(simulation))
+
+
+@pytest.mark.parametrize("publisher", ["coordinator0", "handheld0"])
+def test_revoked_handheld_is_excluded_while_others_keep_delivering(publisher):
+    simulation = create_district()
+    (member, lost, distant), (base,) = simulation.handhelds, simulation.coordinators
+    for handheld in simulation.handhelds:
+        assert_text_is_delivered(simulation, handheld, base)
+    revoke_node(simulation, lost, simulation.nodes[publisher])
+    simulation.wait_until(lambda: list_outdated_nodes(simulation) == [lost], timeout_s=600)
+
+    refused_ids = [lost.send_text(peer.address, "revoked", expiry_s=600) for peer in (base, member)]
+    for _ in range(KEY_RETIREMENT_AGE_S // 100 + 1):
+        assert_text_is_delivered(simulation, member, distant)
+        assert_text_is_delivered(simulation, base, member)
+        simulation.advance_time(100)
+
+    assert {lost.get_status(message_id) for message_id in refused_ids} == {MessageStatus.FAILED}
+    assert "revoked" not in base.list_inbox_contents() + member.list_inbox_contents()
+    assert lost.get_node_status()["membership"]["is_revoked"]
+    new_key = derive_district_key(simulation.district.authority, 1)
+    assert simulation.relays[1].host.membership.list_district_keys() == [new_key]
+    assert (
+        member.host.membership.group_key == base.host.membership.group_key != lost.host.membership.group_key
+    )
+    assert not any(new_key in frame for frame in list_frames(simulation))
+    simulation.assert_promises_kept()
+
+
+def test_revoked_handheld_that_claims_another_address_gets_no_key_and_no_route():
+    simulation = create_district()
+    absent, lost, _ = simulation.handhelds
+    simulation.crash_node(absent)
+    simulation.crash_node(lost)
+    revoke_node(simulation, lost)
+    simulation.advance_time(KEY_RETIREMENT_AGE_S + 60)
+    lost.host.membership = replace(lost.host.membership, short_address=absent.host.membership.short_address)
+    simulation.restart_node(lost)
+    simulation.advance_time(600)
+
+    status = lost.get_node_status()
+    assert (status["membership"]["roster_number"], status["membership"]["key_epoch"]) == (3, 0)
+    assert status["membership"]["last_update_error"] == "envelope failed authentication"
+    assert status["radio"]["frames_received"] == 0
+
+
+@pytest.mark.parametrize("mtu_bytes", [96, 500])
+def test_member_that_was_off_and_wiped_routers_rejoin_after_two_epochs(mtu_bytes):
+    simulation = create_district(radio={"mtu_bytes": mtu_bytes})
+    (absent, lost, _), (base,) = simulation.handhelds, simulation.coordinators
+    simulation.crash_node(absent)
+    revoke_node(simulation, lost)
+    simulation.advance_time(200)
+    publish_changes(simulation.district, base.host, create_addition(Role.HANDHELD), KEY_REPLACEMENT)
+    simulation.advance_time(KEY_RETIREMENT_AGE_S + 60)
+    for router in (simulation.gateways[0], *simulation.relays):
+        simulation.crash_node(router, disk="empty")
+        simulation.restart_node(router)
+        assert router.node.updater.version == (1, 0)
+    simulation.restart_node(absent)
+
+    assert_text_is_delivered(simulation, absent, base)
+    assert list_outdated_nodes(simulation, key_epoch=2) == [lost]
+    assert bytes(absent.host.membership.roster) == bytes(base.host.membership.roster)
+    simulation.assert_promises_kept()
+
+
+def test_wiped_gateway_restores_its_whitelist_before_it_goes_online():
+    simulation = create_district()
+    gateway, (base,) = simulation.gateways[1], simulation.coordinators
+    additions = [create_addition(Role.HANDHELD, f"new {index}") for index in range(20)]
+    publish_changes(simulation.district, base.host, *additions, KEY_REPLACEMENT)
+    simulation.advance_time(KEY_RETIREMENT_AGE_S + 60)
+    assert_text_is_delivered(simulation, simulation.handhelds[2], base)
+
+    simulation.crash_node(simulation.handhelds[2])
+    simulation.crash_node(gateway, disk="empty")
+    simulation.restart_node(gateway)
+    simulation.wait_until(lambda: gateway.get_node_status()["uplink"]["phase"] == "online")
+    assert gateway.node.boundary.whitelist.get_local(simulation.handhelds[2].address)
+    simulation.assert_promises_kept()
+
+
+def test_gateways_can_be_added_and_revoked():
+    simulation = create_district(gateway_count=3)
+    (base,) = simulation.coordinators
+    publish_changes(simulation.district, base.host, create_addition(Role.GATEWAY))
+    revoke_node(simulation, simulation.gateways[2])
+    simulation.advance_time(KEY_RETIREMENT_AGE_S + 60)
+    assert list_outdated_nodes(simulation) == [simulation.gateways[2]]
+    assert_text_is_delivered(simulation, simulation.handhelds[0], simulation.handhelds[2])
+    simulation.assert_promises_kept()
+
+
+@pytest.mark.parametrize("key_age_s", [200, 800])
+def test_relay_that_restarts_during_the_transition_forwards_and_retires_the_old_key(key_age_s):
+    simulation = create_district()
+    relay = simulation.relays[0]
+    revoke_node(simulation, simulation.handhelds[1])
+    simulation.advance_time(key_age_s)
+    simulation.crash_node(relay)
+    simulation.restart_node(relay)
+    assert_text_is_delivered(simulation, simulation.handhelds[0], simulation.coordinators[0])
+    assert relay.get_node_status()["membership"]["accepts_old_key"]
+    simulation.advance_time(KEY_RETIREMENT_AGE_S / 2)
+    assert not relay.get_node_status()["membership"]["accepts_old_key"]
+
+
+def test_update_is_applied_only_after_it_is_stored():
+    class FullDisk:
+        def save_roster(self, data):
+            raise StorageError("disk is full")
+
+    simulation = create_district()
+    relay = simulation.relays[0]
+    relay.host.membership.store = FullDisk()
+    revoke_node(simulation, simulation.handhelds[1])
+    simulation.wait_until(lambda: relay.node.updater.get_status()["last_update_error"] == "disk is full")
+    assert relay.node.updater.version == (1, 0)
+    relay.host.membership.store = None
+    simulation.wait_until(lambda: relay.node.updater.version == (3, 1), timeout_s=900)
+
+
+def test_update_or_key_that_the_authority_did_not_issue_is_refused():
+    simulation = create_district(startup_s=0)
+    district, updater, forger = (
+        simulation.district,
+        simulation.relays[0].node.updater,
+        simulation.relays[1].node.updater,
+    )
+    forged_roster, roster = copy(district.roster), copy(district.roster)
+    forged_roster.sign_change(forger.identity, KEY_REPLACEMENT)
+    roster.sign_change(district.authority, KEY_REPLACEMENT)
+    with pytest.raises(MalformedPacketError):
+        updater.apply_update(forged_roster.get_update(2), 0)
+    updater.apply_update(roster.get_update(2), 0)
+    with pytest.raises(MalformedPacketError):
+        updater.apply_update(roster.get_update(2), 0)
+
+    nonce, key = updater.create_request().payload[1:], derive_district_key(district.authority, 1)
+    for granted_key, granted_nonce, expected_epoch in (
+        (bytes(32), nonce, 0),
+        (key, b"old!", 0),
+        (key, nonce, 1),
+    ):
+        payload = wrap_grant(
+            forger.identity, updater.identity.public_key, KeyGrant(granted_key, 1), granted_nonce
+        )
+        updater.receive_response(
+            forger.membership.short_address, UpdateMessage(MessageType.KEY_GRANT, (2, 1), payload), 0
+        )
+        assert updater.version == (2, expected_epoch)
+
+
+def test_malformed_update_frames_do_not_block_a_later_update():
+    simulation, random = create_district(), Random(1)
+    relay = simulation.relays[0]
+    for _ in range(3000):
+        fields = bytes(
+            [
+                0,
+                random.randrange(9),
+                random.randrange(5),
+                0,
+                random.randrange(4),
+                0,
+                0,
+                0,
+                2,
+                random.randrange(2),
+            ]
+        )
+        content = (fields + random.randbytes(80))[: random.choice([12, random.randrange(90)])]
+        body = bytes([0, random.randrange(80), 0xF0 | ControlType.UPDATE, len(content)]) + content
+        relay.host.receive_frame(body + relay.node.updater.compute_tag(body)[:4], 20)
+        simulation.advance_time(0.1)
+    assert relay.node.updater.version == (1, 0)
+    revoke_node(simulation, simulation.handhelds[1])
+    simulation.wait_until(lambda: relay.node.updater.version == (3, 1), timeout_s=900)
