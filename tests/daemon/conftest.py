@@ -3,7 +3,7 @@ import subprocess
 from contextlib import ExitStack
 
 import pytest
-from support.processes import bind_socket, start_command, wait_until
+from support.processes import bind_socket, provision_member, start_command, wait_until
 
 from ridgemesh.daemon.client import NodeClient
 
@@ -34,3 +34,12 @@ def create_listener():
     """Yield a function that binds a socket. Its port stays reserved while the module's nodes run."""
     with ExitStack() as sockets:
         yield lambda: sockets.enter_context(bind_socket())
+
+
+@pytest.fixture(scope="module")
+def directories(tmp_path_factory, hub_port, start_node):
+    parent = tmp_path_factory.mktemp("nodes")
+    directories = {name: provision_member(parent / name, name, hub_port) for name in ("Base", "Air Desk")}
+    for directory in directories.values():
+        start_node(directory)
+    return directories

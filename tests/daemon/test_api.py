@@ -3,14 +3,12 @@
 import json
 import signal
 import socket
-from contextlib import ExitStack, closing
-from http.client import HTTPConnection
+from contextlib import ExitStack
 
 import pytest
-from click.testing import CliRunner
+from support.api import invoke_command, send_request
 from support.processes import TIMEOUT_S, create_identity, provision_member, run_command, wait_until
 
-from ridgemesh.cli.main import main
 from ridgemesh.cli.send import parse_location
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import verify_signature
@@ -19,28 +17,6 @@ from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
 from ridgemesh.daemon.http_server import CONNECTION_COUNT_MAX
 
 ABSENT_ADDRESS = "ab" * 16
-
-
-@pytest.fixture(scope="module")
-def directories(tmp_path_factory, hub_port, start_node):
-    parent = tmp_path_factory.mktemp("nodes")
-    directories = {name: provision_member(parent / name, name, hub_port) for name in ("Base", "Air Desk")}
-    for directory in directories.values():
-        start_node(directory)
-    return directories
-
-
-def invoke_command(directory, *arguments):
-    return CliRunner().invoke(main, [*arguments, "--node", str(directory)], catch_exceptions=False)
-
-
-def send_request(directory, method, path, body=None, token=None):
-    token = (directory / "api.token").read_text().strip() if token is None else token
-    port = int((directory / "api.port").read_text())
-    with closing(HTTPConnection("127.0.0.1", port, timeout=TIMEOUT_S)) as connection:
-        connection.request(method, f"/api/v1{path}", body, {"Authorization": f"Bearer {token}"})
-        response = connection.getresponse()
-        return response.status, json.load(response)
 
 
 def test_text_is_proven_streamed_and_printed_without_control_characters(directories):

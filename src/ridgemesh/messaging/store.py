@@ -87,7 +87,7 @@ _MIGRATIONS = (
     CREATE TABLE contacts (
         address BLOB PRIMARY KEY,
         heard_at_s REAL,  -- Creation of the newest message from the address.
-        active_at_s REAL,  -- The newest text or notice in either direction.
+        active_at_s REAL,  -- The newest text or notice in either direction, except sent group messages.
         position_row_id INTEGER,
         read_row_id INTEGER NOT NULL DEFAULT 0,
         unread_count INTEGER NOT NULL DEFAULT 0
@@ -111,7 +111,8 @@ _MIGRATIONS = (
         WHERE address = NEW.sender;
     END;
     CREATE TRIGGER summarize_outbox AFTER INSERT ON outbox WHEN NEW.text IS NOT NULL BEGIN
-        INSERT INTO contacts (address, active_at_s) VALUES (NEW.recipient, NEW.created_at_s)
+        INSERT INTO contacts (address, active_at_s) SELECT NEW.recipient, NEW.created_at_s
+            WHERE coalesce(NEW.notice_kind, '') NOT IN ('group', 'callout')
             ON CONFLICT DO UPDATE SET active_at_s = NEW.created_at_s;
         INSERT OR IGNORE INTO sent_notices
             SELECT NEW.row_id, NEW.notice_kind, NEW.notice_id WHERE NEW.notice_kind IS NOT NULL;

@@ -3,11 +3,19 @@
 import { postJson } from "./api.js";
 import { formatCoordinates, getCoordinateFormat } from "./coordinates.js";
 import { createAge, createButton, createElement, renderList } from "./dom.js";
-import { formatLabel, formatName } from "./format.js";
+import { formatLabel, formatName, getAgeS } from "./format.js";
 
 const ALARM_INTERVAL_MS = 2000;
 const ALARM_FREQUENCIES_HZ = [880, 1175, 880];
 const TONE_DURATION_S = 0.18;
+const ACKNOWLEDGED_ALERT_LIFETIME_S = 86_400;
+
+/** An acknowledged alert stays current for a day, because its sender may never cancel it. */
+export function isAlertCurrent({ state, created_at_s: createdAtS }) {
+  return (
+    state === "open" || (state === "acknowledged" && getAgeS(createdAtS) < ACKNOWLEDGED_ALERT_LIFETIME_S)
+  );
+}
 
 export function createAlertPosition(alert) {
   if (!alert.location) return createElement("p", {}, "No position");
@@ -25,10 +33,16 @@ export function createAlertActions(alert) {
 }
 
 function describeOwnAlert({ acknowledgements, deliveries }) {
-  if (acknowledgements.length) return ["success", `Your SOS was acknowledged by ${acknowledgements.map(formatName).join(", ")}`];
+  if (acknowledgements.length)
+    return ["success", `Your SOS was acknowledged by ${acknowledgements.map(formatName).join(", ")}`];
   const provenCount = deliveries.filter((delivery) => delivery.proven_at_s).length;
-  if (provenCount) return ["warning", `Your SOS reached ${provenCount} of ${deliveries.length}. Nobody has acknowledged it yet.`];
-  if (deliveries.some(({ status }) => status === "pending")) return ["warning", "Sending your SOS. It has reached nobody yet."];
+  if (provenCount)
+    return [
+      "warning",
+      `Your SOS reached ${provenCount} of ${deliveries.length}. Nobody has acknowledged it yet.`,
+    ];
+  if (deliveries.some(({ status }) => status === "pending"))
+    return ["warning", "Sending your SOS. It has reached nobody yet."];
   return ["danger", "Your SOS failed. Send it again."];
 }
 
@@ -38,12 +52,18 @@ function createAlertBanner({ alert }) {
     return createElement(`a.banner.${tone}`, { href: "#sos" }, createElement("h2", {}, text));
   }
   const heading = createElement("h1", {}, `SOS from ${formatName(alert)}`);
-  const content = createElement("div", {}, heading, createElement("p.text", {}, alert.text), createAlertPosition(alert));
+  const content = createElement(
+    "div",
+    {},
+    heading,
+    createElement("p.text", {}, alert.text),
+    createAlertPosition(alert),
+  );
   return createElement("div.banner.alarm", {}, content, ...createAlertActions(alert));
 }
 
 function createUrgentBanner(message) {
-  const heading = createElement("h2", {}, `${formatLabel(message)} from ${formatName(message)} · `, createAge(message.created_at_s));
+  const heading = createElement("h2", {}, `${formatLabel(message)} from ${formatName(message)}`);
   const openMessage = async () => {
     await postJson(`/urgent/${message.message_id}/dismiss`);
     location.hash = `${"text" in message ? "messages" : "map"}/${message.sender}`;
@@ -51,7 +71,13 @@ function createUrgentBanner(message) {
   return createElement(
     `div.banner.${message.is_emergency ? "danger" : "warning"}`,
     {},
-    createElement("div", {}, heading, createElement("p.text", {}, message.text)),
+    createElement(
+      "div",
+      {},
+      heading,
+      createElement("p.text", {}, message.text),
+      createAge(message.created_at_s),
+    ),
     createButton("button", "Read", openMessage),
   );
 }
@@ -60,8 +86,10 @@ let isAlarmActive = false;
 
 export function renderAlerts({ alerts, urgentMessages }) {
   const openAlerts = alerts.filter((alert) => !alert.is_own && alert.state === "open");
-  const ownAlert = alerts.find((alert) => alert.is_own && alert.state !== "cancelled");
-  const items = [...openAlerts, ownAlert].filter(Boolean).map((alert) => ({ alert, format: getCoordinateFormat() }));
+  const ownAlert = alerts.find((alert) => alert.is_own && isAlertCurrent(alert));
+  const items = [...openAlerts, ownAlert]
+    .filter(Boolean)
+    .map((alert) => ({ alert, format: getCoordinateFormat() }));
   renderList(document.querySelector("#alerts"), [...items, ...urgentMessages], (item) =>
     item.alert ? createAlertBanner(item) : createUrgentBanner(item),
   );

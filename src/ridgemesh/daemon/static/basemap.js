@@ -18,7 +18,10 @@ const FileTileLayer = L.GridLayer.extend({
       image.src = URL.createObjectURL(await (await sendRequest(`/tiles/${z}/${x}/${y}`)).blob());
       await image.decode().finally(() => URL.revokeObjectURL(image.src));
     };
-    loadTile().then(() => done(null, image), (error) => done(error, image));
+    loadTile().then(
+      () => done(null, image),
+      (error) => done(error, image),
+    );
     return image;
   },
 });
@@ -31,7 +34,12 @@ export function addGraticule(map) {
   map.on("moveend", () => {
     layer.clearLayers();
     const bounds = map.getBounds();
-    const [south, west, north, east] = [bounds.getSouth(), bounds.getWest(), bounds.getNorth(), bounds.getEast()];
+    const [south, west, north, east] = [
+      bounds.getSouth(),
+      bounds.getWest(),
+      bounds.getNorth(),
+      bounds.getEast(),
+    ];
     const stepMin = ((east - west) * GRATICULE_SPACING_MIN_PX) / map.getSize().x;
     const step = GRATICULE_STEPS.find((candidate) => candidate >= stepMin) ?? 60;
     const addLines = (first, last, getEndpoints, iconAnchor) => {
@@ -39,12 +47,30 @@ export function addGraticule(map) {
         const endpoints = getEndpoints(index * step);
         const html = `${Number((index * step).toFixed(4))}°`;
         const icon = L.divIcon({ className: "graticule-label", html, iconSize: null, iconAnchor });
-        layer.addLayer(L.polyline(endpoints, { pane, color: "#8795a3", weight: 1, opacity: 0.45, interactive: false }));
+        layer.addLayer(
+          L.polyline(endpoints, { pane, color: "#8795a3", weight: 1, opacity: 0.45, interactive: false }),
+        );
         layer.addLayer(L.marker(endpoints[0], { pane, icon, interactive: false, keyboard: false }));
       }
     };
-    addLines(south, north, (lat) => [[lat, east], [lat, west]], [66, 0]);
-    addLines(west, east, (lon) => [[north, lon], [south, lon]], [0, 0]);
+    addLines(
+      south,
+      north,
+      (lat) => [
+        [lat, east],
+        [lat, west],
+      ],
+      [66, 0],
+    );
+    addLines(
+      west,
+      east,
+      (lon) => [
+        [north, lon],
+        [south, lon],
+      ],
+      [0, 0],
+    );
   });
 }
 
@@ -52,6 +78,11 @@ export function addGraticule(map) {
 export async function addTiles(map) {
   const { url, file, attribution } = await getJson("/tiles");
   if (url) L.tileLayer(url, { maxZoom: ZOOM_MAX }).addTo(map);
-  if (file) new FileTileLayer({ minZoom: file.zoom_min - 2, minNativeZoom: file.zoom_min, maxNativeZoom: file.zoom_max }).addTo(map);
+  if (file)
+    new FileTileLayer({
+      minZoom: file.zoom_min - 2,
+      minNativeZoom: file.zoom_min,
+      maxNativeZoom: file.zoom_max,
+    }).addTo(map);
   map.attributionControl.addAttribution(createElement("span", {}, attribution).innerHTML); // Leaflet parses it as HTML.
 }

@@ -70,7 +70,12 @@ export function formatCoordinates({ lat, lon }, format = getCoordinateFormat()) 
 
 /** Return the initial great-circle bearing in whole degrees from true north. */
 export function computeBearing(from, to) {
-  const [fromLat, toLat, lonOffset] = [from.lat, to.lat, to.lon - from.lon].map((angle) => angle * RADIANS_PER_DEGREE);
-  const north = Math.cos(fromLat) * Math.sin(toLat) - Math.sin(fromLat) * Math.cos(toLat) * Math.cos(lonOffset);
-  return Math.round(Math.atan2(Math.sin(lonOffset) * Math.cos(toLat), north) / RADIANS_PER_DEGREE + 360) % 360;
+  const [fromLat, toLat, lonOffset] = [from.lat, to.lat, to.lon - from.lon].map(
+    (angle) => angle * RADIANS_PER_DEGREE,
+  );
+  const north =
+    Math.cos(fromLat) * Math.sin(toLat) - Math.sin(fromLat) * Math.cos(toLat) * Math.cos(lonOffset);
+  return (
+    Math.round(Math.atan2(Math.sin(lonOffset) * Math.cos(toLat), north) / RADIANS_PER_DEGREE + 360) % 360
+  );
 }

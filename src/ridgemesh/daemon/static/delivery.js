@@ -27,7 +27,11 @@ function describeDelivery(delivery) {
       return ["info", "Received", "Reached an outside app, which may not have saved it"];
     default:
       if (provenAtS) return ["neutral", "Failed", `Confirmed late, at ${formatTime(provenAtS)}`];
-      return ["danger", "Failed", delivery.is_resent ? "Sent again as a new message" : "No confirmation in time"];
+      return [
+        "danger",
+        "Failed",
+        delivery.is_resent ? "Sent again as a new message" : "No confirmation in time",
+      ];
   }
 }
 

@@ -41,7 +41,9 @@ export function renderTruncatedList(container, items, createRow) {
   const omittedCount = items.length - ROW_COUNT_MAX;
   const shownItems = omittedCount > 0 ? [...items.slice(0, ROW_COUNT_MAX), { omittedCount }] : items;
   renderList(container, shownItems, (item) =>
-    item.omittedCount ? createElement("small.row", {}, `${omittedCount} more. Search to find them.`) : createRow(item),
+    item.omittedCount
+      ? createElement("small.row", {}, `${omittedCount} more. Search to find them.`)
+      : createRow(item),
   );
 }
 
@@ -66,7 +68,11 @@ async function runAction(button, action) {
 
 /** Return a button that is disabled while `action` runs, and shows its error. */
 export function createButton(selector, label, action) {
-  return createElement(selector, { type: "button", click: (event) => runAction(event.currentTarget, action) }, label);
+  return createElement(
+    selector,
+    { type: "button", click: (event) => runAction(event.currentTarget, action) },
+    label,
+  );
 }
 
 /** Return a form whose button behaves like that of `createButton`. */

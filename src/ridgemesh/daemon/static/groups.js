@@ -3,8 +3,16 @@
 import { createSender, getJson, postJson } from "./api.js";
 import { createDeliveryRow } from "./delivery.js";
 import {
-  createAge, createButton, createChip, createDetailToolbar, createElement, createForm, createLine,
-  createSearchInput, renderList, renderTruncatedList,
+  createAge,
+  createButton,
+  createChip,
+  createDetailToolbar,
+  createElement,
+  createForm,
+  createLine,
+  createSearchInput,
+  renderList,
+  renderTruncatedList,
 } from "./dom.js";
 import { compareNames, formatGroupTitle, formatName, formatTime, matchesQuery } from "./format.js";
 
@@ -20,10 +28,19 @@ function createComposer(members) {
     new Option(`Everyone (${members.length})`, JSON.stringify({ is_to_everyone: true })),
     ...teams.map((team) => new Option(`${team} (${teamSizes.get(team)})`, JSON.stringify({ team }))),
   );
-  const text = createElement("textarea", { rows: 4, required: "", placeholder: "Message", "aria-label": "Message" });
+  const text = createElement("textarea", {
+    rows: 4,
+    required: "",
+    placeholder: "Message",
+    "aria-label": "Message",
+  });
   const callout = createElement("input", { type: "checkbox", checked: "" });
   const submitMessage = async () => {
-    const group = await sendGroupMessage({ ...JSON.parse(target.value), text: text.value, is_callout: callout.checked });
+    const group = await sendGroupMessage({
+      ...JSON.parse(target.value),
+      text: text.value,
+      is_callout: callout.checked,
+    });
     location.hash = `groups/${group.notice_id}`;
   };
   const form = createForm(
@@ -34,7 +51,10 @@ function createComposer(members) {
     createElement("label.line", {}, callout, "Call-out: alert each member until it is read"),
     createElement("button.primary", {}, "Send"),
   );
-  return { elements: [createDetailToolbar("#groups", "New call-out"), createElement("div.scroll", {}, form)], refreshView() {} };
+  return {
+    elements: [createDetailToolbar("#groups", "New call-out"), createElement("div.scroll", {}, form)],
+    refreshView() {},
+  };
 }
 
 function createSummary({ group, failedCount }) {
@@ -59,7 +79,11 @@ function createDeliveryCard(id, title) {
   const renderDeliveries = (deliveries, query) => {
     element.hidden = !deliveries.length;
     heading.textContent = `${title} (${deliveries.length})`;
-    renderTruncatedList(rows, deliveries.filter((delivery) => matchesQuery(query, formatName(delivery))), createDeliveryRow);
+    renderTruncatedList(
+      rows,
+      deliveries.filter((delivery) => matchesQuery(query, formatName(delivery))),
+      createDeliveryRow,
+    );
   };
   return { element, renderDeliveries };
 }
@@ -67,10 +91,19 @@ function createDeliveryCard(id, title) {
 function createProgress(noticeId) {
   let deliveries = [];
   const summary = createElement("div");
-  const [missing, reached] = [createDeliveryCard("missing", "Missing"), createDeliveryCard("reached", "Reached")];
+  const [missing, reached] = [
+    createDeliveryCard("missing", "Missing"),
+    createDeliveryCard("reached", "Reached"),
+  ];
   const renderCards = () => {
-    missing.renderDeliveries(deliveries.filter((delivery) => !delivery.proven_at_s), search.value);
-    reached.renderDeliveries(deliveries.filter((delivery) => delivery.proven_at_s), search.value);
+    missing.renderDeliveries(
+      deliveries.filter((delivery) => !delivery.proven_at_s),
+      search.value,
+    );
+    reached.renderDeliveries(
+      deliveries.filter((delivery) => delivery.proven_at_s),
+      search.value,
+    );
   };
   const search = createSearchInput("Find a call sign", renderCards);
   const page = createElement("div.page.stack", {}, summary, search, missing.element, reached.element);
@@ -79,7 +112,9 @@ function createProgress(noticeId) {
     async refreshView() {
       const { deliveries: records, ...group } = await getJson(`/groups/${noticeId}`);
       deliveries = records.sort((left, right) => compareNames(formatName(left), formatName(right)));
-      const failedCount = deliveries.filter((delivery) => delivery.status === "failed" && !delivery.proven_at_s).length;
+      const failedCount = deliveries.filter(
+        (delivery) => delivery.status === "failed" && !delivery.proven_at_s,
+      ).length;
       renderList(summary, [{ group, failedCount }], createSummary);
       renderCards();
     },
@@ -108,7 +143,12 @@ export function createView(selection, state) {
   const detail = selection && selection !== "new" ? createProgress(selection) : createComposer(state.members);
   return {
     elements: [
-      createElement("section.pane.sidebar", {}, createElement("div.toolbar", {}, createElement("div.pane", {}, newLink)), list),
+      createElement(
+        "section.pane.sidebar",
+        {},
+        createElement("div.toolbar", {}, createElement("div.pane", {}, newLink)),
+        list,
+      ),
       createElement("section.pane.detail", {}, ...detail.elements),
     ],
     async refreshView() {

@@ -31,7 +31,12 @@ function importToken() {
 }
 
 function showSignIn() {
-  const input = createElement("input", { type: "password", required: "", "aria-label": "Token", placeholder: "Token" });
+  const input = createElement("input", {
+    type: "password",
+    required: "",
+    "aria-label": "Token",
+    placeholder: "Token",
+  });
   const submitToken = async () => {
     saveToken(input.value);
     await getJson("/status");
@@ -41,7 +46,11 @@ function showSignIn() {
     "form.page.stack",
     submitToken,
     createElement("h1", {}, "Sign in"),
-    createElement("p", {}, "Open the link that “ridgemesh console” prints, or paste the content of the node's api.token file."),
+    createElement(
+      "p",
+      {},
+      "Open the link that “ridgemesh console” prints, or paste the content of the node's api.token file.",
+    ),
     input,
     createElement("button.primary", {}, "Sign in"),
   );
@@ -50,29 +59,41 @@ function showSignIn() {
 }
 
 async function fetchMembers() {
-  return (await getJson("/members")).members.sort((left, right) => compareNames(left.call_sign, right.call_sign));
+  return (await getJson("/members")).members.sort((left, right) =>
+    compareNames(left.call_sign, right.call_sign),
+  );
 }
 
 async function refreshState() {
-  const [status, { alerts }, urgent, { conversations, unread_count: unreadCount }, teamList, members] = await Promise.all([
-    ...["/status", "/sos", "/urgent", "/conversations", "/teams"].map(getJson),
-    state.members ?? fetchMembers(),
-  ]);
+  const [status, { alerts }, urgent, { conversations, unread_count: unreadCount }, teamList, members] =
+    await Promise.all([
+      ...["/status", "/sos", "/urgent", "/conversations", "/teams"].map(getJson),
+      state.members ?? fetchMembers(),
+    ]);
   const isRosterChanged = state.status && state.status.roster_number !== status.roster_number;
   state.members = isRosterChanged ? await fetchMembers() : members;
-  Object.assign(state, { status, alerts, urgentMessages: urgent.messages, conversations, unreadCount, teams: teamList.teams });
+  Object.assign(state, {
+    status,
+    alerts,
+    urgentMessages: urgent.messages,
+    conversations,
+    unreadCount,
+    teams: teamList.teams,
+  });
   setNodeTime(status.daemon.utc_s);
 }
 
-function describeLink({ daemon }) {
-  if ("modem" in daemon) return daemon.is_modem_connected ? ["success", "Radio on"] : ["danger", "No radio"];
-  return daemon.connected_hub ? ["success", "Hub connected"] : ["danger", "No hub"];
+function describeLink({ daemon, messages: { has_uplink_route: hasUplinkRoute } }) {
+  if (daemon.is_modem_connected === false) return ["danger", "No radio"];
+  if (hasUplinkRoute) return ["success", "Connected"];
+  return ["danger", "modem" in daemon ? "No gateway" : "No hub"];
 }
 
 function renderHeader() {
   const { status, unreadCount } = state;
   // Teams report to coordinators, so their silence means nothing to a handheld.
-  const overdueCount = status.role === "coordinator" && state.teams.filter((team) => team.state === "overdue").length;
+  const overdueCount =
+    status.role === "coordinator" && state.teams.filter((team) => team.state === "overdue").length;
   const openAlertCount = renderAlerts(state);
   document.title = `${openAlertCount ? "SOS! " : ""}${unreadCount ? `(${unreadCount}) ` : ""}${formatName(status)} · ridgemesh`;
   document.querySelector("#call-sign").textContent = formatName(status);
@@ -88,7 +109,8 @@ function applyRoute() {
   const name = VIEW_MODULES.has(requestedName) ? requestedName : "messages";
   if (name === route.name && selection === route.selection) return;
   main.classList.toggle("has-selection", Boolean(selection));
-  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
+  for (const link of document.querySelectorAll("nav a"))
+    link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
   let { view } = route;
   const safeSelection = selection.replace(/\W/g, ""); // Views insert it into API paths.
   if (name === route.name && view.changeSelection) {

@@ -1,9 +1,24 @@
 // The Map view: each member's newest position with its age, and the selected member's track.
 
+import { isAlertCurrent } from "./alerts.js";
 import { getJson, requestRefresh } from "./api.js";
 import { addGraticule, addTiles, L, ZOOM_MAX } from "./basemap.js";
-import { computeBearing, COORDINATE_FORMATS, formatCoordinates, getCoordinateFormat, saveCoordinateFormat } from "./coordinates.js";
-import { createAge, createButton, createChip, createElement, createLine, createSearchInput, renderTruncatedList } from "./dom.js";
+import {
+  computeBearing,
+  COORDINATE_FORMATS,
+  formatCoordinates,
+  getCoordinateFormat,
+  saveCoordinateFormat,
+} from "./coordinates.js";
+import {
+  createAge,
+  createButton,
+  createChip,
+  createElement,
+  createLine,
+  createSearchInput,
+  renderTruncatedList,
+} from "./dom.js";
 import { compareNames, formatName, getAgeS, matchesQuery } from "./format.js";
 
 const FRESH_AGE_MAX_S = 600;
@@ -13,7 +28,13 @@ const TRACK_POINT_COUNT_MAX = 2000;
 const LABEL_COUNT_MAX = 60;
 const LABEL_SIZE_PX = { x: 170, y: 26 };
 const FIT_OPTIONS = { paddingTopLeft: [70, 40], paddingBottomRight: [150, 40], maxZoom: 15, animate: false };
-const TONE_COLORS = { danger: "#c1121f", info: "#0b57b8", success: "#1a8a43", warning: "#d98a00", neutral: "#6b7886" };
+const TONE_COLORS = {
+  danger: "#c1121f",
+  info: "#0b57b8",
+  success: "#1a8a43",
+  warning: "#d98a00",
+  neutral: "#6b7886",
+};
 
 const getLatLng = ({ location }) => L.latLng(location.lat, location.lon);
 
@@ -32,28 +53,48 @@ function formatRange(from, to) {
 
 /** Add the fields that markers and rows show. The selected member is first, then members with an SOS. */
 function annotatePositions(positions, state, selectedAddress) {
-  const sosAddresses = new Set(state.alerts.filter((alert) => alert.state !== "cancelled").map((alert) => alert.address));
+  const sosAddresses = new Set(state.alerts.filter(isAlertCurrent).map((alert) => alert.address));
   const ownPosition = positions.find(({ address }) => address === state.status.address);
   const format = getCoordinateFormat();
   const annotatePosition = (position) => {
     const [isOwn, hasSos] = [position === ownPosition, sosAddresses.has(position.address)];
     const name = `${hasSos ? "SOS · " : ""}${formatName(position)}${isOwn ? " (you)" : ""}`;
     const range = ownPosition && !isOwn ? formatRange(ownPosition, position) : null;
-    const annotated = { ...position, name, range, format, isOwn, hasSos, isSelected: position.address === selectedAddress };
+    const annotated = {
+      ...position,
+      name,
+      range,
+      format,
+      isOwn,
+      hasSos,
+      isSelected: position.address === selectedAddress,
+    };
     return { ...annotated, tone: getTone(annotated) };
   };
   return positions
     .map(annotatePosition)
-    .sort((left, right) => right.isSelected - left.isSelected || right.hasSos - left.hasSos || compareNames(left.name, right.name));
+    .sort(
+      (left, right) =>
+        right.isSelected - left.isSelected ||
+        right.hasSos - left.hasSos ||
+        compareNames(left.name, right.name),
+    );
 }
 
 function createPositionRow(position) {
   const { altitude_m: altitudeM, accuracy_m: accuracyM } = position.location;
-  const details = [altitudeM && `Altitude ${Math.round(altitudeM)} m`, accuracyM && `±${Math.round(accuracyM)} m`, position.range];
+  const details = [
+    altitudeM && `Altitude ${Math.round(altitudeM)} m`,
+    accuracyM && `±${Math.round(accuracyM)} m`,
+    position.range,
+  ];
   return createElement(
     "a.row",
     { href: position.isSelected ? "#map" : `#map/${position.address}`, "aria-current": position.isSelected },
-    createLine(createElement("strong", {}, position.name), createChip(position.tone, createAge(position.fixed_at_s))),
+    createLine(
+      createElement("strong", {}, position.name),
+      createChip(position.tone, createAge(position.fixed_at_s)),
+    ),
     createElement("p", {}, formatCoordinates(position.location, position.format)),
     createElement("small", {}, details.filter(Boolean).join(" · ")),
   );
@@ -67,7 +108,13 @@ class MapView {
   #map = null;
   #markers = new Map();
   #labels = L.layerGroup();
-  #track = L.polyline([], { renderer: L.svg(), className: "track", color: "#7b2fd1", weight: 4, interactive: false });
+  #track = L.polyline([], {
+    renderer: L.svg({ pane: "track" }),
+    className: "track",
+    color: "#7b2fd1",
+    weight: 4,
+    interactive: false,
+  });
   #container = createElement("div", { id: "map" });
   #tileError = createElement("p.banner.warning");
   #selectionError = createElement("p.banner.warning");
@@ -86,7 +133,14 @@ class MapView {
     formatSelect.value = getCoordinateFormat();
     const fitButton = createButton("button", "All", () => this.#fitPositions(this.#positions));
     const toolbar = createElement("div.toolbar", {}, this.#search, formatSelect, fitButton);
-    const sidebar = createElement("div.pane.sidebar", {}, toolbar, this.#tileError, this.#selectionError, this.#list);
+    const sidebar = createElement(
+      "div.pane.sidebar",
+      {},
+      toolbar,
+      this.#tileError,
+      this.#selectionError,
+      this.#list,
+    );
     this.elements = [createElement("section.pane.map-view", {}, this.#container, sidebar)];
   }
 
@@ -104,7 +158,8 @@ class MapView {
     const track = selected ? await this.#fetchTrack(selected) : [];
     if (!this.#container.isConnected || address !== this.#selectedAddress) return;
     this.#positions = annotatePositions(positions, this.#state, address);
-    this.#selectionError.textContent = address && !selected ? "That member has sent no position to this node." : "";
+    this.#selectionError.textContent =
+      address && !selected ? "That member has sent no position to this node." : "";
     if (this.#shouldFitBounds) this.#fitPositions(selected ? [selected, ...track] : positions);
     this.#track.setLatLngs(track.map(getLatLng));
     this.#renderMarkers();
@@ -118,13 +173,21 @@ class MapView {
 
   async #fetchTrack({ address, fixed_at_s: fixedAtS }) {
     const sinceS = Math.max(0, Math.floor(fixedAtS - TRACK_DURATION_S));
-    return (await getJson(`/positions/${address}?since_s=${sinceS}&limit=${TRACK_POINT_COUNT_MAX}`)).positions;
+    return (await getJson(`/positions/${address}?since_s=${sinceS}&limit=${TRACK_POINT_COUNT_MAX}`))
+      .positions;
   }
 
   #createMap() {
     // One canvas draws thousands of markers quickly. The tolerance enlarges their touch targets.
-    const map = L.map(this.#container, { renderer: L.canvas({ tolerance: 14 }), minZoom: 1, maxZoom: ZOOM_MAX, zoomAnimation: false, fadeAnimation: false });
+    const map = L.map(this.#container, {
+      renderer: L.canvas({ tolerance: 14 }),
+      minZoom: 1,
+      maxZoom: ZOOM_MAX,
+      zoomAnimation: false,
+      fadeAnimation: false,
+    });
     map.attributionControl.setPrefix("Leaflet");
+    map.createPane("track").style.zIndex = 300; // Between the tiles and the markers.
     addGraticule(map);
     map.setView([20, 0], 2).on("moveend", () => this.#renderLabels());
     for (const component of [L.control.scale(), this.#track, this.#labels]) component.addTo(map);
@@ -145,7 +208,10 @@ class MapView {
       const { address } = position;
       if (!this.#markers.has(address)) {
         const marker = L.circleMarker(getLatLng(position), { color: "#fff", weight: 2, fillOpacity: 1 });
-        this.#markers.set(address, marker.on("click", () => (location.hash = `map/${address}`)).addTo(this.#map));
+        this.#markers.set(
+          address,
+          marker.on("click", () => (location.hash = `map/${address}`)).addTo(this.#map),
+        );
       }
       const isProminent = position.isSelected || position.hasSos;
       const marker = this.#markers.get(address).setLatLng(getLatLng(position));
@@ -163,11 +229,14 @@ class MapView {
       if (labelledPoints.length === LABEL_COUNT_MAX) break;
       const latLng = getLatLng(position);
       const point = this.#map.latLngToContainerPoint(latLng);
-      const overlapsLabel = ({ x, y }) => Math.abs(x - point.x) < LABEL_SIZE_PX.x && Math.abs(y - point.y) < LABEL_SIZE_PX.y;
+      const overlapsLabel = ({ x, y }) =>
+        Math.abs(x - point.x) < LABEL_SIZE_PX.x && Math.abs(y - point.y) < LABEL_SIZE_PX.y;
       if (!bounds.contains(latLng) || labelledPoints.some(overlapsLabel)) continue;
       labelledPoints.push(point);
       const content = createElement("span", {}, `${position.name} · `, createAge(position.fixed_at_s));
-      this.#labels.addLayer(L.tooltip(latLng, { content, permanent: true, direction: "right", offset: [10, 0] }));
+      this.#labels.addLayer(
+        L.tooltip(latLng, { content, permanent: true, direction: "right", offset: [10, 0] }),
+      );
     }
   }
 

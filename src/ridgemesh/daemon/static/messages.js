@@ -4,14 +4,28 @@ import { createSender, getJson, postJson, requestRefresh } from "./api.js";
 import { formatCoordinates } from "./coordinates.js";
 import { createDeliveryState, createResendButton } from "./delivery.js";
 import {
-  createAge, createButton, createChip, createDetailToolbar, createElement, createForm, createLine,
-  createSearchInput, renderList, renderTruncatedList,
+  createAge,
+  createButton,
+  createChip,
+  createDetailToolbar,
+  createElement,
+  createForm,
+  createLine,
+  createSearchInput,
+  renderList,
+  renderTruncatedList,
 } from "./dom.js";
 import { compareNames, formatLabel, formatName, formatTime, matchesQuery } from "./format.js";
 
 const PAGE_SIZE = 50;
 const DELAY_NOTE_MIN_S = 120;
-const EXPIRY_OPTIONS_S = { "1 min": 60, "10 min": 600, "1 hour": 3600, "6 hours": 21_600, "24 hours": 86_400 };
+const EXPIRY_OPTIONS_S = {
+  "1 min": 60,
+  "10 min": 600,
+  "1 hour": 3600,
+  "6 hours": 21_600,
+  "24 hours": 86_400,
+};
 const EXPIRY_DEFAULT_S = 3600;
 
 function createMessage(message, heading) {
@@ -27,7 +41,12 @@ function createMessage(message, heading) {
     label && createElement("strong", {}, label),
     createElement("p.text", {}, message.text),
     message.location && createElement("p", {}, formatCoordinates(message.location)),
-    createElement("div.line.wrap", {}, createElement("small", {}, time), ...(isSent ? createDeliveryState(message) : [])),
+    createElement(
+      "div.line.wrap",
+      {},
+      createElement("small", {}, time),
+      ...(isSent ? createDeliveryState(message) : []),
+    ),
     createResendButton(message),
   );
   element.classList.toggle("sent", isSent);
@@ -59,24 +78,48 @@ function createComposer(address, handleSent) {
   };
   const text = createElement(
     "textarea",
-    { rows: 1, placeholder: "Message", "aria-label": "Message", enterkeyhint: "send", input: saveDraft, keydown: submitOnEnter },
+    {
+      rows: 1,
+      placeholder: "Message",
+      "aria-label": "Message",
+      enterkeyhint: "send",
+      input: saveDraft,
+      keydown: submitOnEnter,
+    },
     sessionStorage.getItem(draftKey),
   );
-  const expiryOptions = Object.entries(EXPIRY_OPTIONS_S).map(([label, expiryS]) => new Option(`Try for ${label}`, expiryS));
+  const expiryOptions = Object.entries(EXPIRY_OPTIONS_S).map(
+    ([label, expiryS]) => new Option(`Try for ${label}`, expiryS),
+  );
   const expiry = createElement("select", { "aria-label": "Expiry" }, ...expiryOptions);
   expiry.value = EXPIRY_DEFAULT_S;
   const emergency = createElement("input", { type: "checkbox" });
-  const options = createElement("div.toolbar.composer", { hidden: "" }, expiry, createElement("label.line", {}, emergency, "Emergency"));
+  const options = createElement(
+    "div.toolbar.composer",
+    { hidden: "" },
+    expiry,
+    createElement("label.line", {}, emergency, "Emergency"),
+  );
   const submitMessage = async () => {
     const submittedText = text.value;
     if (!submittedText.trim()) return;
-    await sendMessage({ to: address, text: submittedText, expiry_s: Number(expiry.value), is_emergency: emergency.checked });
+    await sendMessage({
+      to: address,
+      text: submittedText,
+      expiry_s: Number(expiry.value),
+      is_emergency: emergency.checked,
+    });
     text.value = text.value.replace(submittedText, ""); // Keep what was typed during the request.
     emergency.checked = false;
     saveDraft();
     handleSent();
   };
-  const form = createForm("form.toolbar.composer", submitMessage, text, createElement("button.primary", {}, "Send"));
+  const form = createForm(
+    "form.toolbar.composer",
+    submitMessage,
+    text,
+    createElement("button.primary", {}, "Send"),
+  );
   return { form, options };
 }
 
@@ -114,8 +157,12 @@ function createUndeliveredList() {
   return {
     elements: [createDetailToolbar("#messages", "Not delivered"), list],
     async refreshView() {
-      const pages = await Promise.all(["pending", "failed"].map((status) => getJson(`/outbox?status=${status}`)));
-      const messages = pages.flatMap((page) => page.messages).sort((left, right) => right.row_id - left.row_id);
+      const pages = await Promise.all(
+        ["pending", "failed"].map((status) => getJson(`/outbox?status=${status}`)),
+      );
+      const messages = pages
+        .flatMap((page) => page.messages)
+        .sort((left, right) => right.row_id - left.row_id);
       renderList(list, messages, (message) => createMessage(message, `To ${formatName(message)}`));
     },
   };
@@ -157,19 +204,28 @@ function listContacts(state, query) {
 function createDetail(selection, state) {
   if (selection === "undelivered") return createUndeliveredList();
   if (selection) return createConversation(selection, state);
-  return { elements: [createElement("div.pane", { "data-empty": "Choose a conversation." })], refreshView() {} };
+  return {
+    elements: [createElement("div.pane", { "data-empty": "Choose a conversation." })],
+    refreshView() {},
+  };
 }
 
 export function createView(selection, state) {
   const list = createElement("div", { "data-empty": "No call sign matches." });
   const undeliveredLink = createElement("div");
   const renderContacts = () =>
-    renderTruncatedList(list, listContacts(state, search.value), (contact) => createContactRow(contact, selection));
+    renderTruncatedList(list, listContacts(state, search.value), (contact) =>
+      createContactRow(contact, selection),
+    );
   const createUndeliveredRow = (pendingCount) =>
     createElement(
       "a.row",
       { href: "#messages/undelivered", "aria-current": selection === "undelivered" },
-      createLine(createElement("p", {}, "Not delivered"), pendingCount && createChip("warning", `${pendingCount} pending`), "›"),
+      createLine(
+        createElement("p", {}, "Not delivered"),
+        pendingCount && createChip("warning", `${pendingCount} pending`),
+        "›",
+      ),
     );
   const search = createSearchInput("Find a call sign or address", renderContacts);
   const renderSidebar = () => {

@@ -1,6 +1,6 @@
 // The SOS view: the send button, and the sent and received alerts.
 
-import { createAlertActions, createAlertPosition } from "./alerts.js";
+import { createAlertActions, createAlertPosition, isAlertCurrent } from "./alerts.js";
 import { createSender, getJson, postJson, requestRefresh } from "./api.js";
 import { formatCoordinates } from "./coordinates.js";
 import { createDeliveryRow } from "./delivery.js";
@@ -16,10 +16,14 @@ const STATE_CHIPS = {
 };
 
 function createAlertCard(alert) {
-  const cancelAlert = () => confirm("Tell the recipients that you no longer need help?") && postJson(`/sos/${alert.notice_id}/cancel`);
+  const cancelAlert = () =>
+    confirm("Tell the recipients that you no longer need help?") &&
+    postJson(`/sos/${alert.notice_id}/cancel`);
   const history = [
     `Sent ${formatTime(alert.created_at_s)}`,
-    ...alert.acknowledgements.map((record) => `acknowledged by ${formatName(record)} ${formatTime(record.acknowledged_at_s)}`),
+    ...alert.acknowledgements.map(
+      (record) => `acknowledged by ${formatName(record)} ${formatTime(record.acknowledged_at_s)}`,
+    ),
     alert.cancelled_at_s && `cancelled ${formatTime(alert.cancelled_at_s)}`,
   ];
   return createElement(
@@ -48,7 +52,12 @@ export function createView(selection, state) {
 
   /** Return the browser's location if it is fresh and the node's is not. An SOS never waits for a fix. */
   function getBrowserLocation() {
-    if (isNodePositionFresh() || !browserFix || Date.now() - browserFix.timestamp > FRESH_FIX_AGE_MAX_S * 1000) return null;
+    if (
+      isNodePositionFresh() ||
+      !browserFix ||
+      Date.now() - browserFix.timestamp > FRESH_FIX_AGE_MAX_S * 1000
+    )
+      return null;
     const { latitude, longitude, altitude, accuracy } = browserFix.coords;
     return { lat: latitude, lon: longitude, altitude_m: altitude ?? 0, accuracy_m: accuracy };
   }
@@ -78,19 +87,26 @@ export function createView(selection, state) {
   const text = createElement("input", { placeholder: label, "aria-label": label });
   const position = createElement("small", { id: "sos-position" });
   const list = createElement("div.stack");
+  const sendButton = createButton("button.sos-button", "Send SOS", submitAlert);
   const composer = createElement(
     "div.card.stack",
     {},
-    createButton("button.sos-button", "Send SOS", submitAlert),
+    sendButton,
     text,
     createElement("div", {}, createElement("p", {}, "One tap alerts every coordinator."), position),
   );
   return {
     elements: [createElement("section.scroll", {}, createElement("div.page.stack", {}, composer, list))],
     async refreshView() {
+      const isRepeat = state.alerts.some((alert) => alert.is_own && isAlertCurrent(alert));
+      sendButton.textContent = isRepeat ? "Send another SOS" : "Send SOS";
+      sendButton.classList.toggle("repeat", isRepeat);
       renderList(list, state.alerts, createAlertCard);
-      nodePosition = (await getJson("/positions")).positions.find(({ address }) => address === state.status.address);
-      if (list.isConnected && state.status.role === "handheld" && !isNodePositionFresh()) watchBrowserPosition();
+      nodePosition = (await getJson("/positions")).positions.find(
+        ({ address }) => address === state.status.address,
+      );
+      if (list.isConnected && state.status.role === "handheld" && !isNodePositionFresh())
+        watchBrowserPosition();
       position.replaceChildren(...describePosition());
     },
     closeView: () => watchId && navigator.geolocation.clearWatch(watchId),

@@ -1,6 +1,13 @@
 // The Teams view: when this node last heard from each team, overdue teams first.
 
-import { createAge, createChip, createElement, createLine, createSearchInput, renderTruncatedList } from "./dom.js";
+import {
+  createAge,
+  createChip,
+  createElement,
+  createLine,
+  createSearchInput,
+  renderTruncatedList,
+} from "./dom.js";
 import { compareNames, matchesQuery } from "./format.js";
 
 const STATES = {
@@ -37,23 +44,41 @@ export function createView(selection, state) {
       "summary",
       {},
       createLine(createElement("h2", {}, team.name), createChip(tone, label)),
-      createElement("small", {}, ...lastContact, ` · ${team.member_count} member${team.member_count === 1 ? "" : "s"} ›`),
+      createElement(
+        "small",
+        {},
+        ...lastContact,
+        ` · ${team.member_count} member${team.member_count === 1 ? "" : "s"} ›`,
+      ),
     );
     const toggle = () => expandedNames.set(team.name, card.open);
-    const card = createElement("details.card", { toggle }, summary, ...listMembers(team).map(createMemberRow));
+    const card = createElement(
+      "details.card",
+      { toggle },
+      summary,
+      ...listMembers(team).map(createMemberRow),
+    );
     card.open = expandedNames.get(team.name);
     return card;
   }
 
   function refreshView() {
     const teams = state.teams
-      .filter((team) => matchesQuery(search.value, team.name, ...listMembers(team).map((member) => member.call_sign)))
-      .sort((left, right) => STATES[left.state].rank - STATES[right.state].rank || compareNames(left.name, right.name));
+      .filter((team) =>
+        matchesQuery(search.value, team.name, ...listMembers(team).map((member) => member.call_sign)),
+      )
+      .sort(
+        (left, right) =>
+          STATES[left.state].rank - STATES[right.state].rank || compareNames(left.name, right.name),
+      );
     renderTruncatedList(list, teams, createTeamCard);
   }
 
   const list = createElement("div.cards", { "data-empty": "No teams." });
   const search = createSearchInput("Find a team or call sign", refreshView);
   const toolbar = createElement("div.toolbar", {}, search);
-  return { elements: [createElement("section.pane", {}, toolbar, createElement("div.scroll", {}, list))], refreshView };
+  return {
+    elements: [createElement("section.pane", {}, toolbar, createElement("div.scroll", {}, list))],
+    refreshView,
+  };
 }

@@ -1,0 +1,106 @@
+"""A cluster of node processes on the modelled radio, and Chromium pages signed in to its consoles."""
+
+import asyncio
+import queue
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from unittest.mock import patch
+
+import pytest
+from playwright.sync_api import expect
+from support.browser import LAPTOP, launch_chromium
+from support.processes import TIMEOUT_S, wait_until
+
+from ridgemesh.crypto.roster import create_member
+from ridgemesh.testbed.cluster.run import open_cluster
+from ridgemesh.testbed.generator import DEFAULT_SETTINGS
+from ridgemesh.testbed.scenario import FORMAT_VERSION, parse_scenario
+
+TEAMS = {"Ridge 1": "Ridge", "Ridge 2": "Ridge", "Gully 1": "Gully", "Dog 1": "Dog unit"}
+UNREACHABLE_CALL_SIGN = "Ridge 2"
+ROLES = dict.fromkeys(TEAMS, "handheld") | {
+    "North": "gateway",
+    "Base": "coordinator",
+    "Air Desk": "coordinator",
+}
+
+expect.set_options(timeout=2000 * TIMEOUT_S)
+
+
+def create_team_member(*arguments, call_sign):
+    return create_member(*arguments, call_sign, TEAMS.get(call_sign, ""))
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    scenario = parse_scenario(
+        DEFAULT_SETTINGS
+        | {
+            "format": FORMAT_VERSION,
+            "seed": 1,
+            "warmup_s": 0,
+            "duration_s": 10**6,
+            "drain_s": 0,
+            "events": [],
+        }
+        | {"nodes": [{"name": name, "role": role} for name, role in ROLES.items()]}
+        | {"links": [(name, "North", 25, 0) for name in TEAMS if name != UNREACHABLE_CALL_SIGN]}
+    )
+    started_clusters, stop_requested = queue.Queue(), threading.Event()
+
+    async def run_cluster():
+        async with open_cluster(scenario) as cluster:
+            started_clusters.put(cluster)
+            await asyncio.to_thread(stop_requested.wait)
+
+    with ThreadPoolExecutor(1) as executor, ExitStack() as cleanup:
+        with patch(
+            "ridgemesh.testbed.district.create_member", create_team_member
+        ):  # Scenarios have no teams.
+            cleanup.callback(executor.submit(asyncio.run, run_cluster()).result)
+            cleanup.callback(stop_requested.set)
+            cluster = started_clusters.get(timeout=TIMEOUT_S)
+        for client in cluster.clients.values():
+            wait_until(client.is_running)
+        yield cluster
+
+
+@pytest.fixture(scope="session")
+def browser():
+    with launch_chromium() as browser:
+        yield browser
+
+
+@pytest.fixture
+def open_console(browser):
+    """Yield a function that opens a client's console. A script error or policy violation fails the test."""
+    errors = []
+    with ExitStack() as pages:
+
+        def open_page(client, device=LAPTOP, **options):
+            page = pages.enter_context(browser.new_page(**device, **options))
+            page.set_default_timeout(2000 * TIMEOUT_S)
+            page.on("pageerror", lambda error: errors.append(error.stack))
+            page.on(
+                "console", lambda entry: "Content Security Policy" in entry.text and errors.append(entry.text)
+            )
+            page.goto(client.list_console_urls()[-1])
+            return page
+
+        yield open_page
+    assert errors == []
+
+
+@pytest.fixture
+def save_screenshot(tmp_path_factory):
+    """Return a function that checks a page for horizontal overflow and saves it in pytest's --basetemp."""
+
+    def save_page(page, name):
+        containers = page.locator("html, main, #banners, .scroll")
+        assert containers.evaluate_all("elements => elements.every(e => e.scrollWidth <= e.clientWidth)")
+        page.screenshot(
+            path=tmp_path_factory.getbasetemp() / f"{name}.png", animations="disabled", caret="initial"
+        )
+
+    return save_page

@@ -1,0 +1,26 @@
+"""Starts the Chromium on PATH, with no traffic beyond loopback."""
+
+import shutil
+from contextlib import contextmanager
+
+from playwright.sync_api import sync_playwright
+
+PHONE = {"viewport": {"width": 390, "height": 760}, "is_mobile": True, "has_touch": True}
+LAPTOP = {"viewport": {"width": 1280, "height": 760}}
+
+
+@contextmanager
+def launch_chromium():
+    executable_path = shutil.which("chromium")
+    assert executable_path, "chromium is not on PATH; on Debian, run: apt-get install chromium"
+    arguments = [
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-proxy-server",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    ]
+    with (
+        sync_playwright() as playwright,
+        playwright.chromium.launch(executable_path=executable_path, args=arguments) as browser,
+    ):
+        yield browser
