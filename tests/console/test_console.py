@@ -1,4 +1,4 @@
-"""Sign-in, map tiles and coordinate formats, against one node process."""
+"""Sign-in, paging, map tiles and coordinate formats, against one node process."""
 
 import sqlite3
 from contextlib import ExitStack, closing
@@ -56,6 +56,21 @@ def test_sign_in_requires_the_token_and_a_stopped_node_is_reported(start_coordin
     expect(page.locator("#call-sign")).to_have_text("Base")
     process.kill()
     expect(page.locator("#connection-error")).to_contain_text("not up to date")
+
+
+def test_long_lists_and_conversations_load_further_pages(start_coordinator, open_console):
+    _, client = start_coordinator()
+    for index in range(101):
+        client.send_message({"to": f"{index:032x}", "text": "Hello"})
+        client.send_message({"to": "Air Desk", "text": f"Report {index}"})
+    page = open_console(client)
+    page.get_by_role("button", name="Show more (1 hidden)").click()
+    expect(page.get_by_role("link", name="Team 1")).to_be_visible()
+    page.get_by_role("link", name="Air Desk").click()
+    for message_count in 50, 100:
+        expect(page.locator(".message")).to_have_count(message_count)
+        page.get_by_role("button", name="Show older messages").click()
+    expect(page.locator(".message .text")).to_have_text([f"Report {index}" for index in range(100, -1, -1)])
 
 
 def test_map_shows_the_tile_file_and_reports_a_missing_one(

@@ -70,6 +70,7 @@ def _print_usage_hint(cluster: "Cluster") -> None:
         f"  cd {shlex.quote(str(cluster.directory))}\n"
         f"  {program} send --node alpha --wait base 'Radio check'\n"
         f"  {program} inbox --node base\n"
+        f"  {program} console --node base\n"
         f"  {program} status --node north"
     )
 

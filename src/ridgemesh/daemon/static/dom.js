@@ -1,5 +1,6 @@
 // Element construction. Strings always become text nodes, so no message is ever parsed as HTML.
 
+import { requestRefresh } from "./api.js";
 import { formatAge } from "./format.js";
 
 /** `selector` is "tag.class.class". Function attributes are event listeners; empty children are skipped. */
@@ -34,15 +35,19 @@ export function renderList(container, items, createRow) {
   renderedRows.set(container, rows);
 }
 
-const ROW_COUNT_MAX = 100;
+const ROW_COUNT_STEP = 100;
 
-/** Render at most ROW_COUNT_MAX of `items`, followed by the count of the omitted ones. */
+/** Render the first rows of `items`, followed by a button that shows more of them. */
 export function renderTruncatedList(container, items, createRow) {
-  const omittedCount = items.length - ROW_COUNT_MAX;
-  const shownItems = omittedCount > 0 ? [...items.slice(0, ROW_COUNT_MAX), { omittedCount }] : items;
-  renderList(container, shownItems, (item) =>
+  const rowCount = Number((container.dataset.rowCount ??= ROW_COUNT_STEP));
+  const omittedCount = items.length - rowCount;
+  const extendList = () => {
+    container.dataset.rowCount = Number(container.dataset.rowCount) + ROW_COUNT_STEP;
+    requestRefresh();
+  };
+  renderList(container, omittedCount > 0 ? [...items.slice(0, rowCount), { omittedCount }] : items, (item) =>
     item.omittedCount
-      ? createElement("small.row", {}, `${omittedCount} more. Search to find them.`)
+      ? createButton("button.more", `Show more (${omittedCount} hidden)`, extendList)
       : createRow(item),
   );
 }

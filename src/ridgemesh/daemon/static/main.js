@@ -83,10 +83,10 @@ async function refreshState() {
   setNodeTime(status.daemon.utc_s);
 }
 
-function describeLink({ daemon, messages: { has_uplink_route: hasUplinkRoute } }) {
-  if (daemon.is_modem_connected === false) return ["danger", "No radio"];
-  if (hasUplinkRoute) return ["success", "Connected"];
-  return ["danger", "modem" in daemon ? "No gateway" : "No hub"];
+function describeLink({ daemon, radio }) {
+  if (!radio) return daemon.is_hub_connected ? ["success", "Connected"] : ["danger", "No hub"];
+  if (!daemon.is_modem_connected) return ["danger", "No radio"];
+  return radio.has_uplink ? ["success", "Connected"] : ["danger", "No gateway"];
 }
 
 function renderHeader() {
