@@ -21,7 +21,7 @@ ROUND_COUNT = 7
 
 def create_variants(random, entry_count):
     arena = Arena(65_536)
-    table = HashTable(arena, "remote", 2000, 2)
+    table = HashTable(arena, "remote", 2000, 3)
     for _ in range(entry_count):
         table.set_value(random.randbytes(16), 7)
     boundary_filter = BoundaryFilter(arena, (table,) * 4, bytes(16), lambda *_: Verdict.ADMITTED)
