@@ -23,3 +23,29 @@ radio frames, because each reaches about 40 neighbors. In the 87 s run, `radio` 
 
 Announces are signed once per process, and one byte string per 0.2 s goes to all gateways. Direct dispatch
 gained less than the noise and was dropped. Garbage collection takes under 1% and is left alone.
+
+## Second pass
+
+Capacity searches needed runs several times faster. That was missed: the gain is 1.2 times.
+
+The same code varied by 30% between cores, and one comparison showed a gain as a loss. So all variants ran at once,
+pinned to one core, three times. The run is the first 600 s of the default district at 1 announce/s. All variants
+transmitted the same 3,284 frames, by hash.
+
+| Variant | CPU seconds | Gain over the row above |
+| --- | --- | --- |
+| Before (6418ffa) | 13.3, 14.8, 15.8 | |
+| Receivers share parsing, frame tags and signature checks; fewer garbage collections | 11.5, 12.9, 13.5 | 13-15% |
+| No queue or `Counter` per reception, shared `Struct`s, masked table scans | 10.9, 12.2, 12.8 | 5-6% |
+| The same code on Debian's Python 3.11.2 | 9.7, 10.9, 11.3 | 11% |
+| The same code on conda-forge's Python 3.13 | 8.2, 9.3, 10.1 | 11-16% |
+
+The changes within a row were not timed apart. Collections at the default threshold took 2.6% of one such run.
+
+The wrong guess was that parsing and HMAC dominate a reception. With both cached, a handheld still spends 28 µs on
+a frame, a third of a run without backbone load, and the samples fall on the first access to each node's objects. That suggests
+CPU cache misses; the machine had no performance counters to confirm it. Huge pages gained nothing: 14.4 s with
+`MADV_COLLAPSE` and 15.2 s with glibc's tunable, against 13.1 s, in single unpinned runs.
+
+An early return for frames addressed to others was not built, because each frame also updates channel access and
+the peer table, so behavior would change. In the full scenario, the filter is now 21% and radio reception 24%.

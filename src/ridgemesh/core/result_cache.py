@@ -2,7 +2,7 @@
 
 Every receiver of a frame parses and verifies the same bytes. The caches are keyed by all arguments, so they
 change no result. They are off in a real node, which would gain nothing and hold memory outside its state
-budget. journal/simulation-speed.md has the gain.
+budget. journal/simulator-speed.md has the gain.
 """
 
 from collections.abc import Callable, Iterator
