@@ -12,15 +12,16 @@ from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store import open_database
 from ridgemesh.radio.packet import Packet, PacketKind
 
-LONGEST_TEXT = "".join(chr(0x4E00 + index) for index in range(1365)) + "."
+# Two-byte characters from alternating Unicode blocks do not compress.
+LONGEST_TEXT = "".join(chr(0x700 + index % 2 * 128 + index % 127) for index in range(2048))
 LOCATION = Location(46.85231, -121.76032, 2950, 8)
 
 
-def test_location_takes_23_bytes_and_ends_with_the_recipients_signature(network, sender, recipient):
+def test_location_takes_21_bytes_and_ends_with_the_recipients_signature(network, sender, recipient):
     message = sender.send_message(recipient, LOCATION)
     network.advance_time(600)
 
-    assert [len(packet.payload) for _, packet in network.transmissions] == [23, 65]
+    assert [len(packet.payload) for _, packet in network.transmissions] == [21, 65]
     (shown,), (delivered,) = recipient.store.list_inbox(), sender.store.list_outbox()
     assert (shown.message_id, shown.content, shown.created_at_s) == (
         message.message_id,
@@ -32,11 +33,12 @@ def test_location_takes_23_bytes_and_ends_with_the_recipients_signature(network,
     assert verify_signature(delivered.public_key, delivered.signature, delivered.signed_bytes)
 
 
-def test_equal_texts_in_one_second_are_separate_messages(network, sender, recipient):
+@pytest.mark.parametrize("content", ["ok", LOCATION])
+def test_equal_contents_in_one_second_are_separate_messages(network, sender, recipient, content):
     for _ in range(200):
-        sender.send_message(recipient, "ok")
+        sender.send_message(recipient, content)
     network.advance_time(600)
-    assert recipient.list_event_contents("shown") == ["ok"] * 200
+    assert recipient.list_event_contents("shown") == [content] * 200
 
 
 def test_proof_by_another_key_or_for_another_message_is_ignored(network, sender, recipient):
@@ -158,7 +160,7 @@ def test_each_message_is_shown_once_under_loss_duplication_reordering_and_restar
     submitted = {}
     for _ in range(40):
         sender, recipient = random.sample(network.endpoints, 2)
-        content = random.choice(["ok", LOCATION, LONGEST_TEXT[: random.choice([30, 35, 36, 300])]])
+        content = random.choice(["ok", LOCATION, LONGEST_TEXT[: random.choice([45, 53, 54, 450])]])
         message = sender.send_message(recipient, content, expiry_s=10_000, is_emergency=random.random() < 0.2)
         submitted[message.message_id] = content
         network.advance_time(random.uniform(0, 30))

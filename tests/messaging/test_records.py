@@ -31,8 +31,29 @@ def test_location_is_exact_to_its_stated_resolution(lat, lon, altitude_m, accura
 
 
 @seeded
+@given(st.integers(1_767_225_600, 2_903_299_199), st.integers(0, 85), st.booleans(), st.integers(0, 1))
+@example(2_903_299_199, 85, False, 0)
+def test_usual_location_record_has_13_bytes(created_at_s, accuracy_m, is_emergency, variant):
+    for location in Location(90, 180, 9499, accuracy_m), Location(-90, -180, -500, accuracy_m):
+        record = MessageRecord(created_at_s, 0, is_emergency, location, variant)
+        assert parse_record(encode_record(record)) == record
+        assert len(encode_record(record)) == 13
+
+
+@pytest.mark.parametrize(
+    ("created_at_s", "sequence", "accuracy_m"),
+    [(1_767_225_599, 0, 5), (2_903_299_200, 0, 5), (1_800_000_000, 1, 5), (1_800_000_000, 0, 86)],
+)
+def test_other_location_records_use_the_general_form(created_at_s, sequence, accuracy_m):
+    record = MessageRecord(created_at_s, sequence, False, Location(46.8, -121.9, 1500, accuracy_m))
+    assert parse_record(encode_record(record)) == record
+    assert len(encode_record(record)) == 15
+
+
+@seeded
 @given(st.integers(0, 255), st.binary(max_size=120))
 @example(0, bytes(5) + b"\xff" * 9)
+@example(0x07, b"\xff" * 12)
 @example(0x40, bytes(5) + b"\xff\xf0a")
 def test_arbitrary_plaintext_is_rejected_or_round_trips(first_byte, remainder):
     try:

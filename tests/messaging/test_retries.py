@@ -73,7 +73,7 @@ def test_proof_waits_for_queue_room(network, sender, recipient):
 
 def test_lost_proof_of_a_long_message_costs_a_query(network, sender, recipient):
     network.drop_packets(lambda packet: len(network.transmissions) == 2)
-    sender.send_message(recipient, "山" * 30)
+    sender.send_message(recipient, "\u0710\u0790" * 22 + "\u0710")  # 90 incompressible bytes.
     network.advance_time(60)
     assert [len(packet.payload) for _, packet in network.transmissions] == [104, 65, 15, 65]
 

@@ -8,7 +8,7 @@ from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
 from ridgemesh.crypto.proof import compute_message_id, create_proof, get_signed_bytes, parse_proof
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.messaging.fragments import AttemptPlanner, ReassemblyTable
-from ridgemesh.messaging.model import Content, OutboxMessage, PendingReason
+from ridgemesh.messaging.model import Content, Location, OutboxMessage, PendingReason
 from ridgemesh.messaging.network import MessagingContext
 from ridgemesh.messaging.outbox import Outbox
 from ridgemesh.messaging.records import (
@@ -74,11 +74,15 @@ class MemberExchange:
     def encode_message(
         self, recipient: bytes, content: Content, is_emergency: bool, fix_time_s: float | None
     ) -> EncodedMessage:
-        """Encode a new message. The sequence is random, so that no stored counter can be rolled back."""
+        """Encode a new message. The sequence is random, so that no stored counter can be rolled back.
+
+        That of a location starts at 0, which is not transmitted: if a restored sender repeats a position
+        with the same time, it is the report that the recipient already has.
+        """
         context = self._context
         utc_s = context.get_utc_s()
         created_at_s = min(max(round(fix_time_s or utc_s), 0), CREATED_AT_S_MAX)
-        first_sequence = context.random.randrange(SEQUENCE_COUNT)
+        first_sequence = 0 if isinstance(content, Location) else context.random.randrange(SEQUENCE_COUNT)
         for sequence in range(first_sequence, first_sequence + SEQUENCE_COUNT):
             record = MessageRecord(created_at_s, sequence % SEQUENCE_COUNT, is_emergency, content)
             message_id = compute_message_id(

@@ -4,6 +4,7 @@ The top three bits of a record's first byte give its type. docs/messaging.md has
 """
 
 import struct
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -40,6 +41,16 @@ _COMPACT_LOCATION_RANGES = (
     range(-18_000_000, 18_000_001),
     range(-500, 9_500),
     range(728),
+)
+# The usual location record is 5 flag bits and one number, whose last digits are an accuracy of up to 85 m,
+# a creation time from 2026 to 2061, and sequence 0. Its size tells it from the general form.
+_SHORT_LOCATION_RECORD_BYTES = 13
+_SHORT_LOCATION_BITS = 8 * _SHORT_LOCATION_RECORD_BYTES - 5
+_SHORT_LOCATION_RANGES = (
+    *_COMPACT_LOCATION_RANGES[:3],
+    range(86),
+    range(1_767_225_600, 2_903_299_200),
+    range(1),
 )
 
 
@@ -111,6 +122,8 @@ def encode_record(record: Record) -> bytes:
             return _encode_message_header(_RecordType.COMPRESSED_TEXT, record) + compressed
         case MessageRecord(content=Notice() as notice) if compressed := compress_text(notice.text):
             return _encode_message_header(_RecordType.NOTICE, record) + _encode_notice(notice, compressed)
+        case MessageRecord(content=Location() as fix) if encoded := _encode_short_location(record, fix):
+            return encoded
         case MessageRecord():
             return set_variant(encode_canonical_message(record), record.variant)
         case FragmentRecord():
@@ -147,6 +160,8 @@ def _encode_message_header(record_type: _RecordType, message: MessageRecord) -> 
 
 
 def _parse_message(record_type: _RecordType, plaintext: bytes) -> MessageRecord:
+    if record_type is _RecordType.LOCATION and len(plaintext) == _SHORT_LOCATION_RECORD_BYTES:
+        return _parse_short_location(plaintext)
     flags, created_at_s = _MESSAGE_HEADER.unpack_from(plaintext)
     body = plaintext[_MESSAGE_HEADER.size :]
     content: Content
@@ -209,31 +224,58 @@ def _parse_control_record(record_type: _RecordType, plaintext: bytes) -> Record:
     return FragmentRecord(id_prefix, round_number, bool(flags >> 4 & 1), index, count, data)
 
 
+def _encode_short_location(message: MessageRecord, location: Location) -> bytes | None:
+    values = *_quantize_location(location), message.created_at_s, message.sequence
+    number = _pack_digits(values, _SHORT_LOCATION_RANGES)
+    if number is None:
+        return None
+    flags = _RecordType.LOCATION << 2 | message.is_emergency << 1 | message.variant
+    return (flags << _SHORT_LOCATION_BITS | number).to_bytes(_SHORT_LOCATION_RECORD_BYTES)
+
+
+def _parse_short_location(plaintext: bytes) -> MessageRecord:
+    flags, number = divmod(int.from_bytes(plaintext), 1 << _SHORT_LOCATION_BITS)
+    *values, created_at_s, sequence = _unpack_digits(number, _SHORT_LOCATION_RANGES)
+    return MessageRecord(created_at_s, sequence, bool(flags & 2), _create_location(values), flags & 1)
+
+
 def _encode_location(location: Location) -> bytes:
-    values = (
-        round(location.lat * _UNITS_PER_DEGREE),
-        round(location.lon * _UNITS_PER_DEGREE),
-        round(location.altitude_m),
-        round(location.accuracy_m),
-    )
-    number = 0
-    for value, value_range in zip(values, _COMPACT_LOCATION_RANGES, strict=True):
-        if value not in value_range:
-            return _WIDE_LOCATION.pack(*values)
-        number = number * len(value_range) + value_range.index(value)
-    return number.to_bytes(_COMPACT_LOCATION_BYTES)
+    values = _quantize_location(location)
+    number = _pack_digits(values, _COMPACT_LOCATION_RANGES)
+    return _WIDE_LOCATION.pack(*values) if number is None else number.to_bytes(_COMPACT_LOCATION_BYTES)
 
 
 def _parse_location(body: bytes) -> Location:
-    values: list[int] = []
     if len(body) == _COMPACT_LOCATION_BYTES:
-        number = int.from_bytes(body)
-        for value_range in reversed(_COMPACT_LOCATION_RANGES):
-            number, digit = divmod(number, len(value_range))
-            values.insert(0, value_range[digit])
-        if number:
-            raise ValueError("latitude exceeds 90 degrees")
-    else:
-        values += _WIDE_LOCATION.unpack(body)
+        return _create_location(_unpack_digits(int.from_bytes(body), _COMPACT_LOCATION_RANGES))
+    return _create_location(_WIDE_LOCATION.unpack(body))
+
+
+def _quantize_location(location: Location) -> tuple[int, ...]:
+    lat, lon = location.lat * _UNITS_PER_DEGREE, location.lon * _UNITS_PER_DEGREE
+    return round(lat), round(lon), round(location.altitude_m), round(location.accuracy_m)
+
+
+def _create_location(values: Sequence[int]) -> Location:
     lat, lon, altitude_m, accuracy_m = values
     return Location(lat / _UNITS_PER_DEGREE, lon / _UNITS_PER_DEGREE, altitude_m, accuracy_m)
+
+
+def _pack_digits(values: Sequence[int], ranges: Sequence[range]) -> int | None:
+    """Return `values` as one mixed-radix number, or None if one is outside its range."""
+    number = 0
+    for value, value_range in zip(values, ranges, strict=True):
+        if value not in value_range:
+            return None
+        number = number * len(value_range) + value_range.index(value)
+    return number
+
+
+def _unpack_digits(number: int, ranges: Sequence[range]) -> list[int]:
+    values: list[int] = []
+    for value_range in reversed(ranges):
+        number, digit = divmod(number, len(value_range))
+        values.insert(0, value_range[digit])
+    if number:
+        raise ValueError("latitude exceeds 90 degrees")
+    return values
