@@ -14,12 +14,19 @@ def test_search_converges_below_the_limit(limit, expected):
     assert expected / 1.04 <= result["capacity"] <= expected
 
 
-def test_command_reports_passing_load_and_stops_overload_early():
+def test_command_reports_passing_load_and_stops_overload_early(tmp_path):
     district = "--relays 1 --gateways 1 --handhelds 6 --coordinators 1 --outsiders 0"
     search = "--seeds 1,2 --start-load 6000 --resolution 0.6 --warmup 100 --duration 150 --drain 150"
-    output = json.loads(CliRunner().invoke(main, f"capacity --json {district} {search}").stdout)
+    output = json.loads(
+        CliRunner().invoke(main, f"capacity --json {district} {search} --report {tmp_path}/page.html").stdout
+    )
     assert output["worst"] == min(result["capacity"] for result in output["seeds"]) > 0
+    page = (tmp_path / "page.html").read_text()
     for result in output["seeds"]:
+        for trial in result["trials"]:
+            assert (
+                f"seed {result['seed']}: {trial['report']['proven_per_hour']:,} at {trial['load']:,}" in page
+            )
         first, *_, last = result["trials"]
         assert first["is_stopped_early"] and not first["is_passed"]
         assert last["load"] == result["capacity"] and last["report"]["on_time_share"] >= 0.99

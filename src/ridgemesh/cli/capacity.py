@@ -6,15 +6,17 @@ import statistics
 import sys
 from functools import partial
 from multiprocessing import Pool
-from typing import Any
+from typing import Any, TextIO
 
 import click
 
 from ridgemesh.cli.scenario import add_generator_options
-from ridgemesh.cli.sim import format_times
+from ridgemesh.cli.sim import page_option
 from ridgemesh.core.errors import InputError
 from ridgemesh.testbed.capacity import Trial, find_capacity, run_trial
 from ridgemesh.testbed.generator import GeneratorOptions
+from ridgemesh.testbed.pages.capacity_page import render_capacity_page
+from ridgemesh.testbed.report import format_times
 
 
 def _parse_seeds(text: str) -> list[int]:
@@ -48,9 +50,16 @@ def _run_and_log_trial(options: GeneratorOptions) -> Trial:
     "--jobs", "job_count", type=click.IntRange(min=1), help="Processes. Default: one per seed or core."
 )
 @click.option("--json", "as_json", is_flag=True, help="Print the result, with every trial's report, as JSON.")
+@page_option
 @add_generator_options("seed", "load")
 def command(
-    seeds: str, start_load: int, resolution: float, job_count: int | None, as_json: bool, **options: Any
+    seeds: str,
+    start_load: int,
+    resolution: float,
+    job_count: int | None,
+    as_json: bool,
+    page_file: TextIO | None,
+    **options: Any,
 ) -> None:
     """Find the highest load with 99% on time, by simulation.
 
@@ -61,11 +70,21 @@ def command(
         results = pool.map(partial(find_capacity, resolution=resolution, run=_run_and_log_trial), searches, 1)
     capacities = [result["capacity"] for result in results]
     median, worst = statistics.median(capacities), min(capacities)
+    summary = f"capacity: median {median:g}, worst {worst} messages/h"
+    if page_file:
+        changes = [
+            f"{name}={value}" for name, value in options.items() if value != getattr(GeneratorOptions(), name)
+        ]
+        page_file.write(
+            render_capacity_page(
+                f"Simulated {summary}. District: {', '.join(changes) or 'default'}.", results
+            )
+        )
     if as_json:
         click.echo(json.dumps({"median": median, "worst": worst, "seeds": results}, indent=2))
     else:
         for result in results:
             click.echo(f"seed {result['seed']}: {result['capacity']} messages/h")
-        click.echo(f"capacity: median {median:g}, worst {worst} messages/h")
+        click.echo(summary)
     if any(trial["report"]["violations"] for result in results for trial in result["trials"]):
         sys.exit(1)

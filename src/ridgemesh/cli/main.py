@@ -31,6 +31,7 @@ SUBCOMMAND_NAMES = (
     "sim",
     "cluster",
     "capacity",
+    "roofline",
 )
 
 

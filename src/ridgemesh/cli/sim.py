@@ -9,12 +9,24 @@ from typing import Any, TextIO
 
 import click
 
+from ridgemesh.testbed.pages.run_page import render_run_page
+from ridgemesh.testbed.report import format_times
 from ridgemesh.testbed.scenario import load_scenario
+
+scenario_argument = click.argument(
+    "scenario_path", metavar="SCENARIO", type=click.Path(dir_okay=False, path_type=Path)
+)
+page_option = click.option(
+    "--report",
+    "page_file",
+    type=click.File("w", "utf-8", lazy=False),
+    help="Write a self-contained HTML page.",
+)
 
 _PRINTED_VIOLATION_COUNT_MAX = 20
 _PRINTED_RADIO_COUNT = 3
 _PARAMETERS = (
-    click.argument("scenario_path", metavar="SCENARIO", type=click.Path(dir_okay=False, path_type=Path)),
+    scenario_argument,
     click.option("--json", "as_json", is_flag=True, help="Print the report as JSON."),
     click.option("--trace", "trace_file", type=click.File("w", lazy=False), help="Write a JSON Lines trace."),
     click.option("--plain-tnc", "is_plain_tnc", is_flag=True, help="Modems send no READY or signal reports."),
@@ -26,16 +38,6 @@ def report_options(callback: Callable[..., None]) -> Callable[..., None]:
     for add_parameter in reversed(_PARAMETERS):
         callback = add_parameter(callback)
     return callback
-
-
-def format_times(summary: dict[str, Any]) -> str:
-    if summary["on_time_share"] is None:
-        return "no messages"
-    percentiles = ", ".join(
-        f"{name} {'infinite' if time_s is None else f'{time_s:.1f} s'}"
-        for name, time_s in summary["time_to_proof_s"].items()
-    )
-    return f"{summary['on_time_share']:.2%} on time; time to proof {percentiles}"
 
 
 def _format_counts(counts: dict[str, float]) -> str:
@@ -74,6 +76,7 @@ def print_report(report: dict[str, Any], as_json: bool) -> None:
 
 @click.command("sim")
 @report_options
+@page_option
 @click.option(
     "--duty-cycle",
     type=click.FloatRange(0.1, 100),
@@ -84,6 +87,7 @@ def command(
     as_json: bool,
     trace_file: TextIO | None,
     is_plain_tnc: bool,
+    page_file: TextIO | None,
     duty_cycle: float | None,
 ) -> None:
     """Replay SCENARIO (.json or .json.gz) in virtual time.
@@ -95,4 +99,7 @@ def command(
     scenario = load_scenario(scenario_path)
     if duty_cycle is not None:
         scenario = replace(scenario, radio=replace(scenario.radio, duty_cycle_percent=duty_cycle))
-    print_report(Simulator(scenario, trace_file, is_plain_tnc).run_scenario(), as_json)
+    report = Simulator(scenario, trace_file, is_plain_tnc).run_scenario()
+    if page_file:
+        page_file.write(render_run_page(scenario, report))
+    print_report(report, as_json)

@@ -6,11 +6,15 @@ from dataclasses import replace
 from typing import Any, NamedTuple
 
 from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.report import ON_TIME_LIMIT_S, compute_time_to_proof_s
+from ridgemesh.testbed.report import (
+    ON_TIME_LIMIT_S,
+    ON_TIME_SHARE_MIN,
+    compute_time_to_proof_s,
+    summarize_times,
+)
 from ridgemesh.testbed.scenario import SendEvent, parse_scenario
 from ridgemesh.testbed.simulator import Simulator
 
-ON_TIME_SHARE_MIN = 0.99
 LOAD_MIN = 50
 LOAD_MAX = 100_000
 
@@ -25,6 +29,7 @@ class Trial(NamedTuple):
     is_passed: bool
     is_stopped_early: bool
     report: dict[str, Any]
+    decided: dict[str, Any] | None = None  # `summarize_times` of the messages old enough to be late.
 
 
 def run_trial(options: GeneratorOptions) -> Trial:
@@ -44,7 +49,14 @@ def run_trial(options: GeneratorOptions) -> Trial:
         can_pass = (send_count - late_count) / send_count >= ON_TIME_SHARE_MIN
     report = simulator.create_report()
     is_passed = can_pass and (report["on_time_share"] or 0) >= ON_TIME_SHARE_MIN and not report["violations"]
-    return Trial(options.load, is_passed, scheduler.now_s < scenario.end_s, report)
+    decided_records = [
+        record
+        for record in simulator.runner.recorder.messages.records.values()
+        if scenario.is_measured(record.event.at_s) and record.event.at_s + ON_TIME_LIMIT_S <= scheduler.now_s
+    ]
+    return Trial(
+        options.load, is_passed, scheduler.now_s < scenario.end_s, report, summarize_times(decided_records)
+    )
 
 
 def find_capacity(

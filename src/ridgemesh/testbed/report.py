@@ -14,6 +14,7 @@ from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.scenario import Scenario, SendEvent
 
 ON_TIME_LIMIT_S = 120
+ON_TIME_SHARE_MIN = 0.99
 DISTANT_HOP_COUNT = 3
 USABLE_LINK_LOSS_MAX = 0.5
 TIMELINE_INTERVAL_S = 60
@@ -24,14 +25,28 @@ def compute_time_to_proof_s(record: MessageRecord) -> float:
     return math.inf if record.delivered_at_s is None else record.delivered_at_s - record.event.at_s
 
 
-def find_distant_handhelds(scenario: Scenario) -> set[str]:
-    """Return the handhelds that start at least `DISTANT_HOP_COUNT` usable links from every gateway."""
+def count_gateway_hops(scenario: Scenario) -> dict[str, int]:
+    """Return each reachable radio's distance from the nearest gateway, in usable links at the start."""
     pairs = [(link.a, link.b) for link in scenario.links if link.loss <= USABLE_LINK_LOSS_MAX]
     pairs += [(b, a) for a, b in pairs]
-    reached = set(scenario.get_names(Role.GATEWAY))
-    for _ in range(DISTANT_HOP_COUNT - 1):
-        reached |= {b for a, b in pairs if a in reached and scenario.roles[a] in ROUTER_ROLES}
-    return set(scenario.get_names(Role.HANDHELD)) - reached
+    hop_counts: dict[str, int] = {}
+    frontier = dict.fromkeys(scenario.get_names(Role.GATEWAY), 0)
+    while frontier:
+        hop_counts |= frontier
+        frontier = {
+            b: frontier[a] + 1
+            for a, b in pairs
+            if a in frontier and b not in hop_counts and scenario.roles[a] in ROUTER_ROLES
+        }
+    return hop_counts
+
+
+def find_distant_handhelds(scenario: Scenario) -> set[str]:
+    """Return the handhelds that start at least `DISTANT_HOP_COUNT` usable links from every gateway."""
+    nearby = {
+        name for name, hop_count in count_gateway_hops(scenario).items() if hop_count < DISTANT_HOP_COUNT
+    }
+    return set(scenario.get_names(Role.HANDHELD)) - nearby
 
 
 def assign_neighborhoods(scenario: Scenario) -> dict[str, str]:
@@ -44,7 +59,7 @@ def assign_neighborhoods(scenario: Scenario) -> dict[str, str]:
     }
 
 
-def _summarize_times(records: Sequence[MessageRecord]) -> dict[str, Any]:
+def summarize_times(records: Sequence[MessageRecord]) -> dict[str, Any]:
     times_s = sorted(map(compute_time_to_proof_s, records))
 
     def get_percentile_s(percent: int) -> float | None:
@@ -57,6 +72,16 @@ def _summarize_times(records: Sequence[MessageRecord]) -> dict[str, Any]:
         else None,
         "time_to_proof_s": {f"p{percent}": get_percentile_s(percent) for percent in (50, 95, 99)},
     }
+
+
+def format_times(summary: dict[str, Any]) -> str:
+    if summary["on_time_share"] is None:
+        return "no messages"
+    percentiles = ", ".join(
+        f"{name} {'infinite' if time_s is None else f'{time_s:.1f} s'}"
+        for name, time_s in summary["time_to_proof_s"].items()
+    )
+    return f"{summary['on_time_share']:.2%} on time; time to proof {percentiles}"
 
 
 def _summarize_groups(scenario: Scenario, records: Sequence[MessageRecord]) -> dict[str, Any]:
@@ -78,7 +103,7 @@ def _summarize_group(records: Sequence[MessageRecord]) -> dict[str, Any]:
     if records and len(proof_times_s) == len(records):
         completion_s = round(max(proof_times_s) - min(record.event.at_s for record in records), 3)
     counts = {"measured": len(records), "delivered": len(proof_times_s)}
-    return counts | _summarize_times(records) | {"completion_s": completion_s}
+    return counts | summarize_times(records) | {"completion_s": completion_s}
 
 
 def _summarize_neighborhoods(scenario: Scenario, records: Sequence[MessageRecord]) -> dict[str, Any]:
@@ -116,7 +141,7 @@ def _create_timeline(
             {
                 "at_s": start_s,
                 "submitted": len(submitted),
-                "on_time_share": _summarize_times(submitted)["on_time_share"],
+                "on_time_share": summarize_times(submitted)["on_time_share"],
                 "proven": proven_count - bisect_left(proof_times_s, start_s),
                 "backlog": sent_count - proven_count - bisect_left(failure_times_s, end_s),
             }
@@ -130,6 +155,7 @@ def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s:
     proven_count = sum(
         r.delivered_at_s is not None and scenario.is_measured(r.delivered_at_s) for r in all_records
     )
+    late_events = [record.event for record in records if compute_time_to_proof_s(record) > ON_TIME_LIMIT_S]
     measured_s = min(scenario.duration_s, now_s - scenario.warmup_s)
     busiest_airtime_s = max(recorder.node_airtimes_s.values(), default=0)
     return {
@@ -140,10 +166,11 @@ def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s:
             "pending": sum(record.is_pending for record in records),
             "skipped": sum(scenario.is_measured(event.at_s) for event in recorder.skipped_events),
         },
-        **_summarize_times(records),
+        **summarize_times(records),
         "proven_per_hour": round(proven_count * 3600 / measured_s) if measured_s > 0 else 0,
         "groups": _summarize_groups(scenario, records),
         **_summarize_neighborhoods(scenario, records),
+        "late_messages": dict(Counter(name for e in late_events for name in (e.sender, e.recipient))),
         "timeline": _create_timeline(scenario, all_records, now_s),
         "radio_time_s": recorder.airtime.summarize_radios(measured_s),
         "airtime_s": {name: round(airtime_s, 3) for name, airtime_s in recorder.class_airtimes_s.items()},

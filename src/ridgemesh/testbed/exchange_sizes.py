@@ -1,0 +1,74 @@
+"""The bytes that a message and its proof occupy in frames, from the production encoders."""
+
+from collections.abc import Iterator
+from random import Random
+
+from ridgemesh.crypto.envelope import TAG_BYTES
+from ridgemesh.crypto.identity import ADDRESS_BYTES, SIGNATURE_BYTES, generate_identity
+from ridgemesh.crypto.proof import PROOF_BYTES
+from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.token import TokenMode, encrypt_compact, encrypt_to_identity, truncate_mac
+from ridgemesh.messaging.lxmf_content import create_lxmf_messages
+from ridgemesh.messaging.model import Content, Location
+from ridgemesh.messaging.records import ENVELOPE_BYTES_MAX, MessageRecord, encode_record
+from ridgemesh.radio import payloads
+from ridgemesh.radio.frame import Hop, encode_hop
+from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.testbed.recorder import SIMULATED_UTC_ORIGIN_S
+from ridgemesh.testbed.scenario import Scenario, SendEvent
+
+
+class ExchangeSizer:
+    """Key lookups, fragment headers and fragment reports are not counted."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self._roles = scenario.roles
+        self._addresses = {name: index for index, name in enumerate(scenario.roles, 1)}
+        self._random = Random(0)
+        self._identity = generate_identity(self._random)
+
+    def generate_item_sizes(
+        self, event: SendEvent, hops: list[tuple[str, str]]
+    ) -> Iterator[tuple[str, str, int]]:
+        """Yield the transmitter, receiver and size of each frame item; proofs retrace `hops`."""
+        for message, proof in self._generate_exchanges(event):
+            for a, b in hops:
+                yield from self._measure_items(message, a, b)
+                yield from self._measure_items(proof, b, a)
+
+    def _measure_items(self, packet: Packet, a: str, b: str) -> Iterator[tuple[str, str, int]]:
+        sender = self._addresses[a]
+        for offset in range(0, len(packet.payload), ENVELOPE_BYTES_MAX):
+            part = packet._replace(payload=packet.payload[offset : offset + ENVELOPE_BYTES_MAX])
+            yield a, b, len(encode_hop(Hop(part, self._addresses[b], packet.source == sender), sender, None))
+
+    def _generate_exchanges(self, event: SendEvent) -> Iterator[tuple[Packet, Packet]]:
+        content: Content = event.content if isinstance(event.content, str) else Location(**event.content)
+        sender, recipient = self._addresses[event.sender], self._addresses[event.recipient]
+        if Role.OUTSIDER not in (self._roles[event.sender], self._roles[event.recipient]):
+            record = encode_record(MessageRecord(int(SIMULATED_UTC_ORIGIN_S), 0, False, content))
+            yield (
+                Packet(PacketKind.MESSAGE, sender, recipient, bytes(TAG_BYTES) + record),
+                Packet(PacketKind.PROOF, recipient, sender, bytes(PROOF_BYTES)),
+            )
+            return
+        identity, random, mode = self._identity, self._random, TokenMode.AES_256
+        prefix, signature = bytes(payloads.PREFIX_BYTES), bytes(SIGNATURE_BYTES)
+        for message in create_lxmf_messages(
+            identity, identity.address, content, SIMULATED_UTC_ORIGIN_S, random, None
+        ):
+            plaintext = message.encode_opportunistic()
+            if self._roles[event.sender] is Role.OUTSIDER:
+                body = truncate_mac(encrypt_to_identity(identity.public_key, plaintext, mode, random))
+                yield (
+                    payloads.create_inbound_packet(recipient, payloads.InboundData(body)),
+                    payloads.create_outbound_packet(
+                        recipient, payloads.OutboundProof(bytes(ADDRESS_BYTES), signature)
+                    ),
+                )
+            else:
+                body = encrypt_compact(identity, identity.public_key, plaintext, mode, random, None)
+                yield (
+                    payloads.create_outbound_packet(sender, payloads.PrefixedData(prefix, body)),
+                    payloads.create_inbound_packet(sender, payloads.InboundProof(prefix, signature)),
+                )
