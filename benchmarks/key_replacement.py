@@ -16,7 +16,7 @@ from ridgemesh.testbed.simulator import Simulator
 
 
 def run_benchmark(seed: int, load: int, is_baseline: bool) -> None:
-    document = generate_scenario(GeneratorOptions(seed, load, warmup=1200, duration=1300, drain=125))
+    document = generate_scenario(GeneratorOptions(seed, load, warmup=1200, duration=2400, drain=125))
     document["nodes"].append({"name": "lost", "role": "handheld", "lat": 0, "lon": 0})
     document["backbone"]["announces_per_s"] = 1
     scenario, trace_file = parse_scenario(document), io.StringIO()
@@ -26,7 +26,7 @@ def run_benchmark(seed: int, load: int, is_baseline: bool) -> None:
         publisher = simulator.hosts[scenario.get_names(Role.COORDINATOR)[0]]
         revocation = encode_revocation(simulator.district.short_addresses["lost"])
         publish_changes(simulator.district, publisher, revocation, KEY_REPLACEMENT)
-        for age_s in 15, 60, 120, 240, 360, 480, 600, 900, 1200:
+        for age_s in 15, 120, 300, 600, 900, 1200, 1500, 1800, 2400:
             simulator.scheduler.run_until(scenario.warmup_s + age_s)
             hosts = [
                 host for host in simulator.hosts.values() if host.membership and host.membership.key_epoch

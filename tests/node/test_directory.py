@@ -41,6 +41,7 @@ def test_configuration_round_trips():
         ("mtu_bytes = 500", "mtu_bytes = true", "True is not an integer"),
         ("localhost:4242", "localhost", "'localhost' is not HOST:PORT"),
         ("kiss+tcp://127", "udp://127", "does not start with kiss"),
+        ("role = ", "role =\u00a0", "invalid TOML.*no-break space"),
         ("[radio]", "[radio", "invalid TOML.*line"),
     ],
 )

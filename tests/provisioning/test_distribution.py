@@ -12,7 +12,7 @@ from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.key_chain import KeyGrant, derive_district_key, wrap_grant
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, create_member, encode_addition, encode_revocation
 from ridgemesh.messaging.model import MessageStatus
-from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S, MessageType, UpdateMessage
+from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S, MessageType, UpdateMessage
 from ridgemesh.radio.frame import ControlType, parse_frame
 from ridgemesh.testbed.authority import publish_changes
 
@@ -69,10 +69,10 @@ def test_revoked_handheld_is_excluded_while_others_keep_delivering(publisher):
     simulation.wait_until(lambda: list_outdated_nodes(simulation) == [lost], timeout_s=600)
 
     refused_ids = [lost.send_text(peer.address, "revoked", expiry_s=600) for peer in (base, member)]
-    for _ in range(KEY_RETIREMENT_AGE_S // 100 + 1):
+    for _ in range(KEY_RETIREMENT_AGE_S // 300 + 1):
         assert_text_is_delivered(simulation, member, distant)
         assert_text_is_delivered(simulation, base, member)
-        simulation.advance_time(100)
+        simulation.advance_time(300)
 
     assert {lost.get_status(message_id) for message_id in refused_ids} == {MessageStatus.FAILED}
     assert "revoked" not in base.list_inbox_contents() + member.list_inbox_contents()
@@ -151,7 +151,7 @@ def test_gateways_can_be_added_and_revoked():
     simulation.assert_promises_kept()
 
 
-@pytest.mark.parametrize("key_age_s", [200, 800])
+@pytest.mark.parametrize("key_age_s", [200, KEY_SWITCH_AGE_S + 200])
 def test_relay_that_restarts_during_the_transition_forwards_and_retires_the_old_key(key_age_s):
     simulation = create_district()
     relay = simulation.relays[0]

@@ -3,6 +3,7 @@
 import json
 import re
 import tomllib
+import unicodedata
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field, fields
 from difflib import get_close_matches
@@ -16,6 +17,8 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.node.modem_settings import OPTIONS_BY_SCHEME, parse_modem_settings
 
 FORMAT_VERSION = 1
+
+_TYPOGRAPHIC = "\u00a0\u2018\u2019\u201c\u201d"
 
 RADIO_ROLES = (Role.HANDHELD, Role.RELAY, Role.GATEWAY)
 UPLINK_ROLES = (Role.GATEWAY, Role.COORDINATOR, Role.OUTSIDER)
@@ -162,7 +165,7 @@ _RADIO_FIELD_NAMES = frozenset(parameter.name for parameter in fields(RadioParam
 _SETTINGS = (
     _Setting("role", _parse_role, "handheld, relay, gateway, coordinator or outsider.", is_required=True),
     _Setting("api_port", _Range(0, 65535), "Port of the local API on 127.0.0.1; 0 selects a free port."),
-    _Setting("radio.modem", parse_modem_address, "The modem: kiss+tcp://HOST:PORT.", RADIO_ROLES, True),
+    _Setting("radio.modem", parse_modem_address, "The modem's URL; see docs/hardware.md.", RADIO_ROLES, True),
     _Setting("radio.bitrate_bps", _Range(1.0, 1e9), "Bit rate on air.", RADIO_ROLES),
     _Setting("radio.mtu_bytes", _Range(1, 65535), "Longest frame that the modem accepts.", RADIO_ROLES),
     _Setting("radio.preamble_s", _Range(0.0, 60.0), "Airtime before a frame's first byte.", RADIO_ROLES),
@@ -215,7 +218,9 @@ def _parse_document(text: str) -> dict[str, Any]:
     try:
         return dict(_flatten_document(tomllib.loads(text)))
     except (tomllib.TOMLDecodeError, RecursionError) as error:
-        raise InputError(f"invalid TOML: {error}") from error
+        names = sorted(unicodedata.name(character).lower() for character in set(text) & set(_TYPOGRAPHIC))
+        hint = f"; the file contains these word processor characters: {', '.join(names)}" if names else ""
+        raise InputError(f"invalid TOML: {error}{hint}") from error
 
 
 def parse_config(text: str) -> NodeConfig:

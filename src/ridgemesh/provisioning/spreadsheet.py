@@ -21,6 +21,8 @@ MEMBER_ROLES = {role.name.lower(): role for role in Role if role is not Role.OUT
 _DELIMITERS = ",;\t|"
 _ENCODINGS = ["utf_8", "utf_16", "cp1252"]
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
+_INVISIBLE_PATTERN = re.compile("[\u00ad\u200b\u200e\u200f\u202a-\u202e\u2060\ufeff]")
+_INVALID_PATTERN = re.compile("[\x00-\x1f\x7f-\x9f\ud800-\udfff\ufffd]")
 _COLUMNS = ("callsign", "role", "team")
 
 
@@ -35,7 +37,7 @@ def create_row(call_sign: str, role_name: str, team: str) -> RosterRow:
     call_sign, team = _clean_cell(call_sign), _clean_cell(team)
     for field, value in ("call sign", call_sign), ("team", team):
         check_name_size(field, value)
-        if not value.isprintable() or "\ufffd" in value:
+        if _INVALID_PATTERN.search(value):
             raise InputError(f"{field} {value!r} has a control or replacement character")
     if not any(map(str.isalnum, call_sign)):
         raise InputError(f"call sign {call_sign!r} has no letter or digit")
@@ -57,7 +59,7 @@ def read_spreadsheet(path: Path) -> list[RosterRow]:
 
 
 def _clean_cell(cell: str) -> str:
-    visible_text = "".join(character for character in cell if unicodedata.category(character) != "Cf")
+    visible_text = _INVISIBLE_PATTERN.sub("", cell)
     return " ".join(unicodedata.normalize("NFC", visible_text).split())
 
 

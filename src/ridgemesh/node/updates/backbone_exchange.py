@@ -36,6 +36,8 @@ class BackboneExchange:
 
     def handle_uplink_ready(self, now_s: float) -> None:
         self._contact_next_peers(Role.GATEWAY)
+        if self._roster.get_role(self._own_short_address) is Role.GATEWAY:  # It may be the only one.
+            self._contact_next_peers(Role.COORDINATOR)
         self._schedule_poll(now_s)
         self._handle_change(now_s)
 

@@ -9,7 +9,13 @@ import math
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.base import NodeContext
-from ridgemesh.node.updates.updater import MembershipUpdater, MessageType, UpdateMessage, parse_message
+from ridgemesh.node.updates.updater import (
+    KEY_SWITCH_AGE_S,
+    MembershipUpdater,
+    MessageType,
+    UpdateMessage,
+    parse_message,
+)
 from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.frame import TAG_BYTES, ControlType, Frame, encode_control, encode_header
 
@@ -18,15 +24,17 @@ _ADDRESS_BYTES = 2
 _CHUNK_BYTES = 77  # Fills the smallest MTU.
 _ADVERTISEMENT_INTERVAL_MIN_S = 8.0
 _ADVERTISEMENT_INTERVAL_MAX_S = 600.0
-_TRANSITION_INTERVAL_S = 60.0  # The longest interval while the old key is still in use.
+_TRANSITION_INTERVAL_S = 120.0  # The longest interval while the old key is still in use.
 _TRIGGER_INTERVAL_S = 15.0  # Between advertisements that other nodes' frames cause.
 _RESPONSE_AIRTIME_SHARE = 0.3
 _ROUTER_WINDOW_S = 3.0
 _HANDHELD_WINDOW_MIN_S = 10.0
-_WINDOW_PER_MEMBER_S = 0.25
-_WINDOW_MAX_S = 180.0
+_WINDOW_PER_MEMBER_S = 1.5
+_WINDOW_MAX_S = KEY_SWITCH_AGE_S / 2
+_RETRY_WINDOW_SHARE = 0.15
 _BACKOFF_EXPONENT_MAX = 3
 _RESPONSE_TIMEOUT_S = 6.0
+_FAILURE_PENALTY_DB = 3.0
 _REQUESTS_PER_SERVER = 6
 
 
@@ -47,6 +55,7 @@ class RadioExchange:
         self._trigger_allowed_s = self._response_allowed_s = now_s
         self._server = _NO_ADDRESS
         self._server_margin_db = 0.0
+        self._is_key_obsolete = False  # A neighbor sends with a key that this node lacks.
         self._request_count = 0  # Since the last useful response.
         self._pending_request: tuple[int, UpdateMessage] | None = None
         updater.listeners.append(self._handle_change)
@@ -103,26 +112,29 @@ class RadioExchange:
         self, sender: int, message: UpdateMessage, is_addressed: bool, margin_db: float, now_s: float
     ) -> None:
         updater = self._updater
-        if not self._server or margin_db > self._server_margin_db or self._request_count > 1:
+        if not self._server or margin_db > self._server_margin_db:
             self._server, self._server_margin_db = sender, margin_db
         # Every node in range uses a chunk, whichever of them asked for it.
         is_usable = is_addressed or message.message_type == MessageType.UPDATE_CHUNK
         if is_usable and updater.receive_response(sender, message, now_s):
             self._request_count, self._request_due_s = 0, math.inf
         if not updater.is_behind(message):
-            self._server, self._request_due_s = _NO_ADDRESS, math.inf
-        elif self._request_due_s == math.inf:
-            is_key_obsolete = (
-                message.message_type == MessageType.ADVERTISEMENT
-                and int.from_bytes(message.payload) > self._membership.key_epoch
-            )
+            self._server, self._request_due_s, self._is_key_obsolete = _NO_ADDRESS, math.inf, False
+            return
+        is_advertisement = message.message_type == MessageType.ADVERTISEMENT
+        if (
+            is_advertisement
+            and not self._is_key_obsolete
+            and int.from_bytes(message.payload) > updater.version[1]
+        ):
+            self._is_key_obsolete, self._request_due_s = True, math.inf
+        if self._request_due_s == math.inf:
             window_s = _ROUTER_WINDOW_S if is_addressed else self._compute_window_s()
-            if self._is_handheld and not (is_addressed or is_key_obsolete):
-                window_s += len(self._membership.roster) * _WINDOW_PER_MEMBER_S
-            self._request_due_s = now_s + self._draw_delay_s(0, min(window_s, _WINDOW_MAX_S))
+            self._request_due_s = now_s + self._draw_delay_s(0, window_s)
 
     def _take_request(self, now_s: float) -> UpdateMessage:
         self._request_count += 1
+        self._server_margin_db -= _FAILURE_PENALTY_DB  # Its response restores the margin.
         delay_s = self._draw_delay_s(_RESPONSE_TIMEOUT_S, _RESPONSE_TIMEOUT_S + self._compute_window_s())
         self._request_due_s = now_s + delay_s
         if self._request_count % _REQUESTS_PER_SERVER == 0:
@@ -153,6 +165,10 @@ class RadioExchange:
             self._update_due_time()
 
     def _compute_window_s(self) -> float:
+        if self._is_handheld and not self._is_key_obsolete:
+            # It can still exchange messages, and every other handheld has the same request to make.
+            window_s = min(len(self._membership.roster) * _WINDOW_PER_MEMBER_S, _WINDOW_MAX_S)
+            return _HANDHELD_WINDOW_MIN_S + window_s * (_RETRY_WINDOW_SHARE if self._request_count else 1)
         window_s = _HANDHELD_WINDOW_MIN_S if self._is_handheld else _ROUTER_WINDOW_S
         return window_s * (1 << min(self._request_count, _BACKOFF_EXPONENT_MAX))
 

@@ -15,7 +15,7 @@ from ridgemesh.node.base import NodeContext
 
 # Counted from the publication of a key. Nodes send with the old key while the new one spreads, and then
 # accept the old one for as long again, so that a node that restarted meanwhile needs no stored clock.
-KEY_SWITCH_AGE_S = 600
+KEY_SWITCH_AGE_S = 1800
 KEY_RETIREMENT_AGE_S = 2 * KEY_SWITCH_AGE_S
 
 _OLD_KEY_COUNT_MAX = 3
