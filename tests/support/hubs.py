@@ -164,6 +164,7 @@ class ListeningHarness(VirtualHarness):
         self._listener.setblocking(False)
         self.port = self._listener.getsockname()[1]
         self._bridges = []
+        self._stepped_at_s = time.monotonic()
 
     def close(self):
         self._listener.close()
@@ -174,7 +175,9 @@ class ListeningHarness(VirtualHarness):
         try:
             self._bridges.append((SocketStream(self._listener.accept()[0]), self.open_stream()))
         except BlockingIOError:
-            time.sleep(duration_s)
+            # Time that a chained harness slept since the last step counts towards this one.
+            time.sleep(max(0, self._stepped_at_s + duration_s - time.monotonic()))
+        self._stepped_at_s = time.monotonic()
         super()._advance_step(duration_s)
         for socket_stream, hub_stream in self._bridges:
             hub_stream.send_bytes(socket_stream.read_bytes())
