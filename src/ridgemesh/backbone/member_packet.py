@@ -12,6 +12,7 @@ challenger may have admitted an older one before it restarted.
 import hmac
 import struct
 from collections.abc import Sequence
+from enum import IntEnum
 from hashlib import blake2s
 from random import Random
 from typing import NamedTuple
@@ -36,7 +37,16 @@ _CHALLENGE_HEADER = struct.Struct(
 _NONCE = struct.Struct(">QI")  # challenger's boot id and clock
 _FLAG_PROOF = 1
 _FLAG_EMERGENCY = 2
+_SERVICE_SHIFT = 2
 _UINT32_RANGE = 1 << 32
+
+
+class Service(IntEnum):
+    """Selects the receiver of a packet between gateways and coordinators."""
+
+    DEFAULT = 0
+    GROUP = 1
+    HEALTH = 2
 
 
 class MemberPacket(NamedTuple):
@@ -46,6 +56,7 @@ class MemberPacket(NamedTuple):
     source: int
     payload: bytes
     is_emergency: bool = False
+    service: int = Service.DEFAULT
 
 
 class Stamp(NamedTuple):
@@ -103,7 +114,9 @@ class MemberPacketCodec:
             return None
         _, flags, source, *stamp = _HEADER.unpack_from(body)
         payload = body[_HEADER.size : -TAG_BYTES]
-        packet = MemberPacket(bool(flags & _FLAG_PROOF), source, payload, bool(flags & _FLAG_EMERGENCY))
+        packet = MemberPacket(
+            bool(flags & _FLAG_PROOF), source, payload, bool(flags & _FLAG_EMERGENCY), flags >> _SERVICE_SHIFT
+        )
         return packet, Stamp(*stamp)
 
     def create_challenge(
@@ -133,6 +146,7 @@ class MemberPacketCodec:
 
     def encode_body(self, destination: bytes, packet: MemberPacket, stamp: Stamp) -> bytes:
         flags = packet.is_proof * _FLAG_PROOF | packet.is_emergency * _FLAG_EMERGENCY
+        flags |= packet.service << _SERVICE_SHIFT
         body_format = _CONTROL_FORMAT if packet.source == CONTROL_SOURCE else _MEMBER_FORMAT
         header = _HEADER.pack(body_format, flags, packet.source, *stamp)
         return self._append_tag(destination, header + packet.payload)

@@ -1,6 +1,7 @@
 """`ridgemesh sim`, and the options and output that it shares with `ridgemesh cluster`."""
 
 import json
+import math
 import sys
 from collections.abc import Callable
 from dataclasses import replace
@@ -50,6 +51,9 @@ def format_report(report: dict[str, Any]) -> str:
         has_completion = name.startswith("label:") and group["completion_s"] is not None
         completion = f"; all proven in {group['completion_s']:.0f} s" if has_completion else ""
         rows[f"{name} ({group['measured']})"] = format_times(group) + completion
+    for callout in report["callouts"]:
+        shown_s, proven_s = (callout[key]["p99"] or math.inf for key in ("time_to_show_s", "time_to_proof_s"))
+        rows[f"call-out {callout['index']}"] = f"99% shown in {shown_s:.0f} s, proven in {proven_s:.0f} s"
     if name := report["worst_neighborhood"]:
         group = report["neighborhoods"][name]
         rows["worst_neighborhood"] = f"{name} ({group['measured']}): {format_times(group)}"

@@ -1,4 +1,4 @@
-"""Deterministic authenticated encryption between two members, with 8 bytes of overhead.
+"""Deterministic authenticated encryption between two members or within a group, with 8 bytes of overhead.
 
 The construction is SIV: the truncated HMAC of the plaintext is both the tag and the CTR IV. There is no
 nonce to store, so a crash or a restored backup cannot repeat a keystream. `AESSIV` is not used because its
@@ -6,6 +6,7 @@ tag is fixed at 16 bytes.
 """
 
 import hmac
+from collections.abc import Iterable
 
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.hashes import SHA256
@@ -17,6 +18,7 @@ from ridgemesh.crypto.identity import KEY_BYTES, Identity, exchange_keys
 TAG_BYTES = 8
 
 _KEY_DOMAIN = b"ridgemesh envelope 1"
+_GROUP_KEY_DOMAIN = b"ridgemesh group envelope 1"
 _BLOCK_BYTES = 16
 
 
@@ -29,18 +31,36 @@ class EnvelopeCipher:
         self._receive_key = _derive_key(secret, domain, peer_public_key, identity.public_key)
 
     def encrypt_envelope(self, plaintext: bytes) -> bytes:
-        tag = _compute_tag(self._send_key, plaintext)
-        return tag + _apply_keystream(self._send_key, tag, plaintext)
+        return _encrypt_envelope(self._send_key, plaintext)
 
     def decrypt_envelope(self, envelope: bytes) -> bytes:
         """Return the non-empty plaintext of the peer's `envelope`, or raise `MalformedPacketError`."""
-        if len(envelope) <= TAG_BYTES:
-            raise MalformedPacketError(f"envelope has {len(envelope)} bytes, expected more than {TAG_BYTES}")
-        tag = envelope[:TAG_BYTES]
-        plaintext = _apply_keystream(self._receive_key, tag, envelope[TAG_BYTES:])
-        if not hmac.compare_digest(tag, _compute_tag(self._receive_key, plaintext)):
-            raise MalformedPacketError("envelope failed authentication")
-        return plaintext
+        return _decrypt_envelope([self._receive_key], envelope)
+
+
+def encrypt_group_envelope(group_key: bytes, plaintext: bytes) -> bytes:
+    """Encrypt for all holders of `group_key`. Any of them can forge the result, so `plaintext` is signed."""
+    return _encrypt_envelope(_derive_key(group_key, _GROUP_KEY_DOMAIN, b"", b""), plaintext)
+
+
+def decrypt_group_envelope(group_keys: Iterable[bytes], envelope: bytes) -> bytes:
+    return _decrypt_envelope((_derive_key(key, _GROUP_KEY_DOMAIN, b"", b"") for key in group_keys), envelope)
+
+
+def _encrypt_envelope(key: bytes, plaintext: bytes) -> bytes:
+    tag = _compute_tag(key, plaintext)
+    return tag + _apply_keystream(key, tag, plaintext)
+
+
+def _decrypt_envelope(keys: Iterable[bytes], envelope: bytes) -> bytes:
+    if len(envelope) <= TAG_BYTES:
+        raise MalformedPacketError(f"envelope has {len(envelope)} bytes, expected more than {TAG_BYTES}")
+    tag = envelope[:TAG_BYTES]
+    for key in keys:
+        plaintext = _apply_keystream(key, tag, envelope[TAG_BYTES:])
+        if hmac.compare_digest(tag, _compute_tag(key, plaintext)):
+            return plaintext
+    raise MalformedPacketError("envelope failed authentication")
 
 
 def _derive_key(secret: bytes, domain: bytes, sender_public_key: bytes, recipient_public_key: bytes) -> bytes:

@@ -158,6 +158,10 @@ class Roster:
         member = self._read_record(short_address)
         return None if member.is_revoked else member
 
+    def get_call_sign(self, short_address: int) -> str | None:
+        member = self.get_member(short_address)
+        return member.call_sign if member else None
+
     def get_role(self, short_address: int) -> Role | None:
         """Return the role of `get_member(short_address)`, at a cost fit for every received frame."""
         if not 1 <= short_address <= self._member_count:
@@ -189,6 +193,10 @@ class Roster:
         if change_type == ChangeType.ADDITION:
             return encode_addition(self._read_record(short_address)) + signature
         return (encode_revocation(short_address) if short_address else KEY_REPLACEMENT) + signature
+
+    def has_revocation_since_key_replacement(self) -> bool:
+        change_types = self._data[self._log_offset : -SIGNATURE_BYTES : _LOG_ENTRY.size]
+        return change_types.rfind(ChangeType.REVOCATION) > change_types.rfind(ChangeType.KEY_REPLACEMENT)
 
     def apply_update(self, update: bytes) -> bytes:
         """Return the data of the next roster, or raise `MalformedPacketError`. This roster is unchanged."""

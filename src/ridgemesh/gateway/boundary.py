@@ -2,13 +2,13 @@
 
 import math
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from enum import StrEnum
 from hashlib import sha256
 from random import Random
 from typing import Any, Protocol
 
-from ridgemesh.backbone.member_packet import CONTROL_SOURCE, MemberPacketCodec
+from ridgemesh.backbone.member_packet import CONTROL_SOURCE, MemberPacketCodec, Service
 from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_tunnel_synthesis, parse_packet
 from ridgemesh.backbone.session import UplinkSession
@@ -76,6 +76,7 @@ class Boundary:
     ) -> None:
         self.phase = Phase.OFFLINE
         self.updates: UpdatePort | None = None
+        self.start_broadcast: Callable[[bytes, float], bool] = lambda payload, now_s: False
         self._identity = identity
         self._random = random
         self._has_been_online = False
@@ -97,6 +98,7 @@ class Boundary:
         channel = self._channel = PeerChannel(
             arena, identity, short_address, roster, codec, self._session, now_s
         )
+        self.send_to_role = channel.send_to_role
         later_parts = BoundaryFilter, Replicator, HoldQueue, InboundForwarder
         reserved_bytes = RADIO_STATE_BYTES_MIN + sum(part.STATE_BYTES for part in later_parts)
         whitelist = Whitelist(
@@ -282,6 +284,8 @@ class Boundary:
         verdict = channel.check_replay(packet, *decoded, now_s)
         if verdict is not Verdict.ADMITTED:
             return verdict
+        if decoded[0].service == Service.GROUP:
+            return Verdict.ADMITTED if self.start_broadcast(decoded[0].payload, now_s) else Verdict.UNLISTED
         if decoded[0].source != CONTROL_SOURCE:
             self._pacer.receive_packet(decoded[0], now_s)
             return verdict

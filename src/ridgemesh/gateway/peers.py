@@ -6,7 +6,7 @@ from bisect import bisect_left
 from enum import IntEnum
 from hashlib import blake2s
 
-from ridgemesh.backbone.member_packet import CONTROL_SOURCE, MemberPacket, MemberPacketCodec, Stamp
+from ridgemesh.backbone.member_packet import CONTROL_SOURCE, MemberPacket, MemberPacketCodec, Service, Stamp
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.arena import Arena
@@ -117,6 +117,13 @@ class PeerChannel:
 
     def send_tagged_packet(self, address: bytes, packet: MemberPacket, now_s: float) -> bool:
         return self.send_body(address, self.codec.encode_packet(address, packet, now_s))
+
+    def send_to_role(self, role: Role, service: Service, payload: bytes, now_s: float) -> None:
+        """Send `payload` to every other member that has `role`."""
+        packet = MemberPacket(False, self.own_short_address, payload, service=service)
+        for member in map(self.roster.get_member, self.roster.list_short_addresses(role)):
+            if member and member.short_address != self.own_short_address:
+                self.send_tagged_packet(member.address, packet, now_s)
 
     def send_message(self, peer: int, message_type: PeerMessage, content: bytes, now_s: float) -> bool:
         """Send one datagram to the gateway `peer`. Return False if there is no uplink or no such peer."""

@@ -71,20 +71,22 @@ class MemberExchange:
         self._reassemblies = ReassemblyTable(context.profile.reassembly_count_max)
         self._get_cipher = lru_cache(_CIPHER_CACHE_SIZE)(partial(EnvelopeCipher, context.identity))
 
-    def encode_message(
-        self, recipient: bytes, content: Content, is_emergency: bool, fix_time_s: float | None
-    ) -> EncodedMessage:
-        """Encode a new message. The sequence is random, so that no stored counter can be rolled back.
+    def create_record(self, content: Content, is_emergency: bool, fix_time_s: float | None) -> MessageRecord:
+        """Return a new message. The sequence is random, so that no stored counter can be rolled back.
 
         That of a location starts at 0, which is not transmitted: if a restored sender repeats a position
         with the same time, it is the report that the recipient already has.
         """
+        sequence = 0 if isinstance(content, Location) else self._context.random.randrange(SEQUENCE_COUNT)
+        created_at_s = min(max(round(fix_time_s or self._context.get_utc_s()), 0), CREATED_AT_S_MAX)
+        return MessageRecord(created_at_s, sequence, is_emergency, content)
+
+    def encode_message(self, recipient: bytes, record: MessageRecord) -> EncodedMessage:
+        """Encode `record`, with a later sequence if the outbox has its message id."""
         context = self._context
         utc_s = context.get_utc_s()
-        created_at_s = min(max(round(fix_time_s or utc_s), 0), CREATED_AT_S_MAX)
-        first_sequence = 0 if isinstance(content, Location) else context.random.randrange(SEQUENCE_COUNT)
-        for sequence in range(first_sequence, first_sequence + SEQUENCE_COUNT):
-            record = MessageRecord(created_at_s, sequence % SEQUENCE_COUNT, is_emergency, content)
+        for sequence in range(record.sequence, record.sequence + SEQUENCE_COUNT):
+            record = record._replace(sequence=sequence % SEQUENCE_COUNT)
             message_id = compute_message_id(
                 context.identity.address, recipient, encode_canonical_message(record)
             )

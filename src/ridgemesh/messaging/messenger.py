@@ -7,6 +7,7 @@ from typing import Any
 
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.messaging.broadcasts import BroadcastExchange
 from ridgemesh.messaging.members import ENDPOINT_ROLES, MemberExchange
 from ridgemesh.messaging.model import (
     DEFAULT_EXPIRY_S,
@@ -39,6 +40,7 @@ class Messenger:
         self._outbox = Outbox(context, now_s)
         self._members = MemberExchange(context, self._outbox)
         self._outsiders = OutsiderExchange(context, self._outbox, self._send_reply)
+        self._broadcasts = BroadcastExchange(context, self._send_reply)
         self._reply_deadlines_s: dict[Packet, float] = {}  # Replies that the network has not accepted.
         self._reply_timer_s = math.inf
         self._rejected_count = 0
@@ -83,7 +85,9 @@ class Messenger:
         encoded = (
             self._outsiders.encode_message(recipient, content, is_direct, fix_time_s)
             if is_lxmf
-            else self._members.encode_message(recipient, content, is_emergency, fix_time_s)
+            else self._members.encode_message(
+                recipient, self._members.create_record(content, is_emergency, fix_time_s)
+            )
         )
         if idempotency_key is not None and (previous := self.store.find_by_idempotency_key(idempotency_key)):
             request = recipient, encoded.content, is_emergency
@@ -108,8 +112,12 @@ class Messenger:
         expiry_s: float,
         is_emergency: bool,
         idempotency_key: str | None = None,
+        is_whole_group: bool = False,
     ) -> list[OutboxMessage]:
-        """Save one message per member in `recipients`, in one commit. The first stores `idempotency_key`."""
+        """Save one message per member in `recipients`, in one commit. The first stores `idempotency_key`.
+
+        If `is_whole_group`, a broadcast may go first, and the messages then repair what it missed.
+        """
         _validate_text("text", notice.text, TEXT_BYTES_MAX)
         _validate_options(expiry_s, idempotency_key)
         for recipient in recipients:
@@ -118,17 +126,24 @@ class Messenger:
                 raise InputError(
                     f"recipient {recipient.hex()} is outside the roster and can get only messages"
                 )
+        record = self._members.create_record(notice, is_emergency, None)
         submissions: list[tuple[OutboxMessage, bytes]] = []
         with self.store.open_transaction():
             for recipient in recipients:
-                encoded = self._members.encode_message(recipient, notice, is_emergency, None)
+                encoded = self._members.encode_message(recipient, record)
                 key = None if submissions else idempotency_key
                 expires_at_s = encoded.created_at_s + expiry_s
                 message = self.store.add_outbox_message(encoded, recipient, expires_at_s, is_emergency, key)
                 submissions.append((message, encoded.plaintext))
+        broadcast = (
+            self._broadcasts.create_broadcast(recipients, record, expiry_s) if is_whole_group else None
+        )
+        if broadcast and not self._offer_packet(broadcast.packet, now_s):
+            broadcast = None
         for message, plaintext in submissions:
+            delay_s = broadcast.get_repair_delay_s(message.message_id) if broadcast else 0.0
             self._outbox.add_message(
-                message, self._members.create_transfer(message, plaintext), expiry_s, now_s
+                message, self._members.create_transfer(message, plaintext), expiry_s, now_s, delay_s
             )
         return [message for message, _ in submissions]
 
@@ -137,10 +152,12 @@ class Messenger:
         return self._outbox.get_pending_reason(message_id)
 
     def receive_member_packet(self, packet: Packet, now_s: float) -> None:
-        """Handle a MESSAGE or PROOF packet."""
+        """Handle a MESSAGE, PROOF or GROUP packet."""
         with self._count_errors():
             if packet.kind == PacketKind.PROOF:
                 self._members.receive_proof(packet.payload, now_s)
+            elif packet.kind == PacketKind.GROUP:
+                self._broadcasts.receive_broadcast(packet.payload, now_s)
             elif reply := self._members.receive_envelope(packet, now_s):
                 self._send_reply(reply, now_s)
 
@@ -153,16 +170,22 @@ class Messenger:
         return self._outsiders.keys.is_requested(address)
 
     def get_timer(self) -> float:
-        return min(self._outbox.get_timer(), self._outsiders.get_timer(), self._reply_timer_s)
+        return min(
+            self._outbox.get_timer(),
+            self._outsiders.get_timer(),
+            self._broadcasts.timer_s,
+            self._reply_timer_s,
+        )
 
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self._reply_timer_s:
             self._reply_deadlines_s = {
                 packet: deadline_s
                 for packet, deadline_s in self._reply_deadlines_s.items()
-                if now_s < deadline_s and not self._offer_reply(packet, now_s)
+                if now_s < deadline_s and not self._offer_packet(packet, now_s)
             }
             self._reply_timer_s = now_s + POLL_INTERVAL_S if self._reply_deadlines_s else math.inf
+        self._broadcasts.handle_timer(now_s)
         self._outsiders.handle_timer(now_s)
         self._outbox.handle_timer(now_s)
 
@@ -192,11 +215,11 @@ class Messenger:
         return member is None
 
     def _send_reply(self, packet: Packet, now_s: float) -> None:
-        if not self._offer_reply(packet, now_s) and len(self._reply_deadlines_s) < _REPLY_COUNT_MAX:
+        if not self._offer_packet(packet, now_s) and len(self._reply_deadlines_s) < _REPLY_COUNT_MAX:
             self._reply_deadlines_s[packet] = now_s + _REPLY_LIFETIME_S
             self._reply_timer_s = min(self._reply_timer_s, now_s + POLL_INTERVAL_S)
 
-    def _offer_reply(self, packet: Packet, now_s: float) -> bool:
+    def _offer_packet(self, packet: Packet, now_s: float) -> bool:
         network = self.context.network
         return network.can_reach(packet.destination, now_s) and network.send_packet(packet, now_s)
 

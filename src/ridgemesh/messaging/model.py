@@ -44,6 +44,9 @@ class NoticeKind(StrEnum):
     SOS_CANCEL = "sos_cancel"
 
 
+GROUP_NOTICE_KINDS = (NoticeKind.GROUP, NoticeKind.CALLOUT)
+
+
 @dataclass(frozen=True, slots=True)
 class Notice:
     """Content for several members. All copies share `notice_id`, as do an SOS and its updates."""

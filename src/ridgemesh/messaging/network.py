@@ -27,6 +27,12 @@ class PacketNetwork(Protocol):
     def cancel_packet(self, packet: Packet) -> None: ...
 
 
+class GroupKeys(Protocol):
+    def get_confidential_group_key(self) -> bytes | None: ...
+
+    def list_group_keys(self) -> list[bytes]: ...
+
+
 @dataclass(frozen=True, slots=True)
 class NetworkProfile:
     """Limits that depend on the kind of network. Windows count messages in flight."""
@@ -85,6 +91,7 @@ class MessagingContext:
     random: Random
     get_utc_s: Callable[[], float]
     emit_event: Callable[[MessageEvent], None]
+    group_keys: GroupKeys | None = None
 
     def find_member(self, address: bytes) -> Member | None:
         return self.roster.find_member(address) if self.roster else None

@@ -7,6 +7,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.messaging.messenger import EXPIRY_S_MAX, Messenger
 from ridgemesh.messaging.model import (
     FIX_AGE_S_MAX,
+    GROUP_NOTICE_KINDS,
     NOTICE_ID_BYTES,
     InboxMessage,
     Location,
@@ -45,7 +46,8 @@ def submit_notice(
                 return previous.content.notice_id
         raise InputError(f"{idempotency_key=} was already used for a different message")
     notice = replace(notice, notice_id=messenger.context.random.randbytes(NOTICE_ID_BYTES))
-    messenger.send_notice(recipients, notice, now_s, expiry_s, is_emergency, idempotency_key)
+    is_whole_group = notice.kind in GROUP_NOTICE_KINDS
+    messenger.send_notice(recipients, notice, now_s, expiry_s, is_emergency, idempotency_key, is_whole_group)
     return notice.notice_id
 
 

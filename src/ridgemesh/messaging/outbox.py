@@ -115,19 +115,37 @@ class Outbox:
         self._flows: dict[tuple[bytes, bool], _Flow] = {}
         self._window_usage: Counter[_Window] = Counter()
         self._expiry_heap: list[tuple[float, bytes]] = []
+        self._delay_heap: list[tuple[float, bytes]] = []
         self._timer_s = self._dispatch_at_s = math.inf
         self._attempt_count = self._timeout_count = 0
 
     def add_message(
-        self, message: OutboxMessage, transfer: Transfer, lifetime_s: float, now_s: float
+        self,
+        message: OutboxMessage,
+        transfer: Transfer,
+        lifetime_s: float,
+        now_s: float,
+        delay_s: float = 0.0,
     ) -> None:
-        """Schedule the saved `message`, which fails after `lifetime_s`."""
-        flow_key = message.recipient, message.is_emergency
-        flow = self._flows.setdefault(flow_key, _Flow(*flow_key))
-        entry = _Entry(message, transfer, flow, now_s + self._context.random.uniform(0, _SHUFFLE_INTERVAL_S))
+        """Schedule the saved `message`, which starts after `delay_s` and fails after `lifetime_s`."""
+        # A delayed entry has a flow of its own outside `_flows`, so that it blocks no other message.
+        flow = _Flow(message.recipient, message.is_emergency, reason=PendingReason.AWAITING_PROOF)
+        entry = _Entry(
+            message, transfer, flow, now_s + delay_s + self._context.random.uniform(0, _SHUFFLE_INTERVAL_S)
+        )
         self._entries[message.message_id] = entry
         flow.add_entry(entry)
         heapq.heappush(self._expiry_heap, (now_s + lifetime_s, message.message_id))
+        if delay_s:
+            heapq.heappush(self._delay_heap, (now_s + delay_s, message.message_id))
+            self._timer_s = now_s
+        else:
+            self._release_entry(entry, now_s)
+
+    def _release_entry(self, entry: _Entry, now_s: float) -> None:
+        flow_key = entry.message.recipient, entry.message.is_emergency
+        entry.flow = self._flows.setdefault(flow_key, _Flow(*flow_key))
+        entry.flow.add_entry(entry)
         self.request_dispatch(now_s)
 
     def find_transfers(self, id_prefixes: tuple[bytes, ...]) -> list[tuple[OutboxMessage, Transfer]]:
@@ -207,6 +225,9 @@ class Outbox:
         if now_s < self._timer_s:
             return
         self._expire_messages(now_s)
+        while self._delay_heap and self._delay_heap[0][0] <= now_s:
+            if delayed_entry := self._entries.get(heapq.heappop(self._delay_heap)[1]):
+                self._release_entry(delayed_entry, now_s)
         for entry in [entry for entry in self._in_flight.values() if entry.deadline_s <= now_s]:
             if entry.queued_packets:
                 self._transmit_packets(entry, now_s)
@@ -217,6 +238,7 @@ class Outbox:
         self._timer_s = min(
             self._dispatch_at_s,
             self._expiry_heap[0][0] if self._expiry_heap else math.inf,
+            self._delay_heap[0][0] if self._delay_heap else math.inf,
             *(entry.deadline_s for entry in self._in_flight.values()),
         )
 
@@ -348,5 +370,6 @@ class Outbox:
         flow = entry.flow
         self._detach_entry(entry, now_s)
         del self._entries[entry.message.message_id]
-        if not flow.waiting and not flow.in_flight_count:
-            del self._flows[flow.recipient, flow.is_emergency]
+        flow_key = flow.recipient, flow.is_emergency
+        if not flow.waiting and not flow.in_flight_count and self._flows.get(flow_key) is flow:
+            del self._flows[flow_key]

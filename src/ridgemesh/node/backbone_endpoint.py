@@ -7,7 +7,7 @@ from typing import Any
 from ridgemesh.backbone.announce import encode_app_data
 from ridgemesh.backbone.framing import FrameSplitter
 from ridgemesh.backbone.hub_tables import insert_bounded
-from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec, Stamp
+from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec, Service, Stamp
 from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.backbone.packet import (
     PATH_REQUEST_ADDRESS,
@@ -27,6 +27,7 @@ from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
+from ridgemesh.node.health import HealthTable
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.packet import Packet, PacketKind
@@ -70,6 +71,7 @@ class BackboneEndpointNode(EndpointNode):
         self._highest_counters: dict[tuple[int, int], int] = {}
         self._link_ids: OrderedDict[bytes, bytes] = OrderedDict()  # By prefix.
         self._next_path_response_s = now_s
+        self.health = HealthTable(membership.roster, now_s) if membership else None
         self.messenger = create_messenger(context, self, BACKBONE_PROFILE, now_s)
         self._session = UplinkSession(
             identity=context.identity,
@@ -140,6 +142,8 @@ class BackboneEndpointNode(EndpointNode):
         return self._session.is_ready
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:
+        if packet.kind is PacketKind.GROUP:
+            return self._send_broadcast(packet, now_s)
         backbone_packet = self._translate_packet(packet, now_s)
         return backbone_packet is None or self._session.send_packet(backbone_packet)
 
@@ -149,17 +153,30 @@ class BackboneEndpointNode(EndpointNode):
     def cancel_packet(self, packet: Packet) -> None:
         """Do nothing: a packet is written to the connection at once."""
 
+    def _send_broadcast(self, packet: Packet, now_s: float) -> bool:
+        """Send `packet` to every gateway. Each decides whether its radio side has a member of the group."""
+        assert self._context.membership is not None
+        content = MemberPacket(False, packet.source, packet.payload, service=Service.GROUP)
+        gateways = self._context.membership.roster.list_short_addresses(Role.GATEWAY)
+        packets = (self._create_tagged_packet(gateway, content, now_s) for gateway in gateways)
+        return all(map(self._session.send_packet, filter(None, packets)))
+
+    def _create_tagged_packet(
+        self, destination: int, content: MemberPacket, now_s: float
+    ) -> BackbonePacket | None:
+        assert self._context.membership is not None and self._codec is not None
+        recipient = self._context.membership.roster.get_member(destination)
+        if recipient is None:
+            return None  # It was revoked while a reply waited.
+        body = self._codec.encode_packet(recipient.address, content, now_s)
+        return BackbonePacket(PacketType.DATA, recipient.address, body)
+
     def _translate_packet(self, packet: Packet, now_s: float) -> BackbonePacket | None:
         """Return the backbone form of `packet`, or None if the id of its link has been evicted."""
         if packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF):
-            assert self._context.membership is not None and self._codec is not None
-            recipient = self._context.membership.roster.get_member(packet.destination)
-            if recipient is None:
-                return None  # It was revoked while a reply waited.
             is_proof = packet.kind == PacketKind.PROOF
             member_packet = MemberPacket(is_proof, packet.source, packet.payload, packet.is_emergency)
-            body = self._codec.encode_packet(recipient.address, member_packet, now_s)
-            return BackbonePacket(PacketType.DATA, recipient.address, body)
+            return self._create_tagged_packet(packet.destination, member_packet, now_s)
         payload = parse_payload(packet)
         if isinstance(payload, LinkData | LinkProof):
             link_id = self._link_ids.get(payload.link_prefix)
@@ -204,7 +221,10 @@ class BackboneEndpointNode(EndpointNode):
                 return
             source = membership.roster.get_member(content.source)
             if self._pacer and source and source.role is Role.GATEWAY:
-                self._pacer.receive_packet(content, now_s)
+                if self.health and content.service == Service.HEALTH:
+                    self.health.receive_message(content.source, content.payload, now_s)
+                else:
+                    self._pacer.receive_packet(content, now_s)
             else:
                 kind = PacketKind.PROOF if content.is_proof else PacketKind.MESSAGE
                 packet = Packet(

@@ -47,6 +47,13 @@ class Membership:
         """The key of group traffic. Relays lack `group_secret`; revoked members lack `district_key`."""
         return self.list_group_keys()[0]
 
+    def get_confidential_group_key(self) -> bytes | None:
+        """Return `group_key`, or None while a revoked member may hold it."""
+        is_exposed = (
+            self.key_epoch < self.roster.key_epoch or self.roster.has_revocation_since_key_replacement()
+        )
+        return None if is_exposed else self.group_key
+
     def list_group_keys(self) -> list[bytes]:
         """Return the keys to try on received group traffic, starting with `group_key`."""
         assert self.group_secret, "only handhelds and coordinators have a group key"

@@ -36,5 +36,6 @@ def create_messenger(
         random=context.random,
         get_utc_s=ports.get_utc_s,
         emit_event=ports.emit_event,
+        group_keys=membership,
     )
     return Messenger(messaging_context, now_s)

@@ -2,14 +2,18 @@
 
 from typing import Any
 
+from ridgemesh.backbone.member_packet import Service
 from ridgemesh.core.arena import Arena
+from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.node.base import NodeContext
-from ridgemesh.node.relay import RadioNode
+from ridgemesh.node.health import GATEWAY_INTERVAL_S, REPORT, encode_health_message
+from ridgemesh.node.relay import RouterNode
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 
-class GatewayNode(RadioNode):
+class GatewayNode(RouterNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
         assert context.membership is not None and context.uplink is not None and context.flash is not None
         arena = Arena(context.state_budget_bytes)
@@ -25,7 +29,9 @@ class GatewayNode(RadioNode):
             random=context.random,
             now_s=now_s,
         )
-        super().__init__(context, arena, self.boundary.receive_radio_packet, now_s)
+        super().__init__(context, arena, now_s)
+        self._report_due_s = now_s + GATEWAY_INTERVAL_S
+        self.boundary.start_broadcast = self._start_broadcast
         self.boundary.attach_radio(self.radio, now_s)
         self._updates = self.boundary.updates = BackboneExchange(self.updater, self.boundary.session)
         self.updater.subscribe_to_keys(self.boundary.set_district_keys)
@@ -41,12 +47,46 @@ class GatewayNode(RadioNode):
         self.boundary.receive_uplink_bytes(data, now_s)
 
     def get_timer(self) -> float:
-        return min(super().get_timer(), self.boundary.get_timer(), self._updates.timer_s)
+        return min(super().get_timer(), self.boundary.get_timer(), self._updates.timer_s, self._report_due_s)
 
     def handle_timer(self, now_s: float) -> None:
         self.boundary.handle_timer(now_s)
         self._updates.handle_timer(now_s)
+        if now_s >= self._report_due_s:
+            self._send_report(now_s)
         super().handle_timer(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return super().get_status(now_s) | self.boundary.get_status()
+
+    def _receive_packet(self, packet: Packet, now_s: float) -> bool:
+        if packet.kind not in (PacketKind.GROUP, PacketKind.HEALTH):
+            return self.boundary.receive_radio_packet(packet, now_s)
+        if packet.source == UPLINK_ADDRESS:  # Without an uplink, this node is a relay in another tree.
+            return super()._receive_packet(packet, now_s)
+        match packet.kind, self._roster.get_role(packet.source):
+            case PacketKind.GROUP, Role.HANDHELD:
+                self.boundary.send_to_role(Role.GATEWAY, Service.GROUP, packet.payload, now_s)
+                self._start_broadcast(packet.payload, now_s)
+            case PacketKind.HEALTH, Role.RELAY if len(packet.payload) == REPORT.size:
+                message = encode_health_message(packet.source, packet.payload, [])
+                self.boundary.send_to_role(Role.COORDINATOR, Service.HEALTH, message, now_s)
+        return True
+
+    def _start_broadcast(self, payload: bytes, now_s: float) -> bool:
+        """Broadcast only for whitelisted handhelds: one that attaches thereby mentions its roster groups."""
+        routes = [
+            (handheld, next_hop)
+            for handheld, next_hop in self.radio.list_routes()
+            if (member := self._roster.get_member(handheld))
+            and self.boundary.whitelist.get_local(member.address)
+        ]
+        return self._broadcaster.start_broadcast(payload, routes, now_s)
+
+    def _send_report(self, now_s: float) -> None:
+        assert self.context.membership is not None
+        self._report_due_s = now_s + GATEWAY_INTERVAL_S
+        status = self.radio.get_status(now_s)
+        report = self._health.create_report(status, now_s)
+        message = encode_health_message(self.context.membership.short_address, report, status["neighbors"])
+        self.boundary.send_to_role(Role.COORDINATOR, Service.HEALTH, message, now_s)

@@ -46,7 +46,7 @@ class HandheldNode(RadioNode, EndpointNode):
         return super().get_status(now_s) | {"messages": self.messenger.get_status(now_s)}
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
-        if packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF):
+        if packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.GROUP):
             self.messenger.receive_member_packet(packet, now_s)
         elif packet.source == UPLINK_ADDRESS:
             with suppress(MalformedPacketError):

@@ -5,10 +5,14 @@ from typing import Any
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.node.base import Node, NodeContext
+from ridgemesh.node.health import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S, HealthSampler
 from ridgemesh.node.updates.radio_exchange import RadioExchange
 from ridgemesh.node.updates.updater import MembershipUpdater
+from ridgemesh.radio.broadcast import CellBroadcaster
 from ridgemesh.radio.network import RadioNetwork
-from ridgemesh.radio.packet import Packet
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+
+_REPORT_WAIT_S = RELAY_INTERVAL_MAX_S - RELAY_INTERVAL_MIN_S
 
 
 class RadioNode(Node):
@@ -68,8 +72,56 @@ class RadioNode(Node):
         }
 
 
-class RelayNode(RadioNode):
-    """Forwards between radio neighbors. No packet leaves the radio network here."""
+class RouterNode(RadioNode):
+    """What relays and gateways share: group broadcasts and health reports."""
+
+    def __init__(self, context: NodeContext, arena: Arena, now_s: float) -> None:
+        assert context.membership is not None
+        self._roster = context.membership.roster
+        self._health = HealthSampler(now_s)
+        self._broadcaster = CellBroadcaster(arena, self._roster, context.random, self._send_packet)
+        super().__init__(context, arena, self._receive_packet, now_s)
+
+    def get_timer(self) -> float:
+        return min(super().get_timer(), self._broadcaster.timer_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        self._broadcaster.handle_timer(now_s)
+        super().handle_timer(now_s)
+
+    def _send_packet(self, packet: Packet, now_s: float) -> bool:
+        return self.radio.send_packet(packet, now_s)
+
+    def _receive_packet(self, packet: Packet, now_s: float) -> bool:
+        if packet.kind is PacketKind.GROUP:
+            self._broadcaster.start_broadcast(packet.payload, self.radio.list_routes(), now_s)
+        return True
+
+
+class RelayNode(RouterNode):
+    """Forwards between radio neighbors."""
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
-        super().__init__(context, Arena(context.state_budget_bytes), lambda packet, now_s: False, now_s)
+        super().__init__(context, Arena(context.state_budget_bytes), now_s)
+        self._report_deadline_s = now_s + context.random.uniform(_REPORT_WAIT_S, RELAY_INTERVAL_MAX_S)
+
+    def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
+        self.radio.receive_frame(frame, margin_db, now_s)
+        if now_s >= self._report_deadline_s - _REPORT_WAIT_S and self.radio.has_unsent_upward_packet():
+            self._send_report(now_s)
+
+    def get_timer(self) -> float:
+        return min(super().get_timer(), self._report_deadline_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s >= self._report_deadline_s:
+            self._send_report(now_s)
+        super().handle_timer(now_s)
+
+    def _send_report(self, now_s: float) -> None:
+        assert self.context.membership is not None
+        self._report_deadline_s = now_s + RELAY_INTERVAL_MAX_S
+        if self.radio.has_uplink:
+            report = self._health.create_report(self.radio.get_status(now_s), now_s)
+            source = self.context.membership.short_address
+            self.radio.send_packet(Packet(PacketKind.HEALTH, source, UPLINK_ADDRESS, report), now_s)

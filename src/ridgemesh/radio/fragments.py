@@ -21,6 +21,8 @@ class Fragment(NamedTuple):
 
 
 def _compute_transfer_id(packet: Packet) -> bytes:
+    if packet.kind is PacketKind.GROUP:  # Fragments of copies for different neighbors complete each other.
+        packet = packet._replace(destination=0)
     return compute_digest(packet, is_upward=False)[:2]
 
 

@@ -28,6 +28,7 @@ _PACKET_KINDS = {kind.value: kind for kind in PacketKind}
 _BYTE_CLASSES: dict[int, str] = {
     PacketKind.ATTACH: "control",
     PacketKind.GATEWAY_CONTROL: "control",
+    PacketKind.HEALTH: "control",
     PacketKind.PROOF: "proof",
     PacketKind.OUTSIDER_PROOF: "proof",
 }

@@ -3,6 +3,7 @@
 import math
 
 from ridgemesh.radio.beacon import ANY_RELAY, Beacon, Solicitation, encode_addresses
+from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.frame import Frame, Hop
 from ridgemesh.radio.neighbors import Neighbor
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
@@ -83,6 +84,9 @@ class HandheldRouter(Router):
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         if not self._is_handheld(frame.sender):
             super().observe_frame(frame, margin_db, now_s)
+            for packet, next_hop, is_upward in frame.hops:
+                if not is_upward and next_hop != self._context.own_address and is_broadcast_part(packet):
+                    self._deliver_packet(packet, now_s)
         elif margin_db is None or margin_db >= _PEER_MARGIN_MIN_DB:
             self._peers.put_record((frame.sender,))
 

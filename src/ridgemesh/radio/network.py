@@ -51,6 +51,7 @@ class RadioNetwork:
         self._payload_bytes_max = min(
             ITEM_PAYLOAD_BYTES_MAX, parameters.mtu_bytes - FRAME_OVERHEAD_BYTES - ITEM_HEADER_BYTES_MAX
         )
+        self._roster = roster
         self._is_handheld = role is Role.HANDHELD
         time_scale = compute_time_scale(parameters)
         clock = MeshClock(random, self._is_handheld, now_s)
@@ -104,6 +105,13 @@ class RadioNetwork:
     def has_route(self, short_address: int) -> bool:
         return self._get_relay_router().routes.is_attached(short_address)
 
+    def list_routes(self) -> list[tuple[int, int]]:
+        """Return each handheld below this node with its next hop."""
+        return [] if self._is_handheld else self._get_relay_router().routes.list_attached()
+
+    def has_unsent_upward_packet(self) -> bool:
+        return any(entry.is_upward and not entry.attempt_count for entry in self._link.queue.list_entries())
+
     def remove_route(self, short_address: int, now_s: float) -> None:
         self._get_relay_router().detach_handhelds([short_address], now_s)
 
@@ -135,6 +143,7 @@ class RadioNetwork:
             "path": list(parent.path) if parent else [],
             "neighbors": [
                 {
+                    "call_sign": self._roster.get_call_sign(neighbor.address),
                     "short_address": neighbor.address,
                     "silent_s": round(now_s - neighbor.heard_s),
                     "reception_percent": neighbor.reception_percent,
@@ -142,7 +151,9 @@ class RadioNetwork:
                 }
                 for neighbor in self._router.neighbors.list_neighbors()
             ],
+            "handheld_count": len(self.list_routes()),
             "queued_bytes": self.queued_bytes,
+            "queue_capacity_bytes": self.queue_capacity_bytes,
             "airtime_s": round(self._access.airtime_s, 2),
             "duty_cycle": self._transceiver.limiter and self._transceiver.limiter.get_status(now_s),
             "frames_sent": self._transceiver.sent_count,

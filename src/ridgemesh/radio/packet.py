@@ -18,6 +18,8 @@ class PacketKind(IntEnum):
     OUTSIDER_DATA = 5  # Opportunistic LXMF packet.
     OUTSIDER_PROOF = 6  # Proof of such a packet.
     LINK = 7  # Reticulum link request or link traffic.
+    GROUP = 9  # Signed group message. Every handheld in range reads a downward one.
+    HEALTH = 10  # A relay's report for the coordinators.
 
 
 class Packet(NamedTuple):

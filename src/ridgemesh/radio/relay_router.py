@@ -68,6 +68,8 @@ class RelayRouter(Router):
                 if sender == self.neighbors.parent:
                     self.detach_handhelds(parse_addresses(packet.payload), now_s)
                 return True
+            if packet.destination == self._context.own_address:
+                return self._deliver_packet(packet, now_s)
             return self.link.enqueue_packets([packet], False, now_s)
         if sender == self.neighbors.parent:
             # Each of the two takes the other for its parent, so one has missed a beacon.

@@ -32,6 +32,12 @@ class RouteTable:
         self._table.remove_record(destination)
         self._table.put_record((destination, next_hop | flags))
 
+    def list_attached(self) -> list[tuple[int, int]]:
+        """Return each attached handheld with its next hop."""
+        return [
+            (address, value & _ADDRESS_MASK) for address, value in self._table if not value & _DETACHED_FLAG
+        ]
+
     def list_unreported(self) -> list[int]:
         return [destination for destination, value in self._table if value & _UNREPORTED_FLAG]
 

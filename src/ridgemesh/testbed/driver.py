@@ -2,7 +2,7 @@
 
 from typing import Protocol
 
-from ridgemesh.testbed.scenario import Disk, SendEvent
+from ridgemesh.testbed.scenario import CalloutEvent, Disk, SendEvent
 
 
 class Driver(Protocol):
@@ -30,6 +30,9 @@ class Driver(Protocol):
 
     def submit_message(self, event: SendEvent, recipient_address: bytes) -> None:
         """Submit the message; then, or later, call `recorder.record_submission` or `record_skip`."""
+
+    def submit_callout(self, event: CalloutEvent) -> None:
+        """Submit the call-out; then, or later, call `recorder.record_callout` or `record_skip`."""
 
     def request_status(self, name: str) -> None:
         """Pass a running relay's or gateway's status to `recorder.record_status`, now or later."""

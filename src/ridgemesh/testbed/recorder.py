@@ -8,7 +8,7 @@ from functools import partial
 from typing import Any, TextIO
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.messaging.model import EventKind, InboxMessage, MessageEvent
+from ridgemesh.messaging.model import EventKind, InboxMessage, MessageEvent, Notice
 from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.radio.frame import measure_frame
@@ -18,7 +18,7 @@ from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.messages import MessageChecker, is_same_content
 from ridgemesh.testbed.district import District
 from ridgemesh.testbed.medium import Link
-from ridgemesh.testbed.scenario import Disk, FaultType, Scenario, SendEvent
+from ridgemesh.testbed.scenario import CalloutEvent, Disk, FaultType, Scenario, SendEvent
 from ridgemesh.testbed.scheduler import Scheduler
 
 SIMULATED_UTC_ORIGIN_S = 1_800_000_000.0
@@ -63,14 +63,25 @@ class Recorder:
         for record_event in self._early_events.pop(message_id, ()):
             record_event()
 
-    def record_skip(self, event: SendEvent, reason: str) -> None:
-        self.skipped_events.append(event)
+    def record_callout(self, event: CalloutEvent, message_ids: dict[bytes, bytes]) -> None:
+        """Record each member's copy as a message. `message_ids` is keyed by the recipient's address."""
+        for copy in event.list_copies(self._scenario.roles):
+            if message_id := message_ids.get(self._context.district.identities[copy.recipient].address):
+                self.record_submission(copy, message_id)
+            else:
+                self.record_violation("P2", event.sender, f"call-out {event.index} omits {copy.recipient}")
+
+    def record_skip(self, event: SendEvent | CalloutEvent, reason: str) -> None:
+        self.skipped_events += (
+            [event] if isinstance(event, SendEvent) else event.list_copies(self._scenario.roles)
+        )
         self._write_trace(event.sender, "skipped", index=event.index, reason=reason)
 
     def record_message_event(self, name: str, event: MessageEvent) -> None:
         message = event.message
         if isinstance(message, InboxMessage):
-            content = message.content if isinstance(message.content, str) else asdict(message.content)
+            value = message.content.text if isinstance(message.content, Notice) else message.content
+            content = value if isinstance(value, str) else asdict(value)
             self.record_shown(name, message.message_id, message.sender, content, message.created_at_s)
         elif event.kind is EventKind.FAILED:
             self.record_failure(name, message.message_id)

@@ -59,18 +59,23 @@ def assign_neighborhoods(scenario: Scenario) -> dict[str, str]:
     }
 
 
-def summarize_times(records: Sequence[MessageRecord]) -> dict[str, Any]:
-    times_s = sorted(map(compute_time_to_proof_s, records))
+def _compute_percentiles_s(times_s: Sequence[float]) -> dict[str, float | None]:
+    times_s = sorted(times_s)
 
     def get_percentile_s(percent: int) -> float | None:
         time_s = times_s[math.ceil(len(times_s) * percent / 100) - 1] if times_s else math.inf
         return round(time_s, 3) if time_s < math.inf else None
 
+    return {f"p{percent}": get_percentile_s(percent) for percent in (50, 95, 99)}
+
+
+def summarize_times(records: Sequence[MessageRecord]) -> dict[str, Any]:
+    times_s = list(map(compute_time_to_proof_s, records))
     return {
         "on_time_share": sum(time_s <= ON_TIME_LIMIT_S for time_s in times_s) / len(times_s)
         if times_s
         else None,
-        "time_to_proof_s": {f"p{percent}": get_percentile_s(percent) for percent in (50, 95, 99)},
+        "time_to_proof_s": _compute_percentiles_s(times_s),
     }
 
 
@@ -104,6 +109,25 @@ def _summarize_group(records: Sequence[MessageRecord]) -> dict[str, Any]:
         completion_s = round(max(proof_times_s) - min(record.event.at_s for record in records), 3)
     counts = {"measured": len(records), "delivered": len(proof_times_s)}
     return counts | summarize_times(records) | {"completion_s": completion_s}
+
+
+def _summarize_callouts(scenario: Scenario, recorder: Recorder) -> list[dict[str, Any]]:
+    callouts = defaultdict(list)
+    for record in recorder.messages.records.values():
+        if record.event.is_callout and scenario.roles[record.event.recipient] is Role.HANDHELD:
+            callouts[record.event.index].append(record)
+    return [
+        {
+            "index": index,
+            "handhelds": len(copies),
+            "delivered": sum(copy.delivered_at_s is not None for copy in copies),
+            "time_to_show_s": _compute_percentiles_s(
+                [(copy.shown_at_s or math.inf) - copy.event.at_s for copy in copies]
+            ),
+            "time_to_proof_s": summarize_times(copies)["time_to_proof_s"],
+        }
+        for index, copies in callouts.items()
+    ]
 
 
 def _summarize_neighborhoods(scenario: Scenario, records: Sequence[MessageRecord]) -> dict[str, Any]:
@@ -150,7 +174,7 @@ def _create_timeline(
 
 
 def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s: float) -> dict[str, Any]:
-    all_records = list(recorder.messages.records.values())
+    all_records = [record for record in recorder.messages.records.values() if not record.event.is_callout]
     records = [record for record in all_records if scenario.is_measured(record.event.at_s)]
     proven_count = sum(
         r.delivered_at_s is not None and scenario.is_measured(r.delivered_at_s) for r in all_records
@@ -164,11 +188,14 @@ def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s:
             "delivered": sum(record.delivered_at_s is not None for record in records),
             "failed": sum(record.failed_at_s is not None for record in records),
             "pending": sum(record.is_pending for record in records),
-            "skipped": sum(scenario.is_measured(event.at_s) for event in recorder.skipped_events),
+            "skipped": sum(
+                scenario.is_measured(e.at_s) and not e.is_callout for e in recorder.skipped_events
+            ),
         },
         **summarize_times(records),
         "proven_per_hour": round(proven_count * 3600 / measured_s) if measured_s > 0 else 0,
         "groups": _summarize_groups(scenario, records),
+        "callouts": _summarize_callouts(scenario, recorder),
         **_summarize_neighborhoods(scenario, records),
         "late_messages": dict(Counter(name for e in late_events for name in (e.sender, e.recipient))),
         "timeline": _create_timeline(scenario, all_records, now_s),

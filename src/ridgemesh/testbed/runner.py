@@ -16,6 +16,7 @@ from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.report import create_report
 from ridgemesh.testbed.scenario import (
     BurstEvent,
+    CalloutEvent,
     Disk,
     Event,
     FaultEvent,
@@ -66,7 +67,7 @@ class ScenarioRunner:
         self._scheduler = scheduler
         self._driver = driver
         self._fault_counts: Counter[tuple[FaultType, str]] = Counter()
-        self._deferred_sends: defaultdict[str, list[SendEvent]] = defaultdict(list)
+        self._deferred_sends: defaultdict[str, list[SendEvent | CalloutEvent]] = defaultdict(list)
         self._next_stranger_index = scenario.backbone.destinations
 
     def start_run(self) -> None:
@@ -96,7 +97,7 @@ class ScenarioRunner:
 
     def apply_event(self, event: Event) -> None:
         match event:
-            case SendEvent():
+            case SendEvent() | CalloutEvent():
                 self._submit_message(event)
             case FaultEvent():
                 self.start_fault(event.type, event.node, _select_disk(event), event.index)
@@ -177,11 +178,13 @@ class ScenarioRunner:
         self.request_statuses()
         self._scheduler.call_at(self._scheduler.now_s + STATUS_INTERVAL_S, self._poll_statuses)
 
-    def _submit_message(self, event: SendEvent) -> None:
+    def _submit_message(self, event: SendEvent | CalloutEvent) -> None:
         if self.has_fault("crash", event.sender):
             self.recorder.record_skip(event, "sender is down")
         elif self.has_fault("pause", event.sender):
             self._deferred_sends[event.sender].append(event)
+        elif isinstance(event, CalloutEvent):
+            self._driver.submit_callout(event)
         else:
             self._driver.submit_message(event, self._district.identities[event.recipient].address)
 

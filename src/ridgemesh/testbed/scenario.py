@@ -20,6 +20,8 @@ FILE_BYTES_MAX = 256 * 2**20
 PACKET_RATE_MAX = 1_000_000
 DESTINATION_COUNT_MAX = 1_000_000
 
+_MEMBER_ENDPOINT_ROLES = (Role.HANDHELD, Role.COORDINATOR)
+
 Disk = Literal["keep", "empty", "stale"]
 FaultType = Literal["crash", "pause", "uplink_outage"]
 FloodKind = Literal["announce", "data", "path_request", "link_request", "proof", "garbage"]
@@ -45,6 +47,24 @@ class SendEvent(Event):
     expiry_s: float
     is_emergency: bool
     label: str | None = None  # The report summarizes the messages of each label as a group.
+    is_callout: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class CalloutEvent(Event):
+    sender: str
+    text: str
+    expiry_s: float
+
+    def list_copies(self, roles: Mapping[str, Role]) -> list[SendEvent]:
+        """Return the message that each other handheld and coordinator is to get."""
+        return [
+            SendEvent(
+                self.index, self.at_s, self.sender, name, self.text, self.expiry_s, False, is_callout=True
+            )
+            for name, role in roles.items()
+            if role in _MEMBER_ENDPOINT_ROLES and name != self.sender
+        ]
 
 
 @dataclass(frozen=True, slots=True)
@@ -191,11 +211,14 @@ def _parse_content(reader: _ObjectReader) -> str | dict[str, float]:
 def parse_event(value: object, index: int, roles: Mapping[str, Role], default_expiry_s: float) -> Event:
     reader = _ObjectReader(value, f"scenario.events[{index}]")
     at_s = reader.read_number("at_s")
-    event_types = ("send", *get_args(FaultType), "set_links", "announce_burst", "backbone_flood")
+    event_types = ("send", "callout", *get_args(FaultType), "set_links", "announce_burst", "backbone_flood")
     event_type = reader.read_choice("type", event_types)
+    expiry_s = reader.read_number("expiry_s") if reader.has_value("expiry_s") else default_expiry_s
+    if event_type == "callout":
+        sender = reader.read_node("from", roles, _MEMBER_ENDPOINT_ROLES)
+        return CalloutEvent(index, at_s, sender, reader.read_string("text"), expiry_s)
     if event_type == "send":
         sender, recipient = (reader.read_node(key, roles, ENDPOINT_ROLES) for key in ("from", "to"))
-        expiry_s = reader.read_number("expiry_s") if reader.has_value("expiry_s") else default_expiry_s
         is_emergency = reader.read_choice("priority", ("normal", "emergency"), "normal") == "emergency"
         label = reader.read_string("label") if reader.has_value("label") else None
         return SendEvent(

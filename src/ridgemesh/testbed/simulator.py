@@ -3,14 +3,16 @@
 from typing import Any, TextIO
 
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.notices import get_notice, list_deliveries
 from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.endpoint import EndpointNode
 from ridgemesh.node.factory import create_node
 from ridgemesh.testbed.district import create_district
 from ridgemesh.testbed.flash import SimulatedFlash
 from ridgemesh.testbed.runner import ScenarioRunner
-from ridgemesh.testbed.scenario import Disk, Scenario, SendEvent
+from ridgemesh.testbed.scenario import CalloutEvent, Disk, Scenario, SendEvent
 from ridgemesh.testbed.scheduler import VirtualScheduler
 from ridgemesh.testbed.simulated_host import NodeFactory, SimulatedHost
 
@@ -93,6 +95,20 @@ class Simulator:
             self.runner.recorder.record_skip(event, str(error))
         else:
             self.runner.recorder.record_submission(event, message.message_id)
+        host.schedule_timer()
+
+    def submit_callout(self, event: CalloutEvent) -> None:
+        host = self.hosts[event.sender]
+        assert isinstance(host.node, EndpointNode)
+        try:
+            callout = GroupService(host.node.messenger).send_group_message(
+                None, event.text, host.now_s, is_callout=True, expiry_s=event.expiry_s
+            )
+        except (InputError, StorageError) as error:
+            self.runner.recorder.record_skip(event, str(error))
+        else:
+            copies = list_deliveries(host.node.messenger.store, get_notice(callout.message))
+            self.runner.recorder.record_callout(event, {copy.recipient: copy.message_id for copy in copies})
         host.schedule_timer()
 
     def request_status(self, name: str) -> None:

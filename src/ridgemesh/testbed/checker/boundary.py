@@ -81,6 +81,7 @@ class BoundaryChecker:
                     route = Route(name, frame.sender, self._context.scheduler.now_s)
                     self._routes.update(dict.fromkeys(local_addresses, route))
                 if packet := gateway.received_fragments.add_packet(hop.packet):
+                    gateway.received_payloads.add(packet.payload)
                     for address in gateway.mentions.list_reply_addresses(packet):
                         gateway.leaks.record_reply_address(address)
                         gateway.replies.record_reply_address(address, packet.source)
@@ -103,7 +104,7 @@ class BoundaryChecker:
                     gateway.replies.record_forwarded_content(extract_content(packet))
                     if isinstance(payload := decode_payload(packet), PathAnnounce):
                         gateway.replies.record_forwarded_content(payload.public_key)
-                    if item.payload not in gateway.received_payloads:
+                    if gateway.received_payloads.isdisjoint((item.payload, packet.payload)):
                         gateway.leaks.check_packet(packet, self._load_targets)
         except MalformedPacketError:
             self._context.record_violation("P4", name, "transmitted a frame that is not in the radio format")

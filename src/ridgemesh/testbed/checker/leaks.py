@@ -4,7 +4,9 @@ from collections import defaultdict
 
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.crypto.identity import compute_address
+from ridgemesh.crypto.roster import Role
 from ridgemesh.radio import payloads
+from ridgemesh.radio.broadcast import is_in_group
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import decode_payload, extract_content
@@ -38,6 +40,9 @@ class LeakChecker:
             payload, payloads.AnnounceRequest | payloads.Refusal
         ):
             return
+        if packet.kind is PacketKind.GROUP:
+            self._check_broadcast(packet)
+            return
         description = f"transmitted {packet.kind.name} for short address {packet.destination}"
         content = extract_content(packet)
         if packet.destination not in self.mentioned_short_addresses:
@@ -51,6 +56,16 @@ class LeakChecker:
             for body in reversed(self._bodies[address])
         ):
             self._report(f"{description} that matches no backbone packet for a mentioned destination")
+
+    def _check_broadcast(self, packet: Packet) -> None:
+        roster, mentioned = self._context.district.roster, self.mentioned_short_addresses
+        if packet.destination not in mentioned or not any(
+            roster.get_role(address) is Role.HANDHELD and is_in_group(roster, address, packet.payload)
+            for address in mentioned
+        ):
+            self._report("transmitted a broadcast for a group that its radio side never mentioned")
+        elif not any(packet.payload in body for body in reversed(self._bodies[self._own_address])):
+            self._report("transmitted a broadcast that matches no backbone packet")
 
     def _list_permitted_destinations(self, packet: Packet, payload: payloads.Payload | None) -> list[bytes]:
         """Return the backbone destinations whose packets may become the radio `packet`."""

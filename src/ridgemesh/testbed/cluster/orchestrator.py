@@ -13,6 +13,7 @@ from typing import Any, TextIO, TypeVar
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
+from ridgemesh.daemon.incident_schema import GroupRequest
 from ridgemesh.daemon.schema import EventRecord, SendRequest
 from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
 from ridgemesh.messaging.model import EventKind
@@ -33,7 +34,7 @@ from ridgemesh.testbed.cluster.processes import ERROR_EXIT_CODE, ForkClient, Sup
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.district import create_district
 from ridgemesh.testbed.runner import ScenarioRunner
-from ridgemesh.testbed.scenario import Disk, FaultEvent, Scenario, SendEvent
+from ridgemesh.testbed.scenario import CalloutEvent, Disk, FaultEvent, Scenario, SendEvent
 
 OUTSIDERS_PER_PROCESS = 100
 DESCRIPTORS_PER_NODE = 4
@@ -185,6 +186,9 @@ class Cluster:
     def submit_message(self, event: SendEvent, recipient_address: bytes) -> None:
         self._queue_operation(event.sender, partial(self._send_message, event, recipient_address))
 
+    def submit_callout(self, event: CalloutEvent) -> None:
+        self._queue_operation(event.sender, partial(self._send_callout, event))
+
     def request_status(self, name: str) -> None:
         async def record_status() -> None:
             self.runner.recorder.record_status(name, await self.call_api(name, NodeClient.get_status))
@@ -246,6 +250,21 @@ class Cluster:
         else:
             self.scheduler.advance_clock()
             self.runner.recorder.record_submission(event, bytes.fromhex(message["message_id"]))
+
+    async def _send_callout(self, event: CalloutEvent) -> None:
+        request = GroupRequest(text=event.text, is_to_everyone=True, is_callout=True, expiry_s=event.expiry_s)
+        request["idempotency_key"] = f"scenario event {event.index}"
+        try:
+            callout = await self.call_api(event.sender, lambda client: client.send_group_message(request))
+        except (InputError, StorageError) as error:
+            self.runner.recorder.record_skip(event, str(error))
+        else:
+            self.scheduler.advance_clock()
+            message_ids = {
+                bytes.fromhex(copy["address"]): bytes.fromhex(copy["message_id"])
+                for copy in callout["deliveries"]
+            }
+            self.runner.recorder.record_callout(event, message_ids)
 
     def _record_event(self, name: str, event: EventRecord) -> None:
         self.scheduler.advance_clock()

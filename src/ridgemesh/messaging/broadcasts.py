@@ -1,0 +1,130 @@
+"""The signed, encrypted broadcast of a group message, and the pacing of its proofs.
+
+A broadcast holds the same record as each member's unicast copy. Both give the same message id, so the inbox
+shows the message once, and one proof answers either.
+"""
+
+import heapq
+import math
+import struct
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.envelope import decrypt_group_envelope, encrypt_group_envelope
+from ridgemesh.crypto.identity import SIGNATURE_BYTES, verify_signature
+from ridgemesh.crypto.proof import compute_message_id, create_proof
+from ridgemesh.crypto.roster import Role
+from ridgemesh.messaging.members import ENDPOINT_ROLES
+from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice
+from ridgemesh.messaging.network import MessagingContext
+from ridgemesh.messaging.records import (
+    MessageRecord,
+    encode_canonical_message,
+    encode_record,
+    parse_message_record,
+)
+from ridgemesh.radio.broadcast import BROADCAST_BYTES_MAX, GROUP_BYTES, GROUP_EVERYONE
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+
+# A copy is twice as long as a unicast envelope and a cell gets up to four, so unicast is cheaper below this.
+HANDHELD_COUNT_MIN = 10
+
+_SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
+_HEADER = struct.Struct(">HH")  # sender, proof window in seconds
+_PROOF_INTERVAL_S = 0.6
+_RADIO_PROOF_INTERVAL_S = 3.0  # Every proof for a handheld crosses that handheld's cell.
+_PROOF_START_SHARE = 0.15  # The start of the window is left to the broadcast's own copies.
+_REPAIR_DELAY_S = 90.0
+
+
+class Broadcast(NamedTuple):
+    packet: Packet
+    proof_window_s: int
+    message_ids: frozenset[bytes]  # Of the handhelds' copies.
+
+    def get_repair_delay_s(self, message_id: bytes) -> float:
+        """Return how long the unicast copy `message_id` waits for a proof of the broadcast."""
+        if message_id not in self.message_ids:
+            return 0.0
+        return _compute_proof_delay_s(message_id, self.proof_window_s) + _REPAIR_DELAY_S
+
+
+def _compute_proof_delay_s(message_id: bytes, window_s: int) -> float:
+    share = int.from_bytes(message_id[-2:]) / 2**16
+    return window_s * (_PROOF_START_SHARE + (1 - _PROOF_START_SHARE) * share)
+
+
+class BroadcastExchange:
+    def __init__(self, context: MessagingContext, send_reply: Callable[[Packet, float], None]) -> None:
+        self.timer_s = math.inf
+        self._context = context
+        self._send_reply = send_reply
+        self._proof_heap: list[tuple[float, Packet]] = []  # After a restart, unicast repair replaces these.
+        self._accepted_payload = b""
+
+    def create_broadcast(
+        self, recipients: Sequence[bytes], record: MessageRecord, expiry_s: float
+    ) -> Broadcast | None:
+        """Return the broadcast of `record` to the whole group `recipients`, or None if it needs unicast."""
+        context = self._context
+        members = filter(None, map(context.find_member, recipients))
+        handhelds = [member for member in members if member.role is Role.HANDHELD]
+        group_key = context.group_keys.get_confidential_group_key() if context.group_keys else None
+        interval_s = _RADIO_PROOF_INTERVAL_S if context.profile.is_radio else _PROOF_INTERVAL_S
+        # Every repair starts in the first half of the message's lifetime.
+        window_s = int(min(len(handhelds) * interval_s, expiry_s / 2 - _REPAIR_DELAY_S))
+        if group_key is None or len(handhelds) < HANDHELD_COUNT_MIN or window_s <= 0:
+            return None
+        assert isinstance(record.content, Notice)
+        group = handhelds[0].short_address if record.content.team else GROUP_EVERYONE
+        body = _HEADER.pack(context.short_address, window_s) + encode_record(record)
+        signature = context.identity.sign(_SIGNATURE_DOMAIN + body)
+        payload = group.to_bytes(GROUP_BYTES) + encrypt_group_envelope(group_key, body + signature)
+        if len(payload) > BROADCAST_BYTES_MAX:
+            return None
+        canonical_message = encode_canonical_message(record)
+        message_ids = frozenset(
+            compute_message_id(context.identity.address, member.address, canonical_message)
+            for member in handhelds
+        )
+        packet = Packet(PacketKind.GROUP, context.short_address, UPLINK_ADDRESS, payload)
+        return Broadcast(packet, window_s, message_ids)
+
+    def receive_broadcast(self, payload: bytes, now_s: float) -> None:
+        """Save and show the message in `payload` if it addresses this member, and schedule its proof."""
+        context = self._context
+        if payload == self._accepted_payload or context.roster is None or context.group_keys is None:
+            return
+        plaintext = decrypt_group_envelope(context.group_keys.list_group_keys(), payload[GROUP_BYTES:])
+        body, signature = plaintext[:-SIGNATURE_BYTES], plaintext[-SIGNATURE_BYTES:]
+        if len(body) <= _HEADER.size:
+            raise MalformedPacketError(f"broadcast of {len(payload)} bytes has no record")
+        source, window_s = _HEADER.unpack_from(body)
+        sender = context.roster.get_member(source)
+        if (
+            sender is None
+            or sender.role not in ENDPOINT_ROLES
+            or not verify_signature(sender.public_key, signature, _SIGNATURE_DOMAIN + body)
+        ):
+            raise MalformedPacketError(f"broadcast lacks the signature of an endpoint at {source=}")
+        record = parse_message_record(body[_HEADER.size :])
+        notice, own_member = record.content, context.roster.get_member(context.short_address)
+        if not isinstance(notice, Notice) or notice.kind not in GROUP_NOTICE_KINDS:
+            raise MalformedPacketError(f"broadcast from {source=} is not a group message")
+        if own_member is None or own_member == sender or notice.team not in ("", own_member.team):
+            return
+        message_id = compute_message_id(sender.address, own_member.address, encode_canonical_message(record))
+        if context.accept_message(
+            message_id, sender.address, notice, record.created_at_s, record.is_emergency
+        ):
+            proof = create_proof(context.identity, message_id)
+            packet = Packet(PacketKind.PROOF, context.short_address, source, proof)
+            heapq.heappush(self._proof_heap, (now_s + _compute_proof_delay_s(message_id, window_s), packet))
+            self.timer_s = self._proof_heap[0][0]
+        self._accepted_payload = payload
+
+    def handle_timer(self, now_s: float) -> None:
+        while now_s >= self.timer_s:
+            self._send_reply(heapq.heappop(self._proof_heap)[1], now_s)
+            self.timer_s = self._proof_heap[0][0] if self._proof_heap else math.inf

@@ -1,0 +1,126 @@
+"""Health reports of relays and gateways: their format, their source, and a coordinator's table of them."""
+
+import struct
+from typing import Any, NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.roster import Role, Roster
+
+GATEWAY_INTERVAL_S = 60.0
+# A relay's report waits for other upward traffic, whose frame it shares, until the maximum.
+RELAY_INTERVAL_MIN_S = 600.0
+RELAY_INTERVAL_MAX_S = 900.0
+
+REPORT = struct.Struct(">HHBBBB")
+_ADDRESS = struct.Struct(">H")
+_NEIGHBOR = struct.Struct(">HH")  # short address, seconds since its last frame
+_SILENCE_TIMEOUTS_S = {Role.GATEWAY: 3.2 * GATEWAY_INTERVAL_S, Role.RELAY: 2.2 * RELAY_INTERVAL_MAX_S}
+_AIRTIME_STEPS_PER_PERCENT = 4
+_CONGESTED_QUEUE_PERCENT = 40
+
+
+class HealthReport(NamedTuple):
+    """Values saturate. `airtime_steps` and `drop_count` cover the time since the previous report."""
+
+    parent: int
+    uptime_minutes: int
+    handheld_count: int
+    airtime_steps: int
+    queue_percent: int
+    drop_count: int
+
+
+class HealthSampler:
+    def __init__(self, now_s: float) -> None:
+        self._booted_at_s = self._sampled_at_s = now_s
+        self._airtime_s = 0.0
+        self._drop_count = 0
+
+    def create_report(self, radio_status: dict[str, Any], now_s: float) -> bytes:
+        airtime_percent = 100 * (radio_status["airtime_s"] - self._airtime_s) / (now_s - self._sampled_at_s)
+        values = (
+            radio_status["handheld_count"],
+            round(airtime_percent * _AIRTIME_STEPS_PER_PERCENT),
+            100 * radio_status["queued_bytes"] // radio_status["queue_capacity_bytes"],
+            radio_status["packets_dropped"] - self._drop_count,
+        )
+        self._sampled_at_s = now_s
+        self._airtime_s, self._drop_count = radio_status["airtime_s"], radio_status["packets_dropped"]
+        uptime_minutes = min(int(now_s - self._booted_at_s) // 60, 0xFFFF)
+        parent = next(iter(radio_status["path"]), 0)
+        return REPORT.pack(parent, uptime_minutes, *(min(value, 0xFF) for value in values))
+
+
+def encode_health_message(reporter: int, report: bytes, neighbors: list[dict[str, Any]]) -> bytes:
+    """Return what a gateway sends to coordinators. `neighbors` are as in the gateway's radio status."""
+    entries = (_NEIGHBOR.pack(entry["short_address"], min(entry["silent_s"], 0xFFFF)) for entry in neighbors)
+    return _ADDRESS.pack(reporter) + report + b"".join(entries)
+
+
+class HealthTable:
+    """The newest report of each relay and gateway in the roster, in memory."""
+
+    def __init__(self, roster: Roster, now_s: float) -> None:
+        self._roster = roster
+        self._reports: dict[int, tuple[HealthReport, int, float]] = {}  # With the gateway and arrival time.
+        self._heard_at_s: dict[int, float] = {}
+        self._started_at_s = now_s
+
+    def receive_message(self, gateway: int, message: bytes, now_s: float) -> None:
+        try:
+            (reporter,) = _ADDRESS.unpack_from(message)
+            report = HealthReport._make(REPORT.unpack_from(message, _ADDRESS.size))
+            neighbors = list(_NEIGHBOR.iter_unpack(message[_ADDRESS.size + REPORT.size :]))
+        except struct.error as error:
+            raise MalformedPacketError(f"health message cannot have {len(message)} bytes") from error
+        if self._roster.get_role(reporter) in _SILENCE_TIMEOUTS_S:
+            self._reports[reporter] = report, gateway, now_s
+        for address, silent_s in (reporter, 0), *neighbors:
+            if self._roster.get_role(address) in _SILENCE_TIMEOUTS_S:
+                heard_at_s = now_s - silent_s
+                self._heard_at_s[address] = max(heard_at_s, self._heard_at_s.get(address, heard_at_s))
+
+    def list_records(self, now_s: float) -> list[dict[str, Any]]:
+        """Return one record for each relay and gateway. docs/api.md lists the fields."""
+        return [
+            self._create_record(address, role, now_s)
+            for role in _SILENCE_TIMEOUTS_S
+            for address in self._roster.list_short_addresses(role)
+        ]
+
+    def _create_record(self, address: int, role: Role, now_s: float) -> dict[str, Any]:
+        heard_at_s = self._heard_at_s.get(address)
+        report = self._format_report(address, now_s)
+        if now_s - self._heard_at_s.get(address, self._started_at_s) > _SILENCE_TIMEOUTS_S[role]:
+            state = "silent"
+        elif heard_at_s is None:
+            state = "unknown"
+        elif now_s - self._get_report_time_s(address) > _SILENCE_TIMEOUTS_S[role]:
+            state = "no_uplink"  # A gateway hears its radio, but its reports do not arrive.
+        else:
+            state = "congested" if report and report["queue_percent"] >= _CONGESTED_QUEUE_PERCENT else "up"
+        return {
+            "call_sign": self._roster.get_call_sign(address),
+            "role": role.name.lower(),
+            "state": state,
+            "silent_s": None if heard_at_s is None else round(now_s - heard_at_s),
+            "report": report,
+        }
+
+    def _get_report_time_s(self, address: int) -> float:
+        return self._reports[address][2] if address in self._reports else self._started_at_s
+
+    def _format_report(self, address: int, now_s: float) -> dict[str, Any] | None:
+        if address not in self._reports:
+            return None
+        report, gateway, received_at_s = self._reports[address]
+        return {
+            "age_s": round(now_s - received_at_s),
+            "gateway": self._roster.get_call_sign(gateway),
+            "parent": self._roster.get_call_sign(report.parent),
+            "uptime_s": 60 * report.uptime_minutes,
+            "handheld_count": report.handheld_count,
+            "airtime_percent": report.airtime_steps / _AIRTIME_STEPS_PER_PERCENT,
+            "queue_percent": report.queue_percent,
+            "drop_count": report.drop_count,
+        }

@@ -1,0 +1,89 @@
+"""Distribution of a group message down a gateway's tree.
+
+Each copy is an ordinary acknowledged packet for one neighbor, and every handheld in range reads it. A
+broadcast therefore uses the link layer's slots, retransmission and duty-cycle limit.
+"""
+
+import math
+from collections.abc import Callable, Iterable
+from random import Random
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.crypto.roster import Roster
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.queue import compute_digest
+from ridgemesh.radio.tables import RecentKeys
+
+# A payload starts with its group: the short address of any member of the team, or GROUP_EVERYONE.
+GROUP_BYTES = 2
+GROUP_EVERYONE = 0
+BROADCAST_BYTES_MAX = 246  # Two fragments.
+CELL_COPY_COUNT_MAX = 4
+
+_COPY_INTERVAL_S = 20.0
+_RECENT_COUNT = 6
+_RECENT_LIFETIME_S = 600.0
+
+
+def is_broadcast_part(packet: Packet) -> bool:
+    kind = packet.payload[0] if packet.kind is PacketKind.FRAGMENT and packet.payload else packet.kind
+    return kind == PacketKind.GROUP
+
+
+def is_in_group(roster: Roster, short_address: int, payload: bytes) -> bool:
+    """Return whether the broadcast `payload` addresses the member at `short_address`."""
+    group = int.from_bytes(payload[:GROUP_BYTES])
+    member, teammate = roster.get_member(short_address), roster.get_member(group or short_address)
+    return member is not None and teammate is not None and member.team == teammate.team
+
+
+class CellBroadcaster:
+    """Sends one copy to each child relay that leads to a member, and a few to members in its own cell."""
+
+    def __init__(
+        self, arena: Arena, roster: Roster, random: Random, send_packet: Callable[[Packet, float], bool]
+    ) -> None:
+        self.timer_s = math.inf
+        self._roster = roster
+        self._random = random
+        self._send_packet = send_packet
+        self._recent = RecentKeys(arena, "broadcast_duplicates", _RECENT_COUNT, _RECENT_LIFETIME_S)
+        self._payload = arena.allocate_buffer("broadcast_payload", BROADCAST_BYTES_MAX)
+        self._targets = memoryview(arena.allocate_buffer("broadcast_targets", 2 * CELL_COPY_COUNT_MAX)).cast(
+            "H"
+        )
+        self._payload_bytes = self._target_count = 0
+
+    def start_broadcast(self, payload: bytes, routes: Iterable[tuple[int, int]], now_s: float) -> bool:
+        """Return False unless one of `routes`, each a handheld and its next hop, leads to a group member.
+
+        A new broadcast cancels the copies of the previous one that are not queued yet.
+        """
+        routes = [route for route in routes if is_in_group(self._roster, route[0], payload)]
+        if not routes or not GROUP_BYTES < len(payload) <= BROADCAST_BYTES_MAX:
+            return False
+        digest = compute_digest(Packet(PacketKind.GROUP, UPLINK_ADDRESS, UPLINK_ADDRESS, payload), False)
+        if self._recent.contains_key(digest, now_s):
+            return True
+        self._recent.add_key(digest, now_s)
+        self._payload[: len(payload)], self._payload_bytes = payload, len(payload)
+        for relay in sorted({next_hop for handheld, next_hop in routes if next_hop != handheld}):
+            self._send_copy(relay, now_s)
+        members = [handheld for handheld, next_hop in routes if next_hop == handheld]
+        self._target_count = min(len(members), CELL_COPY_COUNT_MAX)
+        for index, member in enumerate(self._random.sample(members, self._target_count)):
+            self._targets[index] = member
+        self.timer_s = now_s if members else math.inf
+        self.handle_timer(now_s)
+        return True
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s >= self.timer_s:
+            self._target_count -= 1
+            self._send_copy(self._targets[self._target_count], now_s)
+            delay_s = _COPY_INTERVAL_S * self._random.uniform(0.5, 1.5)
+            self.timer_s = now_s + delay_s if self._target_count else math.inf
+
+    def _send_copy(self, neighbor: int, now_s: float) -> None:
+        payload = bytes(self._payload[: self._payload_bytes])
+        self._send_packet(Packet(PacketKind.GROUP, UPLINK_ADDRESS, neighbor, payload), now_s)
