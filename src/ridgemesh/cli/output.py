@@ -125,5 +125,8 @@ def format_status_lines(status: Mapping[str, Any], indent: str = "") -> Iterator
         if isinstance(value, Mapping) and value:
             yield escape_text(f"{indent}{name}:")
             yield from format_status_lines(value, indent + "  ")
+        elif isinstance(value, list) and value and isinstance(value[0], Mapping):
+            yield escape_text(f"{indent}{name}:")
+            yield from (f"{indent}  - {', '.join(format_status_lines(item))}" for item in value)
         else:
             yield escape_text(f"{indent}{name}: {value if isinstance(value, str) else json.dumps(value)}")

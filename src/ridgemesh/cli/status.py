@@ -12,9 +12,16 @@ from ridgemesh.daemon.client import NodeClient
 @click.command("status")
 @node_option
 @json_option
-def command(directory: Path, as_json: bool) -> None:
+@click.option(
+    "--explain",
+    "address",
+    metavar="ADDRESS",
+    help="Show why a gateway admits or drops an address or call sign.",
+)
+def command(directory: Path, as_json: bool, address: str | None) -> None:
     """Show a running node's connections, tables and counters."""
-    status = NodeClient(directory).get_status()
+    client = NodeClient(directory)
+    status = client.get_status() if address is None else client.explain_admission(address)
     if as_json:
         print_json(status)
     else:

@@ -70,6 +70,14 @@ class NodeClient:
     def get_status(self) -> dict[str, Any]:
         return dict(self._request_json("GET", "/status"))
 
+    def explain_admission(self, address: str) -> dict[str, Any]:
+        """Return whether a gateway admits `address`, a call sign or a hexadecimal hash, and why."""
+        return dict(self._request_json("GET", f"/admission?{urlencode({'address': address})}"))
+
+    def list_health_records(self) -> list[dict[str, Any]]:
+        """Return what a coordinator knows of each relay and gateway."""
+        return self._get_list("/health", "routers")
+
     def list_console_urls(self) -> list[str]:
         """Return the web console's sign-in links: on loopback, then on `console.listen` if it is set."""
         status = self.get_status()

@@ -24,6 +24,7 @@ from ridgemesh.daemon.http_server import HttpServer
 from ridgemesh.daemon.mailbox import Mailbox
 from ridgemesh.daemon.membership_api import register_membership_routes
 from ridgemesh.daemon.modem import KissModem
+from ridgemesh.daemon.operations_api import register_operations_routes
 from ridgemesh.daemon.port_file import publish_port
 from ridgemesh.daemon.rnode import RNodeModem
 from ridgemesh.daemon.schema import API_HOST
@@ -101,6 +102,9 @@ class NodeService:
                 server.register_deferred_routes = partial(self._register_incident_routes, server, mailbox)
             NodeApi(server, self._collect_status, mailbox, self._broker)
             register_membership_routes(server, self._driver)
+            register_operations_routes(
+                server, self._driver, context.membership.roster if context.membership else None
+            )
             resources.callback(server.stop_listening)
             port = await server.start_listening(config.api_port)
             if config.listen is not None:

@@ -32,7 +32,8 @@ HANDHELD_COUNT_MIN = 10
 
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
 _HEADER = struct.Struct(">HH")  # sender, proof window in seconds
-_PROOF_INTERVAL_S = 0.6
+_PROOF_WINDOW_BASE_S = 120.0  # A small group may be in one cell.
+_PROOF_INTERVAL_S = 0.4
 _RADIO_PROOF_INTERVAL_S = 3.0  # Every proof for a handheld crosses that handheld's cell.
 _PROOF_START_SHARE = 0.15  # The start of the window is left to the broadcast's own copies.
 _REPAIR_DELAY_S = 90.0
@@ -73,8 +74,10 @@ class BroadcastExchange:
         group_key = context.group_keys.get_confidential_group_key() if context.group_keys else None
         interval_s = _RADIO_PROOF_INTERVAL_S if context.profile.is_radio else _PROOF_INTERVAL_S
         # Every repair starts in the first half of the message's lifetime.
-        window_s = int(min(len(handhelds) * interval_s, expiry_s / 2 - _REPAIR_DELAY_S))
-        if group_key is None or len(handhelds) < HANDHELD_COUNT_MIN or window_s <= 0:
+        window_s = int(
+            min(_PROOF_WINDOW_BASE_S + len(handhelds) * interval_s, expiry_s / 2 - _REPAIR_DELAY_S)
+        )
+        if group_key is None or len(handhelds) < HANDHELD_COUNT_MIN or window_s < _PROOF_WINDOW_BASE_S:
             return None
         assert isinstance(record.content, Notice)
         group = handhelds[0].short_address if record.content.team else GROUP_EVERYONE

@@ -71,7 +71,7 @@ class BackboneEndpointNode(EndpointNode):
         self._highest_counters: dict[tuple[int, int], int] = {}
         self._link_ids: OrderedDict[bytes, bytes] = OrderedDict()  # By prefix.
         self._next_path_response_s = now_s
-        self.health = HealthTable(membership.roster, now_s) if membership else None
+        self._health = HealthTable(membership.roster, now_s) if membership else None
         self.messenger = create_messenger(context, self, BACKBONE_PROFILE, now_s)
         self._session = UplinkSession(
             identity=context.identity,
@@ -137,6 +137,9 @@ class BackboneEndpointNode(EndpointNode):
             "uplink": self._session.get_status(),
             "messages": self.messenger.get_status(now_s),
         }
+
+    def list_health_records(self, now_s: float) -> list[dict[str, Any]]:
+        return self._health.list_records(now_s) if self._health else super().list_health_records(now_s)
 
     def can_reach(self, destination: int, now_s: float) -> bool:
         return self._session.is_ready
@@ -221,8 +224,8 @@ class BackboneEndpointNode(EndpointNode):
                 return
             source = membership.roster.get_member(content.source)
             if self._pacer and source and source.role is Role.GATEWAY:
-                if self.health and content.service == Service.HEALTH:
-                    self.health.receive_message(content.source, content.payload, now_s)
+                if self._health and content.service == Service.HEALTH:
+                    self._health.receive_message(content.source, content.payload, now_s)
                 else:
                     self._pacer.receive_packet(content, now_s)
             else:

@@ -9,6 +9,7 @@ from random import Random
 from typing import TYPE_CHECKING, Any, Protocol
 
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES
+from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import Flash, ModemPort, RadioParameters, UplinkPort
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.key_chain import derive_earlier_key
@@ -127,6 +128,14 @@ class Node:
 
     def handle_timer(self, now_s: float) -> None:
         """Do all work that is due. An early call is harmless."""
+
+    def explain_admission(self, address: bytes, now_s: float) -> dict[str, Any]:
+        """Return whether the boundary filter admits the 16-byte `address`, and why."""
+        raise InputError("only a gateway filters addresses")
+
+    def list_health_records(self, now_s: float) -> list[dict[str, Any]]:
+        """Return the state and the newest report of each relay and gateway."""
+        raise InputError("only a coordinator receives health reports")
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         """Return a JSON-serializable description of the node's state."""

@@ -5,6 +5,7 @@ from typing import Any
 from ridgemesh.backbone.member_packet import Service
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.roster import Role
+from ridgemesh.gateway.admission import explain_admission
 from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.health import GATEWAY_INTERVAL_S, REPORT, encode_health_message
@@ -58,6 +59,11 @@ class GatewayNode(RouterNode):
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return super().get_status(now_s) | self.boundary.get_status()
+
+    def explain_admission(self, address: bytes, now_s: float) -> dict[str, Any]:
+        if address == self.context.identity.address:
+            return {"is_admitted": True, "reason": "This gateway's own address admits authenticated packets."}
+        return explain_admission(self.boundary.whitelist, self._roster, address, now_s)
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         if packet.kind not in (PacketKind.GROUP, PacketKind.HEALTH):

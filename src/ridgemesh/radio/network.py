@@ -15,7 +15,7 @@ from ridgemesh.radio.csma import CsmaAccess
 from ridgemesh.radio.fragments import fragment_packet
 from ridgemesh.radio.frame import FRAME_OVERHEAD_BYTES, ITEM_HEADER_BYTES_MAX, ITEM_PAYLOAD_BYTES_MAX
 from ridgemesh.radio.handheld_router import HandheldRouter
-from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, Packet
+from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet
 from ridgemesh.radio.queue import QueueEntry
 from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.router import Router, RouterContext
@@ -82,7 +82,8 @@ class RadioNetwork:
         if not self.can_reach(packet.destination, now_s):
             return False
         fragments = fragment_packet(packet, self._payload_bytes_max)
-        return self._link.enqueue_packets(fragments, self._is_handheld, now_s)
+        is_upward = self._is_handheld or packet.destination == UPLINK_ADDRESS
+        return self._link.enqueue_packets(fragments, is_upward, now_s)
 
     def is_queued(self, packet: Packet) -> bool:
         """Return whether any part of `packet` still awaits the first hop's acknowledgement."""

@@ -11,10 +11,11 @@ import { compareNames, formatName, setNodeTime } from "./format.js";
 import * as groups from "./groups.js";
 import * as map from "./map.js";
 import * as messages from "./messages.js";
+import * as network from "./network.js";
 import * as sos from "./sos.js";
 import * as teams from "./teams.js";
 
-const VIEW_MODULES = new Map(Object.entries({ messages, map, teams, groups, sos }));
+const VIEW_MODULES = new Map(Object.entries({ messages, map, teams, groups, network, sos }));
 const POLL_INTERVAL_MS = 3000; // Pending reasons and overdue states change without an event.
 
 const state = {};
@@ -100,6 +101,7 @@ function renderHeader() {
   document.querySelector("#link-state").replaceChildren(createChip(...describeLink(status)));
   document.querySelector("#unread-count").textContent = unreadCount > 99 ? "99+" : unreadCount || "";
   document.querySelector("#overdue-count").textContent = overdueCount || "";
+  document.querySelector('nav a[href="#network"]').hidden = status.role !== "coordinator";
   document.querySelector("nav").hidden = false;
 }
 

@@ -1,0 +1,153 @@
+"""Group broadcasts in simulated districts, under the promise checker."""
+
+from collections import Counter
+from dataclasses import replace
+from unittest.mock import patch
+
+import pytest
+from support.simulation import create_chain, create_simulation
+
+from ridgemesh.crypto.roster import KEY_REPLACEMENT, create_member, encode_revocation
+from ridgemesh.messaging.broadcasts import HANDHELD_COUNT_MIN, BroadcastExchange
+from ridgemesh.messaging.groups import GroupService
+from ridgemesh.messaging.model import MessageStatus, Notice, NoticeKind
+from ridgemesh.messaging.records import MessageRecord
+from ridgemesh.radio.broadcast import CELL_COPY_COUNT_MAX, is_broadcast_part
+from ridgemesh.radio.frame import extract_packets
+from ridgemesh.radio.packet import UPLINK_ADDRESS
+from ridgemesh.testbed.authority import publish_changes
+
+TEXT = "Storm front expected by 15:00. Leave the ridge, return to base and confirm by radio."
+RIDGE_NAMES = [f"handheld{index}" for index in range(HANDHELD_COUNT_MIN)]
+LINKS = [
+    *create_chain("gateway0", "relay0"),
+    *(link for name in RIDGE_NAMES for link in create_chain("relay0", name)),
+    *create_chain("relay0", "handheld20"),
+    *create_chain("gateway1", "handheld21"),
+    *create_chain("gateway2", "relay1"),
+]
+
+
+def create_team_member(*arguments, call_sign):
+    return create_member(*arguments, call_sign, "Ridge" if call_sign in RIDGE_NAMES else "")
+
+
+@pytest.fixture
+def simulation():
+    with patch("ridgemesh.testbed.district.create_member", create_team_member):
+        return create_simulation(links=LINKS, startup_s=300, backbone={"announces_per_s": 0.1})
+
+
+def send_callout(simulation, sender="coordinator0", text=TEXT, **fields):
+    simulation.apply_event("callout", text=text, **{"from": sender}, **fields)
+
+
+def wait_for_outcomes(simulation):
+    records = simulation.runner.recorder.messages.records.values()
+    simulation.wait_until(lambda: not any(record.is_pending for record in records), timeout_s=1800)
+    simulation.assert_promises_kept()
+    return simulation.create_report()["callouts"][-1]
+
+
+def count_copies(simulation):
+    """Return the number of neighbors to which each node has addressed a downward copy."""
+    copies = {
+        (line["node"], packet.destination)
+        for line in simulation.read_trace("transmitted")
+        for packet in extract_packets(bytes.fromhex(line["frame"]))
+        if is_broadcast_part(packet) and packet.source == UPLINK_ADDRESS
+    }
+    return Counter(name for name, _ in copies)
+
+
+def create_broadcast(simulation, context):
+    record = MessageRecord(0, 0, False, Notice(NoticeKind.CALLOUT, text=TEXT))
+    recipients = [handheld.address for handheld in simulation.handhelds]
+    return BroadcastExchange(context, None).create_broadcast(recipients, record, 3600)
+
+
+@pytest.mark.parametrize("sender", ["coordinator0", "handheld0"])
+def test_callout_is_proven_after_a_bounded_number_of_copies_in_cells_with_members(simulation, sender):
+    send_callout(simulation, sender)
+    summary = wait_for_outcomes(simulation)
+    assert summary["delivered"] == summary["handhelds"]
+    assert simulation.nodes[sender].get_node_status()["messages"]["attempts"] < summary["handhelds"] / 2
+    copy_counts = count_copies(simulation)
+    del copy_counts[sender]
+    assert copy_counts == {"gateway0": 1, "relay0": CELL_COPY_COUNT_MAX, "gateway1": 1}
+
+
+def test_team_message_is_broadcast_and_shown_only_for_the_team(simulation):
+    host = simulation.coordinators[0].host
+    groups = GroupService(host.node.messenger)
+    groups.send_group_message("Ridge", TEXT, host.now_s)
+    host.schedule_timer()
+    simulation.advance_time(300)
+    assert groups.list_group_messages()[0].proven_count == len(RIDGE_NAMES)
+    assert [node.name for node in simulation.handhelds if node.list_inbox_contents()] == RIDGE_NAMES
+    assert count_copies(simulation).keys() == {"gateway0", "relay0"}
+
+
+def test_checker_reports_a_broadcast_for_a_group_that_was_not_mentioned(simulation):
+    host = simulation.coordinators[0].host
+    with patch("ridgemesh.radio.broadcast.is_in_group", return_value=True):
+        GroupService(host.node.messenger).send_group_message("Ridge", TEXT, host.now_s)
+        simulation.advance_time(30)
+    violations = simulation.create_report()["violations"]
+    assert [violation["node"] for violation in violations if violation["promise"] == "P4"] == ["gateway1"]
+
+
+def test_unicast_repairs_a_missed_broadcast_and_a_lost_proof_and_an_absent_member_fails(simulation):
+    late, restarted, absent = simulation.handhelds[:3]
+    simulation.crash_node(late)
+    simulation.crash_node(absent)
+    send_callout(simulation, expiry_s=1200)
+    simulation.wait_until(restarted.list_inbox_contents)
+    simulation.crash_node(restarted)
+    simulation.advance_time(400)
+    simulation.restart_node(late)
+    simulation.restart_node(restarted)
+    summary = wait_for_outcomes(simulation)
+    assert summary["delivered"] == summary["handhelds"] - 1
+    assert [len(node.list_inbox_contents()) for node in (late, restarted, absent)] == [1, 1, 0]
+
+
+def test_callout_survives_a_restart_of_its_sender(simulation):
+    send_callout(simulation)
+    simulation.advance_time(1)
+    simulation.apply_event("crash", node="coordinator0", duration_s=60)
+    assert wait_for_outcomes(simulation)["delivered"] == len(simulation.handhelds)
+
+
+def test_delayed_repair_does_not_block_a_later_text(simulation):
+    (base,), handheld = simulation.coordinators, simulation.nodes["handheld21"]
+    with patch.object(BroadcastExchange, "receive_broadcast"):
+        send_callout(simulation)
+        message_id = base.send_text(handheld.address, "Report")
+        simulation.wait_until(lambda: base.get_status(message_id) is MessageStatus.DELIVERED)
+    assert handheld.list_inbox_contents() == ["Report"]
+
+
+def test_broadcast_without_the_senders_signature_is_not_shown(simulation):
+    forger, recipient = simulation.handhelds[:2]
+    base_context = simulation.coordinators[0].node.messenger.context
+    forged_context = replace(base_context, identity=forger.node.messenger.context.identity)
+    for context, expected_count in (forged_context, 0), (base_context, 1):
+        packet = create_broadcast(simulation, context).packet
+        recipient.node.messenger.receive_member_packet(packet, recipient.host.now_s)
+        assert len(recipient.list_inbox_contents()) == expected_count
+
+
+def test_revoked_handheld_cannot_read_a_later_broadcast(simulation):
+    (base,), (lost, member) = simulation.coordinators, simulation.handhelds[:2]
+    context = base.node.messenger.context
+    publish_changes(simulation.district, base.host, encode_revocation(lost.host.membership.short_address))
+    assert create_broadcast(simulation, context) is None
+
+    publish_changes(simulation.district, base.host, KEY_REPLACEMENT)
+    simulation.wait_until(lambda: member.host.membership.key_epoch == 1, timeout_s=900)
+    packet = create_broadcast(simulation, context).packet
+    for handheld in lost, member:
+        handheld.node.messenger.receive_member_packet(packet, handheld.host.now_s)
+    assert [len(handheld.list_inbox_contents()) for handheld in (lost, member)] == [0, 1]
+    assert lost.node.messenger.get_status(lost.host.now_s)["rejected_packets"] == 1
