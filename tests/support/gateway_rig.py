@@ -108,6 +108,7 @@ class Gateway(HubClient):
         super().__init__(rig)
         self.short_address = short_address
         self.address = rig.identities[short_address].address
+        self.random = rig.random
         self.flash = SimulatedFlash()
         self.radio_packets = []
         self.start_node()

@@ -2,11 +2,15 @@
 
 import io
 import json
+from functools import partial
 from itertools import count, pairwise
 
+from ridgemesh.backbone.hub import Hub
 from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.factory import create_node
+from ridgemesh.testbed.backbone_network import BackboneNetwork
+from ridgemesh.testbed.district import create_random
 from ridgemesh.testbed.generator import DEFAULT_SETTINGS
 from ridgemesh.testbed.scenario import parse_event, parse_scenario
 from ridgemesh.testbed.simulator import Simulator
@@ -150,6 +154,15 @@ class Simulation(Simulator):
 
     def snapshot_disk(self, node):
         self.save_disk(node.name, snapshot_id=-1)
+
+    def add_hub(self):
+        """Append an independent hub to every node's list, and return its `BackboneNetwork`."""
+        random = create_random(self.scenario.seed, "added hub")
+        create_hub = partial(Hub, random.randbytes(16), random)
+        backbone = BackboneNetwork(self.scenario, self.scheduler, create_hub, self.runner.recorder.boundary)
+        for host in self.hosts.values():
+            host.backbones.append(backbone)
+        return backbone
 
     def read_trace(self, event=None):
         lines = map(json.loads, self._trace_file.getvalue().splitlines())

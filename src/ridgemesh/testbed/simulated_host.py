@@ -31,8 +31,6 @@ WATCHDOG_RESTART_DELAY_S = 1.0
 class SimulatedHost:
     """Drives `node`, which is None while the power is off. It is the node's `UplinkPort`."""
 
-    hub_count = 1
-
     def __init__(
         self,
         name: str,
@@ -45,6 +43,7 @@ class SimulatedHost:
         self.role = scenario.roles[name]
         self.address = district.identities[name].address
         self.node: Node | None = None
+        self.backbones = [runner.backbone]  # By hub index.
         self.flash = SimulatedFlash() if self.role is Role.GATEWAY else None
         # A node changes this in place, at the point where the daemon would have stored the change.
         self.membership = district.get_membership(name)
@@ -65,6 +64,10 @@ class SimulatedHost:
         self._connection: Connection | None = None
         self._is_connected = False
         self._paused_inputs: list[Callable[[], None]] | None = None
+
+    @property
+    def hub_count(self) -> int:
+        return len(self.backbones)
 
     @property
     def now_s(self) -> float:
@@ -150,7 +153,7 @@ class SimulatedHost:
 
     def open_connection(self, hub_index: int) -> None:
         self.close_connection()
-        self._connection = self._runner.backbone.open_connection(self.name, self)
+        self._connection = self.backbones[hub_index].open_connection(self.name, self)
 
     def close_connection(self) -> None:
         if self._connection:
