@@ -50,7 +50,9 @@ def test_message_waits_in_the_outbox_for_the_network(network, sender, recipient,
     assert network.transmissions == []
     assert sender.messenger.get_pending_reason(message.message_id) == expected_reason
     setattr(sender, condition, True)
-    network.advance_time(30)
+    network.advance_time(
+        180 if condition == "has_route" else 30
+    )  # The drain is spread over 15% of an outage.
     assert sender.get_message_status(message) == "delivered"
 
 

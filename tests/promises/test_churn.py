@@ -69,6 +69,7 @@ def test_full_gateway_admits_every_reply_across_restarts_and_refuses_without_evi
     simulation = gateway.simulation
     simulation.snapshot_disk(gateway.node)
     gateway.fill_tables()
+    simulation.advance_time(60)  # The last mentions are acknowledged.
     filled_at_s = simulation.scheduler.now_s
     message_ids = []
     for disk in "keep", "stale", "empty":
@@ -81,9 +82,7 @@ def test_full_gateway_admits_every_reply_across_restarts_and_refuses_without_evi
             message_ids.append(gateway.send_replies())
         simulation.advance_time(200)
         assert len(gateway.received_payloads) == 3 * len(message_ids)
-    packets = [
-        p for p in list_radio_packets(simulation, filled_at_s + 5) if p.kind is PacketKind.GATEWAY_CONTROL
-    ]
+    packets = [p for p in list_radio_packets(simulation, filled_at_s) if p.kind is PacketKind.GATEWAY_CONTROL]
     assert payloads.PathRequest not in {type(payloads.parse_payload(packet)) for packet in packets}
 
     sender = simulation.handhelds[0]
@@ -92,7 +91,7 @@ def test_full_gateway_admits_every_reply_across_restarts_and_refuses_without_evi
     assert sender.get_node_status()["messages"]["pending_reasons"] == {"refused": 1}
     assert gateway.get_entry_counts() == CAPACITIES
     message_ids.append(gateway.send_replies())
-    simulation.wait_until(lambda: is_proven(sender, refused_id), 900)
+    simulation.wait_until(lambda: is_proven(sender, refused_id), 2400)  # Restarts prolong lifetimes.
     assert len(gateway.received_payloads) == 3 * len(message_ids)
     assert all(is_proven(simulation.coordinators[0], message_id) for message_id in message_ids)
     simulation.assert_promises_kept()

@@ -11,7 +11,7 @@ from support.traffic import (
 )
 
 from ridgemesh.messaging.model import MessageStatus
-from ridgemesh.radio.packet import PacketKind
+from ridgemesh.radio.packet import Packet, PacketKind
 
 DISKS = ["keep", "empty", "stale"]
 IDLE_RECOVERY_TIMEOUT_S = 600
@@ -119,6 +119,16 @@ def test_late_packet_through_the_old_gateway_does_not_undo_a_move(delay_s, is_no
     simulation.apply_event("set_links", node=handheld, links=create_chain("handheld0", "gateway1"))
     assert_delivered(simulation, coordinator, handheld, IDLE_RECOVERY_TIMEOUT_S)
     simulation.assert_promises_kept()
+
+
+def test_false_report_by_a_child_relay_is_corrected():
+    simulation = create_simulation(links=create_chain("handheld0", "gateway0", "relay0"), startup_s=300)
+    relay, short_addresses = simulation.relays[0], simulation.district.short_addresses
+    report = Packet(PacketKind.ATTACH, short_addresses["relay0"], 0, short_addresses["handheld0"].to_bytes(2))
+    relay.node.radio._link.enqueue_packets([report], True, relay.host.now_s)
+    relay.host.schedule_timer()
+    simulation.advance_time(30)
+    assert_delivered(simulation, simulation.coordinators[0], simulation.handhelds[0])
 
 
 def test_every_endpoint_is_reachable_after_a_hub_restart_without_radio_announces():

@@ -12,7 +12,7 @@ WARMUP_S = 200
 DURATION_S = 1800
 
 
-def create_fault_scenario_document(seed):
+def create_fault_scenario_document(seed, send_count=40):
     """Return a scenario with relay chains, every event type, and a drain that outlasts every expiry."""
     random = Random(seed)
     loss = random.choice([0, 0.05, 0.2])
@@ -64,7 +64,7 @@ def create_fault_scenario_document(seed):
             ]
         )
 
-    events = [create_send() for _ in range(40)] + [create_fault() for _ in range(15)]
+    events = [create_send() for _ in range(40)][:send_count] + [create_fault() for _ in range(15)]
     for event in events:
         event["at_s"] = round(WARMUP_S + random.uniform(0, DURATION_S), 2)
     return create_scenario_document(

@@ -19,6 +19,7 @@ from ridgemesh.crypto.identity import ADDRESS_BYTES, Identity
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.gateway.announce_store import AnnounceStore
 from ridgemesh.gateway.attachments import Attachments, RadioPort
+from ridgemesh.gateway.boot_counter import BootCounter
 from ridgemesh.gateway.entries import EntryKind, LocalEntry, PathState, Record
 from ridgemesh.gateway.filter import BoundaryFilter, Verdict
 from ridgemesh.gateway.hold_queue import HoldQueue
@@ -84,6 +85,9 @@ class Boundary:
         self._survey_time_s = math.inf
         self._journal = Journal(flash, short_address, identity.private_key)
         self._announces = AnnounceStore(flash)
+        self._boots = BootCounter(flash, now_s)
+        # In a boot loop, each restoration would take back the paths that moved, and then lose them.
+        self._tunnel_hash = random.randbytes(32) if self._boots.is_looping else _HANDHELD_TUNNEL_HASH
         self._session = UplinkSession(
             identity=identity,
             uplink=uplink,
@@ -115,6 +119,7 @@ class Boundary:
             arena, whitelist, channel, self._replicator, attachments, paths, random
         )
         self._inbound = InboundForwarder(arena, whitelist, channel, attachments, paths, radio_parameters)
+        self.airtime_limits = self._inbound.limits
 
     @property
     def session(self) -> UplinkSession:
@@ -154,6 +159,7 @@ class Boundary:
             self._paths.get_timer(),
             self._outbound.hold_queue.get_timer(),
             self._survey_time_s,
+            self._boots.timer_s,
             self.whitelist.next_tick_s,
         )
 
@@ -162,6 +168,7 @@ class Boundary:
             return
         self._session.handle_timer(now_s)
         self._pacer.handle_timer(now_s)
+        self._boots.handle_timer(now_s)
         self._replicator.handle_timer(now_s)
         self._advance_phase(now_s)
         self._outbound.release_held_packets(now_s)
@@ -228,7 +235,7 @@ class Boundary:
         if self._survey_bucket == BUCKET_COUNT:
             # The hub handles a connection in order, so it routes the probes before it restores the paths.
             self._session.send_packet(
-                create_tunnel_synthesis(self._identity, self._random, _HANDHELD_TUNNEL_HASH)
+                create_tunnel_synthesis(self._identity, self._random, self._tunnel_hash)
             )
             self._has_been_online = True
             self._set_online(True, now_s)

@@ -22,6 +22,7 @@ from ridgemesh.gateway.limiter import SLOT_BYTES, Limit, RateLimiter
 from ridgemesh.gateway.outbound import list_requester_keys
 from ridgemesh.gateway.paths import ANNOUNCE_HOP_COUNT, PathKeeper
 from ridgemesh.gateway.peers import PeerChannel
+from ridgemesh.gateway.retransmissions import FRAME_OVERHEAD_BYTES
 from ridgemesh.gateway.retries import TOKEN_BODY_SIZES, RetryDetector
 from ridgemesh.gateway.whitelist import Whitelist
 from ridgemesh.radio import payloads
@@ -38,7 +39,6 @@ _ACCEPTED_LINK_LIMIT = Limit(b"link", 0.015, 12)
 _REPLY_LIMIT = Limit(b"reply", 0.03, 20)
 _LIMIT_SLOT_COUNT = 20
 
-_FRAME_OVERHEAD_BYTES = 16
 _LINK_ACCEPT_BYTES = 116
 _LINK_REQUEST_SIZES = (64, 67)
 _LINK_BODY_BYTES_MAX = 496
@@ -71,8 +71,8 @@ class InboundForwarder:
         self._paths = paths
         self._radio_parameters = radio_parameters
         self._pools = RateLimiter(arena, "airtime_pools", 2)
-        self._limits = RateLimiter(arena, "airtime_limits", _LIMIT_SLOT_COUNT - 2)
-        self.retries = RetryDetector(self._limits)
+        self.limits = RateLimiter(arena, "airtime_limits", _LIMIT_SLOT_COUNT - 2)
+        self.retries = RetryDetector(self.limits)
 
     def receive_packet(self, packet: BackbonePacket, now_s: float) -> Verdict:
         """Handle a packet that is not for the gateway's own address. May raise `MalformedPacketError`."""
@@ -218,20 +218,20 @@ class InboundForwarder:
         if limits is None:
             return self._attachments.send_to_handheld(packet, self._get_local_entry(handheld), now_s)
         (limit, pool), key = limits, handheld.to_bytes(2)
-        cost_s = self._radio_parameters.get_airtime_s(len(packet.payload) + _FRAME_OVERHEAD_BYTES)
+        cost_s = self._radio_parameters.get_airtime_s(len(packet.payload) + FRAME_OVERHEAD_BYTES)
         if isinstance(payload, payloads.InboundLinkRequest):  # Even a junk request is answered.
-            cost_s += self._radio_parameters.get_airtime_s(_LINK_ACCEPT_BYTES + _FRAME_OVERHEAD_BYTES)
-        if not self._limits.has_allowance(limit, key, cost_s, now_s):
+            cost_s += self._radio_parameters.get_airtime_s(_LINK_ACCEPT_BYTES + FRAME_OVERHEAD_BYTES)
+        if not self.limits.has_allowance(limit, key, cost_s, now_s):
             return Verdict.RATE_LIMITED
         # Half of each pool is only for handhelds with no recent use, so flooded ones cannot starve them.
-        is_idle = self._limits.has_allowance(limit, key, limit.burst_s, now_s)
+        is_idle = self.limits.has_allowance(limit, key, limit.burst_s, now_s)
         if not self._pools.has_allowance(pool, b"", cost_s + (0 if is_idle else pool.burst_s / 2), now_s):
             return Verdict.RATE_LIMITED
         if pool is _OPEN_POOL and self._attachments.is_radio_congested():
             return Verdict.RADIO_UNAVAILABLE
         verdict = self._send_payload(handheld, payload, None, now_s)
         if verdict is Verdict.ADMITTED:
-            self._limits.charge_cost(limit, key, cost_s, now_s)
+            self.limits.charge_cost(limit, key, cost_s, now_s)
             self._pools.charge_cost(pool, b"", cost_s, now_s)
         return verdict
 

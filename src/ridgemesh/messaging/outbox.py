@@ -29,8 +29,13 @@ FLOW_WINDOW = 3
 PROBE_TIMEOUT_COUNT = 2  # A flow moves to the probe window after this many consecutive timeouts.
 
 _STORAGE_RETRY_S = 5.0
-_DRAIN_JITTER_MAX_S = 20.0
-_DRAIN_JITTER_SHARE = 0.1  # Of the outage's duration.
+_DRAIN_JITTER_MAX_S = 180.0
+_DRAIN_JITTER_SHARE = 0.15  # Of the outage's duration.
+# After this many proofs without draining, a flow pauses whenever a slow proof indicates contention.
+_FLOW_BURST_COUNT = 6
+_PAUSE_PER_PROOF_TIME = 2.0
+_CONTENTION_FACTOR = 1.25  # Relative to the flow's shortest proof time.
+_PAUSE_MAX_S = 30.0
 # A burst is usually submitted in roster order, which would aim a whole window at one gateway.
 _SHUFFLE_INTERVAL_S = 60.0
 
@@ -75,7 +80,10 @@ class _Flow:
     waiting: deque[_Entry] = field(default_factory=deque)
     in_flight_count: int = 0
     timeout_count: int = 0
+    proof_count: int = 0
+    proof_time_min_s: float = math.inf
     resume_at_s: float = -math.inf
+    paused_until_s: float = -math.inf
     reason: PendingReason = PendingReason.QUEUED
     unreachable_since_s: float | None = None
 
@@ -98,6 +106,15 @@ class _Flow:
         if self.waiting and isinstance(self.waiting[0].message.content, Location):
             self.waiting.rotate(-1)
         self.waiting.appendleft(entry)
+
+    def record_proof(self, proof_time_s: float, now_s: float) -> None:
+        self.proof_count += 1
+        self.proof_time_min_s = min(self.proof_time_min_s, proof_time_s)
+        if (
+            self.proof_count >= _FLOW_BURST_COUNT
+            and proof_time_s > _CONTENTION_FACTOR * self.proof_time_min_s
+        ):
+            self.paused_until_s = now_s + min(_PAUSE_PER_PROOF_TIME * proof_time_s, _PAUSE_MAX_S)
 
     def defer_attempts(self, reason: PendingReason, resume_at_s: float) -> None:
         if resume_at_s >= self.resume_at_s:
@@ -164,6 +181,7 @@ class Outbox:
             if is_sample and entry.first_sent_at_s is not None:
                 is_window_limited = not self._has_room(_Window.ROUTINE)
                 self._congestion.record_proof(now_s - entry.first_sent_at_s, is_window_limited, now_s)
+                entry.flow.record_proof(now_s - entry.first_sent_at_s, now_s)
             self._remove_entry(entry, now_s)
             self._context.emit_event(MessageEvent(EventKind(message.status), message))
         self.record_contact(message.recipient, now_s)
@@ -185,7 +203,7 @@ class Outbox:
             if flow := self._flows.get((address, is_emergency)):
                 flow.timeout_count = 0
                 if flow.reason is not PendingReason.REFUSED:
-                    flow.resume_at_s = now_s
+                    flow.resume_at_s = max(now_s, flow.paused_until_s)
                 self.request_dispatch(now_s)
 
     def handle_refusal(self, address_prefix: bytes, retry_after_s: float, now_s: float) -> None:

@@ -7,6 +7,7 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.admission import explain_admission
 from ridgemesh.gateway.boundary import Boundary
+from ridgemesh.gateway.retransmissions import RetransmissionLimiter
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.health import GATEWAY_INTERVAL_S, REPORT, encode_health_message
 from ridgemesh.node.relay import RouterNode
@@ -34,6 +35,10 @@ class GatewayNode(RouterNode):
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         self.boundary.start_broadcast = self._start_broadcast
         self.boundary.attach_radio(self.radio, now_s)
+        limiter = RetransmissionLimiter(
+            self.boundary.airtime_limits, context.radio_parameters, self.radio.cancel_packet
+        )
+        self.radio.set_frame_observer(limiter.observe_frame)
         self._updates = self.boundary.updates = BackboneExchange(self.updater, self.boundary.session)
         self.updater.subscribe_to_keys(self.boundary.set_district_keys)
         self.updater.listeners.append(self.boundary.handle_membership_change)

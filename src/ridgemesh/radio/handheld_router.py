@@ -21,6 +21,9 @@ _POWER_ON_WINDOW_FACTOR = 20
 _JOIN_DELAY_SHARE_MIN = 1 / 12
 _JOIN_DELAY_GROWTH = 3
 _SOLICITATION_INTERVAL_WITH_TRAFFIC_S = 20.0
+# A clear beacon of an unknown relay suggests a move, so a shorter silence of the parent causes a probe.
+_MOVE_SILENCE_SHARE = 0.4
+_MOVE_LINK_COST_MAX = 2.1
 _CONFIRMATION_DELAY_S = 240.0
 _LEASE_REFRESH_INTERVAL_S = 7200.0
 
@@ -35,6 +38,7 @@ class HandheldRouter(Router):
         self._attach_due_s = math.inf
         self._refresh_due_s = math.inf
         self._silence_timeout_s = self._draw_delay_s(PARENT_SILENCE_TIMEOUT_S, PARENT_SILENCE_TIMEOUT_S + 90)
+        self._move_suspected_s = -math.inf
         self._booted_at_s = now_s
         self._join_delay_max_s = self._draw_delay_s(
             2 * self._window_s, _POWER_ON_WINDOW_FACTOR * self._window_s
@@ -45,7 +49,22 @@ class HandheldRouter(Router):
     def receive_foreign_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
         if self.solicitation_due_s == self._booted_at_s + self._join_delay_s:  # Idle since the boot.
             self._extend_join_delay(beacon)
+        self._detect_move(sender, now_s)
         super().receive_foreign_beacon(beacon, sender, now_s)
+
+    def receive_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
+        self._detect_move(sender, now_s)
+        super().receive_beacon(beacon, sender, now_s)
+
+    def _detect_move(self, sender: Neighbor, now_s: float) -> None:
+        neighbors = self.neighbors
+        if (
+            neighbors.parent
+            and not neighbors.is_full
+            and sender.path_cost - sender.advertised_cost <= _MOVE_LINK_COST_MAX
+            and neighbors.get_neighbor(sender.address) is None
+        ):
+            self.timer_s = self._move_suspected_s = now_s
 
     def _extend_join_delay(self, beacon: Beacon) -> None:
         """Postpone the first solicitation if `beacon` shows that other nodes are joining too."""
@@ -106,7 +125,8 @@ class HandheldRouter(Router):
         if parent is None:
             self.timer_s = self._attach_due_s = math.inf
             return
-        probe_due_s = parent.heard_s + self._silence_timeout_s
+        silence_share = _MOVE_SILENCE_SHARE if self._move_suspected_s > parent.heard_s else 1
+        probe_due_s = parent.heard_s + silence_share * self._silence_timeout_s
         if now_s >= min(self._attach_due_s, self._refresh_due_s, probe_due_s):
             self._send_attach(parent, now_s)
             probe_due_s = now_s + self._silence_timeout_s

@@ -153,6 +153,8 @@ class LinkLayer:
                 exhausted.append(entry)
                 continue
             next_hop = self._forwarder.get_next_hop(entry.destination, entry.is_upward)
+            if entry.kind == PacketKind.ATTACH and not entry.is_upward:
+                next_hop = entry.destination  # A detach notice is for the old next hop, not the new route.
             if not next_hop:
                 self.queue.set_schedule(entry, now_s + _NO_ROUTE_DELAY_S, 0, entry.attempt_count + 1)
                 continue

@@ -92,6 +92,10 @@ class RadioNetwork:
     def cancel_packet(self, packet: Packet) -> None:
         self._link.remove_entries(self._find_entries(packet))
 
+    def set_frame_observer(self, observe_frame: Callable[[bytes, float], None]) -> None:
+        """Have `observe_frame` called with each frame that is about to be sent. It may cancel packets."""
+        self._transceiver.observe_sent_frame = observe_frame
+
     def _find_entries(self, packet: Packet) -> list[QueueEntry]:
         fragments = fragment_packet(packet, self._payload_bytes_max)
         return [entry for part in fragments for entry in self._link.find_packet(part, self._is_handheld)]

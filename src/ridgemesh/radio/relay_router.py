@@ -19,11 +19,14 @@ _BEACON_INTERVAL_PER_NEIGHBOR_S = 16.0
 # A full neighbor table hides how many relays are in range.
 _DENSE_BEACON_INTERVAL_MAX_S = 1800.0
 _NONCE_COUNT = 8
+# Requests can be recordings, or come from a neighbor in a boot loop, so the sustained beacon rate is bounded.
+_SUSTAINED_BEACON_INTERVAL_S = 12.0
+_BEACON_BURST_COUNT = 10
 _REPORT_DELAY_S = 3.0
 _REPORT_ADDRESS_COUNT_MAX = 24
 _PARENT_CHECK_INTERVAL_S = 30.0
 _CHILD_ATTEMPT_COUNT_MAX = 5
-_PARENT_FAILURE_COUNT_MAX = 10
+_PARENT_FAILURE_COUNT_MAX = 4
 
 
 class RelayRouter(Router):
@@ -41,7 +44,7 @@ class RelayRouter(Router):
         self._boot_id = context.random.randrange(256)
         self._position = (0, 0, False)  # parent, its boot id, whether an uplink is reachable
         self._beacon_interval_s = _BEACON_INTERVAL_MIN_S
-        self._beacon_sent_s = -math.inf
+        self._beacon_sent_s = self._beacon_allowed_s = -math.inf
         self.beacon_due_s = now_s + self._draw_delay_s(5, 10)
         self.timer_s = now_s + _PARENT_CHECK_INTERVAL_S
         self._schedule_solicitation(ANY_RELAY, now_s + self._draw_delay_s(0, 2))
@@ -59,7 +62,8 @@ class RelayRouter(Router):
         if is_upward:
             return self.neighbors.parent
         # Routes are lost in a restart; until the destination attaches again, it may be in range.
-        return self.routes.get_next_hop(destination) or destination
+        next_hop = self.routes.get_next_hop(destination)
+        return destination if next_hop in (0, self.neighbors.parent) else next_hop
 
     def accept_hop(self, hop: Hop, sender: int, now_s: float) -> bool:
         packet = hop.packet
@@ -146,9 +150,14 @@ class RelayRouter(Router):
         interval_max_s = max(_BEACON_INTERVAL_MAX_S, _BEACON_INTERVAL_PER_NEIGHBOR_S * len(self.neighbors))
         if self.neighbors.is_full:
             interval_max_s = _DENSE_BEACON_INTERVAL_MAX_S
-        interval_s = self._beacon_interval_s = min(2 * self._beacon_interval_s, interval_max_s)
-        self.beacon_due_s = now_s + self._draw_delay_s(0.7 * interval_s, interval_s)
+        growth = 1 if len(self._nonces) else 2  # A joining node that misses its answers needs another beacon.
+        interval_s = self._beacon_interval_s = min(growth * self._beacon_interval_s, interval_max_s)
         self._beacon_sent_s = now_s
+        step_s = _SUSTAINED_BEACON_INTERVAL_S * self._context.time_scale
+        self._beacon_allowed_s = max(self._beacon_allowed_s, now_s - _BEACON_BURST_COUNT * step_s) + step_s
+        self.beacon_due_s = max(now_s, self._beacon_allowed_s) + self._draw_delay_s(
+            0.7 * interval_s, interval_s
+        )
         nonces = (*self._context.clock.list_handover_nonces(now_s), *(nonce for _, nonce in self._nonces))
         self._nonces.clear()
         parent = self.neighbors.get_parent()
@@ -166,8 +175,10 @@ class RelayRouter(Router):
         """Bring the next beacon forward. The more relays are in range, the more they spread out."""
         window_s = 2 + len(self.neighbors) ** 2 / 20
         if self.beacon_due_s > now_s + 2 * window_s * self._context.time_scale:
-            earliest_s = max(now_s, self._beacon_sent_s + window_s * self._context.time_scale)
-            self.beacon_due_s = earliest_s + self._draw_delay_s(0, window_s)
+            earliest_s = max(
+                now_s, self._beacon_sent_s + window_s * self._context.time_scale, self._beacon_allowed_s
+            )
+            self.beacon_due_s = min(self.beacon_due_s, earliest_s + self._draw_delay_s(0, window_s))
 
     def _update_parent(self, now_s: float) -> None:
         parent = self.neighbors.get_parent()
@@ -186,6 +197,9 @@ class RelayRouter(Router):
         if position != self._position:
             if position[:2] != self._position[:2] or self._has_own_uplink:
                 self.routes.detach_subtree(self.neighbors.parent)
+                # A queued report may name handhelds that are behind the new parent.
+                entries = self.link.queue.list_entries()
+                self.link.remove_entries([e for e in entries if e.kind == PacketKind.ATTACH and e.is_upward])
                 self.link.release_waiting_packets(now_s, self._position[0])
                 self.routes.mark_all_unreported()
                 self.timer_s = now_s

@@ -11,6 +11,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.beacon import ANY_RELAY, NONCE_BYTES, Beacon, Solicitation
 from ridgemesh.radio.clock import MeshClock
+from ridgemesh.radio.flap_damping import FlapDamper
 from ridgemesh.radio.fragments import Reassembler
 from ridgemesh.radio.frame import Frame, Hop
 from ridgemesh.radio.link import LinkLayer
@@ -50,6 +51,7 @@ class Router(ABC):
         self._solicitation_allowed_s = -math.inf
         self._solicitation_interval_s = _SOLICITATION_INTERVAL_MIN_S
         self._solicitation_retry_count = 0
+        self._flap_damper = FlapDamper()
         self._nonce = b""
         self._nonce_expiry_s = -math.inf
 
@@ -90,7 +92,7 @@ class Router(ABC):
     def receive_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
         """Handle a current beacon, whose `mesh_time_s` has been advanced by its least possible delay."""
         self._context.clock.advance_to(beacon.mesh_time_s, now_s)
-        self.neighbors.put_neighbor(sender)
+        self.neighbors.put_neighbor(self._flap_damper.adjust_cost(sender, self.neighbors.get_parent(), now_s))
         if self._nonce in beacon.nonces or sender.address == self._solicitation_target:
             self.solicitation_due_s = math.inf
         self._update_parent(now_s)

@@ -1,6 +1,7 @@
 """Assembly of outgoing frames, and authentication and dispatch of incoming ones."""
 
 import math
+from collections.abc import Callable
 from typing import Protocol
 
 from ridgemesh.core.errors import MalformedPacketError
@@ -57,6 +58,7 @@ class Transceiver:
         is_limited = parameters.duty_cycle_percent < 100
         self.limiter = DutyCycleLimiter(parameters, self._get_emergency_due_s, now_s) if is_limited else None
         self.updates: UpdateExchange | None = None
+        self.observe_sent_frame: Callable[[bytes, float], None] | None = None
         self.sent_count = 0
         self.received_count = 0
         self.rejected_count = 0
@@ -69,8 +71,12 @@ class Transceiver:
     def build_frame(self, limit_bytes: int, now_s: float) -> bytes | None:
         """Return a frame of the items that are due, within `limit_bytes`, or None if none can be sent."""
         if self.limiter:
-            return self.limiter.build_frame(self._assemble_frame, limit_bytes, now_s)
-        return self._assemble_frame(limit_bytes, now_s)
+            frame = self.limiter.build_frame(self._assemble_frame, limit_bytes, now_s)
+        else:
+            frame = self._assemble_frame(limit_bytes, now_s)
+        if frame and self.observe_sent_frame:
+            self.observe_sent_frame(frame, now_s)
+        return frame
 
     def _get_emergency_due_s(self) -> float:
         entries = self.link.queue.list_entries()

@@ -1,0 +1,43 @@
+"""Bounds the airtime that the link layer spends on repeating packets that may be junk."""
+
+from collections.abc import Callable
+
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.gateway.limiter import Limit, RateLimiter
+from ridgemesh.radio.fragments import split_fragment
+from ridgemesh.radio.frame import extract_packets
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.payloads import InboundLinkRequest, parse_payload
+
+FRAME_OVERHEAD_BYTES = 16
+
+_TRANSMISSION_LIMIT = Limit(b"transmitted", 0.03, 10)
+
+
+def _may_be_junk(packet: Packet) -> bool:
+    if packet.source != UPLINK_ADDRESS:
+        return False
+    if packet.kind is PacketKind.LINK:
+        return isinstance(parse_payload(packet), InboundLinkRequest)
+    kind = split_fragment(packet)[0] if packet.kind is PacketKind.FRAGMENT else packet.kind
+    return kind is PacketKind.OUTSIDER_DATA
+
+
+class RetransmissionLimiter:
+    """Admission pays for one transmission, but a handheld that does not acknowledge would cause ten."""
+
+    def __init__(
+        self, limiter: RateLimiter, parameters: RadioParameters, cancel_packet: Callable[[Packet], None]
+    ) -> None:
+        self._limiter = limiter
+        self._parameters = parameters
+        self._cancel_packet = cancel_packet
+
+    def observe_frame(self, frame: bytes, now_s: float) -> None:
+        """Charge the packets of the outgoing `frame`, and cancel those whose next attempt would not fit."""
+        for packet in filter(_may_be_junk, extract_packets(frame)):
+            key = packet.destination.to_bytes(2)
+            cost_s = self._parameters.get_airtime_s(len(packet.payload) + FRAME_OVERHEAD_BYTES)
+            self._limiter.charge_cost(_TRANSMISSION_LIMIT, key, cost_s, now_s)
+            if not self._limiter.has_allowance(_TRANSMISSION_LIMIT, key, cost_s, now_s):
+                self._cancel_packet(packet)
