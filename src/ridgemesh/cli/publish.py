@@ -27,8 +27,8 @@ def command(update_path: Path, directory: Path) -> None:
         )
     if roster.get_update(membership.roster.number) != membership.roster.get_update(membership.roster.number):
         raise InputError(
-            f"{update_path} conflicts with the node's roster {membership.roster.number}; copy the node's "
-            "roster.bin over the one in the district directory, then repeat the change"
+            f"{update_path} conflicts with the node's roster {membership.roster.number}; delete the district "
+            "directory's roster.bin, copy the node's in its place, then repeat the change"
         )
     if roster.get_member(membership.short_address) is None:
         raise InputError(f"{update_path} revokes this node; publish it on another")

@@ -1,0 +1,54 @@
+# Replacing the district key over a 1 kbit/s radio
+
+## Problem
+
+A lost handheld holds the district key. The 659 other devices need a new one that it cannot learn, during an
+incident, including devices that are off or wiped and so can no longer authenticate a frame.
+
+## Who wraps the key
+
+| Option | Cost | Result |
+| --- | --- | --- |
+| The authority wraps it for each device, and every relay stores all wraps | 30 KB a relay and epoch: 4 minutes of airtime a hop (computed) | not built |
+| The same, fetched from a gateway | a routed round trip for each device, and a proxy for those without a valid key | not built |
+| Any updated neighbor wraps it for the requester's roster key | one 20-byte and one 61-byte frame a device | chosen |
+
+The last option needs the key to authenticate itself, since a captured relay could otherwise hand out its own. Keys
+form a hash chain, which does that in no extra bytes, and lets every node derive the epoch 0 key that tags the
+exchange. The group key is derived from the district key and a secret that relays lack, so relays distribute it
+without knowing it. The price is that a revoked handheld and an unrevoked captured relay together yield it.
+
+An update's signature is that of the resulting roster. A node's stored roster thus stays one signed file, and a
+diverged authority backup is detected with no further mechanism.
+
+## Rebuild or update in place
+
+Rebuilding a node's protocol objects after each update needs no hooks, but makes every addition a cold start of the
+district, in which handhelds take up to 800 s to attach. It was not built. Updating in place needed a key list in two
+authenticators, and the removal of three values cached from the roster.
+
+## Pacing
+
+Simulated with `benchmarks/key_replacement.py`: seed 1, 1,000 messages an hour, CSMA, one run each. Without a
+revocation, 99.7% were on time. Each row adds to the one above.
+
+| Change | Handhelds with the key at the switch | Request airtime | On time |
+| --- | --- | --- | --- |
+| Requests spread over 3 minutes, switch after 10 | 570 of 600 | 527 s | 90.8% |
+| Advertise every minute, retry sooner (b04636e, which also has other changes to the main branch) | 583 | 585 s | 87.1% |
+| After a failure, lower the neighbor's margin by 3 dB instead of taking the next one heard | 595 | 467 s | 93.4% |
+| Spread over 15 minutes, switch after 30, advertise every 2 (ce106f4) | 600 | 296 s | 97.9% |
+
+The last row measures 40 minutes and the others 22, so compare late messages too: 32, 45, 23 and 14. After texts and
+locations became shorter, the last configuration had none late on this seed.
+
+The first guess was that a few minutes would do, since the frames need only about a second for each handheld. But
+handhelds are hidden from each other: their requests collided with messages, and retrying sooner made it worse. A
+longer transition costs little, because the roster update, which stops unmodified devices, does not wait for it.
+
+## Faults found
+
+- Hubs drop a packet that equals an earlier one. The envelope is deterministic, so a gateway's request was dropped
+  as a repeat of the one it sent at boot, and it never updated. Bodies now carry a salt.
+- On real processes, a district's only gateway waited about 90 s after a wipe for a coordinator's poll, because it
+  asked only other gateways. It now asks coordinators too.
