@@ -24,6 +24,7 @@ _SOLICITATION_INTERVAL_WITH_TRAFFIC_S = 20.0
 # A clear beacon of an unknown relay suggests a move, so a shorter silence of the parent causes a probe.
 _MOVE_SILENCE_SHARE = 0.4
 _MOVE_LINK_COST_MAX = 2.1
+_REJOIN_DELAY_MIN_S = 10.0
 _CONFIRMATION_DELAY_S = 240.0
 _LEASE_REFRESH_INTERVAL_S = 7200.0
 
@@ -174,5 +175,13 @@ class HandheldRouter(Router):
             due_s = now_s + self._draw_delay_s(0, 2 if self.link.queue.used_bytes else self._window_s)
         elif self._solicitation_target not in (ANY_RELAY, sender.address) and rank > self._target_rank:
             return
+        if self.neighbors.parent:  # A relay is in range, so the backoff of unanswered solicitations ends.
+            latest_s = now_s + self._draw_delay_s(
+                _REJOIN_DELAY_MIN_S, 2 * _REJOIN_DELAY_MIN_S + self._window_s
+            )
+            self._solicitation_allowed_s, due_s = (
+                min(self._solicitation_allowed_s, latest_s),
+                min(due_s, latest_s),
+            )
         self._target_rank = rank
         self._schedule_solicitation(sender.address, due_s)

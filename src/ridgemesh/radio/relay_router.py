@@ -26,6 +26,8 @@ _REPORT_DELAY_S = 3.0
 _REPORT_ADDRESS_COUNT_MAX = 24
 _PARENT_CHECK_INTERVAL_S = 30.0
 _CHILD_ATTEMPT_COUNT_MAX = 5
+_PARENT_PROBE_FAILURE_COUNT = 2
+_PARENT_PROBE_SILENCE_S = 15.0
 _PARENT_FAILURE_COUNT_MAX = 4
 
 
@@ -121,6 +123,14 @@ class RelayRouter(Router):
     def handle_ack_timeout(self, neighbor: int, attempt_count: int, now_s: float) -> None:
         if attempt_count >= _CHILD_ATTEMPT_COUNT_MAX:
             self.routes.mark_failed(neighbor)
+        parent = self.neighbors.get_parent()
+        if (
+            parent
+            and (parent.address, parent.failure_count) == (neighbor, _PARENT_PROBE_FAILURE_COUNT)
+            and now_s - parent.heard_s > _PARENT_PROBE_SILENCE_S
+        ):
+            # A parent behind a lossy link answers one of these solicitations before it is given up.
+            self._schedule_solicitation(neighbor, now_s)
         super().handle_ack_timeout(neighbor, attempt_count, now_s)
 
     def handle_timer(self, now_s: float) -> None:
