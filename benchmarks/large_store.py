@@ -6,7 +6,6 @@ Usage: PYTHONPATH=tests python benchmarks/large_store.py [--members 600] [--mess
 import argparse
 import json
 import statistics
-import subprocess
 import tempfile
 import time
 from contextlib import closing
@@ -194,7 +193,7 @@ def main():
         fill_store(layout, members, arguments.messages, random)
         print(f"Store: {layout.database.stat().st_size / 2**20:.0f} MiB")
         print(f"Median (maximum) of {REPEAT_COUNT} runs, in ms:")
-        with start_command("run", layout.directory, stderr=subprocess.DEVNULL) as process:
+        with start_command("run", layout.directory) as process:
             measure_node(layout, process, members[0])
 
 

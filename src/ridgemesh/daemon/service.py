@@ -200,13 +200,7 @@ class NodeService:
             daemon["dropped_uplink_write_count"] = self._uplink.dropped_write_count
         daemon |= {name: integration.get_status() for name, integration in self._integrations.items()}
         call_sign = member.call_sign if member else None
-        roster_number = membership.roster.number if membership else None
-        return {
-            "call_sign": call_sign,
-            "roster_number": roster_number,
-            **self._driver.node.get_status(now_s),
-            "daemon": daemon,
-        }
+        return {"call_sign": call_sign, **self._driver.node.get_status(now_s), "daemon": daemon}
 
 
 async def wait_for_stop_signal() -> None:

@@ -71,7 +71,8 @@ async function refreshState() {
       ...["/status", "/sos", "/urgent", "/conversations", "/teams"].map(getJson),
       state.members ?? fetchMembers(),
     ]);
-  const isRosterChanged = state.status && state.status.roster_number !== status.roster_number;
+  const isRosterChanged =
+    state.status && state.status.membership?.roster_number !== status.membership?.roster_number;
   state.members = isRosterChanged ? await fetchMembers() : members;
   Object.assign(state, {
     status,
