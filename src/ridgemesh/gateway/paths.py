@@ -184,7 +184,7 @@ class PathKeeper:
             due_s = self._requested_at_s + gap * self._reply_airtime_s
             if now_s < due_s or (not entry.has_traffic and self._attachments.is_radio_congested()):
                 return
-            request = create_inbound_packet(handheld.short_address, AnnounceRequest(self._sweep_count % 256))
+            request = create_inbound_packet(handheld.short_address, AnnounceRequest(0))
             if self._attachments.radio.send_packet(request, now_s):
                 self.request_count += 1
                 self._unanswered_count = min(self._unanswered_count + 1, _UNANSWERED_COUNT_MAX)

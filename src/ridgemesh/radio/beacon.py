@@ -11,7 +11,7 @@ NONCE_BYTES = 4
 DEPTH_MAX = 15
 ANY_RELAY = 0
 
-_BEACON = struct.Struct(">4s5sBBB")  # timebase id, mesh time, boot id, cost, uplink flag and depth
+_BEACON = struct.Struct(">4s5sHBB")  # timebase id, mesh time, boot id, cost, uplink flag and depth
 _SOLICITATION = struct.Struct(">H4s")
 _TICKS_PER_S = 200
 _COST_STEPS_PER_HOP = 8

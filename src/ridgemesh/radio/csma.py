@@ -7,10 +7,11 @@ from ridgemesh.core.ports import ModemPort, RadioParameters
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.frame import Frame
+from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import QueueEntry
 from ridgemesh.radio.transceiver import Transceiver
 
-_FRAME_BYTES_MAX = 230
+_FRAME_BYTES_MAX = 170
 _PERSISTENCE = {Role.HANDHELD: 63, Role.RELAY: 127, Role.GATEWAY: 191}
 _SLOT_S = 0.05
 # A gateway holds an acknowledgement for one backbone round trip, so that the proof shares its frame.
@@ -21,6 +22,11 @@ _BACKOFF_GROWTH = 2.0
 _BACKOFF_EXPONENT_MAX = 4
 _RESPONSE_WINDOW_S = 1.0
 _SILENT_WINDOW_COUNT_MAX = 4
+# For each congestion level, the probability that a handheld transmits instead of waiting another interval.
+_TRAFFIC_ADMISSION = 0.55
+_JOINING_ADMISSION = 0.2
+_DEFERRAL_S = 4.0
+_JOINING_KINDS = (PacketKind.ATTACH, PacketKind.GATEWAY_CONTROL)
 _READY_TIMEOUT_S = 15.0
 _ACCESS_DELAY_ESTIMATE_S = 0.8  # Replaces READY on a modem that sends none.
 
@@ -42,6 +48,7 @@ class CsmaAccess:
         self._parameters = parameters
         self._random = random
         self._time_scale = compute_time_scale(parameters)
+        self._is_handheld = role is Role.HANDHELD
         self._ack_delay_s = _GATEWAY_ACK_DELAY_S if role is Role.GATEWAY else 0.0
         self._modem_reports_ready = False
         self._frame_timeout_s = math.inf  # Finite while a frame is in the modem.
@@ -63,6 +70,8 @@ class CsmaAccess:
             self._finish_frame(now_s)
         if now_s < self.get_timer():
             return
+        if self._defer_to_congestion(now_s):
+            return
         frame = self._transceiver.build_frame(min(_FRAME_BYTES_MAX, self._parameters.mtu_bytes), now_s)
         if frame is not None:
             airtime_s = self._parameters.get_airtime_s(len(frame))
@@ -70,6 +79,21 @@ class CsmaAccess:
             self._frame_timeout_s = now_s + airtime_s + delay_s * self._time_scale
             self.airtime_s += airtime_s
             self._modem.transmit_frame(frame)
+
+    def _defer_to_congestion(self, now_s: float) -> bool:
+        """Let a handheld skip a turn, with a probability that rises with the congestion around it."""
+        level = self._transceiver.congestion.get_level(now_s)
+        if not level or not self._is_handheld or self._link.ack_pending_since_s < math.inf:
+            return False
+        entries = self._link.queue.list_entries()
+        if any(entry.is_emergency for entry in entries):
+            return False
+        has_traffic = any(entry.kind not in _JOINING_KINDS for entry in entries)
+        if self._random.random() < (_TRAFFIC_ADMISSION if has_traffic else _JOINING_ADMISSION) ** level:
+            return False
+        self._silent_since_s = -math.inf
+        self._silent_until_s = now_s + self._random.uniform(0.5, 1.5) * _DEFERRAL_S * self._time_scale
+        return True
 
     def handle_modem_ready(self, now_s: float) -> None:
         self._modem_reports_ready = True

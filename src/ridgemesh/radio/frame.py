@@ -39,6 +39,7 @@ class ControlType(IntEnum):
 
     BEACON = 0
     SOLICITATION = 1
+    CONGESTION = 7
     UPDATE = 5  # Alone in its frame, which has its own tag.
 
 

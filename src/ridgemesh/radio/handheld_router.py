@@ -146,7 +146,7 @@ class HandheldRouter(Router):
 
     def _update_parent(self, now_s: float) -> None:
         previous_parent = self.neighbors.parent
-        self.neighbors.select_parent()
+        self.neighbors.select_parent(now_s)
         if self.neighbors.parent != previous_parent:
             self.link.release_waiting_packets(now_s, previous_parent or self._attachment[0])
         parent = self.neighbors.get_parent()

@@ -15,6 +15,7 @@ _QUEUE_BYTES_MAX = 6000  # More would hold packets for longer than their senders
 _DUPLICATE_COUNT = 64
 _DUPLICATE_LIFETIME_S = 25.0
 _ATTEMPT_COUNT_MAX = 10
+_NOTICE_ATTEMPT_COUNT = 4  # A detach notice often follows a link that no longer exists.
 _NO_ROUTE_DELAY_S = 2.0
 _PROOF_KINDS = (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF)
 
@@ -149,7 +150,10 @@ class LinkLayer:
                 continue
             # No layer above repeats an ATTACH, and a handheld is unreachable without it.
             is_persistent = entry.kind == PacketKind.ATTACH and entry.is_upward
-            if entry.attempt_count >= _ATTEMPT_COUNT_MAX and not is_persistent:
+            attempt_count_max = (
+                _NOTICE_ATTEMPT_COUNT if entry.kind == PacketKind.ATTACH else _ATTEMPT_COUNT_MAX
+            )
+            if entry.attempt_count >= attempt_count_max and not is_persistent:
                 exhausted.append(entry)
                 continue
             next_hop = self._forwarder.get_next_hop(entry.destination, entry.is_upward)
@@ -161,6 +165,8 @@ class LinkLayer:
             if next_hop in backoff_end_s and not entry.is_emergency:
                 self.queue.set_schedule(entry, backoff_end_s[next_hop], 0, entry.attempt_count)
                 continue
+            if previous_next_hop not in (None, next_hop):
+                continue  # Two neighbors would answer at the same moment, and may be hidden from each other.
             hop = Hop(self.queue.read_packet(entry), next_hop, entry.is_upward)
             item = encode_hop(hop, self._own_address, previous_next_hop)
             if len(items) + len(item) <= limit_bytes:

@@ -17,6 +17,7 @@ _FAILURE_COST = 0.5
 _FAILURE_COUNT_TOLERATED = 3
 _FAILURE_COUNT_IF_HEARD = 12
 _SILENCE_TIMEOUT_S = 40.0
+_HOLD_DURATION_S = 600.0
 _INITIAL_RECEPTION_PERCENT = 70
 _UNKNOWN_MARGIN_DB = -128
 
@@ -59,9 +60,11 @@ class NeighborTable:
     def __init__(self, own_address: int, can_be_root: bool, arena: Arena) -> None:
         self._own_address = own_address
         self._root_rank: Rank = (own_address if can_be_root else 0xFFFF, 0.0)
-        self._table = AddressTable(arena, "radio_neighbors", _CAPACITY, f"dBbBBBe?B{2 * DEPTH_MAX}s")
+        self._table = AddressTable(arena, "radio_neighbors", _CAPACITY, f"dBbBBHe?B{2 * DEPTH_MAX}s")
         self._switch_cost = _RELAY_SWITCH_COST if can_be_root else _HANDHELD_SWITCH_COST
         self._silent_before_s = -math.inf
+        self._hold_end_s = -math.inf
+        self._is_held = False
         self.parent = 0
 
     def __len__(self) -> int:
@@ -159,9 +162,14 @@ class NeighborTable:
         if neighbor.heard_s < self._silent_before_s:
             cost += _SILENT_COST
         if neighbor.address != self.parent:
-            cost += self._switch_cost
+            cost += _SILENT_COST if self._is_held else self._switch_cost
         return (0 if neighbor.has_uplink else path[-1], cost)
 
-    def select_parent(self) -> None:
+    def select_parent(self, now_s: float) -> None:
+        """Take the best parent. After a failure has forced a change, only another failure undoes it soon."""
+        parent = self.get_parent()
+        self._is_held = now_s < self._hold_end_s and not (parent is None or parent.is_failing)
         candidates = [(self.get_rank(neighbor), neighbor.address) for neighbor in self.list_neighbors()]
         self.parent = min([(self._root_rank, 0), *candidates])[1]
+        if parent and parent.is_failing and parent.address != self.parent:
+            self._hold_end_s = now_s + _HOLD_DURATION_S

@@ -21,7 +21,7 @@ from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.router import Router, RouterContext
 from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
 
-MTU_BYTES_MIN = 96  # The longest beacon has 86 bytes.
+MTU_BYTES_MIN = 96  # The longest beacon has 87 bytes.
 
 
 class RadioNetwork:

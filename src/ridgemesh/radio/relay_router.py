@@ -43,7 +43,7 @@ class RelayRouter(Router):
         self._nonces = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "4s")
         super().__init__(context, can_be_root=True)
         self._has_own_uplink = False
-        self._boot_id = context.random.randrange(256)
+        self._boot_id = context.random.getrandbits(16)
         self._position = (0, 0, False)  # parent, its boot id, whether an uplink is reachable
         self._beacon_interval_s = _BEACON_INTERVAL_MIN_S
         self._beacon_sent_s = self._beacon_allowed_s = -math.inf
@@ -201,7 +201,7 @@ class RelayRouter(Router):
         if self._has_own_uplink:
             self.neighbors.parent = 0
         else:
-            self.neighbors.select_parent()
+            self.neighbors.select_parent(now_s)
         parent = self.neighbors.get_parent()
         position = (self.neighbors.parent, parent.boot_id if parent else 0, self.has_uplink)
         if position != self._position:

@@ -9,6 +9,7 @@ from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.radio.authentication import FrameAuthenticator, Freshness
 from ridgemesh.radio.beacon import encode_beacon, encode_solicitation, parse_beacon, parse_solicitation
+from ridgemesh.radio.congestion import CongestionMonitor
 from ridgemesh.radio.duty_cycle import DutyCycleLimiter
 from ridgemesh.radio.frame import (
     SEQUENCE_MODULUS,
@@ -59,6 +60,7 @@ class Transceiver:
         self.limiter = DutyCycleLimiter(parameters, self._get_emergency_due_s, now_s) if is_limited else None
         self.updates: UpdateExchange | None = None
         self.observe_sent_frame: Callable[[bytes, float], None] | None = None
+        self.congestion = CongestionMonitor(self.link.queue, isinstance(router, RelayRouter))
         self.sent_count = 0
         self.received_count = 0
         self.rejected_count = 0
@@ -99,6 +101,9 @@ class Transceiver:
         body += self.link.take_packet_items(limit_bytes - TAG_BYTES - len(body), now_s)
         if body == header:
             return None
+        congestion_item = self.congestion.create_item(now_s)
+        if len(body + congestion_item) + TAG_BYTES <= limit_bytes:
+            body += congestion_item
         self.sent_count += 1
         if has_beacon:
             return self._authenticator.seal_untimed_frame(body)
@@ -144,5 +149,6 @@ class Transceiver:
             router.receive_solicitation(solicitation, frame.sender, now_s)
         if not is_current:
             return None
+        self.congestion.observe_frame(frame, now_s)
         self.link.receive_frame(frame, now_s)
         return frame
