@@ -15,6 +15,7 @@ from ridgemesh.crypto.identity import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.key_chain import derive_district_key
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
+from ridgemesh.radio.payloads import AnnounceRequest, create_inbound_packet
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import compute_reply_address
 from ridgemesh.testbed.district import create_random
@@ -30,6 +31,7 @@ CONGESTED_CHANNEL_SHARE = 0.5
 UNTAGGED_WINDOW_S = 600
 UNTAGGED_AIRTIME_S_MAX = 12
 
+_ANNOUNCE_REQUEST = create_inbound_packet(0, AnnounceRequest(0)).payload
 _ANY_OUTSIDER = -1  # An outsider's packet does not name its sender.
 _RADIO_INTERRUPTIONS = ("crash", "pause", "set_links")
 
@@ -79,6 +81,8 @@ class ReplyChecker:
         self._requesters[address] = handheld
 
     def record_hop(self, next_hop: int, payload: bytes) -> None:
+        if payload == _ANNOUNCE_REQUEST:
+            return  # A gateway repeats these although they are acknowledged.
         now_s = self._context.scheduler.now_s
         if self._hop_times_s.get((next_hop, payload), -math.inf) >= now_s - REPLY_TIMEOUT_S:
             self._retransmission_times_s[next_hop] = now_s
