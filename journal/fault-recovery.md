@@ -1,0 +1,60 @@
+# Liveness under faults
+
+**Problem.** The random fault schedules showed no violation, but a system that delivers nothing also keeps P1 and P2.
+`tests/support/connectivity.py` computes from the scenario how long each message stayed pending while a path existed.
+All figures are simulated, with CSMA.
+
+## Congestion collapse of relay chains
+
+Seeds 1-60, 40 sends each, 2,377 messages. Each row after the second adds one change to the second.
+
+| Change | p95 of that time | Over 600 s |
+| --- | --- | --- |
+| None | 530 s | 96 |
+| **Accept a fragment report for any unanswered round**, with the first three fixes below | 427 s | 78 |
+| Timeout of a message grows by 1.5 for each retry | 433 s | 71 |
+| Sample the proof time after any number of timeouts | 426 s | 73 |
+| Duplicate proofs raise the timeout, up to 300 s | 424 s | 68 |
+| Frequent contact does not end the backoff | 427 s | 80 |
+| Neighbors stagger their acknowledgements of one frame | 395 s | 56 |
+| The same, and link backoff capped at 12 s instead of 48 s | 342 s | 44 |
+
+The wrong guess was that end-to-end retries caused the collapse: four ways to slow them gained nothing, and none was
+kept. The limit is the link: hidden neighbors acknowledge one frame at the same instant, and long backoffs idle the
+channel. The last two rows were experiments for the channel access design. Liveness is asserted with 12 sends a
+schedule, where routing faults are not hidden by congestion.
+
+## Faults found
+
+Times are the median and maximum of 30 seeds. "After" includes all the fixes; they were not measured apart.
+
+| Fault | Fix | Before | After |
+| --- | --- | --- | --- |
+| A first message overtakes its announce, and the proof has no path | Repeat it to the coordinator after the announce, from spare room in the hold queue. Holding it instead would delay an SOS. | 48 s, 54 s | 9 s, 11 s |
+| A packet under 10 s old can be replayed after a restart | The challenge limits its age to the gateway's uptime. Stamps needed 50 ms ticks, as catch-up starts within 2 s. | 1 replay | 0 |
+| An idle handheld waits for a mass power-on that is not happening | Start at 1/12 of the delay; a young mesh time or overheard joins restore it | Delay of 80-800 s | 7-67 s |
+| A handheld misses three solicited beacons, each of which doubled the beacon interval | Solicited beacons do not double it | 26 s, 138 s | 22 s, 58 s |
+| A relay advertises a dead gateway for 11 failures | Five failures, with solicitations after the second. Without those, 20% loss broke working chains. | Failover 92 s, 141 s | 84 s, 91 s |
+| An idle handheld that moved waits 330-420 s to probe | An unknown relay's clear beacon cuts that to 40% | 392 s, 539 s | 233 s, 252 s |
+| Junk for a powered-off handheld is sent ten times | Cancel retransmissions beyond 3% | 6.8% of airtime | 3.9% |
+| 20 handhelds drain their outboxes within 20 s | Spread over 15% of the wait, up to 180 s | 6.1 transmissions a message | At most 3 |
+| A detach notice follows the new route, which leaves a loop after a tree reversal | Send it to the old next hop | Unreachable until it sends | On time |
+| A gateway in a boot loop takes moved paths back; a looping relay attracts children | No tunnel restoration from the third short boot; flap damping | Over 120 s | On time |
+| A backlogged sender starves hidden neighbors | Pause after a proof 25% slower than the flow's fastest. An unconditional pause also slowed an idle channel. | Over 120 s | On time |
+
+A late packet through the old gateway needed no fix: with the real radio, the detach notice makes the handheld attach
+again.
+
+## Admitted replies that are not transmitted
+
+Congested districts had shown "dropped a reply". Three default districts with faults (seeds 1 and 2 at 1,000
+messages/h, seed 3 at 4,000) were run with each gateway's verdict recorded beside the checker's. Of 5,947 replies, 543
+were not on the air within 120 s. All had passed the whitelist: 542 had entered the radio queue and one met a full
+queue. The cause is link backoff, not admission.
+
+## Room for the radio
+
+| Option for remote rows | Bytes freed |
+| --- | --- |
+| 16-byte rows and a small table of pending requests; not built, as 2,000 requests could no longer be pending | Under 2,008 |
+| **Bit-packed values in all tables; the requester is read from the journal** | 3,190 |
