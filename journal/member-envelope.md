@@ -23,17 +23,20 @@ A location is one mixed-radix integer of 9 bytes. Bit fields need 25 + 26 + 14 b
 accuracy (127 m); mixed radix leaves room for 727 m. A delta against the previous report would save about 5
 bytes, but one lost or restored inbox would then make later reports undecodable.
 
+## Spare bytes in a location
+
+The sizes are calculated. Only the first row was built.
+
+| change | envelope bytes | drawback |
+| --- | --- | --- |
+| imply sequence 0; put 36 years of time and accuracy up to 85 m in the same number | 21 | other values take 23 bytes; a restored sender's identical fix with the same time is one message |
+| also send only 16 bits of time | 19 to 20 | a late message gets the wrong time and id |
+| also code the position from a district origin | 19 to 20 | nodes that disagree on the origin show a wrong position |
+
 ## Text
 
-Mean size of the 2,400 texts in the generator's scenario for seed 1 at 4,000 messages/h:
-
-| encoding | bytes |
-| --- | --- |
-| UTF-8 | 45.6 |
-| raw deflate | 44.8 |
-| the shorter of smaz and UTF-8 | 31.0 |
-
-smaz rejects NUL and expands other scripts, so each text is round-tripped before its compressed form is used.
+Raw deflate took the generator's texts from 45.6 to 44.8 bytes, and smaz to 31.0.
+[Static language models](text-compression.md) replaced smaz.
 
 ## Proof
 
