@@ -41,7 +41,7 @@ def sum_airtimes_s(scenario: Scenario, trace: str) -> dict[str, float]:
 
 
 def run_benchmark(seed: int) -> None:
-    options = GeneratorOptions(seed=seed, load=1000, warmup=1000, duration=700, drain=120)
+    options = GeneratorOptions(seed=seed, load=1000, duration=900, drain=120)
     scenario = parse_scenario(generate_scenario(options))
     sender = scenario.get_names(Role.COORDINATOR)[0]
     scenario.events.append(CalloutEvent(len(scenario.events), scenario.warmup_s, sender, TEXT, 3600))

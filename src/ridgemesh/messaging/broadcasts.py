@@ -27,16 +27,17 @@ from ridgemesh.messaging.records import (
 from ridgemesh.radio.broadcast import BROADCAST_BYTES_MAX, GROUP_BYTES, GROUP_EVERYONE
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
-# A copy is twice as long as a unicast envelope and a cell gets up to four, so unicast is cheaper below this.
+# A copy is twice as long as a unicast envelope and a cell gets up to three, so unicast is cheaper below this.
 HANDHELD_COUNT_MIN = 10
 
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
 _HEADER = struct.Struct(">HH")  # sender, proof window in seconds
 _PROOF_WINDOW_BASE_S = 120.0  # A small group may be in one cell.
-_PROOF_INTERVAL_S = 0.4
+_PROOF_INTERVAL_S = 0.5
 _RADIO_PROOF_INTERVAL_S = 3.0  # Every proof for a handheld crosses that handheld's cell.
-_PROOF_START_SHARE = 0.15  # The start of the window is left to the broadcast's own copies.
-_REPAIR_DELAY_S = 90.0
+_PROOF_START_SHARE = 0.07  # The start of the window is left to the broadcast's first copies.
+# Of the window. An earlier repair would mostly duplicate a proof that waits in a busy tree.
+_REPAIR_DELAY_SHARE = 0.75
 
 
 class Broadcast(NamedTuple):
@@ -48,7 +49,10 @@ class Broadcast(NamedTuple):
         """Return how long the unicast copy `message_id` waits for a proof of the broadcast."""
         if message_id not in self.message_ids:
             return 0.0
-        return _compute_proof_delay_s(message_id, self.proof_window_s) + _REPAIR_DELAY_S
+        return (
+            _compute_proof_delay_s(message_id, self.proof_window_s)
+            + _REPAIR_DELAY_SHARE * self.proof_window_s
+        )
 
 
 def _compute_proof_delay_s(message_id: bytes, window_s: int) -> float:
@@ -75,7 +79,7 @@ class BroadcastExchange:
         interval_s = _RADIO_PROOF_INTERVAL_S if context.profile.is_radio else _PROOF_INTERVAL_S
         # Every repair starts in the first half of the message's lifetime.
         window_s = int(
-            min(_PROOF_WINDOW_BASE_S + len(handhelds) * interval_s, expiry_s / 2 - _REPAIR_DELAY_S)
+            min(_PROOF_WINDOW_BASE_S + len(handhelds) * interval_s, expiry_s / 2 / (1 + _REPAIR_DELAY_SHARE))
         )
         if group_key is None or len(handhelds) < HANDHELD_COUNT_MIN or window_s < _PROOF_WINDOW_BASE_S:
             return None

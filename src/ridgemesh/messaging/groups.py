@@ -1,4 +1,4 @@
-"""The sender's side of group messages and call-outs. Each member's copy travels by unicast."""
+"""The sender's side of group messages and call-outs. Each member has an outbox entry."""
 
 from typing import NamedTuple
 

@@ -6,8 +6,8 @@
 
 Only `pending` and the final states are stored, so every pending message is waiting after a restart.
 
-Messages with the same recipient and priority form a flow, which has one backoff. Three windows bound the
-messages in flight: emergency, routine, and probe for flows that stopped answering. An unreachable
+Messages with the same recipient and priority form a flow, which has one backoff. Four windows bound the
+messages in flight: emergency, routine, repair, and probe for flows that stopped answering. An unreachable
 recipient therefore costs one attempt per backoff interval, and delays no other recipient for long.
 """
 
@@ -56,6 +56,7 @@ class _Window(Enum):
     EMERGENCY = auto()
     ROUTINE = auto()
     PROBE = auto()
+    REPAIR = auto()
 
 
 @dataclass(slots=True, eq=False)
@@ -64,6 +65,7 @@ class _Entry:
     transfer: Transfer
     flow: "_Flow"
     dispatch_order: float
+    is_repair: bool = False  # It follows a broadcast.
     window: _Window | None = None  # None while waiting.
     unsent_packets: list[Packet] = field(default_factory=list)
     queued_packets: list[Packet] = field(default_factory=list)
@@ -91,7 +93,9 @@ class _Flow:
     def window(self) -> _Window:
         if self.is_emergency:
             return _Window.EMERGENCY
-        return _Window.PROBE if self.timeout_count >= PROBE_TIMEOUT_COUNT else _Window.ROUTINE
+        if self.timeout_count >= PROBE_TIMEOUT_COUNT:
+            return _Window.PROBE
+        return _Window.REPAIR if self.waiting and self.waiting[0].is_repair else _Window.ROUTINE
 
     @property
     def can_start_attempt(self) -> bool:
@@ -154,6 +158,7 @@ class Outbox:
         flow.add_entry(entry)
         heapq.heappush(self._expiry_heap, (now_s + lifetime_s, message.message_id))
         if delay_s:
+            entry.is_repair = True
             heapq.heappush(self._delay_heap, (now_s + delay_s, message.message_id))
             self._timer_s = now_s
         else:
@@ -276,6 +281,8 @@ class Outbox:
         profile = self._context.profile
         if window is _Window.EMERGENCY:
             return self._window_usage[window] < profile.emergency_window
+        if window is _Window.REPAIR:  # Their delays pace repairs, and they are spread over all cells.
+            return self._window_usage[window] < profile.window_max
         # Probes use airtime too, so their window shrinks as routine traffic grows.
         size = max(
             profile.probe_window_min, profile.probe_window_max - 3 * self._window_usage[_Window.ROUTINE]
@@ -295,10 +302,10 @@ class Outbox:
         except StorageError:
             flow.defer_attempts(PendingReason.STORAGE_FAILED, now_s + _STORAGE_RETRY_S)
             return False
-        flow.waiting.popleft()
         flow.in_flight_count += 1
         entry.window, entry.flow_timeout_count = flow.window, flow.timeout_count
         self._window_usage[flow.window] += 1
+        flow.waiting.popleft()
         self._in_flight[entry.message.message_id] = entry
         self._transmit_packets(entry, now_s)
         is_in_flight = entry.message.message_id in self._in_flight

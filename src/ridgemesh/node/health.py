@@ -81,7 +81,7 @@ class HealthTable:
                 self._heard_at_s[address] = max(heard_at_s, self._heard_at_s.get(address, heard_at_s))
 
     def list_records(self, now_s: float) -> list[dict[str, Any]]:
-        """Return one record for each relay and gateway. docs/api.md lists the fields."""
+        """Return one record for each relay and gateway. docs/groups.md lists the fields."""
         return [
             self._create_record(address, role, now_s)
             for role in _SILENCE_TIMEOUTS_S

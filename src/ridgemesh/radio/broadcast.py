@@ -18,7 +18,7 @@ from ridgemesh.radio.tables import RecentKeys
 GROUP_BYTES = 2
 GROUP_EVERYONE = 0
 BROADCAST_BYTES_MAX = 246  # Two fragments.
-CELL_COPY_COUNT_MAX = 4
+CELL_COPY_COUNT_MAX = 3
 
 _COPY_INTERVAL_S = 20.0
 _RECENT_COUNT = 6
