@@ -96,6 +96,8 @@ class Endpoint:
     def list_event_contents(self, kind):
         return [event.message.content for event in self.events if event.kind == kind]
 
+    retry_timeout_min_s = 0
+
     def can_reach(self, destination, now_s):
         return self.has_route
 

@@ -91,7 +91,7 @@ class RadioHost:
 class RadioMesh:
     """`chains` such as "g0-r1-h2 r1-h3" give the links; a name's first letter gives its role."""
 
-    state_budget_bytes = 11_000
+    state_budget_bytes = 14_100
 
     def __init__(self, chains, seed=1, parameters=None, is_plain_tnc=False, loss=0.05):
         self.random = Random(seed)

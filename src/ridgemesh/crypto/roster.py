@@ -169,6 +169,18 @@ class Roster:
         offset = _HEADER.size + (short_address - 1) * _RECORD.size + _ROLE_OFFSET
         return None if self._data[offset + 1] else _ROLES[self._data[offset]]
 
+    def get_relay_index(self, short_address: int) -> int:
+        """Return how many relays and gateways precede `short_address`. Later rosters do not change it."""
+        roles = self._read_roles(short_address)
+        return roles.count(Role.RELAY) + roles.count(Role.GATEWAY)
+
+    def get_gateway_index(self, short_address: int) -> int:
+        return self._read_roles(short_address).count(Role.GATEWAY)
+
+    def _read_roles(self, end_address: int) -> bytes:
+        end = _HEADER.size + (min(end_address, self._member_count + 1) - 1) * _RECORD.size
+        return self._data[_HEADER.size + _ROLE_OFFSET : end : _RECORD.size]
+
     def find_member(self, address: bytes) -> Member | None:
         """Return the member with the 16-byte `address`, or None if it is unlisted or revoked."""
         return self.get_member(self._find_short_address(address))

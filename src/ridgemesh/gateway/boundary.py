@@ -32,6 +32,7 @@ from ridgemesh.gateway.replication import Replicator
 from ridgemesh.gateway.table import BUCKET_COUNT
 from ridgemesh.gateway.whitelist import Whitelist
 from ridgemesh.radio.packet import Packet
+from ridgemesh.radio.schedule.exchange import ScheduleExchange
 
 RADIO_STATE_BYTES_MIN = 14_100
 
@@ -137,6 +138,10 @@ class Boundary:
     def attach_radio(self, radio: RadioPort, now_s: float) -> None:
         self._attachments.radio = radio
         radio.set_uplink_available(False, now_s)
+
+    def attach_schedule_exchange(self, exchange: ScheduleExchange) -> None:
+        self._schedule_exchange = exchange
+        exchange.port = self._channel
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self._filter.reset_stream()
@@ -308,6 +313,8 @@ class Boundary:
                 self.whitelist.storage_error_count += 1
             self._outbound.release_held_packets(now_s)
             self._advance_phase(now_s)
+        elif message_type == PeerMessage.SCHEDULE:
+            self._schedule_exchange.receive_message(peer, content, now_s)
         elif message_type == PeerMessage.FORWARD_INBOUND:
             return self._inbound.receive_forwarded_packet(parse_radio_packet(content), now_s)
         elif message_type == PeerMessage.FORWARD_OUTBOUND:

@@ -45,6 +45,7 @@ class PeerMessage(IntEnum):
     ANNOUNCE_QUERY = 9
     FORWARD_INBOUND = 10
     FORWARD_OUTBOUND = 11
+    SCHEDULE = 32
 
 
 def encode_radio_packet(packet: Packet) -> bytes:
@@ -98,6 +99,12 @@ class PeerChannel:
         own_index, ring_size = bisect_left(gateways, self.own_short_address), len(gateways)
         steps = range(1, min(count + 1, ring_size))
         return [gateways[(own_index + direction * step) % ring_size] for step in steps]
+
+    def list_peers(self) -> list[int]:
+        return self.list_ring_neighbors(len(self.roster), 1)
+
+    def send_schedule_message(self, peer: int, content: bytes, now_s: float) -> None:
+        self.send_message(peer, PeerMessage.SCHEDULE, content, now_s)
 
     def list_home_gateways(self, address: bytes) -> list[int]:
         """Return the two gateways that keep a copy of the announce of the handheld at `address`."""

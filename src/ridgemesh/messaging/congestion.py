@@ -18,7 +18,7 @@ _BACKOFF_STEP_S = 15.0
 _IMMEDIATE_RETRY_COUNT = 2
 _EMERGENCY_IMMEDIATE_RETRY_COUNT = 6
 _TIMEOUT_MARGIN_S = 15.0
-_PROOF_TIME_DEFAULT_S = 10.0
+_PROOF_TIME_DEFAULT_S = 6.0
 _PROOF_TIME_TARGET_S = 35.0
 _SMOOTHING_GAIN = 0.25
 _ESTIMATE_DECAY_S = 600.0
@@ -39,7 +39,7 @@ class CongestionController:
         return int(self._window)
 
     def get_timeout_s(self, now_s: float) -> float:
-        timeout_s = 2 * self._estimate_proof_time_s(now_s) + _TIMEOUT_MARGIN_S
+        timeout_s = 3.5 * self._estimate_proof_time_s(now_s) + _TIMEOUT_MARGIN_S
         return min(max(timeout_s, TIMEOUT_MIN_S), TIMEOUT_MAX_S)
 
     def draw_timeout_s(self, is_emergency: bool, now_s: float) -> float:

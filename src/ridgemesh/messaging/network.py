@@ -17,6 +17,9 @@ POLL_INTERVAL_S = 1.0
 class PacketNetwork(Protocol):
     """Best-effort packet delivery: the radio network, or a backbone endpoint's uplink."""
 
+    @property
+    def retry_timeout_min_s(self) -> float: ...
+
     def can_reach(self, destination: int, now_s: float) -> bool: ...
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:

@@ -141,6 +141,10 @@ class BackboneEndpointNode(EndpointNode):
     def list_health_records(self, now_s: float) -> list[dict[str, Any]]:
         return self._health.list_records(now_s) if self._health else super().list_health_records(now_s)
 
+    @property
+    def retry_timeout_min_s(self) -> float:
+        return 0.0
+
     def can_reach(self, destination: int, now_s: float) -> bool:
         return self._session.is_ready
 

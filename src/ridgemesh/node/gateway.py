@@ -42,6 +42,7 @@ class GatewayNode(RouterNode):
         self._updates = self.boundary.updates = BackboneExchange(self.updater, self.boundary.session)
         self.updater.subscribe_to_keys(self.boundary.set_district_keys)
         self.updater.listeners.append(self.boundary.handle_membership_change)
+        self.boundary.attach_schedule_exchange(self.radio.schedule_exchange)
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self.boundary.handle_uplink_connected(now_s)

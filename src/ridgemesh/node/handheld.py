@@ -1,5 +1,6 @@
 """A member's endpoint on the radio network."""
 
+import math
 from contextlib import suppress
 from typing import Any
 
@@ -26,6 +27,7 @@ class HandheldNode(RadioNode, EndpointNode):
         self._call_sign = context.membership.call_sign
         self._get_utc_s = context.endpoint.get_utc_s
         self._emission_time_s = 0
+        self._announced_s = -math.inf
         self._announce_reply: Packet | None = None
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
@@ -61,6 +63,9 @@ class HandheldNode(RadioNode, EndpointNode):
         """Sign an announce that is newer than every earlier one, even if the clock was set back."""
         if self._announce_reply and self.radio.is_queued(self._announce_reply):
             return
+        if now_s < self._announced_s + 2 * self.radio.retry_timeout_min_s:
+            return  # The request has crossed the previous announce.
+        self._announced_s = now_s
         emission_time_s = max(self._emission_time_s + 1, min(int(self._get_utc_s()), _EMISSION_CLOCK_MAX_S))
         with suppress(StorageError):  # A handheld with a full disk stays reachable.
             emission_time_s = self.messenger.store.advance_counter("emission_time_s", emission_time_s)

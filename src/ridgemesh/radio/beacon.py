@@ -12,10 +12,12 @@ DEPTH_MAX = 15
 ANY_RELAY = 0
 
 _BEACON = struct.Struct(">4s5sHBB")  # timebase id, mesh time, boot id, cost, uplink flag and depth
+BEACON_BYTES_MIN = _BEACON.size
 _SOLICITATION = struct.Struct(">H4s")
 _TICKS_PER_S = 200
 _COST_STEPS_PER_HOP = 8
 _UPLINK_FLAG = 0x80
+_SCHEDULED_FLAG = 0x40
 
 
 class Beacon(NamedTuple):
@@ -26,6 +28,7 @@ class Beacon(NamedTuple):
     boot_id: int
     cost: float
     has_uplink: bool
+    is_scheduled: bool
     ancestors: tuple[int, ...]
     nonces: tuple[bytes, ...]
 
@@ -49,7 +52,7 @@ def encode_beacon(beacon: Beacon) -> bytes:
         int(beacon.mesh_time_s * _TICKS_PER_S).to_bytes(5),
         beacon.boot_id,
         min(round(beacon.cost * _COST_STEPS_PER_HOP), 255),
-        _UPLINK_FLAG * beacon.has_uplink | len(beacon.ancestors),
+        _UPLINK_FLAG * beacon.has_uplink | _SCHEDULED_FLAG * beacon.is_scheduled | len(beacon.ancestors),
     )
     return header + encode_addresses(beacon.ancestors) + b"".join(beacon.nonces)
 
@@ -68,6 +71,7 @@ def parse_beacon(body: bytes) -> Beacon:
         boot_id,
         cost / _COST_STEPS_PER_HOP,
         bool(flags & _UPLINK_FLAG),
+        bool(flags & _SCHEDULED_FLAG),
         parse_addresses(body[_BEACON.size : nonce_offset]),
         tuple(body[offset : offset + NONCE_BYTES] for offset in range(nonce_offset, len(body), NONCE_BYTES)),
     )

@@ -6,7 +6,6 @@ from random import Random
 from ridgemesh.core.ports import ModemPort, RadioParameters
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.clock import compute_time_scale
-from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import QueueEntry
 from ridgemesh.radio.transceiver import Transceiver
@@ -26,7 +25,7 @@ _SILENT_WINDOW_COUNT_MAX = 4
 _TRAFFIC_ADMISSION = 0.55
 _JOINING_ADMISSION = 0.2
 _DEFERRAL_S = 4.0
-_JOINING_KINDS = (PacketKind.ATTACH, PacketKind.GATEWAY_CONTROL)
+_JOINING_KINDS = (PacketKind.ATTACH, PacketKind.SURVEY, PacketKind.GATEWAY_CONTROL)
 _READY_TIMEOUT_S = 15.0
 _ACCESS_DELAY_ESTIMATE_S = 0.8  # Replaces READY on a modem that sends none.
 
@@ -50,23 +49,34 @@ class CsmaAccess:
         self._time_scale = compute_time_scale(parameters)
         self._is_handheld = role is Role.HANDHELD
         self._ack_delay_s = _GATEWAY_ACK_DELAY_S if role is Role.GATEWAY else 0.0
-        self._modem_reports_ready = False
+        self._persistence = _PERSISTENCE[role]
         self._frame_timeout_s = math.inf  # Finite while a frame is in the modem.
+        self._slot_frame_count = 0  # Frames sent at once whose READY is outstanding.
         self._silent_since_s = self._silent_until_s = -math.inf
+        self._skips_carrier_sense = False
+        self.scheduled_parent = 0  # A parent that acknowledges only in its slots, within `slot_wait_s`.
+        self.slot_wait_s = 0.0
+        self.modem_reports_ready = False
         self.airtime_s = 0.0
-        modem.configure_access(_PERSISTENCE[role], max(_SLOT_S, parameters.sense_delay_s + 0.01), False)
+        self._configure_modem(skips_carrier_sense=False)
+
+    @property
+    def is_modem_occupied(self) -> bool:
+        return self._frame_timeout_s < math.inf
 
     def get_timer(self) -> float:
         if self._frame_timeout_s < math.inf:
             return self._frame_timeout_s
-        link = self._link
-        ack_due_s = link.ack_pending_since_s + self._ack_delay_s
-        if ack_due_s < math.inf:
-            return min(ack_due_s, max(link.packet_due_s, link.ack_pending_since_s))
-        return max(min(link.packet_due_s, self._transceiver.control_due_s), self._silent_until_s)
+        due_s, ack_since_s = self._link.packet_due_s, self._link.acks.urgent_since_s
+        if ack_since_s < math.inf:
+            return min(ack_since_s + self._ack_delay_s, max(due_s, ack_since_s))
+        if (control_due_s := self._transceiver.control_due_s) < due_s:
+            due_s = control_due_s
+        return due_s if due_s > self._silent_until_s else self._silent_until_s
 
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self._frame_timeout_s:
+            self._slot_frame_count = 0
             self._finish_frame(now_s)
         if now_s < self.get_timer():
             return
@@ -74,16 +84,34 @@ class CsmaAccess:
             return
         frame = self._transceiver.build_frame(min(_FRAME_BYTES_MAX, self._parameters.mtu_bytes), now_s)
         if frame is not None:
-            airtime_s = self._parameters.get_airtime_s(len(frame))
-            delay_s = _READY_TIMEOUT_S if self._modem_reports_ready else _ACCESS_DELAY_ESTIMATE_S
-            self._frame_timeout_s = now_s + airtime_s + delay_s * self._time_scale
-            self.airtime_s += airtime_s
-            self._modem.transmit_frame(frame)
+            delay_s = _READY_TIMEOUT_S if self.modem_reports_ready else _ACCESS_DELAY_ESTIMATE_S
+            self._frame_timeout_s = (
+                now_s + self._parameters.get_airtime_s(len(frame)) + delay_s * self._time_scale
+            )
+            self._transmit_frame(frame, skips_carrier_sense=False)
+
+    def transmit_at_once(self, frame: bytes) -> None:
+        """Send a frame whose slot is booked. Carrier sense would defer to frames that may share the slot."""
+        self._slot_frame_count += 1
+        self._transmit_frame(frame, skips_carrier_sense=True)
+
+    def _transmit_frame(self, frame: bytes, skips_carrier_sense: bool) -> None:
+        if skips_carrier_sense != self._skips_carrier_sense:
+            self._configure_modem(skips_carrier_sense)
+        self.airtime_s += self._parameters.get_airtime_s(len(frame))
+        self._modem.transmit_frame(frame)
+
+    def _configure_modem(self, skips_carrier_sense: bool) -> None:
+        self._skips_carrier_sense = skips_carrier_sense
+        slot_s = max(_SLOT_S, self._parameters.sense_delay_s + 0.01)
+        self._modem.configure_access(
+            255 if skips_carrier_sense else self._persistence, slot_s, skips_carrier_sense
+        )
 
     def _defer_to_congestion(self, now_s: float) -> bool:
         """Let a handheld skip a turn, with a probability that rises with the congestion around it."""
         level = self._transceiver.congestion.get_level(now_s)
-        if not level or not self._is_handheld or self._link.ack_pending_since_s < math.inf:
+        if not level or not self._is_handheld or self._link.acks.urgent_since_s < math.inf:
             return False
         entries = self._link.queue.list_entries()
         if any(entry.is_emergency for entry in entries):
@@ -96,17 +124,19 @@ class CsmaAccess:
         return True
 
     def handle_modem_ready(self, now_s: float) -> None:
-        self._modem_reports_ready = True
-        self._finish_frame(now_s)
+        self.modem_reports_ready = True
+        if self._slot_frame_count:
+            self._slot_frame_count -= 1
+        else:
+            self._finish_frame(now_s)
 
-    def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
-        # The sender now listens for a response from a node that may be hidden from this one.
-        if frame.hops:
-            window_s = self._draw_response_window_s()
-            if now_s >= self._silent_until_s:
-                self._silent_since_s = now_s
-            if now_s < self._silent_since_s + _SILENT_WINDOW_COUNT_MAX * window_s:
-                self._silent_until_s = now_s + window_s
+    def defer_to_response(self, now_s: float) -> None:
+        """Stay silent while an overheard sender listens for a node that may be hidden from this one."""
+        window_s = self._draw_response_window_s()
+        if now_s >= self._silent_until_s:
+            self._silent_since_s = now_s
+        if now_s < self._silent_since_s + _SILENT_WINDOW_COUNT_MAX * window_s:
+            self._silent_until_s = now_s + window_s
 
     def _draw_response_window_s(self) -> float:
         """A fixed window would put a child's next frame on its grandparent's acknowledgement every time."""
@@ -124,6 +154,9 @@ class CsmaAccess:
             backoff_s = backoff_share * _BACKOFF_WINDOW_S * _BACKOFF_GROWTH**exponent
             # Only an ATTACH is attempted this often; it slows down while no relay answers.
             backoff_s += min(5 * max(0, entry.attempt_count - 10), 120)
-            return now_s + round_trip_s + (_ACK_TIMEOUT_S + backoff_s) * self._time_scale
+            ack_wait_s = (
+                0.0 if entry.is_emergency or entry.next_hop != self.scheduled_parent else self.slot_wait_s
+            )
+            return now_s + ack_wait_s + round_trip_s + (_ACK_TIMEOUT_S + backoff_s) * self._time_scale
 
         self._link.start_ack_timers(get_due_s)

@@ -9,7 +9,9 @@ from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.queue import PacketQueue, compute_digest
 
 _HEADER = struct.Struct(">B2sB")  # packet kind, transfer id, index and count - 1 in 4 bits each
-_REASSEMBLY_BYTES = 1200  # Two of the largest packets, less their last fragments.
+_REASSEMBLY_BYTES = (
+    800  # The largest packet and one more, or five of the usual size, less their last fragments.
+)
 
 
 class Fragment(NamedTuple):

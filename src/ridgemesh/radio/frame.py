@@ -13,6 +13,7 @@ HEADER_BYTES = 2
 TAG_BYTES = 4
 FRAME_OVERHEAD_BYTES = HEADER_BYTES + TAG_BYTES
 SEQUENCE_MODULUS = 8
+CONTROL_HEADER_BYTES = 2
 ACK_BYTES = 2
 ACK_COUNT_MAX = 16
 ITEM_PAYLOAD_BYTES_MAX = 127
@@ -27,6 +28,7 @@ _DOWN_FROM_UPLINK, _UP_FROM_SENDER, _DOWN_FROM_SOURCE, _UP_FROM_SOURCE = range(4
 _PACKET_KINDS = {kind.value: kind for kind in PacketKind}
 _BYTE_CLASSES: dict[int, str] = {
     PacketKind.ATTACH: "control",
+    PacketKind.SURVEY: "control",
     PacketKind.GATEWAY_CONTROL: "control",
     PacketKind.HEALTH: "control",
     PacketKind.PROOF: "proof",
@@ -39,6 +41,9 @@ class ControlType(IntEnum):
 
     BEACON = 0
     SOLICITATION = 1
+    REQUEST = 2
+    DOWN_SLOT = 3  # Marks a frame from a parent in a booked slot, and carries grants.
+    UP_SLOT = 4  # Marks a frame to a parent in a booked slot, and carries demands.
     CONGESTION = 7
     UPDATE = 5  # Alone in its frame, which has its own tag.
 
@@ -57,6 +62,10 @@ class Frame(NamedTuple):
     controls: dict[int, bytes]
     acks: list[bytes]
     hops: list[Hop]
+
+    @property
+    def is_in_slot(self) -> bool:
+        return ControlType.DOWN_SLOT in self.controls or ControlType.UP_SLOT in self.controls
 
 
 def encode_header(sender: int, sequence: int) -> bytes:

@@ -34,6 +34,7 @@ class Neighbor(NamedTuple):
     boot_id: int
     advertised_cost: float
     has_uplink: bool
+    is_scheduled: bool
     depth: int
     encoded_ancestors: bytes
 
@@ -44,10 +45,14 @@ class Neighbor(NamedTuple):
 
     @property
     def path_cost(self) -> float:
-        if self.margin_db == _UNKNOWN_MARGIN_DB:
+        if not self.has_signal_reports:
             return self.advertised_cost + (100 / max(self.reception_percent, 25)) ** 2
         # A weak link loses frames both to noise and to interferers that a strong one would capture over.
         return self.advertised_cost + 1 + 5 * math.exp(-max(self.margin_db, -5) / 5)
+
+    @property
+    def has_signal_reports(self) -> bool:
+        return self.margin_db != _UNKNOWN_MARGIN_DB
 
     @property
     def is_failing(self) -> bool:
@@ -60,7 +65,7 @@ class NeighborTable:
     def __init__(self, own_address: int, can_be_root: bool, arena: Arena) -> None:
         self._own_address = own_address
         self._root_rank: Rank = (own_address if can_be_root else 0xFFFF, 0.0)
-        self._table = AddressTable(arena, "radio_neighbors", _CAPACITY, f"dBbBBHe?B{2 * DEPTH_MAX}s")
+        self._table = AddressTable(arena, "radio_neighbors", _CAPACITY, f"dBbBBHe??B{2 * DEPTH_MAX}s")
         self._switch_cost = _RELAY_SWITCH_COST if can_be_root else _HANDHELD_SWITCH_COST
         self._silent_before_s = -math.inf
         self._hold_end_s = -math.inf
@@ -115,6 +120,7 @@ class NeighborTable:
             beacon.boot_id,
             beacon.cost,
             beacon.has_uplink,
+            beacon.is_scheduled,
             len(beacon.ancestors),
             encode_addresses(beacon.ancestors),
         )
@@ -132,6 +138,10 @@ class NeighborTable:
 
     def remove_neighbor(self, address: int) -> None:
         self._table.remove_record(address)
+
+    def mark_scheduled(self, address: int) -> None:
+        if neighbor := self.get_neighbor(address):
+            self._table.put_record(neighbor._replace(is_scheduled=True))
 
     def record_success(self, address: int) -> None:
         neighbor = self.get_neighbor(address)

@@ -1,6 +1,7 @@
 """The radio network as the layers above see it: best-effort packets between short addresses."""
 
 from collections.abc import Callable
+from functools import partial
 from random import Random
 from typing import Any
 
@@ -8,7 +9,6 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import ModemPort, RadioParameters
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.radio.access import ChannelAccess
 from ridgemesh.radio.authentication import FrameAuthenticator
 from ridgemesh.radio.clock import MeshClock, compute_time_scale
 from ridgemesh.radio.csma import CsmaAccess
@@ -19,6 +19,13 @@ from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet
 from ridgemesh.radio.queue import QueueEntry
 from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.router import Router, RouterContext
+from ridgemesh.radio.schedule.base import AccessContext, Scheduler
+from ridgemesh.radio.schedule.cycle import Cycle
+from ridgemesh.radio.schedule.exchange import ScheduleExchange
+from ridgemesh.radio.schedule.gateway import GatewayScheduler, GatewayTables
+from ridgemesh.radio.schedule.handheld import HandheldScheduler
+from ridgemesh.radio.schedule.relay import RelayScheduler, RelayTables
+from ridgemesh.radio.schedule.survey import HANDHELD_LINK_COUNT, RELAY_LINK_COUNT, SignalLog
 from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
 
 MTU_BYTES_MIN = 96  # The longest beacon has 87 bytes.
@@ -57,12 +64,37 @@ class RadioNetwork:
         clock = MeshClock(random, self._is_handheld, now_s)
         authenticator = FrameAuthenticator(district_key, clock, arena, time_scale)
         context = RouterContext(short_address, roster, clock, arena, random, time_scale, deliver_packet)
+        cycle = Cycle(parameters)
+        signals = SignalLog(arena, roster, HANDHELD_LINK_COUNT if self._is_handheld else RELAY_LINK_COUNT)
+        create_scheduler: Callable[..., Scheduler] = HandheldScheduler
+        if role is Role.GATEWAY:
+            create_scheduler = partial(
+                GatewayScheduler, tables=GatewayTables(short_address, arena, cycle, clock)
+            )
+        elif role is Role.RELAY:
+            create_scheduler = partial(RelayScheduler, tables=RelayTables(short_address, arena))
         self._router: Router = (HandheldRouter if self._is_handheld else RelayRouter)(context, now_s)
         self._link = self._router.link
-        self._transceiver = Transceiver(short_address, roster, self._router, authenticator, parameters, now_s)
+        self._transceiver = Transceiver(
+            short_address, roster, self._router, signals, authenticator, parameters, now_s
+        )
         self._transceiver.updates = updates
         self.set_district_keys = authenticator.set_district_keys
-        self._access: ChannelAccess = CsmaAccess(role, self._transceiver, modem, parameters, random)
+        self._contention = CsmaAccess(role, self._transceiver, modem, parameters, random)
+        access_context = AccessContext(
+            short_address, roster, clock, random, cycle, self._transceiver, self._contention
+        )
+        self._access = create_scheduler(access_context, self._router, signals)
+
+    @property
+    def schedule_exchange(self) -> ScheduleExchange:
+        assert isinstance(self._access, GatewayScheduler)
+        return self._access.schedule_exchange
+
+    @property
+    def retry_timeout_min_s(self) -> float:
+        """How long a sender should leave a lost packet to the network's own repair."""
+        return self._access.repair_time_s
 
     @property
     def has_uplink(self) -> bool:
@@ -127,14 +159,16 @@ class RadioNetwork:
     def receive_frame(self, data: bytes, margin_db: float | None, now_s: float) -> None:
         frame = self._transceiver.receive_frame(data, margin_db, now_s)
         if frame is not None:
-            self._access.observe_frame(frame, margin_db, now_s)
+            self._access.observe_frame(frame, len(data), now_s)
 
     def handle_modem_ready(self, now_s: float) -> None:
-        self._access.handle_modem_ready(now_s)
+        self._contention.handle_modem_ready(now_s)
 
     def get_timer(self) -> float:
-        access_due_s, limiter = self._access.get_timer(), self._transceiver.limiter
-        return min(self._router.timer_s, limiter.defer_timer(access_due_s) if limiter else access_due_s)
+        due_s, limiter = self._access.get_timer(), self._transceiver.limiter
+        if limiter:
+            due_s = limiter.defer_timer(due_s)
+        return due_s if due_s < self._router.timer_s else self._router.timer_s
 
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self._router.timer_s:
@@ -157,9 +191,10 @@ class RadioNetwork:
                 for neighbor in self._router.neighbors.list_neighbors()
             ],
             "handheld_count": len(self.list_routes()),
+            "is_scheduled": self._access.is_scheduled,
             "queued_bytes": self.queued_bytes,
             "queue_capacity_bytes": self.queue_capacity_bytes,
-            "airtime_s": round(self._access.airtime_s, 2),
+            "airtime_s": round(self._contention.airtime_s, 2),
             "duty_cycle": self._transceiver.limiter and self._transceiver.limiter.get_status(now_s),
             "frames_sent": self._transceiver.sent_count,
             "frames_received": self._transceiver.received_count,

@@ -1,14 +1,15 @@
 """Packets of varying size, packed in order of arrival into one arena buffer."""
 
 import struct
+from enum import IntEnum
 from hashlib import blake2s
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.radio.packet import Packet, PacketKind
 
-_HEADER = struct.Struct(">4sdHBBHHB")
-_SCHEDULE = struct.Struct(">dHB")
+_HEADER = struct.Struct(">4sBdHBBHHB")
+_SCHEDULE = struct.Struct(">BdHB")
 _DIGEST_BYTES = 4
 _UPWARD_FLAG = 0x10
 _EMERGENCY_FLAG = 0x20
@@ -20,11 +21,23 @@ def compute_digest(packet: Packet, is_upward: bool) -> bytes:
     return blake2s(header + packet.payload, digest_size=_DIGEST_BYTES).digest()
 
 
+class EntryState(IntEnum):
+    """Each state but the first two ends at the entry's `due_s`."""
+
+    WAITING = 0  # May be sent from `due_s` on.
+    IN_MODEM = 1
+    SENT = 2  # By contention; awaits its own acknowledgement.
+    SENT_IN_SLOT = 3  # Awaits the acknowledgement of its frame.
+    RETAINED = 4  # Sent unacknowledged, and kept in case the handheld asks for it.
+    PLANNED = 5  # Has a slot.
+
+
 class QueueEntry(NamedTuple):
     """A packet's header. `offset` is valid until the next removal."""
 
     offset: int
     digest: bytes
+    state: int
     due_s: float
     next_hop: int
     attempt_count: int
@@ -61,7 +74,15 @@ class PacketQueue:
         flags = packet.kind | _UPWARD_FLAG * is_upward | _EMERGENCY_FLAG * packet.is_emergency
         digest = compute_digest(packet, is_upward)
         header = _HEADER.pack(
-            digest, due_s, 0, 0, flags, packet.source, packet.destination, len(packet.payload)
+            digest,
+            EntryState.WAITING,
+            due_s,
+            0,
+            0,
+            flags,
+            packet.source,
+            packet.destination,
+            len(packet.payload),
         )
         end = self.used_bytes + _HEADER.size + len(packet.payload)
         self._buffer[self.used_bytes : end] = header + packet.payload
@@ -86,9 +107,10 @@ class PacketQueue:
         payload = bytes(self._buffer[start : start + entry.payload_bytes])
         return Packet(PacketKind(entry.kind), entry.source, entry.destination, payload, entry.is_emergency)
 
-    def set_schedule(self, entry: QueueEntry, due_s: float, next_hop: int, attempt_count: int) -> None:
-        offset = entry.offset + _DIGEST_BYTES
-        _SCHEDULE.pack_into(self._buffer, offset, due_s, next_hop, min(attempt_count, 255))
+    def set_state(self, entry: QueueEntry, state: EntryState, due_s: float) -> None:
+        """Store `state` and `due_s`, and the next hop and attempt count of `entry`."""
+        values = (state, due_s, entry.next_hop, min(entry.attempt_count, 255))
+        _SCHEDULE.pack_into(self._buffer, entry.offset + _DIGEST_BYTES, *values)
 
     def remove_entries(self, entries: list[QueueEntry]) -> None:
         for entry in sorted(entries, reverse=True):

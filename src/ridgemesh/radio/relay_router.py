@@ -4,8 +4,16 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 
-from ridgemesh.radio.beacon import ANY_RELAY, Beacon, Solicitation, encode_addresses, parse_addresses
-from ridgemesh.radio.frame import Hop
+from ridgemesh.radio.beacon import (
+    ANY_RELAY,
+    BEACON_BYTES_MIN,
+    NONCE_BYTES,
+    Beacon,
+    Solicitation,
+    encode_addresses,
+    parse_addresses,
+)
+from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, Hop
 from ridgemesh.radio.neighbors import Neighbor
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.router import PARENT_SILENCE_TIMEOUT_S, Router, RouterContext
@@ -42,7 +50,7 @@ class RelayRouter(Router):
         self.routes = RouteTable(context.arena)
         self._nonces = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "4s")
         super().__init__(context, can_be_root=True)
-        self._has_own_uplink = False
+        self.has_own_uplink = False
         self._boot_id = context.random.getrandbits(16)
         self._position = (0, 0, False)  # parent, its boot id, whether an uplink is reachable
         self._beacon_interval_s = _BEACON_INTERVAL_MIN_S
@@ -53,11 +61,11 @@ class RelayRouter(Router):
 
     @property
     def has_uplink(self) -> bool:
-        return self._has_own_uplink or super().has_uplink
+        return self.has_own_uplink or super().has_uplink
 
     def set_uplink_available(self, is_available: bool, now_s: float) -> None:
-        if is_available != self._has_own_uplink:
-            self._has_own_uplink = is_available
+        if is_available != self.has_own_uplink:
+            self.has_own_uplink = is_available
             self._update_parent(now_s)
 
     def get_next_hop(self, destination: int, is_upward: bool) -> int:
@@ -114,10 +122,10 @@ class RelayRouter(Router):
             return self.link.enqueue_packets([packet], is_upward, now_s)
         if self.routes.is_attached(packet.destination):
             return self.link.enqueue_packets([packet], False, now_s)
-        if self._has_own_uplink:
+        if self.has_own_uplink:
             return self._deliver_packet(packet, now_s)
         if not self._is_handheld(packet.destination):
-            self._request_beacon(now_s)  # The sender has missed that there is no uplink.
+            self.request_beacon(now_s)  # The sender has missed that there is no uplink.
         return True
 
     def handle_ack_timeout(self, neighbor: int, attempt_count: int, now_s: float) -> None:
@@ -145,7 +153,7 @@ class RelayRouter(Router):
         if parent:
             is_accepted = self.link.enqueue_packets([report], True, now_s)
         else:
-            is_accepted = not self._has_own_uplink or self._deliver_packet(report, now_s)
+            is_accepted = not self.has_own_uplink or self._deliver_packet(report, now_s)
         if is_accepted:
             for address in addresses:
                 self.routes.mark_reported(address)
@@ -153,7 +161,14 @@ class RelayRouter(Router):
     def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
         if solicitation.target in (ANY_RELAY, self._context.own_address):
             self._nonces.put_record((sender, solicitation.nonce))
-            self._request_beacon(now_s)
+            self.request_beacon(now_s)
+
+    @property
+    def is_solicited(self) -> bool:
+        return len(self._nonces) > 0
+
+    def measure_beacon_bytes(self) -> int:
+        return CONTROL_HEADER_BYTES + BEACON_BYTES_MIN + NONCE_BYTES * len(self._nonces)
 
     def take_beacon(self, now_s: float) -> Beacon:
         """Return the beacon that was due at `beacon_due_s`, and double the interval to the next."""
@@ -177,11 +192,12 @@ class RelayRouter(Router):
             self._boot_id,
             parent.path_cost if parent else 0.0,
             self.has_uplink,
+            self.is_scheduled,
             parent.path if parent else (),
             nonces,
         )
 
-    def _request_beacon(self, now_s: float) -> None:
+    def request_beacon(self, now_s: float) -> None:
         """Bring the next beacon forward. The more relays are in range, the more they spread out."""
         window_s = 2 + len(self.neighbors) ** 2 / 20
         if self.beacon_due_s > now_s + 2 * window_s * self._context.time_scale:
@@ -198,14 +214,14 @@ class RelayRouter(Router):
             and self.neighbors.is_parent_lost(now_s)
         ):
             self.neighbors.remove_neighbor(parent.address)
-        if self._has_own_uplink:
+        if self.has_own_uplink:
             self.neighbors.parent = 0
         else:
             self.neighbors.select_parent(now_s)
         parent = self.neighbors.get_parent()
         position = (self.neighbors.parent, parent.boot_id if parent else 0, self.has_uplink)
         if position != self._position:
-            if position[:2] != self._position[:2] or self._has_own_uplink:
+            if position[:2] != self._position[:2] or self.has_own_uplink:
                 self.routes.detach_subtree(self.neighbors.parent)
                 # A queued report may name handhelds that are behind the new parent.
                 entries = self.link.queue.list_entries()
@@ -218,19 +234,19 @@ class RelayRouter(Router):
 
     def _restart_beacons(self, now_s: float) -> None:
         self._beacon_interval_s = _BEACON_INTERVAL_MIN_S + len(self.neighbors) ** 2 / 20
-        self._request_beacon(now_s)
+        self.request_beacon(now_s)
 
     def receive_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
         if beacon.ancestors[:1] != (self._context.own_address,):
             self.routes.detach_subtree(sender.address)
         super().receive_beacon(beacon, sender, now_s)
         if self.has_uplink and not beacon.has_uplink:
-            self._request_beacon(now_s)
+            self.request_beacon(now_s)
 
     def _evaluate_timebase(self, beacon: Beacon, sender: Neighbor, now_s: float) -> bool:
         if self._context.clock.is_superseded_by(beacon.timebase_id, beacon.mesh_time_s, now_s):
             return True
-        self._request_beacon(now_s)  # The sender will join this node's timebase.
+        self.request_beacon(now_s)  # The sender will join this node's timebase.
         return False
 
     def _handle_timebase_change(self, is_move: bool, now_s: float) -> None:

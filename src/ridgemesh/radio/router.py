@@ -45,6 +45,7 @@ class Router(ABC):
         self._reassembler = Reassembler(context.arena)
         self.link = LinkLayer(context.own_address, self, context.arena)
         self.timer_s = math.inf
+        self.is_scheduled = False  # Set by channel access, and advertised in beacons.
         self.beacon_due_s = math.inf
         self.solicitation_due_s = math.inf
         self._solicitation_target = ANY_RELAY

@@ -1,11 +1,13 @@
 """Fixed-capacity containers over arena buffers."""
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 from ridgemesh.core.arena import Arena
+
+RecordT = TypeVar("RecordT", bound=tuple[Any, ...])
 
 _compile_format = cache(struct.Struct)  # Simulated nodes share each format in the CPU cache.
 
@@ -91,3 +93,36 @@ class RecentKeys:
         """Add a key for which `contains_key` has just returned False."""
         self._RECORD.pack_into(self._buffer, self._next_offset, key, int(now_s) & 0xFFFF)
         self._next_offset = (self._next_offset + self._RECORD.size) % len(self._buffer)
+
+
+class RecordList(Generic[RecordT]):
+    """Up to `capacity` named tuples. Callers read them all, change the list, and store it again."""
+
+    def __init__(
+        self,
+        arena: Arena,
+        name: str,
+        capacity: int,
+        record_format: str,
+        create_record: Callable[[Iterable[Any]], RecordT],
+    ) -> None:
+        self._record = _compile_format(">" + record_format)
+        self._buffer = arena.allocate_buffer(name, capacity * self._record.size)
+        self._create_record = create_record
+        self._capacity = capacity
+        self.count = 0
+
+    def read_records(self) -> list[RecordT]:
+        data = self._buffer[: self.count * self._record.size]
+        return list(map(self._create_record, self._record.iter_unpack(data)))
+
+    def store_records(self, records: Iterable[RecordT]) -> None:
+        """Replace the contents. Records past the capacity are dropped."""
+        self.count = 0
+        for record in records:
+            self.append_record(record)
+
+    def append_record(self, record: RecordT) -> None:
+        if self.count < self._capacity:
+            self._record.pack_into(self._buffer, self.count * self._record.size, *record)
+            self.count += 1

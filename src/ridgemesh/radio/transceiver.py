@@ -1,27 +1,40 @@
 """Assembly of outgoing frames, and authentication and dispatch of incoming ones."""
 
 import math
-from collections.abc import Callable
-from typing import Protocol
+from collections.abc import Callable, Collection
+from functools import partial
+from typing import NamedTuple, Protocol
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.crypto.roster import Roster
+from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.authentication import FrameAuthenticator, Freshness
 from ridgemesh.radio.beacon import encode_beacon, encode_solicitation, parse_beacon, parse_solicitation
 from ridgemesh.radio.congestion import CongestionMonitor
 from ridgemesh.radio.duty_cycle import DutyCycleLimiter
 from ridgemesh.radio.frame import (
+    FRAME_OVERHEAD_BYTES,
     SEQUENCE_MODULUS,
-    TAG_BYTES,
     ControlType,
     Frame,
     encode_control,
     encode_header,
     parse_frame,
 )
+from ridgemesh.radio.queue import QueueEntry
 from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.router import Router
+from ridgemesh.radio.schedule.survey import SignalLog
+
+_BEACON_SLOT_WAIT_S = 200.0
+
+
+class SlotContent(NamedTuple):
+    control_item: bytes
+    receivers: Collection[int]
+    entries: Collection[QueueEntry]
+    has_beacon: bool
+    ack_timeout_s: float
 
 
 class UpdateExchange(Protocol):
@@ -46,6 +59,7 @@ class Transceiver:
         own_address: int,
         roster: Roster,
         router: Router,
+        signals: SignalLog,
         authenticator: FrameAuthenticator,
         parameters: RadioParameters,
         now_s: float,
@@ -54,6 +68,7 @@ class Transceiver:
         self.link = router.link
         self._roster = roster
         self._router = router
+        self._signals = signals
         self._authenticator = authenticator
         self._parameters = parameters
         is_limited = parameters.duty_cycle_percent < 100
@@ -67,15 +82,28 @@ class Transceiver:
 
     @property
     def control_due_s(self) -> float:
-        update_due_s = self.updates.due_s if self.updates else math.inf
-        return min(self._router.beacon_due_s, self._router.solicitation_due_s, update_due_s)
+        router = self._router
+        due_s = router.beacon_due_s
+        if router.is_scheduled and isinstance(router, RelayRouter) and not router.is_solicited:
+            due_s += _BEACON_SLOT_WAIT_S
+        if self.updates and self.updates.due_s < due_s:
+            due_s = self.updates.due_s
+        return due_s if due_s < router.solicitation_due_s else router.solicitation_due_s
 
     def build_frame(self, limit_bytes: int, now_s: float) -> bytes | None:
         """Return a frame of the items that are due, within `limit_bytes`, or None if none can be sent."""
+        return self._build_within_duty_cycle(self._assemble_frame, limit_bytes, now_s)
+
+    def build_slot_frame(self, content: SlotContent, limit_bytes: int, now_s: float) -> bytes | None:
+        return self._build_within_duty_cycle(partial(self._assemble_slot_frame, content), limit_bytes, now_s)
+
+    def _build_within_duty_cycle(
+        self, assemble_frame: Callable[[int, float], bytes | None], limit_bytes: int, now_s: float
+    ) -> bytes | None:
         if self.limiter:
-            frame = self.limiter.build_frame(self._assemble_frame, limit_bytes, now_s)
+            frame = self.limiter.build_frame(assemble_frame, limit_bytes, now_s)
         else:
-            frame = self._assemble_frame(limit_bytes, now_s)
+            frame = assemble_frame(limit_bytes, now_s)
         if frame and self.observe_sent_frame:
             self.observe_sent_frame(frame, now_s)
         return frame
@@ -88,22 +116,50 @@ class Transceiver:
         if self.updates and self.updates.due_s <= now_s and (frame := self.updates.take_frame(now_s)):
             return frame
         router = self._router
-        header = body = encode_header(self.own_address, self.sent_count % SEQUENCE_MODULUS)
         if router.solicitation_due_s <= now_s:
             solicitation = encode_solicitation(router.take_solicitation(now_s))
-            body += encode_control(ControlType.SOLICITATION, solicitation)
+            body = self._encode_header() + encode_control(ControlType.SOLICITATION, solicitation)
             return self._authenticator.seal_untimed_frame(body)
         has_beacon = router.beacon_due_s <= now_s
-        if has_beacon:
-            assert isinstance(router, RelayRouter)
-            body += encode_control(ControlType.BEACON, encode_beacon(router.take_beacon(now_s)))
-        body += self.link.take_ack_item(limit_bytes - TAG_BYTES - len(body))
-        body += self.link.take_packet_items(limit_bytes - TAG_BYTES - len(body), now_s)
-        if body == header:
+        items = self._take_items(
+            has_beacon, (), partial(self.link.take_contention_items, now_s=now_s), limit_bytes, now_s
+        )
+        if not items:
             return None
         congestion_item = self.congestion.create_item(now_s)
-        if len(body + congestion_item) + TAG_BYTES <= limit_bytes:
-            body += congestion_item
+        if FRAME_OVERHEAD_BYTES + len(items + congestion_item) <= limit_bytes:
+            items += congestion_item
+        return self._seal_frame(items, has_beacon, now_s)
+
+    def _assemble_slot_frame(self, content: SlotContent, limit_bytes: int, now_s: float) -> bytes:
+        take_packets = partial(self.link.take_slot_items, content.entries, timeout_s=content.ack_timeout_s)
+        limit_bytes -= len(content.control_item)
+        items = self._take_items(content.has_beacon, content.receivers, take_packets, limit_bytes, now_s)
+        return self._seal_frame(content.control_item + items, content.has_beacon, now_s)
+
+    def _take_items(
+        self,
+        has_beacon: bool,
+        receivers: Collection[int],
+        take_packets: Callable[[int], bytes],
+        limit_bytes: int,
+        now_s: float,
+    ) -> bytes:
+        items = b""
+        if has_beacon:
+            assert isinstance(self._router, RelayRouter)
+            items = encode_control(ControlType.BEACON, encode_beacon(self._router.take_beacon(now_s)))
+        room_bytes = limit_bytes - FRAME_OVERHEAD_BYTES
+        # A slot is sized for its packets, so acknowledgements that were not foreseen must not displace them.
+        ack_bytes = 0 if receivers else self.link.acks.measure_item_bytes(receivers)
+        items += take_packets(room_bytes - len(items) - ack_bytes)
+        return items + self.link.acks.take_item(receivers, room_bytes - len(items))
+
+    def _encode_header(self) -> bytes:
+        return encode_header(self.own_address, self.sent_count % SEQUENCE_MODULUS)
+
+    def _seal_frame(self, items: bytes, has_beacon: bool, now_s: float) -> bytes:
+        body = self._encode_header() + items
         self.sent_count += 1
         if has_beacon:
             return self._authenticator.seal_untimed_frame(body)
@@ -123,7 +179,8 @@ class Transceiver:
         if self.updates and ControlType.UPDATE in frame.controls:
             self.updates.receive_frame(frame, data, margin_db, now_s)
             return None
-        if frame.sender == self.own_address or self._roster.get_role(frame.sender) is None:
+        sender_role = self._roster.get_role(frame.sender)
+        if frame.sender == self.own_address or sender_role is None:
             freshness = Freshness.INVALID
         elif beacon or solicitation:
             freshness = self._authenticator.check_untimed_frame(data, beacon, now_s)
@@ -138,6 +195,11 @@ class Transceiver:
         self.received_count += 1
         router = self._router
         is_current = freshness is Freshness.CURRENT
+        # A handheld surveys before it joins, when it cannot tell a recording from a current beacon. A relay
+        # that is not there only makes the schedule more cautious.
+        is_joining = not router.neighbors.parent and not isinstance(router, RelayRouter)
+        if margin_db is not None and sender_role is not Role.HANDHELD and (is_current or is_joining):
+            self._signals.record_signal(frame.sender, margin_db, now_s)
         if is_current:
             router.observe_frame(frame, margin_db, now_s)
         if beacon:

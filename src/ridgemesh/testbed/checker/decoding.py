@@ -15,7 +15,14 @@ from ridgemesh.radio import payloads
 from ridgemesh.radio.fragments import fragment_packet, split_fragment
 from ridgemesh.radio.packet import Packet, PacketKind
 
-_OPAQUE_KINDS = (PacketKind.GROUP, PacketKind.HEALTH, PacketKind.ATTACH, PacketKind.MESSAGE, PacketKind.PROOF)
+_OPAQUE_KINDS = (
+    PacketKind.GROUP,
+    PacketKind.HEALTH,
+    PacketKind.ATTACH,
+    PacketKind.SURVEY,
+    PacketKind.MESSAGE,
+    PacketKind.PROOF,
+)
 
 
 class FragmentCollector:

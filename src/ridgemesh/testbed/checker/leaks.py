@@ -36,7 +36,7 @@ class LeakChecker:
     def check_packet(self, packet: Packet, load_targets: dict[bytes, str | None]) -> None:
         """Judge a transmitted `packet` that the gateway did not receive by radio."""
         payload = decode_payload(packet)
-        if packet.kind is PacketKind.ATTACH or isinstance(
+        if packet.kind in (PacketKind.ATTACH, PacketKind.SURVEY) or isinstance(
             payload, payloads.AnnounceRequest | payloads.Refusal
         ):
             return

@@ -1,0 +1,1 @@
+"""Demand-driven, conflict-aware channel access. docs/channel-access.md describes the design."""

@@ -1,0 +1,191 @@
+"""What every role's scheduler shares: sending in slots, clock refinement, and contention as the fallback."""
+
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Collection
+from dataclasses import dataclass
+from random import Random
+
+from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.radio.clock import MeshClock
+from ridgemesh.radio.csma import CsmaAccess
+from ridgemesh.radio.frame import ControlType, Frame, encode_control
+from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.queue import EntryState, QueueEntry
+from ridgemesh.radio.router import Router
+from ridgemesh.radio.schedule.cycle import Cycle
+from ridgemesh.radio.schedule.items import TREE_ID_MODULUS, Request, compute_clock_lead_s, encode_request
+from ridgemesh.radio.transceiver import SlotContent, Transceiver
+
+# A report slot passes within this many cycles, so an acknowledgement that takes longer is lost.
+_ACK_TIMEOUT_CYCLES = 1.4
+_REPAIR_CYCLES = 5.5
+_SILENT_CYCLE_COUNT = 2
+LATENESS_MAX_S = 0.12  # A frame that would start later than this breaks the next slot, and is not sent.
+
+
+def measure_item_bytes(entry: QueueEntry) -> int:
+    """Return the most that `entry` takes in a frame between two relays, without the next hop."""
+    return entry.payload_bytes + (6 if entry.source else 4)
+
+
+@dataclass(frozen=True, slots=True)
+class AccessContext:
+    own_address: int
+    roster: Roster
+    clock: MeshClock
+    random: Random
+    cycle: Cycle
+    transceiver: Transceiver
+    contention: CsmaAccess
+
+
+class Scheduler(ABC):
+    """Channel access of one node: slots while its tree is scheduled, and contention otherwise."""
+
+    def __init__(self, context: AccessContext, router: Router) -> None:
+        self._context = context
+        self._cycle = context.cycle
+        self._clock = context.clock
+        self._contention = context.contention
+        self._advertiser = router
+        self._neighbors = router.neighbors
+        self._link = router.link
+        self._link.get_contention_delay_s = self._get_contention_delay_s
+        self._link.handle_new_packets = self._request_run
+        self._contention.slot_wait_s = 0.7 * self._cycle.period_s
+        self._unanswered_count = 0
+        self._timer_s = -math.inf
+        self.is_scheduled = False
+
+    @property
+    def repair_time_s(self) -> float:
+        return _REPAIR_CYCLES * self._cycle.period_s * self.is_scheduled
+
+    @abstractmethod
+    def _get_slot_wait_s(self, entry: QueueEntry) -> float:
+        """Return how long `entry` waits for a slot, while the node is scheduled, before it contends."""
+
+    @abstractmethod
+    def _run_schedule(self, now_s: float) -> None:
+        """Do the work that is due, and set `_timer_s`."""
+
+    @abstractmethod
+    def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None: ...
+
+    def get_timer(self) -> float:
+        timer_s = self._contention.get_timer()
+        return timer_s if timer_s < self._timer_s else self._timer_s
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s >= self.get_timer():
+            self._run_schedule(now_s)
+            self._contention.handle_timer(now_s)
+
+    def _request_run(self, now_s: float) -> None:
+        self._timer_s = now_s
+
+    def observe_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
+        """Learn from an authentic, current frame, whichever node it was meant for."""
+        controls = frame.controls
+        body = controls.get(ControlType.DOWN_SLOT) or controls.get(ControlType.UP_SLOT)
+        if body:
+            parameters = self._cycle.parameters
+            mesh_time_s = self._clock.get_mesh_time_s(now_s)
+            sent_s = mesh_time_s - parameters.get_airtime_s(size_bytes) - parameters.latency_s
+            if lead_s := compute_clock_lead_s(body[0], sent_s):
+                self._clock.advance_to(mesh_time_s + lead_s, now_s)
+                self._timer_s -= lead_s
+        elif body is None and frame.hops:
+            self._contention.defer_to_response(now_s)
+        self._read_frame(frame, size_bytes, now_s)
+
+    def _get_contention_delay_s(self, entry: QueueEntry) -> float:
+        return self._get_slot_wait_s(entry) if self.is_scheduled else 0.0
+
+    def _set_scheduled(self, is_scheduled: bool) -> None:
+        # Without READY, nothing shows that the modem sends a frame at once when told to.
+        is_scheduled = is_scheduled and self._contention.modem_reports_ready
+        if is_scheduled != self.is_scheduled:
+            self.is_scheduled = self._advertiser.is_scheduled = is_scheduled
+            self._link.has_slots_for_acks = is_scheduled and not self._is_handheld(self._context.own_address)
+            self._link.update_due_time()
+        self._contention.scheduled_parent = self._neighbors.parent * is_scheduled
+
+    def _observe_parent(self, frame: Frame) -> None:
+        self._unanswered_count = 0
+        if frame.is_in_slot and not self.is_scheduled:
+            self._neighbors.mark_scheduled(frame.sender)
+
+    def _is_parent_scheduled(self) -> bool:
+        parent = self._neighbors.get_parent()
+        return parent is not None and parent.is_scheduled and parent.has_signal_reports
+
+    def _count_unanswered_cycle(self, now_s: float) -> None:
+        """Tell routing of a parent that stays silent. Its short solicitations are the only test, as data
+        sent by contention would break the slots of a parent that is merely busy."""
+        self._unanswered_count += 1
+        if self._unanswered_count > _SILENT_CYCLE_COUNT:
+            parent = self._neighbors.parent
+            for _ in range(2):
+                self._advertiser.handle_ack_timeout(parent, 0, now_s)
+
+    def _is_handheld(self, address: int) -> bool:
+        return self._context.roster.get_role(address) is Role.HANDHELD
+
+    def _get_local_time_s(self, mesh_time_s: float, now_s: float) -> float:
+        # The extra millisecond outweighs a follower's slow rate, so that the time has come at the timer.
+        return now_s + mesh_time_s - self._clock.get_mesh_time_s(now_s) + 0.001
+
+    def _get_tree_id(self) -> int:
+        parent = self._neighbors.get_parent()
+        return (parent.path[-1] if parent else self._context.own_address) % TREE_ID_MODULUS
+
+    def _get_attachment(self) -> tuple[int, int]:
+        """Return a value that changes when the parent may lack this node's surveys."""
+        parent = self._neighbors.get_parent()
+        return (parent.address, parent.boot_id) if parent else (0, 0)
+
+    def _create_survey_packet(self, payload: bytes) -> Packet:
+        return Packet(PacketKind.SURVEY, self._context.own_address, self._neighbors.parent, payload)
+
+    def _draw_request_offset_s(self) -> float:
+        return self._context.random.randrange(self._cycle.request_slot_count) * self._cycle.request_slot_s
+
+    def _transmit_request(self, size_bytes: int, is_proof_missing: bool, now_s: float) -> None:
+        request = Request(size_bytes, self._get_tree_id(), is_proof_missing)
+        self._transmit_in_slot(ControlType.REQUEST, encode_request(request), (), (), 0, now_s)
+
+    def _transmit_in_slot(
+        self,
+        control_type: ControlType,
+        body: bytes,
+        receivers: Collection[int],
+        entries: Collection[QueueEntry],
+        size_bytes: int,
+        now_s: float,
+        has_beacon: bool = False,
+    ) -> bool:
+        if self._contention.is_modem_occupied:
+            return False
+        timeout_s = now_s + _ACK_TIMEOUT_CYCLES * self._cycle.period_s
+        content = SlotContent(encode_control(control_type, body), receivers, entries, has_beacon, timeout_s)
+        limit_bytes = min(size_bytes, self._cycle.parameters.mtu_bytes)
+        frame = self._context.transceiver.build_slot_frame(content, limit_bytes, now_s)
+        if frame is not None:
+            self._contention.transmit_at_once(frame)
+        return frame is not None
+
+    def _reset_unacknowledged(self, neighbor: int, frame_bytes: int, now_s: float) -> None:
+        """Treat as lost what was sent to `neighbor` in time for the frame that it has just addressed here."""
+        frame_start_s = now_s - self._cycle.turnaround_s - self._cycle.get_slot_s(frame_bytes)
+        latest_timeout_s = (
+            frame_start_s - self._cycle.turnaround_s + _ACK_TIMEOUT_CYCLES * self._cycle.period_s
+        )
+        sent = [
+            entry for entry in self._link.list_entries(EntryState.SENT_IN_SLOT) if entry.next_hop == neighbor
+        ]
+        airtime_s = self._cycle.get_slot_s(40 + sum(map(measure_item_bytes, sent)))
+        self._link.reset_entries(
+            [entry for entry in sent if entry.due_s + airtime_s < latest_timeout_s], now_s
+        )

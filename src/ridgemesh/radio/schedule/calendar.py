@@ -1,0 +1,110 @@
+"""The slots that a gateway and its neighbors have booked, and which of them would break each other."""
+
+import struct
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.radio.schedule.cycle import Cycle
+from ridgemesh.radio.schedule.footprint import Footprint
+from ridgemesh.radio.schedule.items import decode_time_s, encode_time
+from ridgemesh.radio.tables import RecordList
+
+_BOOKING_FORMAT = "HH4s16s"
+_REPORT_SLOT_FORMAT = "HH" + _BOOKING_FORMAT
+BOOKING = struct.Struct(">" + _BOOKING_FORMAT)
+REPORT_SLOT = struct.Struct(">" + _REPORT_SLOT_FORMAT)
+_BOOKING_COUNT = 48
+_REPORT_SLOT_COUNT = 20
+_SEARCH_CYCLE_COUNT = 6
+_TOLERANCE_S = 0.011  # Start times are rounded to 10 ms.
+
+
+class Booking(NamedTuple):
+    start_ticks: int
+    size_bytes: int
+    emitted_signals: bytes
+    harmful_signals: bytes
+
+
+class ReportSlot(NamedTuple):
+    """A booking that repeats in every cycle."""
+
+    gateway: int
+    relay: int
+    start_ticks: int
+    size_bytes: int
+    emitted_signals: bytes
+    harmful_signals: bytes
+
+    @property
+    def offset_s(self) -> float:
+        return decode_time_s(self.start_ticks, 0)
+
+
+def create_booking(start_s: float, size_bytes: int, footprint: Footprint) -> Booking:
+    return Booking(encode_time(start_s), size_bytes, *footprint.encode())
+
+
+class Calendar:
+    def __init__(self, arena: Arena, cycle: Cycle) -> None:
+        self._cycle = cycle
+        self._bookings = RecordList(arena, "radio_bookings", _BOOKING_COUNT, _BOOKING_FORMAT, Booking._make)
+        self.report_slots = RecordList(
+            arena, "radio_report_slots", _REPORT_SLOT_COUNT, _REPORT_SLOT_FORMAT, ReportSlot._make
+        )
+
+    def add_bookings(self, added: Iterable[Booking], mesh_time_s: float) -> None:
+        """Store `added`. If they do not fit, the bookings that end first are forgotten."""
+        bookings = [*self._bookings.read_records(), *added]
+        ends = [(self._get_interval(booking, mesh_time_s)[1], booking) for booking in bookings]
+        self._bookings.store_records(
+            booking for end_s, booking in sorted(ends, reverse=True) if end_s > mesh_time_s
+        )
+
+    def replace_report_slots(self, gateway: int, slots: Iterable[ReportSlot], is_own: bool) -> None:
+        others = [slot for slot in self.report_slots.read_records() if slot.gateway != gateway]
+        self.report_slots.store_records([*slots, *others] if is_own else [*others, *slots])
+
+    def find_start_s(self, footprint: Footprint, size_bytes: int, earliest_s: float) -> float:
+        """Return the first time from `earliest_s` at which the frame conflicts with nothing."""
+        cycle = self._cycle
+        periodic = [
+            (0.0, cycle.request_window_s),
+            *self._list_conflicts(footprint, self.report_slots.read_records(), 0),
+        ]
+        busy = self._list_conflicts(footprint, self._bookings.read_records(), earliest_s)
+        for index in range(_SEARCH_CYCLE_COUNT):
+            origin_s = (earliest_s // cycle.period_s + index) * cycle.period_s
+            busy += [(origin_s + start_s, origin_s + end_s) for start_s, end_s in periodic]
+        return _find_gap_s(busy, cycle.get_slot_s(size_bytes), earliest_s)
+
+    def find_offset_s(
+        self, footprint: Footprint, size_bytes: int, earliest_s: float, slots: Iterable[ReportSlot]
+    ) -> float:
+        """Return the first offset from `earliest_s` at which a report conflicts with none of `slots`."""
+        return _find_gap_s(
+            self._list_conflicts(footprint, slots, 0), self._cycle.get_slot_s(size_bytes), earliest_s
+        )
+
+    def _list_conflicts(
+        self, footprint: Footprint, bookings: Iterable[Booking | ReportSlot], reference_s: float
+    ) -> list[tuple[float, float]]:
+        return [
+            self._get_interval(booking, reference_s)
+            for booking in bookings
+            if footprint.conflicts_with(booking.emitted_signals, booking.harmful_signals)
+        ]
+
+    def _get_interval(self, booking: Booking | ReportSlot, reference_s: float) -> tuple[float, float]:
+        start_s = decode_time_s(booking.start_ticks, reference_s)
+        return start_s, start_s + self._cycle.get_slot_s(booking.size_bytes)
+
+
+def _find_gap_s(busy: list[tuple[float, float]], duration_s: float, start_s: float) -> float:
+    for busy_start_s, busy_end_s in sorted(busy):
+        if busy_start_s >= start_s + duration_s - _TOLERANCE_S:
+            break
+        if busy_end_s > start_s + _TOLERANCE_S:
+            start_s = busy_end_s
+    return start_s

@@ -1,0 +1,315 @@
+"""A gateway's part in the schedule: it turns the demand of its tree into slots."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.radio.clock import MeshClock
+from ridgemesh.radio.frame import Frame
+from ridgemesh.radio.packet import PacketKind
+from ridgemesh.radio.queue import EntryState, QueueEntry
+from ridgemesh.radio.relay_router import RelayRouter
+from ridgemesh.radio.schedule.base import AccessContext, measure_item_bytes
+from ridgemesh.radio.schedule.batch import Batch
+from ridgemesh.radio.schedule.calendar import Booking, Calendar, create_booking
+from ridgemesh.radio.schedule.cycle import Cycle
+from ridgemesh.radio.schedule.exchange import ScheduleExchange
+from ridgemesh.radio.schedule.footprint import Footprint, compute_footprint, compute_tree_footprint
+from ridgemesh.radio.schedule.items import Demand, Grant, SlotKind
+from ridgemesh.radio.schedule.relay import EMPTY_SLOT_BYTES, HELD_GRANT_COUNT, RelayScheduler, RelayTables
+from ridgemesh.radio.schedule.report_slots import ReportSlots
+from ridgemesh.radio.schedule.survey import TREE_RELAY_COUNT, SignalLog, Survey
+from ridgemesh.radio.tables import AddressTable, RecordList
+
+_JOB_COUNT = 24
+_JOB_ATTEMPT_COUNT = 3
+_JOB_HOLDOFF_S = 4.0  # A request that crossed its own grant arrives within this time of the data.
+_BATCH_BYTES_MAX = 330
+_LOOKAHEAD_S = 8.0
+# Neighbors plan in turns, so that each usually knows the others' latest bookings.
+_PLAN_INTERVAL_S = 0.8
+_PLAN_TURN_COUNT = 4
+_PLAN_LEAD_S = 0.03
+_ACK_DELAY_S = 8.0
+_SILENCE_CYCLES = 3
+_STATE_CYCLES = 3
+_SURVEY_WAIT_CYCLES = 4
+# Room for what a handheld answers at once: an acknowledgement, and a proof if the packet completes a message.
+_REPLY_BYTES: dict[int, int] = {PacketKind.MESSAGE: 71, PacketKind.OUTSIDER_DATA: 86, PacketKind.FRAGMENT: 43}
+_RATE_TIME_CONSTANT_S = 120.0
+# Shares of the tree's time that exchanges of one hop would fill: about 320 and 180 messages an hour.
+_BUSY_SHARE = 0.09
+_IDLE_SHARE = 0.05
+_EXCHANGE_BYTES = 106
+_BUSY_HANDHELD_COUNT = 12  # Fewer cannot cause enough collisions to be worth the latency of a schedule.
+_COMPLETED = 255
+
+
+class _Job(NamedTuple):
+    """A demand. After an attempt, `due_s` is the time by which its packet should have arrived."""
+
+    address: int
+    holder_depth: int
+    size_bytes: int
+    due_s: float
+    attempt_count: int
+
+
+class GatewayTables(RelayTables):
+    def __init__(self, own_address: int, arena: Arena, cycle: Cycle, clock: MeshClock) -> None:
+        super().__init__(own_address, arena)
+        self.calendar = Calendar(arena, cycle)
+        self.schedule_exchange = ScheduleExchange(arena, clock, self.calendar)
+        self.report_slots = ReportSlots(own_address, arena, cycle, self.calendar)
+        self.jobs = RecordList(arena, "radio_jobs", _JOB_COUNT, "HBHdB", _Job._make)
+        # When each branch may be planned again. A branch is a child relay's subtree, or the own handhelds.
+        self.branches = AddressTable(arena, "radio_branches", TREE_RELAY_COUNT + 1, "d")
+
+
+class GatewayScheduler(RelayScheduler):
+    """Plans while it has an uplink and its tree or one nearby is busy. Without an uplink it is a relay."""
+
+    _tables: GatewayTables
+
+    def __init__(
+        self, context: AccessContext, router: RelayRouter, signals: SignalLog, tables: GatewayTables
+    ) -> None:
+        super().__init__(context, router, signals, tables)
+        self.schedule_exchange = tables.schedule_exchange
+        self._load_share = 0.0
+        self._latest_source = 0
+        self._is_busy = False
+        self._pressure = 0
+        self._cycle_count = 0
+        self._cycle_due_s = -math.inf
+        self._plan_due_s = -math.inf
+        self._beacon_booked_until_s = -math.inf
+        gateway_index = context.roster.get_gateway_index(context.own_address)
+        self._plan_offset_s = gateway_index % _PLAN_TURN_COUNT * _PLAN_INTERVAL_S / _PLAN_TURN_COUNT
+
+    @property
+    def _is_root(self) -> bool:
+        return self._router.has_own_uplink
+
+    def _has_schedule(self, now_s: float) -> bool:
+        return self._pressure > 0 if self._is_root else super()._has_schedule(now_s)
+
+    def _get_slot_wait_s(self, entry: QueueEntry) -> float:
+        if not self._is_root:
+            return super()._get_slot_wait_s(entry)
+        if entry.is_upward:
+            return 0.0  # Left from a time without an uplink. Contention finds no route for it and drops it.
+        return math.inf if self._get_route(entry.destination) else super()._get_slot_wait_s(entry)
+
+    def _get_route(self, address: int) -> list[int]:
+        """Return the surveyed path to `address`, or an empty list if routing would not follow it."""
+        path = self._surveys.get_path(address)
+        if len(path) < 2 or (
+            self._is_handheld(address) and path[1] != self._router.get_next_hop(address, False)
+        ):
+            return []
+        return path
+
+    def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
+        if self._is_root:
+            for packet, next_hop, _ in frame.hops:
+                if next_hop == self._context.own_address:
+                    self._record_arrival(packet.source, packet.kind, frame, now_s)
+        super()._read_frame(frame, size_bytes, now_s)
+
+    def _record_arrival(self, source: int, kind: PacketKind, frame: Frame, now_s: float) -> None:
+        if kind in (PacketKind.MESSAGE, PacketKind.PROOF) and source != self._latest_source:
+            self._latest_source = source  # One sender alone collides with nobody.
+            self._load_share += self._cycle.parameters.get_airtime_s(_EXCHANGE_BYTES) / _RATE_TIME_CONSTANT_S
+        if not frame.is_in_slot and not frame.hops[0].packet.is_emergency:
+            self._tables.report_slots.request_renewal(frame.sender)
+        jobs = self._tables.jobs
+        jobs.store_records(
+            job._replace(due_s=now_s + _JOB_HOLDOFF_S, attempt_count=_COMPLETED)
+            if job[:2] == (source, 0) and job.attempt_count
+            else job
+            for job in jobs.read_records()
+        )
+
+    def _add_demands(self, added: Iterable[Demand], now_s: float) -> None:
+        if not self._is_root:
+            super()._add_demands(added, now_s)
+            return
+        jobs = {job[:2]: job for job in self._tables.jobs.read_records()}
+        for demand in added:
+            job = jobs.setdefault(demand[:2], _Job(*demand, now_s, 0))
+            jobs[demand[:2]] = job._replace(size_bytes=demand.size_bytes)
+        self._tables.jobs.store_records(jobs.values())
+
+    def _run_schedule(self, now_s: float) -> None:
+        if self._is_root and now_s >= self._cycle_due_s:
+            self._cycle_due_s = now_s + self._cycle.period_s
+            self._run_cycle(now_s)
+        is_planning = self._is_root and self.is_scheduled
+        if is_planning and now_s >= self._plan_due_s:
+            phase_s = (self._clock.get_mesh_time_s(now_s) - self._plan_offset_s + 0.1) % _PLAN_INTERVAL_S
+            self._plan_due_s = now_s + _PLAN_INTERVAL_S - phase_s + 0.1
+            self.schedule_exchange.send_bookings(self._plan_beacon(now_s) + self._plan_branches(now_s), now_s)
+        super()._run_schedule(now_s)
+        if self._is_root:
+            self._timer_s = min(self._timer_s, self._cycle_due_s)
+            if self.is_scheduled:
+                self._timer_s = min(self._timer_s, self._plan_due_s)
+
+    def _run_cycle(self, now_s: float) -> None:
+        """Decide whether to schedule, assign report slots, and tell the neighboring gateways."""
+        self._cycle_count += 1
+        self._load_share *= math.exp(-self._cycle.period_s / _RATE_TIME_CONSTANT_S)
+        parents = self._list_attached_parents()
+        threshold = _IDLE_SHARE if self._is_busy else _BUSY_SHARE
+        self._is_busy = self._load_share > threshold and len(parents) >= _BUSY_HANDHELD_COUNT
+        previous_pressure, self._pressure = (
+            self._pressure,
+            self.schedule_exchange.get_pressure(self._is_busy * (2 + int(self._load_share / _BUSY_SHARE))),
+        )
+        paths = {parent: self._surveys.get_path(parent) for parent in set(parents)}
+        parent_paths = [paths[parent] for parent in parents if self._pressure]
+        has_changed = self._tables.report_slots.assign_slots(parent_paths, self._get_footprint)
+        self._tables.calendar.add_bookings((), self._clock.get_mesh_time_s(now_s))
+        if has_changed or self._pressure != previous_pressure or self._cycle_count % _STATE_CYCLES == 1:
+            surveys = [self._get_survey(self._context.own_address), *self._surveys.list_surveys()]
+            self.schedule_exchange.tree_footprint = compute_tree_footprint(surveys, self._context.roster)
+            self.schedule_exchange.send_state(
+                self._pressure, self._tables.report_slots.list_own_slots(), now_s
+            )
+
+    def _get_survey(self, address: int) -> Survey:
+        if address == self._context.own_address:
+            survey = self._signals.take_survey(address, 0, self._cycle_due_s)
+        else:
+            survey = self._surveys.get_survey(address)
+        assert survey is not None
+        return survey
+
+    def _get_footprint(self, sender: int, receivers: Sequence[int]) -> Footprint:
+        surveys = list(map(self._get_survey, receivers))
+        return compute_footprint(
+            self._get_survey(sender), surveys, self._context.roster, self._cycle.parameters.capture_db
+        )
+
+    def _plan_beacon(self, now_s: float) -> list[Booking]:
+        due_s = min(self._router.beacon_due_s, self._transmitted_s + _SILENCE_CYCLES * self._cycle.period_s)
+        if now_s < max(due_s, self._beacon_booked_until_s):
+            return []
+        own_address, calendar = self._context.own_address, self._tables.calendar
+        relays = (slot.relay for slot in self._tables.report_slots.list_own_slots())
+        footprint = self._get_footprint(
+            own_address, [relay for relay in relays if len(self._get_route(relay)) == 2]
+        )
+        size_bytes = EMPTY_SLOT_BYTES + self._router.measure_beacon_bytes()
+        mesh_time_s = self._clock.get_mesh_time_s(now_s)
+        start_s = calendar.find_start_s(footprint, size_bytes, mesh_time_s + _PLAN_LEAD_S)
+        self._beacon_booked_until_s = self._get_local_time_s(start_s, now_s) + 1
+        self._accept_batch([Grant(own_address, SlotKind.BEACON, start_s, size_bytes)], [], now_s)
+        bookings = [create_booking(start_s, size_bytes, footprint)]
+        calendar.add_bookings(bookings, mesh_time_s)
+        return bookings
+
+    def _plan_branches(self, now_s: float) -> list[Booking]:
+        """Book one batch for each branch that has work and whose previous batch is under way."""
+        if self._link.queue.used_bytes:
+            self._link.expire_entries(now_s)
+        jobs = {
+            job[:2]: job
+            for job in self._tables.jobs.read_records()
+            if job.due_s > now_s or job.attempt_count < _JOB_ATTEMPT_COUNT
+        }
+        entries = [entry for entry in self._link.list_entries(EntryState.WAITING) if not entry.is_upward]
+        work: list[tuple[float, int, QueueEntry | _Job | None]] = [
+            *(
+                (-math.inf if entry.is_emergency else entry.due_s, entry.destination, entry)
+                for entry in entries
+            ),
+            *((job.due_s, job.address, job) for job in jobs.values() if job.due_s <= now_s),
+        ]
+        acks = self._link.acks
+        unacknowledged = [
+            address for address in acks.list_neighbors(now_s - _ACK_DELAY_S) if not self._is_handheld(address)
+        ]
+        renewals = self._tables.report_slots.list_renewals()
+        for address in (*unacknowledged, *acks.list_neighbors(now_s - _ACK_DELAY_S, 0)):
+            work.append((now_s, address, None))
+        work += [(now_s, relay, None) for relay, is_required in renewals if is_required]
+
+        branches = defaultdict(list)
+        for _, address, item in sorted(work, key=lambda unit: unit[0]):
+            if path := self._get_route(address):
+                branches[self._get_branch(path)].append((path, item))
+            elif isinstance(item, _Job) and now_s - item.due_s > _SURVEY_WAIT_CYCLES * self._cycle.period_s:
+                del jobs[item[:2]]
+                self._router.detach_handhelds([address], now_s)  # It attaches again, with its survey.
+        bookings = []
+        for branch, units in branches.items():
+            record = self._tables.branches.get_record(branch)
+            if record is None or record[1] <= now_s:
+                bookings += self._plan_branch(branch, units, jobs, [relay for relay, _ in renewals], now_s)
+        self._tables.jobs.store_records(jobs.values())
+        return bookings
+
+    def _get_branch(self, path: Sequence[int]) -> int:
+        return path[0] if self._is_handheld(path[1]) else path[1]
+
+    def _plan_branch(
+        self,
+        branch: int,
+        units: list[tuple[list[int], QueueEntry | _Job | None]],
+        jobs: dict[tuple[int, int], _Job],
+        renewals: list[int],
+        now_s: float,
+    ) -> list[Booking]:
+        batch = Batch(self._is_handheld)
+        entries, served = [], []
+        limit_bytes = min(_BATCH_BYTES_MAX, self._cycle.parameters.mtu_bytes - 30)
+        free_count = HELD_GRANT_COUNT - self._tables.grants.count
+        for path, item in units:
+            if batch.grant_count + 2 * len(path) > free_count:
+                break
+            if item is None:
+                batch.add_downward(path, 0, 0)
+                continue
+            is_upward = isinstance(item, _Job) and not item.holder_depth
+            size_bytes = item.size_bytes if isinstance(item, _Job) else measure_item_bytes(item)
+            used_bytes = batch.get_frame_bytes_max(is_upward)
+            if used_bytes and used_bytes + size_bytes > limit_bytes:
+                continue
+            if isinstance(item, QueueEntry):
+                entries.append(item)
+                batch.add_downward(path, 0, size_bytes)
+                if item.kind != PacketKind.PROOF and self._is_handheld(item.destination):
+                    batch.add_upward(path, _REPLY_BYTES.get(item.kind, 0))
+            else:
+                served.append(item)
+                if is_upward:
+                    batch.add_upward(path, size_bytes)
+                else:
+                    batch.add_downward(path, item.holder_depth, size_bytes)
+        for relay in renewals:
+            path = self._get_route(relay)
+            if path and path[1] == branch and 0 < batch.grant_count < free_count - len(path):
+                batch.add_report_grant(path, self._tables.report_slots.take_grant(relay))
+        if not batch.grant_count:
+            return []
+        earliest_s = self._clock.get_mesh_time_s(now_s) + _PLAN_LEAD_S
+        grants, bookings = batch.book_frames(
+            self._tables.calendar, self._cycle, self._get_footprint, earliest_s
+        )
+        self._accept_batch(grants, entries, now_s)
+        slots = [grant for grant in grants if grant.kind != SlotKind.REPORT]
+        start_s = self._get_local_time_s(slots[0].start_s, now_s)
+        end_s = self._get_local_time_s(
+            max(slot.start_s + self._cycle.get_slot_s(slot.size_bytes) for slot in slots), now_s
+        )
+        self._tables.branches.put_record((branch, max(start_s + 0.01, end_s - _LOOKAHEAD_S)))
+        for job in served:
+            # A relay repeats its own demand in the next report; only a handheld's is repeated from here.
+            is_repeated = self._is_handheld(job.address) and not job.holder_depth
+            attempt_count = job.attempt_count + 1 if is_repeated else _COMPLETED
+            jobs[job[:2]] = job._replace(due_s=end_s + self._cycle.turnaround_s, attempt_count=attempt_count)
+        return bookings

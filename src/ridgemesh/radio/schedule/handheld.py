@@ -1,0 +1,174 @@
+"""A handheld's part in the schedule: it requests slots and sends in those that it is granted."""
+
+import math
+
+from ridgemesh.radio.frame import ControlType, Frame
+from ridgemesh.radio.packet import PacketKind
+from ridgemesh.radio.queue import EntryState, QueueEntry
+from ridgemesh.radio.router import Router
+from ridgemesh.radio.schedule.base import LATENESS_MAX_S, AccessContext, Scheduler, measure_item_bytes
+from ridgemesh.radio.schedule.items import (
+    Grant,
+    SlotKind,
+    parse_demands,
+    parse_grants,
+)
+from ridgemesh.radio.schedule.survey import SignalLog, encode_survey
+
+_REQUEST_BYTES_MAX = 300
+_GRANT_COUNT_MAX = 8
+_PROMPT_REQUEST_COUNT = 5  # Later requests back off, because the gateway is overloaded.
+_BACKOFF_CYCLES_MAX = 8
+_PROOF_WAIT_CYCLES = 0.8
+_PROOF_WAIT_PER_RELAY_CYCLES = 0.4
+_PROOF_QUERY_COUNT = 2
+_REPORTED_WAIT_CYCLES = 1.0
+
+
+class HandheldScheduler(Scheduler):
+    def __init__(self, context: AccessContext, router: Router, signals: SignalLog) -> None:
+        super().__init__(context, router)
+        self._signals = signals
+        self._surveyed_attachment = (0, 0)
+        self._grants: list[Grant] = []
+        self._request_start_s = math.inf  # In mesh time.
+        self._request_allowed_s = -math.inf
+        self._request_count = 0
+        self._awaited_proof_count = 0
+        self._proof_query_count = 0
+        self._proof_query_due_s = math.inf
+
+    def _get_slot_wait_s(self, entry: QueueEntry) -> float:
+        # Until its ATTACH and survey arrive, the gateway may have no path along which to grant a slot.
+        if entry.kind in (PacketKind.ATTACH, PacketKind.SURVEY):
+            is_joining = any(other.kind == PacketKind.ATTACH for other in self._link.queue.list_entries())
+            return 0.0 if is_joining else math.inf
+        is_direct = self._link.get_next_hop(entry) != self._neighbors.parent
+        return 0.0 if is_direct or entry.is_emergency else math.inf
+
+    def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
+        if frame.sender != self._neighbors.parent:
+            return
+        self._observe_parent(frame)
+        if not self.is_scheduled or ControlType.BEACON in frame.controls:
+            self._set_scheduled(self._is_parent_scheduled())
+        own_address = self._context.own_address
+        is_addressed = False
+        for packet, next_hop, _ in frame.hops:
+            if next_hop == own_address:
+                is_addressed = True
+                if packet.kind is PacketKind.ATTACH:
+                    self._surveyed_attachment = (0, 0)
+                elif packet.kind is PacketKind.PROOF:
+                    self._count_proofs(-1, self._proof_query_due_s)
+        if not is_addressed and not self._link.queue.used_bytes:
+            return
+        if body := frame.controls.get(ControlType.DOWN_SLOT):
+            for grant in parse_grants(body, self._clock.get_mesh_time_s(now_s)):
+                if (grant.address, grant.kind) == (own_address, SlotKind.UP):
+                    is_addressed = True
+                    self._grants = sorted([*self._grants, grant])[:_GRANT_COUNT_MAX]
+                    self._request_count, self._request_allowed_s = 0, now_s
+        else:
+            demands = parse_demands(frame.controls.get(ControlType.UP_SLOT, b""))
+            if any(demand[:2] == (own_address, 0) for demand in demands):
+                wait_s = _REPORTED_WAIT_CYCLES * self._cycle.period_s
+                self._request_allowed_s = max(self._request_allowed_s, now_s + wait_s)
+                self._request_start_s = math.inf
+        if is_addressed and frame.is_in_slot:
+            self._reset_unacknowledged(frame.sender, size_bytes, now_s)
+        self._timer_s = now_s
+
+    def _run_schedule(self, now_s: float) -> None:
+        self._set_scheduled(self._is_parent_scheduled())
+        self._queue_own_survey(now_s)
+        self._timer_s = math.inf
+        if not self.is_scheduled:
+            self._grants.clear()
+            self._request_start_s = math.inf
+            self._count_proofs(-self._awaited_proof_count, math.inf)
+            return
+        self._link.expire_entries(now_s)
+        mesh_time_s = self._clock.get_mesh_time_s(now_s)
+        while self._grants and self._grants[0].start_s <= mesh_time_s:
+            grant = self._grants.pop(0)
+            if mesh_time_s - grant.start_s <= LATENESS_MAX_S:
+                self._use_grant(grant, now_s)
+        if self._request_start_s <= mesh_time_s:
+            if mesh_time_s - self._request_start_s <= LATENESS_MAX_S:
+                self._send_request(now_s)
+            self._request_start_s = math.inf
+        self._plan_request(mesh_time_s, now_s)
+
+    def _queue_own_survey(self, now_s: float) -> None:
+        """Add a changed survey to other traffic for the parent. It never causes a frame by itself."""
+        attachment = self._get_attachment()
+        if (self._signals.has_changed or attachment != self._surveyed_attachment) and self._list_waiting():
+            survey = self._signals.take_survey(self._context.own_address, attachment[0], now_s)
+            if (
+                attachment[0]
+                and survey
+                and self._link.enqueue_packets(
+                    [self._create_survey_packet(encode_survey(survey))], True, now_s
+                )
+            ):
+                self._surveyed_attachment = attachment
+
+    def _list_waiting(self) -> list[QueueEntry]:
+        waiting = self._link.list_entries(EntryState.WAITING)
+        return [entry for entry in waiting if self._link.get_next_hop(entry) == self._neighbors.parent]
+
+    def _measure_ungranted_bytes(self) -> int:
+        waiting_bytes = sum(map(measure_item_bytes, self._list_waiting()))
+        is_covered = waiting_bytes <= sum(grant.size_bytes for grant in self._grants) - 8 * len(self._grants)
+        if is_covered or not self._grants:
+            return 0 if is_covered else min(waiting_bytes, _REQUEST_BYTES_MAX)
+        return measure_item_bytes(self._list_waiting()[-1])
+
+    def _plan_request(self, mesh_time_s: float, now_s: float) -> None:
+        cycle = self._cycle
+        due_s = self._proof_query_due_s
+        if self._measure_ungranted_bytes():
+            due_s = min(due_s, self._request_allowed_s)
+        if due_s <= now_s and self._request_start_s == math.inf:
+            self._request_start_s = cycle.get_next_time_s(self._draw_request_offset_s(), mesh_time_s)
+        start_s = min([self._request_start_s, *(grant.start_s for grant in self._grants)])
+        times_s = [due_s, *(entry.due_s for entry in self._link.queue.list_entries())]
+        self._timer_s = min(
+            [self._get_local_time_s(start_s, now_s), *(time_s for time_s in times_s if time_s > now_s)]
+        )
+        if self._contention.is_modem_occupied:
+            self._timer_s = min(self._timer_s, now_s + cycle.period_s / 4)
+
+    def _send_request(self, now_s: float) -> None:
+        size_bytes = self._measure_ungranted_bytes() if now_s >= self._request_allowed_s else 0
+        is_proof_missing = now_s >= self._proof_query_due_s
+        period_s = self._cycle.period_s
+        if size_bytes:
+            self._count_unanswered_cycle(now_s)
+            self._request_count += 1
+            cycle_count = min(max(0, self._request_count - _PROMPT_REQUEST_COUNT), _BACKOFF_CYCLES_MAX)
+            self._request_allowed_s = now_s + (0.5 + self._context.random.uniform(0, cycle_count)) * period_s
+        if is_proof_missing:
+            self._proof_query_count += 1
+            is_last = self._proof_query_count >= _PROOF_QUERY_COUNT
+            self._count_proofs(-self._awaited_proof_count * is_last, now_s + 0.5 * period_s)
+        if size_bytes or is_proof_missing:
+            self._transmit_request(size_bytes, is_proof_missing, now_s)
+
+    def _use_grant(self, grant: Grant, now_s: float) -> None:
+        entries = self._list_waiting()
+        parent = self._neighbors.get_parent()
+        if parent is None or not (entries or self._link.acks.measure_item_bytes([parent.address])):
+            return
+        self._transmit_in_slot(ControlType.UP_SLOT, b"", [parent.address], entries, grant.size_bytes, now_s)
+        unsent = {entry.digest for entry in self._list_waiting()}
+        sent = [entry for entry in entries if entry.digest not in unsent and entry.kind == PacketKind.MESSAGE]
+        if sent:
+            self._proof_query_count = 0
+            wait_s = (_PROOF_WAIT_CYCLES + _PROOF_WAIT_PER_RELAY_CYCLES * parent.depth) * self._cycle.period_s
+            self._count_proofs(sum(not entry.attempt_count for entry in sent), now_s + wait_s)
+
+    def _count_proofs(self, change: int, query_due_s: float) -> None:
+        self._awaited_proof_count = max(0, self._awaited_proof_count + change)
+        self._proof_query_due_s = query_due_s if self._awaited_proof_count else math.inf

@@ -1,0 +1,431 @@
+"""A relay's part in the schedule: it reports demand and surveys upward, and executes grants."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.radio.beacon import parse_beacon
+from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, FRAME_OVERHEAD_BYTES, ControlType, Frame
+from ridgemesh.radio.packet import PacketKind
+from ridgemesh.radio.queue import EntryState, QueueEntry, compute_digest
+from ridgemesh.radio.relay_router import RelayRouter
+from ridgemesh.radio.schedule import items
+from ridgemesh.radio.schedule.base import LATENESS_MAX_S, AccessContext, Scheduler, measure_item_bytes
+from ridgemesh.radio.schedule.items import Demand, Grant, SlotKind
+from ridgemesh.radio.schedule.survey import SignalLog, SurveyTable, encode_survey, parse_surveys
+from ridgemesh.radio.tables import RecordList
+
+EMPTY_SLOT_BYTES = FRAME_OVERHEAD_BYTES + CONTROL_HEADER_BYTES + items.TIMESTAMP_BYTES
+LEASE_CYCLES = 24
+HELD_GRANT_COUNT = 32
+
+_DEMAND_COUNT = 16
+_BACKLOG_BYTES_MAX = 300
+_KEEPALIVE_CYCLES = 2.5  # An idle relay still reports, so that its handhelds' clocks stay accurate.
+_DOWNWARD_WAIT_CYCLES = 4
+_SURVEY_PAYLOAD_BYTES_MAX = 80
+_SURVEY_INTERVAL_S = 90.0
+
+
+class _HeldGrant(NamedTuple):
+    """A grant to use, or to pass on in this relay's slot of the same batch."""
+
+    address: int
+    kind: int
+    start_s: float
+    size_bytes: int
+    batch_number: int
+    next_hop: int  # 0 for this relay's own slot.
+
+
+class RelayTables:
+    """Allocated apart from the scheduler, before the transmit queue takes the rest of the arena."""
+
+    def __init__(self, own_address: int, arena: Arena) -> None:
+        self.surveys = SurveyTable(own_address, arena)
+        self.grants = RecordList(arena, "radio_grants", HELD_GRANT_COUNT, "HBdHBH", _HeldGrant._make)
+        self.demands = RecordList(arena, "radio_demands", _DEMAND_COUNT, "HBH", Demand._make)
+
+
+class RelayScheduler(Scheduler):
+    """Without the lease of a report slot, a relay requests slots as a handheld does."""
+
+    def __init__(
+        self, context: AccessContext, router: RelayRouter, signals: SignalLog, tables: RelayTables
+    ) -> None:
+        super().__init__(context, router)
+        self._router = router
+        self._signals = signals
+        self._tables = tables
+        self._surveys = tables.surveys
+        self._batch_number = 0
+        self._report_grant = Grant(0, SlotKind.REPORT, 0.0, 0)
+        self._report_start_s = math.inf  # In mesh time.
+        self._lease_end_s = -math.inf
+        self._has_lease = False
+        self._granted_s = -math.inf
+        self._own_survey_digest = bytes(4)
+        self._transmitted_s = -math.inf
+        self._attachment = (0, 0)
+        self._tree_id = 0
+        self._survey_due_s = -math.inf
+        self._has_unreported_surveys = False
+
+    def _get_slot_wait_s(self, entry: QueueEntry) -> float:
+        if entry.is_emergency or (entry.digest == self._own_survey_digest and not self._has_lease):
+            return 0.0
+        return math.inf if entry.is_upward else _DOWNWARD_WAIT_CYCLES * self._cycle.period_s
+
+    def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
+        own_address, controls = self._context.own_address, frame.controls
+        is_addressed = False
+        for packet, next_hop, is_upward in frame.hops:
+            if next_hop == own_address:
+                is_addressed = True
+                if packet.kind is PacketKind.SURVEY and is_upward:
+                    self._store_surveys(packet.payload, now_s)
+        if ControlType.BEACON in controls:
+            self._read_beacon(frame, now_s)
+        if frame.sender == self._neighbors.parent:
+            self._observe_parent(frame)
+            if ControlType.DOWN_SLOT in controls and (self._read_grants(frame, now_s) or is_addressed):
+                self._reset_unacknowledged(frame.sender, size_bytes, now_s)
+        elif ControlType.REQUEST in controls:
+            self._read_request(frame, now_s)
+        elif ControlType.UP_SLOT in controls and (is_addressed or self._is_child(frame.sender)):
+            self._reset_unacknowledged(frame.sender, size_bytes, now_s)
+            if self.is_scheduled:
+                self._add_demands(items.parse_demands(controls[ControlType.UP_SLOT]), now_s)
+            else:
+                self._router.request_beacon(now_s)
+
+    def _is_child(self, address: int) -> bool:
+        neighbor = self._neighbors.get_neighbor(address)
+        is_advertised = neighbor is not None and neighbor.path[1:2] == (self._context.own_address,)
+        return is_advertised or len(self._surveys.get_path(address)) == 2
+
+    def _store_surveys(self, payload: bytes, now_s: float) -> None:
+        for survey in parse_surveys(payload):
+            if survey.address != self._context.own_address:
+                self._surveys.put_survey(survey, self._is_handheld(survey.address), needs_report=True)
+        self._has_unreported_surveys = True
+        self._timer_s = now_s
+
+    def _read_beacon(self, frame: Frame, now_s: float) -> None:
+        beacon = parse_beacon(frame.controls[ControlType.BEACON])
+        survey = self._surveys.get_survey(frame.sender)
+        if survey and beacon.ancestors[:1] != (survey.parent,):
+            self._surveys.remove_survey(frame.sender)
+        if frame.sender == self._neighbors.parent and not beacon.is_scheduled:
+            self._lease_end_s = now_s
+        self._timer_s = now_s
+
+    def _read_request(self, frame: Frame, now_s: float) -> None:
+        request = items.parse_request(frame.controls[ControlType.REQUEST])
+        if request is None:
+            return
+        is_own = self._router.routes.is_attached(frame.sender)
+        if not self.is_scheduled:
+            if is_own:
+                self._router.request_beacon(now_s)
+            return
+        if request.is_proof_missing:
+            retained = self._link.list_entries(EntryState.RETAINED)
+            self._link.reset_entries(
+                [entry for entry in retained if entry.destination == frame.sender], now_s
+            )
+        # Requests collide differently at each relay, so any relay of the tree passes one on.
+        if request.size_bytes and (is_own or request.tree_id == self._get_tree_id()):
+            self._add_demands([Demand(frame.sender, 0, request.size_bytes)], now_s)
+
+    def _add_demands(self, added: Iterable[Demand], now_s: float) -> None:
+        demands = {demand[:2]: demand for demand in (*self._tables.demands.read_records(), *added)}
+        self._tables.demands.store_records(demands.values())
+
+    def _read_grants(self, frame: Frame, now_s: float) -> bool:
+        """Take the parent's grants if they are for this relay's subtree, and return whether they are."""
+        own_address = self._context.own_address
+        grants = items.parse_grants(frame.controls[ControlType.DOWN_SLOT], self._clock.get_mesh_time_s(now_s))
+        if not any(
+            self._surveys.get_path(grant.address) for grant in grants if not self._is_handheld(grant.address)
+        ):
+            return False
+        hops = (hop for hop in frame.hops if hop.next_hop == own_address)
+        entries = [entry for hop in hops for entry in self._link.find_packet(hop.packet, hop.is_upward)]
+        self._accept_batch(grants, entries, now_s)
+        return True
+
+    def _accept_batch(self, grants: Iterable[Grant], entries: list[QueueEntry], now_s: float) -> None:
+        """Hold `grants`, and reserve each of `entries` for its slot among them."""
+        own_address = self._context.own_address
+        self._granted_s = now_s
+        self._batch_number = (self._batch_number + 1) % 256
+        self._timer_s = now_s
+        for grant in grants:
+            if grant[:2] == (own_address, SlotKind.REPORT):
+                self._report_grant, self._report_start_s = grant, math.inf
+                self._lease_end_s = now_s + LEASE_CYCLES * self._cycle.period_s
+                continue
+            path = self._surveys.get_path(grant.address) or [own_address, grant.address]
+            if len(path) == 1 and grant.kind == SlotKind.DOWN:
+                continue  # The parent and the gateway disagree about the tree.
+            is_own = len(path) == 1 + (grant.kind == SlotKind.DOWN)
+            self._tables.grants.append_record(
+                _HeldGrant(*grant, self._batch_number, 0 if is_own else path[1])
+            )
+            if is_own and grant.kind != SlotKind.UP:
+                expiry_s = self._get_local_time_s(grant.start_s, now_s) + 2 * LATENESS_MAX_S
+                for entry in entries:
+                    if entry.state == EntryState.WAITING and self._is_for_slot(
+                        entry, grant.kind, grant.address
+                    ):
+                        self._link.queue.set_state(entry, EntryState.PLANNED, expiry_s)
+        self._link.update_due_time()
+
+    def _is_for_slot(self, entry: QueueEntry, kind: int, address: int) -> bool:
+        if kind in (SlotKind.UP, SlotKind.REPORT):
+            return entry.is_upward
+        return not entry.is_upward and self._is_receiver(self._link.get_next_hop(entry), kind, address)
+
+    def _is_receiver(self, next_hop: int, kind: int, address: int) -> bool:
+        return self._is_handheld(next_hop) if kind == SlotKind.LOCAL else next_hop == address
+
+    def _run_schedule(self, now_s: float) -> None:
+        self._follow_parent(now_s)
+        self._update_mode(now_s)
+        mesh_time_s = self._clock.get_mesh_time_s(now_s)
+        start_s = min(self._use_grants(mesh_time_s, now_s), self._use_report_slot(mesh_time_s, now_s))
+        self._timer_s = min(self._get_local_time_s(start_s, now_s), now_s + self._cycle.period_s)
+
+    def _follow_parent(self, now_s: float) -> None:
+        attachment, tree_id = self._get_attachment(), self._get_tree_id()
+        if (attachment, tree_id) != (self._attachment, self._tree_id):
+            self._lease_end_s = now_s
+        self._tree_id = tree_id
+        if not attachment[0] or self._surveys.is_empty:
+            self._attachment = (0, 0)
+            return
+        is_new_parent, self._attachment = attachment != self._attachment, attachment
+        if is_new_parent:
+            self._mark_surveys_unreported()
+        if is_new_parent or now_s >= self._survey_due_s:
+            self._survey_due_s = now_s + _SURVEY_INTERVAL_S
+            parent = self._neighbors.get_parent()
+            # A relay with a backlog but no grants under a scheduled parent is unknown to the gateway.
+            is_unknown = (
+                parent
+                and parent.is_scheduled
+                and now_s >= max(self._lease_end_s, self._granted_s + _SURVEY_INTERVAL_S)
+            )
+            if (
+                is_new_parent
+                or self._signals.has_changed
+                or (is_unknown and self._link.queue.used_bytes + self._tables.demands.count)
+            ):
+                survey = self._signals.take_survey(self._context.own_address, attachment[0], now_s)
+                if survey:
+                    self._link.remove_entries(self._link.queue.find_entries(self._own_survey_digest))
+                    packet = self._create_survey_packet(encode_survey(survey))
+                    self._own_survey_digest = compute_digest(packet, is_upward=True)
+                    self._signals.has_changed = not self._link.enqueue_packets([packet], True, now_s)
+        if self._has_unreported_surveys:
+            self._report_surveys(now_s)
+
+    def _list_attached_parents(self) -> list[int]:
+        """Return the parent of each surveyed handheld that is still in the subtree, and forget the others."""
+        parents = []
+        for handheld, parent in self._surveys.list_handheld_parents():
+            if self._router.routes.is_attached(handheld):
+                parents.append(parent)
+            elif self._router.routes.get_next_hop(handheld):
+                self._surveys.remove_survey(handheld)
+        return parents
+
+    def _mark_surveys_unreported(self) -> None:
+        self._list_attached_parents()
+        self._surveys.remove_survey(self._neighbors.parent)
+        for survey in self._surveys.list_surveys():
+            if self._surveys.get_path(survey.address):
+                self._surveys.put_survey(survey, self._is_handheld(survey.address), needs_report=True)
+        self._has_unreported_surveys = True
+
+    def _report_surveys(self, now_s: float) -> None:
+        surveys = self._surveys.list_surveys(is_unreported=True)
+        while surveys:
+            count = len(surveys)
+            while len(payload := b"".join(map(encode_survey, surveys[:count]))) > _SURVEY_PAYLOAD_BYTES_MAX:
+                count = min(count - 1, 16)
+            if not self._link.enqueue_packets([self._create_survey_packet(payload)], True, now_s):
+                return
+            for survey in surveys[:count]:
+                self._surveys.put_survey(survey, self._is_handheld(survey.address), needs_report=False)
+            del surveys[:count]
+        self._has_unreported_surveys = False
+
+    def _has_schedule(self, now_s: float) -> bool:
+        return self._is_parent_scheduled()
+
+    def _update_mode(self, now_s: float) -> None:
+        was_scheduled = self.is_scheduled
+        if self._has_lease != (now_s < self._lease_end_s):
+            self._has_lease, self._report_start_s = not self._has_lease, math.inf
+            self._link.update_due_time()
+        self._set_scheduled(self._has_schedule(now_s))
+        if was_scheduled and not self.is_scheduled:
+            self._tables.demands.store_records(())
+            self._router.request_beacon(now_s)
+
+    def _use_grants(self, mesh_time_s: float, now_s: float) -> float:
+        """Send in the slot that has begun, if any, and return the start of the next."""
+        if not self._tables.grants.count:
+            return math.inf
+        held = self._tables.grants.read_records()
+        slots = [grant for grant in held if not grant.next_hop]
+        begun = [slot for slot in slots if slot.start_s <= mesh_time_s]
+        for slot in begun:
+            if mesh_time_s - slot.start_s <= LATENESS_MAX_S:
+                self._use_slot(slot, held, now_s)
+            slots.remove(slot)
+        if begun or not slots:
+            batch_numbers = {slot.batch_number for slot in slots}
+            self._tables.grants.store_records(
+                grant for grant in held if grant.batch_number in batch_numbers and grant not in begun
+            )
+        return min((slot.start_s for slot in slots), default=math.inf)
+
+    def _use_slot(self, slot: _HeldGrant, held: list[_HeldGrant], now_s: float) -> None:
+        if slot.kind == SlotKind.UP:
+            self._send_upward(slot.size_bytes, False, now_s)
+            return
+        passed = [
+            grant
+            for grant in held
+            if grant.batch_number == slot.batch_number
+            and self._is_receiver(grant.next_hop, slot.kind, slot.address)
+        ]
+        entries = self._list_sendable(slot.kind, slot.address, now_s)
+        receivers = {
+            slot.address,
+            *(grant.next_hop for grant in passed),
+            *map(self._link.get_next_hop, entries),
+        }
+        body = self._create_timestamp(now_s) + items.encode_grants(Grant(*grant[:4]) for grant in passed)
+        has_beacon = slot.kind == SlotKind.BEACON
+        self._transmit_in_slot(
+            ControlType.DOWN_SLOT, body, receivers, entries, slot.size_bytes, now_s, has_beacon
+        )
+
+    def _create_timestamp(self, now_s: float) -> bytes:
+        self._transmitted_s = now_s
+        return items.encode_timestamp(self._clock.get_mesh_time_s(now_s))
+
+    def _list_sendable(self, kind: int, address: int, now_s: float) -> list[QueueEntry]:
+        self._link.expire_entries(now_s)
+        return [
+            entry
+            for entry in self._link.queue.list_entries()
+            if entry.state == EntryState.WAITING
+            or (entry.state == EntryState.PLANNED and entry.due_s < now_s + 3 * LATENESS_MAX_S)
+            if self._is_for_slot(entry, kind, address)
+        ]
+
+    def _use_report_slot(self, mesh_time_s: float, now_s: float) -> float:
+        """Send a report if its slot has begun, and return the start of the next."""
+        if not self.is_scheduled or not self._neighbors.parent:
+            self._report_start_s = math.inf
+        elif not mesh_time_s < self._report_start_s < math.inf:
+            is_on_time = 0 <= mesh_time_s - self._report_start_s <= LATENESS_MAX_S
+            if self._has_lease:
+                offset_s = self._report_grant.start_s
+                if is_on_time:
+                    self._send_upward(self._report_grant.size_bytes, True, now_s)
+            else:
+                offset_s = self._draw_request_offset_s()
+                if is_on_time:
+                    self._request_slot(now_s)
+            self._report_start_s = self._cycle.get_next_time_s(
+                offset_s, mesh_time_s + is_on_time * self._cycle.period_s / 2
+            )
+        return self._report_start_s
+
+    def _request_slot(self, now_s: float) -> None:
+        demands = [demand for demand in self._tables.demands.read_records() if not self._is_overheard(demand)]
+        self._tables.demands.store_records(demands)
+        size_bytes = sum(map(measure_item_bytes, self._list_sendable(SlotKind.UP, 0, now_s)))
+        size_bytes = min(size_bytes, _BACKLOG_BYTES_MAX) + items.DEMAND_BYTES * len(
+            demands + self._list_own_demands([], 1)
+        )
+        size_bytes += self._link.acks.measure_item_bytes([self._neighbors.parent])
+        if size_bytes:
+            self._count_unanswered_cycle(now_s)
+            self._transmit_request(size_bytes, False, now_s)
+
+    def _send_upward(self, size_bytes: int, is_report: bool, now_s: float) -> None:
+        """Send demands and packets. Demands go first in a report, and fill spare room otherwise."""
+        parent = self._neighbors.get_parent()
+        if parent is None:
+            return
+        entries = self._list_sendable(SlotKind.UP, 0, now_s)
+        ack_bytes = self._link.acks.measure_item_bytes([parent.address])
+        room_bytes = size_bytes - EMPTY_SLOT_BYTES - ack_bytes
+        relayed = self._tables.demands.read_records()
+        # Overheard requests have another path, and are worthless a cycle later.
+        overheard = [demand for demand in relayed if self._is_overheard(demand)]
+        relayed = [demand for demand in relayed if demand not in overheard]
+        packet_bytes = sum(map(measure_item_bytes, entries)) + 2 * bool(entries)
+        if is_report:
+            is_covered = packet_bytes + len(relayed + overheard) * items.DEMAND_BYTES <= room_bytes
+            demands = (
+                self._list_own_demands([] if is_covered else entries, parent.depth + 1) + relayed + overheard
+            )
+        else:
+            demands = self._list_own_demands([], parent.depth + 1) + relayed
+            if self._has_lease:
+                room_bytes -= packet_bytes + 2 * len(entries)
+        demands = demands[: max(0, room_bytes // items.DEMAND_BYTES)]
+        has_beacon = is_report and not demands and not entries and self._router.beacon_due_s <= now_s
+        is_keepalive = now_s - self._transmitted_s > _KEEPALIVE_CYCLES * self._cycle.period_s
+        if not (
+            demands
+            or entries
+            or ack_bytes
+            or self._link.acks.list_neighbors(now_s, 0)
+            or has_beacon
+            or is_keepalive
+        ):
+            return
+        body = self._create_timestamp(now_s) + items.encode_demands(demands)
+        if self._transmit_in_slot(
+            ControlType.UP_SLOT, body, [parent.address], entries, size_bytes, now_s, has_beacon
+        ):
+            self._tables.demands.store_records(demand for demand in relayed if demand not in demands)
+            if is_report and (self._unanswered_count or any(demand not in overheard for demand in demands)):
+                self._count_unanswered_cycle(now_s)
+
+    def _is_overheard(self, demand: Demand) -> bool:
+        return self._is_handheld(demand.address) and not self._router.routes.is_attached(demand.address)
+
+    def _list_own_demands(self, upward_entries: list[QueueEntry], depth: int) -> list[Demand]:
+        """Return demands for the waiting packets that no held grant will carry."""
+        slots = [grant for grant in self._tables.grants.read_records() if not grant.next_hop]
+        sizes: Counter[tuple[int, int]] = Counter()
+        downward_entries = [
+            entry for entry in self._link.list_entries(EntryState.WAITING) if not entry.is_upward
+        ]
+        for entry in upward_entries + downward_entries:
+            key = (
+                (self._context.own_address, 0)
+                if entry.is_upward
+                else (entry.destination, min(depth, items.HOLDER_DEPTH_MAX))
+            )
+            sizes[key] += measure_item_bytes(entry)
+        for slot in slots:
+            if slot.kind == SlotKind.UP:
+                sizes[self._context.own_address, 0] -= slot.size_bytes - EMPTY_SLOT_BYTES
+        longest_bytes = max(map(measure_item_bytes, upward_entries), default=0)
+        return [
+            Demand(address, holder, min(size if holder else max(size, longest_bytes), _BACKLOG_BYTES_MAX))
+            for (address, holder), size in (+sizes).items()
+        ]
