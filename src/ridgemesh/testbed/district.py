@@ -9,6 +9,7 @@ from ridgemesh.crypto.key_chain import derive_district_key
 from ridgemesh.crypto.roster import NAME_BYTES_MAX, Role, Roster, create_member, sign_roster
 from ridgemesh.node.base import Membership
 from ridgemesh.node.config import ENDPOINT_ROLES
+from ridgemesh.node.directory import DistrictCredentials
 from ridgemesh.testbed.scenario import Scenario
 
 
@@ -26,6 +27,13 @@ class District:
     roster: Roster
     identities: dict[str, Identity]  # By node name.
     short_addresses: dict[str, int]  # By node name; outsiders have none.
+
+    def get_credentials(self, name: str) -> DistrictCredentials | None:
+        if name not in self.short_addresses:
+            return None
+        return DistrictCredentials(
+            self.authority.public_key, self.district_key, self.roster_bytes, self.group_secret
+        )
 
     def get_membership(self, name: str) -> Membership | None:
         if name not in self.short_addresses:

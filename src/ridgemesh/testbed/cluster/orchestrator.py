@@ -25,7 +25,7 @@ from ridgemesh.node.config import (
     NodeConfig,
     TcpAddress,
 )
-from ridgemesh.node.directory import DistrictCredentials, provision_node
+from ridgemesh.node.directory import provision_node
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.testbed.cluster.backbone_server import ExternalHub, UplinkConnection
 from ridgemesh.testbed.cluster.modem_server import ModemServer
@@ -208,14 +208,7 @@ class Cluster:
         config = NodeConfig(
             role, modem, scenario.radio, tuple(hubs), state_budget_bytes=scenario.state_budget_bytes
         )
-        credentials = None
-        if role is not Role.OUTSIDER:
-            credentials = DistrictCredentials(
-                district.authority.public_key,
-                district.district_key,
-                district.roster_bytes,
-                district.group_secret,
-            )
+        credentials = district.get_credentials(name)
         provision_node(directory, config, district.identities[name], credentials, is_durable=False)
         self.clients[name] = NodeClient(directory)
         if role in ENDPOINT_ROLES:

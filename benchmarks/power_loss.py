@@ -1,0 +1,305 @@
+"""A district on several machines whose power is cut from outside, judged by what its clients saw.
+
+    power_loss.py serve SECONDS                radio medium and loaded hub; prints the P4 and P5 results
+    power_loss.py provision HOST DIRECTORY NAME...    then `ridgemesh run DIRECTORY/NAME` after every boot
+    power_loss.py load RECORD SECONDS NAME=HOST...    sends from every endpoint, then runs `check`
+    power_loss.py check RECORD                 prints the P1 and P2 results
+
+`serve` and `load` run on HOST, which keeps its power. Keys and API tokens come from a public seed, so use an
+isolated network. journal/independent-check.md has the results.
+"""
+
+import asyncio
+import json
+import sys
+import threading
+import time
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from functools import partial
+from http.client import HTTPConnection, HTTPException
+from itertools import count
+from pathlib import Path
+from typing import Any, TextIO, cast
+
+import click
+
+from ridgemesh.crypto.identity import verify_signature
+from ridgemesh.crypto.proof import get_signed_bytes
+from ridgemesh.crypto.roster import Role
+from ridgemesh.daemon.schema import API_PREFIX, PAGE_SIZE_MAX
+from ridgemesh.node.config import (
+    ENDPOINT_ROLES,
+    RADIO_ROLES,
+    UPLINK_ROLES,
+    ModemAddress,
+    NodeConfig,
+    TcpAddress,
+)
+from ridgemesh.node.directory import provision_node, write_private_file
+from ridgemesh.node.layout import NodeLayout
+from ridgemesh.testbed.cluster.backbone_server import UplinkConnection
+from ridgemesh.testbed.cluster.modem_server import ModemServer
+from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
+from ridgemesh.testbed.district import create_district, create_random
+from ridgemesh.testbed.driver import Driver
+from ridgemesh.testbed.generator import DEFAULT_SETTINGS
+from ridgemesh.testbed.runner import ScenarioRunner
+from ridgemesh.testbed.scenario import FORMAT_VERSION, parse_scenario
+
+SEED = 1
+MODEM_BASE_PORT, UPLINK_BASE_PORT, API_BASE_PORT = 7000, 7100, 7200
+LISTEN_HOST = "0.0.0.0"
+POLL_INTERVAL_S = 0.2
+SEND_PROBABILITY = 0.1  # At each poll.
+POLL_PAGE_SIZE = 40
+EXPIRIES_S = (3, 90, 90, 90)
+CLOCK_TOLERANCE_S = 1
+RECORD_LOCK = threading.Lock()
+
+_HANDHELDS = [f"handheld{index}" for index in range(6)]
+NAMES = ["gateway0", "gateway1", "coordinator0", "outsider0", *_HANDHELDS]
+SCENARIO = parse_scenario(
+    {
+        **DEFAULT_SETTINGS,
+        # A fast radio puts many commits next to each power loss.
+        "radio": DEFAULT_SETTINGS["radio"]
+        | {"bitrate_bps": 100_000, "preamble_s": 0.002, "sense_delay_s": 0.001},
+        "format": FORMAT_VERSION,
+        "seed": SEED,
+        "warmup_s": 0,
+        "duration_s": 10**9,
+        "drain_s": 0,
+        "nodes": [{"name": name, "role": name[:-1]} for name in NAMES],
+        "links": [[name, f"gateway{index % 2}", 20, 0.02] for index, name in enumerate(_HANDHELDS)],
+        "events": [],
+    }
+)
+DISTRICT = create_district(SCENARIO)
+API_TOKEN = create_random(SEED, "token").randbytes(32).hex()
+
+
+class RemoteDriver:
+    """The part of `Driver` that a scenario without events uses. A modem connection reveals each boot."""
+
+    def __init__(self) -> None:
+        self.scheduler = RealTimeScheduler(SCENARIO.end_s)
+        self.runner = ScenarioRunner(SCENARIO, DISTRICT, self.scheduler, cast(Driver, self))
+        self.boot_counts: Counter[str] = Counter()
+
+    def start_node(self, name: str) -> None:
+        """Each machine starts its own nodes."""
+
+    def request_status(self, name: str) -> None:
+        """A gateway's API is on loopback only."""
+
+    def create_modem_connection(self, name: str, server: ModemServer) -> asyncio.BaseProtocol:
+        self.scheduler.advance_clock()
+        self.boot_counts[name] += 1
+        self.runner.recorder.record_fault(name, "crash", is_active=False)
+        server.modem.power_off()
+        server.modem.power_on(server)
+        return server.create_connection()
+
+
+async def serve_district(duration_s: float) -> dict[str, Any]:
+    driver, loop = RemoteDriver(), asyncio.get_running_loop()
+    for index, name in enumerate(NAMES):
+        if SCENARIO.roles[name] in RADIO_ROLES:
+            server = ModemServer(driver.runner.medium.modems[name], driver.scheduler)
+            create_modem_connection = partial(driver.create_modem_connection, name, server)
+            await loop.create_server(create_modem_connection, LISTEN_HOST, MODEM_BASE_PORT + index)
+        if SCENARIO.roles[name] in UPLINK_ROLES:
+            create_uplink = partial(UplinkConnection, name, driver.runner.backbone, driver.scheduler)
+            await loop.create_server(create_uplink, LISTEN_HOST, UPLINK_BASE_PORT + index)
+    driver.runner.start_run()
+    driver.scheduler.start_clock()
+    await asyncio.sleep(duration_s)
+    report = driver.runner.finish_run()
+    return {"boots": driver.boot_counts, "replies": report["replies"], "violations": report["violations"]}
+
+
+class RecordingClient:
+    """One endpoint's user. It records each request, each response and each change that a poll shows."""
+
+    def __init__(self, name: str, host: str, record_file: TextIO) -> None:
+        self._name, self._host, self._record_file = name, host, record_file
+        self._random = create_random(SEED, name)
+        self._observations: set[tuple[str, int, str | None]] = set()
+
+    def send_messages(self, duration_s: float) -> None:
+        end_s = time.monotonic() + duration_s
+        indexes, request = count(), None
+        while request or time.monotonic() < end_s + max(EXPIRIES_S) + 5:
+            time.sleep(POLL_INTERVAL_S)
+            if not request and time.monotonic() < end_s and self._random.random() < SEND_PROBABILITY:
+                request = self._create_request(next(indexes))
+                self._write_event("request", request)
+            with suppress(OSError, HTTPException):  # The next iteration repeats `request` with its key.
+                if request:
+                    response = self._request_json("POST", "/outbox", json.dumps(request))
+                    self._write_event("accepted", response | {"request": request})
+                    request, end_s = None, max(end_s, time.monotonic())
+                self._poll_messages()
+        for box in "inbox", "outbox":
+            cursor = ""
+            while page := self._request_json("GET", f"/{box}?limit={PAGE_SIZE_MAX}{cursor}")["messages"]:
+                for message in page:
+                    self._write_event(f"final_{box}", message)
+                cursor = f"&before_row_id={page[-1]['row_id']}"
+
+    def _create_request(self, index: int) -> dict[str, Any]:
+        random = self._random
+        recipient = random.choice(
+            [name for name in SCENARIO.get_names(*ENDPOINT_ROLES) if name != self._name]
+        )
+        text = f"{index} {random.randbytes(random.choice([5, 10, 20, 200])).hex()}"
+        location = {"lat": 46, "lon": 7, "altitude_m": index, "accuracy_m": 5}
+        return {
+            "to": DISTRICT.identities[recipient].address.hex(),
+            "expiry_s": random.choice(EXPIRIES_S),
+            "is_emergency": random.random() < 0.1,
+            "is_direct": random.random() < 0.3,
+            "idempotency_key": str(index),
+            **({"text": text} if random.random() < 0.7 else {"location": location}),
+        }
+
+    def _poll_messages(self) -> None:
+        for box in "inbox", "outbox":
+            for message in self._request_json("GET", f"/{box}?limit={POLL_PAGE_SIZE}")["messages"]:
+                observation = message["message_id"], message["row_id"], message.get("status")
+                if observation not in self._observations:
+                    self._observations.add(observation)
+                    self._write_event(box, message)
+
+    def _request_json(self, method: str, path: str, body: str | None = None) -> Any:
+        headers = {"Authorization": f"Bearer {API_TOKEN}", "Content-Type": "application/json"}
+        port = API_BASE_PORT + NAMES.index(self._name)
+        with closing(HTTPConnection(self._host, port, timeout=3)) as connection:
+            connection.request(method, API_PREFIX + path, body, headers)
+            response = connection.getresponse()
+            assert response.status == 200, f"{self._name} answered {path} with {response.read()!r}"
+            return json.load(response)
+
+    def _write_event(self, event: str, message: dict[str, Any]) -> None:
+        line = json.dumps({"at_s": time.time(), "node": self._name, "event": event, **message})
+        with RECORD_LOCK:
+            self._record_file.write(line + "\n")
+
+
+def get_content(message: dict[str, Any]) -> object:
+    return message["text"] if "text" in message else tuple(sorted(message["location"].items()))
+
+
+def find_violations(events: list[dict[str, Any]]) -> Iterator[str]:
+    names = {identity.address.hex(): name for name, identity in DISTRICT.identities.items()}
+    inbox, outbox, accepted = (
+        {event["message_id"]: event for event in events if event["event"] == kind}
+        for kind in ("final_inbox", "final_outbox", "accepted")
+    )
+    for event in events:
+        message_id = event.get("message_id", "")
+        shown, stored = inbox.get(message_id), outbox.get(message_id)
+        conditions: dict[str, object] = {}
+        if event["event"] == "accepted":
+            conditions["P2: accepted message is stored unchanged"] = stored and (
+                stored["recipient"],
+                get_content(stored),
+            ) == (event["request"]["to"], get_content(event["request"]))
+        if event["event"] == "final_outbox":
+            conditions["P2: a repeated request creates no second message"] = message_id in accepted
+            conditions["P2: message has ended"] = event["status"] != "pending"
+        if "sender" in event:
+            conditions["P1: shown message is kept, in one row"] = shown and shown["row_id"] == event["row_id"]
+            conditions["P1: shown message is what its sender submitted"] = stored and (
+                stored["node"],
+                names[stored["recipient"]],
+                get_content(stored),
+            ) == (names[event["sender"]], event["node"], get_content(event))
+        if event.get("status", "pending") != "pending":
+            conditions["P2: final status is kept"] = stored and stored["status"] == event["status"]
+        if event.get("status") == "failed":
+            conditions["P2: failure follows expiry"] = (
+                event["at_s"] > event["expires_at_s"] - CLOCK_TOLERANCE_S
+            )
+        if event.get("status") in ("delivered", "received") or event.get("proof"):
+            signature, signed_bytes = (
+                bytes.fromhex(event["proof"][key]) for key in ("signature", "signed_bytes")
+            )
+            recipient = names[event["recipient"]]
+            conditions["P1: proven message is in the inbox"] = shown
+            conditions["P1: recipient signed the proof"] = verify_signature(
+                DISTRICT.identities[recipient].public_key, signature, signed_bytes
+            )
+            if Role.OUTSIDER not in (SCENARIO.roles[recipient], SCENARIO.roles[event["node"]]):
+                conditions["P1: proof names the message"] = signed_bytes == get_signed_bytes(
+                    bytes.fromhex(message_id)
+                )
+        yield from (
+            f"{name} is false for {message_id}" for name, is_true in conditions.items() if not is_true
+        )
+
+
+def print_report(report: dict[str, Any]) -> None:
+    print(json.dumps(report))
+    sys.exit(bool(report["violations"]))
+
+
+def check_record(record: Path) -> dict[str, Any]:
+    events = list(map(json.loads, record.read_text().splitlines()))
+    return {
+        "events": Counter(event["event"] for event in events),
+        "statuses": Counter(event["status"] for event in events if event["event"] == "final_outbox"),
+        "violations": sorted(set(find_violations(events))),
+    }
+
+
+main = click.Group(help="Check the promises on machines that lose power.")
+
+
+@main.command("serve")
+@click.argument("duration_s", type=float)
+def run_server(duration_s: float) -> None:
+    print_report(asyncio.run(serve_district(duration_s)))
+
+
+@main.command("provision")
+@click.argument("host")
+@click.argument("directory", type=Path)
+@click.argument("names", nargs=-1, type=click.Choice(NAMES))
+def provision_nodes(host: str, directory: Path, names: tuple[str, ...]) -> None:
+    for name in names:
+        role, index = SCENARIO.roles[name], NAMES.index(name)
+        config = NodeConfig(
+            role,
+            ModemAddress("kiss+tcp", f"{host}:{MODEM_BASE_PORT + index}"),
+            SCENARIO.radio,
+            (TcpAddress(host, UPLINK_BASE_PORT + index),),
+            listen=TcpAddress(LISTEN_HOST, API_BASE_PORT + index),
+        )
+        provision_node(directory / name, config, DISTRICT.identities[name], DISTRICT.get_credentials(name))
+        write_private_file(NodeLayout(directory / name).api_token, API_TOKEN.encode())
+
+
+@main.command("load")
+@click.argument("record", type=Path)
+@click.argument("duration_s", type=float)
+@click.argument("endpoints", nargs=len(SCENARIO.get_names(*ENDPOINT_ROLES)))
+def run_load(record: Path, duration_s: float, endpoints: tuple[str, ...]) -> None:
+    hosts = dict(endpoint.split("=") for endpoint in endpoints)
+    with record.open("w") as record_file, ThreadPoolExecutor(len(hosts)) as executor:
+        clients = [RecordingClient(name, host, record_file) for name, host in hosts.items()]
+        list(executor.map(lambda client: client.send_messages(duration_s), clients))
+    print_report(check_record(record))
+
+
+@main.command("check")
+@click.argument("record", type=Path)
+def run_check(record: Path) -> None:
+    print_report(check_record(record))
+
+
+if __name__ == "__main__":
+    main()
