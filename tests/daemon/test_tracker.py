@@ -1,11 +1,12 @@
 """Position reports from gpsd."""
 
 import json
+import time
 
 import pytest
 from support.processes import provision_member, wait_until
 
-from ridgemesh.daemon.tracker import Fix, parse_fix
+from ridgemesh.daemon.tracker import Fix, PositionTracker, parse_fix
 from ridgemesh.messaging.model import Location
 from ridgemesh.node.config import TcpAddress
 
@@ -59,3 +60,12 @@ def test_one_fix_is_sent_per_interval_and_an_old_fix_does_not_expire(
     (message,) = wait_until(base.list_inbox)
     assert (message["location"]["lat"], message["created_at_s"]) == (46.5, REPORT_TIME_S)
     wait_until(lambda: [message["status"] for message in sender.list_outbox()] == ["delivered"])
+
+
+@pytest.mark.parametrize(("clock_offset_s", "expected_age_s"), [(600, 600), (10**8, 0), (-(10**9), 0)])
+def test_fix_for_an_sos_is_comparable_with_the_system_clock(monkeypatch, clock_offset_s, expected_age_s):
+    monkeypatch.setattr(time, "time", lambda: REPORT_TIME_S + clock_offset_s)
+    monkeypatch.setattr(time, "monotonic", lambda: 50)
+    tracker = PositionTracker(TcpAddress("127.0.0.1", 1), None, 600, [].append)
+    tracker._handle_fix(parse_fix(encode_report()), 50)
+    assert time.time() - tracker.get_fix().time_s == expected_age_s

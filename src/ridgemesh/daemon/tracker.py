@@ -19,6 +19,7 @@ from ridgemesh.node.config import TcpAddress
 LINE_BYTES_MAX = 65_536
 
 _WATCH_COMMAND = b'?WATCH={"enable":true,"json":true};\n'
+_CLOCK_ERROR_S_MIN = 86_400  # gpsd does not report a fix that is this old.
 _MODE_2D = 2
 _MODE_3D = 3
 
@@ -67,6 +68,13 @@ class PositionTracker:
 
     async def maintain_connection(self) -> None:
         await self._connection.run_forever(self._serve_connection)
+
+    def get_fix(self) -> Fix | None:
+        """Return `fix`, with the system time of its reception if the two clocks disagree."""
+        received_at_s = time.time() - (time.monotonic() - self._fix_received_s)
+        if self.fix and abs(received_at_s - self.fix.time_s) > _CLOCK_ERROR_S_MIN:
+            return self.fix._replace(time_s=received_at_s)
+        return self.fix
 
     def get_status(self) -> dict[str, object]:
         return self._connection.get_status() | {

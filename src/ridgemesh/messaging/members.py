@@ -22,6 +22,7 @@ from ridgemesh.messaging.records import (
     ReportRecord,
     encode_canonical_message,
     encode_record,
+    encode_short_location,
     parse_message_record,
     parse_record,
 )
@@ -74,12 +75,14 @@ class MemberExchange:
     def create_record(self, content: Content, is_emergency: bool, fix_time_s: float | None) -> MessageRecord:
         """Return a new message. The sequence is random, so that no stored counter can be rolled back.
 
-        That of a location starts at 0, which is not transmitted: if a restored sender repeats a position
-        with the same time, it is the report that the recipient already has.
+        The short location record has no room for one. If a restored sender repeats a position with the
+        same time in that form, it is the report that the recipient already has.
         """
-        sequence = 0 if isinstance(content, Location) else self._context.random.randrange(SEQUENCE_COUNT)
         created_at_s = min(max(round(fix_time_s or self._context.get_utc_s()), 0), CREATED_AT_S_MAX)
-        return MessageRecord(created_at_s, sequence, is_emergency, content)
+        record = MessageRecord(created_at_s, 0, is_emergency, content)
+        if isinstance(content, Location) and encode_short_location(record, content):
+            return record
+        return record._replace(sequence=self._context.random.randrange(SEQUENCE_COUNT))
 
     def encode_message(self, recipient: bytes, record: MessageRecord) -> EncodedMessage:
         """Encode `record`, with a later sequence if the outbox has its message id."""

@@ -11,6 +11,7 @@ from ridgemesh.messaging.broadcasts import BroadcastExchange
 from ridgemesh.messaging.members import ENDPOINT_ROLES, MemberExchange
 from ridgemesh.messaging.model import (
     DEFAULT_EXPIRY_S,
+    EXPIRY_S_MAX,
     TEXT_BYTES_MAX,
     Location,
     Notice,
@@ -24,7 +25,6 @@ from ridgemesh.messaging.records import CREATED_AT_S_MAX
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.payloads import Payload
 
-EXPIRY_S_MAX = 366 * 86_400
 IDEMPOTENCY_KEY_BYTES_MAX = 256
 
 _REPLY_COUNT_MAX = 256

@@ -6,6 +6,7 @@ from enum import StrEnum
 from ridgemesh.core.errors import InputError
 
 TEXT_BYTES_MAX = 4096
+EXPIRY_S_MAX = 366 * 86_400
 DEFAULT_EXPIRY_S = 3600
 ALTITUDE_M_MAX = 1_000_000
 ACCURACY_M_MAX = 1_000_000

@@ -4,8 +4,9 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.messaging.messenger import EXPIRY_S_MAX, Messenger
+from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
+    EXPIRY_S_MAX,
     FIX_AGE_S_MAX,
     GROUP_NOTICE_KINDS,
     NOTICE_ID_BYTES,

@@ -11,7 +11,7 @@ _POSITION_COLUMNS = "fixed_at_s, lat, lon, altitude_m, accuracy_m"
 
 
 class Position(NamedTuple):
-    """`fixed_at_s` is the Unix time of the fix by the sender's clock, and never later than its reception."""
+    """`fixed_at_s` is the fix's Unix time by the sender's clock, or its reception if that clock is wrong."""
 
     address: bytes
     location: Location

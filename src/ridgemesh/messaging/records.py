@@ -122,7 +122,7 @@ def encode_record(record: Record) -> bytes:
             return _encode_message_header(_RecordType.COMPRESSED_TEXT, record) + compressed
         case MessageRecord(content=Notice() as notice) if compressed := compress_text(notice.text):
             return _encode_message_header(_RecordType.NOTICE, record) + _encode_notice(notice, compressed)
-        case MessageRecord(content=Location() as fix) if encoded := _encode_short_location(record, fix):
+        case MessageRecord(content=Location() as fix) if encoded := encode_short_location(record, fix):
             return encoded
         case MessageRecord():
             return set_variant(encode_canonical_message(record), record.variant)
@@ -224,7 +224,7 @@ def _parse_control_record(record_type: _RecordType, plaintext: bytes) -> Record:
     return FragmentRecord(id_prefix, round_number, bool(flags >> 4 & 1), index, count, data)
 
 
-def _encode_short_location(message: MessageRecord, location: Location) -> bytes | None:
+def encode_short_location(message: MessageRecord, location: Location) -> bytes | None:
     values = *_quantize_location(location), message.created_at_s, message.sequence
     number = _pack_digits(values, _SHORT_LOCATION_RANGES)
     if number is None:

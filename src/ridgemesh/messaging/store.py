@@ -1,14 +1,16 @@
 """The SQLite inbox, outbox and outsider keys. Every write is durable when its method returns."""
 
+import os
 import sqlite3
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import astuple
 from os import PathLike
 from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.messaging.model import (
+    EXPIRY_S_MAX,
     Content,
     InboxMessage,
     Location,
@@ -36,7 +38,11 @@ _MIGRATIONS = (
         {_MESSAGE_COLUMNS},
         sender BLOB NOT NULL,
         received_at_s REAL NOT NULL,
-        fixed_at_s REAL AS (min(created_at_s, received_at_s) - fix_age_s)
+        -- No message is retried for longer than this, so a greater age means that a clock is wrong.
+        sent_at_s REAL AS (
+            iif(received_at_s - created_at_s BETWEEN 0 AND {EXPIRY_S_MAX}, created_at_s, received_at_s)
+        ),
+        fixed_at_s REAL AS (sent_at_s - fix_age_s)
     );
     CREATE INDEX inbox_by_sender ON inbox (sender);
     CREATE INDEX inbox_texts ON inbox (sender) WHERE text IS NOT NULL;
@@ -101,7 +107,7 @@ _MIGRATIONS = (
             WHERE NEW.notice_kind = 'callout' OR NEW.is_emergency AND NEW.notice_kind IS NULL;
         INSERT OR IGNORE INTO contacts (address) VALUES (NEW.sender);
         UPDATE contacts SET
-            heard_at_s = max(coalesce(heard_at_s, 0), min(NEW.created_at_s, NEW.received_at_s)),
+            heard_at_s = max(coalesce(heard_at_s, 0), NEW.sent_at_s),
             active_at_s = iif(NEW.text IS NULL, active_at_s, NEW.received_at_s),
             unread_count = unread_count + (NEW.text IS NOT NULL),
             position_row_id = (
@@ -163,13 +169,16 @@ class LxmfAttempt(NamedTuple):
 def open_database(path: str | PathLike[str]) -> sqlite3.Connection:
     """Open or create the message database at `path` (or ":memory:") and upgrade its schema."""
     try:
+        # A killed process can leave a commit that is readable but unsynced. Its duplicate would get a proof.
+        with suppress(FileNotFoundError), open(f"{path}-wal", "rb") as log_file:
+            os.fsync(log_file.fileno())
         database = sqlite3.connect(path, isolation_level=None)
         try:
             _prepare_database(database, path)
         except BaseException:
             database.close()
             raise
-    except sqlite3.Error as error:
+    except (sqlite3.Error, OSError) as error:
         raise StorageError(f"cannot open message database {path}: {error}") from error
     return database
 
