@@ -19,6 +19,9 @@ The first plan derived only the IV from an ephemeral key, for 16 bytes. Omitting
 anonymity and sender-side forward secrecy, neither of which the member envelope has. A nearly constant IV is safe
 only because LXMF puts the signature before the content. Backbone endpoints keep ephemeral keys.
 
+**Reverted.** The [independent check](independent-check.md) removed the identity key and the 2-byte IV as leaks, and
+the IV mark described below. Outgoing exchanges now take 395 bytes with a lookup and 325 without.
+
 ## Not built
 
 | Option | Gain | Reason |

@@ -94,7 +94,7 @@ def test_handheld_exchanges_messages_with_coordinator_and_stock_client(stock, hu
         assert send_text(coordinator, "handheld0", "Return to base") == "delivered"
         for name in "handheld0", "coordinator0":
             conversation = Conversation(directories[name], client)
-            assert conversation.display_name == name
+            assert conversation.display_name is None
             conversation.exchange_by_both_methods()
 
     backbone = DEFAULT_SETTINGS["backbone"] | {"announces_per_s": announces_per_s}

@@ -4,14 +4,12 @@ from collections import Counter
 from random import Random
 
 import pytest
-from support.gateway_rig import create_attached_rig
 from support.simulation import create_simulation
 
 from ridgemesh.backbone.announce import create_announce, encode_app_data
-from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity, expand_compact_body
+from ridgemesh.crypto.token import decrypt_with_identity
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.translation import create_path_announce
@@ -85,7 +83,7 @@ def test_unknown_prefix_is_refused_and_repeated_with_the_whole_address(simulatio
     handheld.node.messenger.handle_timer(handheld.host.now_s)
     # The response cancels the queued path request, so the gateway never learns the address.
     handheld.node.messenger.receive_payload(payloads.PathResponse(stranger.public_key), handheld.host.now_s)
-    simulation.wait_until(lambda: isinstance(sent_payloads[-1], payloads.CompactData))
+    simulation.wait_until(lambda: isinstance(sent_payloads[-1], payloads.OutboundData))
     assert simulation.gateways[0].get_node_status()["outbound"]["refused"] == 1
     assert handheld.get_node_status()["messages"]["timeouts"] == 0
 
@@ -106,25 +104,7 @@ def test_only_a_signed_announce_sets_the_ratchet_and_stamp_cost(simulation, stam
         assert messenger.get_pending_reason(message_id) == "stamp_cost_exceeded"
         assert set(map(type, sent_payloads)) == {payloads.PathRequest}
         return
-    body = expand_compact_body(simulation.district.identities["handheld0"].public_key, sent_payloads[-1].body)
+    body = sent_payloads[-1].body
     assert b"text" in decrypt_with_identity(stranger, body, [ratchet.exchange_key])[0]
     with pytest.raises(MalformedPacketError):
         decrypt_with_identity(stranger, body)
-
-
-def test_gateway_drops_stock_retries_until_the_proof_but_never_a_ridgemesh_packet():
-    rig, gateway, handheld = create_attached_rig(gateway_count=1)
-    identity = rig.identities[handheld]
-
-    def is_admitted(delay_s, body=None):
-        rig.advance_time(delay_s)
-        body = body or rig.random.randbytes(96)
-        return bool(gateway.inject_packet(BackbonePacket(PacketType.DATA, identity.address, body)))
-
-    assert [is_admitted(delay_s) for delay_s in (0, 11, 6, 10, 12)] == [True, False, False, False, True]
-    assert is_admitted(2)  # Too early for a retry.
-    assert not is_admitted(9)
-    assert is_admitted(0, bytes(112))
-    assert is_admitted(0, encrypt_to_identity(identity.public_key, b"", TokenMode.AES_256, rig.random))
-    gateway.deliver_payload(handheld, payloads.OutboundProof(bytes(16), bytes(64)))
-    assert is_admitted(0)

@@ -10,7 +10,7 @@ from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.payloads import (
-    CompactData,
+    OutboundData,
     PathRequest,
     PathResponse,
     PrefixedData,
@@ -162,5 +162,5 @@ def test_refusal_delays_the_lookup_and_the_key_is_fetched_once(network, sender):
     network.advance_time(600)
     assert {type(parse_payload(packet)) for packet in network.list_packets(sender)} == {
         PrefixedData,
-        CompactData,
+        OutboundData,
     }

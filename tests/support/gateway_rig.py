@@ -227,9 +227,8 @@ class Rig:
             else:
                 client.open_connection()
 
-    def sign_announce(self, handheld):
-        call_sign = self.roster.get_member(handheld).call_sign
-        return payloads.sign_announce(self.identities[handheld], call_sign, int(self.now_s))
+    def sign_announce(self, handheld, display_name=None):
+        return payloads.sign_announce(self.identities[handheld], display_name, int(self.now_s))
 
     def schedule_call(self, callback, *args):
         self.scheduler.call_at(self.now_s + LATENCY_S, callback, *args)

@@ -116,6 +116,8 @@ def parse_announce(packet: BackbonePacket) -> Announce:
 
 
 def encode_app_data(display_name: str | None, stamp_cost: int | None = None) -> bytes:
+    if display_name is None and stamp_cost is None:
+        return b""
     return pack_value([None if display_name is None else display_name.encode(), stamp_cost])
 
 

@@ -18,8 +18,6 @@ BLOCK_BYTES = 16
 MAC_BYTES = 32
 
 _TRUNCATED_MAC_BYTES = 8
-_COMPACT_NONCE_BYTES = 2
-_COMPACT_IV_PREFIX = bytes(BLOCK_BYTES - _COMPACT_NONCE_BYTES)
 
 
 class TokenMode(IntEnum):
@@ -35,10 +33,7 @@ def derive_token_key(secret: bytes, salt: bytes, mode: TokenMode) -> bytes:
 
 
 def encrypt_token(key: bytes, plaintext: bytes, random: Random) -> bytes:
-    return _encrypt_with_iv(key, plaintext, random.randbytes(BLOCK_BYTES))
-
-
-def _encrypt_with_iv(key: bytes, plaintext: bytes, initialization_vector: bytes) -> bytes:
+    initialization_vector = random.randbytes(BLOCK_BYTES)
     padder = PKCS7(8 * BLOCK_BYTES).padder()
     encryptor = _create_cipher(key, initialization_vector).encryptor()
     ciphertext = encryptor.update(padder.update(plaintext) + padder.finalize()) + encryptor.finalize()
@@ -63,37 +58,9 @@ def encrypt_to_identity(
 ) -> bytes:
     """Return the body of a single DATA packet for the 64-byte `public_key` or its announced `ratchet`."""
     ephemeral_key = X25519PrivateKey.from_private_bytes(random.randbytes(KEY_BYTES))
-    key = _derive_sender_key(ephemeral_key, public_key, mode, ratchet)
-    header = ephemeral_key.public_key().public_bytes_raw()
-    return header + _encrypt_with_iv(key, plaintext, _derive_iv(header))
-
-
-def has_derived_iv(body: bytes) -> bool:
-    """Return whether `body` has the IV that `encrypt_to_identity` derives from the ephemeral key."""
-    return body.startswith(_derive_iv(body[:KEY_BYTES]), KEY_BYTES)
-
-
-def encrypt_compact(
-    sender: Identity,
-    public_key: bytes,
-    plaintext: bytes,
-    mode: TokenMode,
-    random: Random,
-    ratchet: bytes | None,
-) -> bytes:
-    """Encrypt a signed LXMF `plaintext` with the key of `sender` instead of an ephemeral key.
-
-    The result omits that key and the constant part of the IV; `expand_compact_body` restores them. The
-    nonce only makes attempts differ. A repeated IV is safe: the first plaintext block is the sender's
-    address, and the second is part of the signature, an unpredictable IV for the remaining blocks.
-    """
-    key = _derive_sender_key(sender.exchange_key, public_key, mode, ratchet)
-    initialization_vector = _COMPACT_IV_PREFIX + random.randbytes(_COMPACT_NONCE_BYTES)
-    return _encrypt_with_iv(key, plaintext, initialization_vector).removeprefix(_COMPACT_IV_PREFIX)
-
-
-def expand_compact_body(sender_public_key: bytes, compact_body: bytes) -> bytes:
-    return sender_public_key[:KEY_BYTES] + _COMPACT_IV_PREFIX + compact_body
+    secret = exchange_keys(ephemeral_key, ratchet or public_key)
+    key = derive_token_key(secret, compute_identity_hash(public_key), mode)
+    return ephemeral_key.public_key().public_bytes_raw() + encrypt_token(key, plaintext, random)
 
 
 def truncate_mac(body: bytes) -> bytes:
@@ -127,17 +94,6 @@ def _find_token_key(
             if _verify_mac(key, body[KEY_BYTES:], mac_bytes):
                 return key, mode
     raise MalformedPacketError(f"body of {len(body)} bytes is not encrypted to {identity.address.hex()}")
-
-
-def _derive_sender_key(
-    private_key: X25519PrivateKey, public_key: bytes, mode: TokenMode, ratchet: bytes | None
-) -> bytes:
-    secret = exchange_keys(private_key, ratchet or public_key)
-    return derive_token_key(secret, compute_identity_hash(public_key), mode)
-
-
-def _derive_iv(ephemeral_public_key: bytes) -> bytes:
-    return hmac.digest(b"ridgemesh token iv", ephemeral_public_key, "sha256")[:BLOCK_BYTES]
 
 
 def _create_cipher(key: bytes, initialization_vector: bytes) -> Cipher[modes.CBC]:

@@ -143,6 +143,7 @@ class NodeService:
             uplink=self._uplink,
             flash=flash,
             endpoint=endpoint,
+            is_call_sign_public=config.is_call_sign_public,
         )
 
     def _create_mailbox(self, context: NodeContext) -> Mailbox | None:
@@ -178,7 +179,7 @@ class NodeService:
             server,
             mailbox,
             self._provisioned.config.overdue_after_s,
-            lambda: tracker.fix if tracker else None,
+            lambda: tracker.get_fix() if tracker else None,
         )
 
     def _collect_status(self) -> dict[str, Any]:

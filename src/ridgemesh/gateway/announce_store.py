@@ -23,8 +23,14 @@ class StoredAnnounce(NamedTuple):
     signature: bytes
 
     def to_announce(self, member: Member) -> Announce:
-        app_data = encode_app_data(member.call_sign)
-        return assemble_announce(member.public_key, self.emission_time_s, self.signature, app_data)
+        """Include the call sign only if the signature covers it, which is how a handheld opts in."""
+        fields = member.public_key, self.emission_time_s, self.signature
+        anonymous = assemble_announce(*fields)
+        return (
+            anonymous
+            if anonymous.is_valid()
+            else assemble_announce(*fields, encode_app_data(member.call_sign))
+        )
 
 
 def _get_offset(member: Member) -> int:

@@ -258,6 +258,8 @@ class Boundary:
     def _advance_tick(self, now_s: float) -> None:
         self.whitelist.advance_tick(now_s)
         writers = {entry.handheld for _, entry in self.whitelist.iterate_replies(EntryKind.PROOF)}
+        links = self.whitelist.iterate_replies(EntryKind.LINK)
+        writers.update(entry.handheld for _, entry in links if entry.is_initiator)
         for address, entry in self.whitelist.iterate_locals():
             if entry.has_outsider_contact and (handheld := self._channel.roster.find_member(address)):
                 entry.has_outsider_contact = handheld.short_address in writers

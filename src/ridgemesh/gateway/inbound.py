@@ -14,7 +14,7 @@ from ridgemesh.backbone.packet import (
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.identity import ADDRESS_BYTES, SIGNATURE_BYTES
-from ridgemesh.crypto.token import has_derived_iv, truncate_mac
+from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.gateway.attachments import Attachments
 from ridgemesh.gateway.entries import EntryKind, LocalEntry, ReplyEntry
 from ridgemesh.gateway.filter import Verdict
@@ -34,7 +34,7 @@ from ridgemesh.radio.translation import create_link_packet, create_link_payload,
 _OPEN_POOL = Limit(b"open", 0.06, 24)
 _RESERVED_POOL = Limit(b"reserved", 0.15, 90)
 _STRANGER_LIMIT = Limit(b"data", 0.02, 8)
-_CONTACT_LIMIT = Limit(b"data", 0.02, 12)
+_CONTACT_LIMIT = Limit(b"data", 0.02, 16)
 _ACCEPTED_LINK_LIMIT = Limit(b"link", 0.015, 12)
 _REPLY_LIMIT = Limit(b"reply", 0.03, 20)
 _LIMIT_SLOT_COUNT = 20
@@ -50,7 +50,6 @@ _LINK_CONTEXTS = (
     Context.LINK_RTT,
     Context.LINK_PROOF,
 )
-_CLOSED_LINK_TICKS = 2
 
 
 class InboundForwarder:
@@ -154,11 +153,14 @@ class InboundForwarder:
             return Verdict.ADMITTED
         if packet.context not in _LINK_CONTEXTS or len(packet.body) > _LINK_BODY_BYTES_MAX:
             return Verdict.MALFORMED
-        limits = (_REPLY_LIMIT, _RESERVED_POOL) if entry.is_initiator else (_ACCEPTED_LINK_LIMIT, _OPEN_POOL)
-        if packet.context == Context.LINK_CLOSE:
-            # Only the handheld can authenticate a close, so the entry is shortened and not deleted.
-            entry.lifetime_ticks = min(entry.lifetime_ticks, _CLOSED_LINK_TICKS)
-            self._whitelist.update_entry(EntryKind.LINK, link_id, entry, now_s)
+        local_entry = self._get_local_entry(entry.handheld)
+        # A stock client replies over a link of its own.
+        is_solicited = entry.is_initiator or (local_entry is not None and local_entry.has_outsider_contact)
+        limits = (
+            _REPLY_LIMIT if entry.is_initiator else _ACCEPTED_LINK_LIMIT,
+            _RESERVED_POOL if is_solicited else _OPEN_POOL,
+        )
+        # Only the handheld can authenticate a close, and a forged one must not shorten the entry.
         return self._send_payload(entry.handheld, create_link_payload(packet), limits, now_s)
 
     def _receive_for_handheld(self, packet: BackbonePacket, entry: LocalEntry, now_s: float) -> Verdict:
@@ -202,11 +204,12 @@ class InboundForwarder:
         short_address, body = handheld.short_address, packet.body
         if not is_data:
             return self._send_payload(short_address, payloads.InboundLinkRequest(body), limits, now_s)
-        is_paced = has_derived_iv(body)  # A ridgemesh sender retries only after a radio-length timeout.
-        if not is_paced and self.retries.is_retry(short_address, len(body), now_s):
+        # The detector can mistake a new message for a retry, so it must not judge a possible reply.
+        is_unsolicited = not entry.has_outsider_contact
+        if is_unsolicited and self.retries.is_retry(short_address, len(body), now_s):
             return Verdict.REPLAYED
         verdict = self._send_payload(short_address, payloads.InboundData(truncate_mac(body)), limits, now_s)
-        if not is_paced and verdict is Verdict.ADMITTED:
+        if is_unsolicited and verdict is Verdict.ADMITTED:
             self.retries.record_packet(short_address, len(body), now_s)
         return verdict
 

@@ -16,7 +16,6 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.crypto.token import expand_compact_body
 from ridgemesh.gateway.attachments import Activity, Attachments
 from ridgemesh.gateway.entries import REPLY_LIFETIME_TICKS, EntryKind, LocalEntry, ReplyEntry
 from ridgemesh.gateway.hold_queue import HoldQueue
@@ -31,6 +30,8 @@ from ridgemesh.radio.translation import create_backbone_packet, create_link_pack
 _MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF)
 _PATH_REQUESTER_COUNT_MAX = 4
 _PATH_REQUEST_RETRY_S = 30
+# At least 900 s. By then a handheld has sent on an accepted link, which renews it, or has discarded it.
+_ACCEPTED_LINK_TICKS = 4
 
 
 def list_requester_keys(address: bytes) -> list[bytes]:
@@ -142,11 +143,15 @@ class OutboundForwarder:
     def _forward_packet(
         self, packet: Packet, handheld: Member, entry: LocalEntry, mentions: list[Mention], now_s: float
     ) -> bool:
-        if packet.kind == PacketKind.OUTSIDER_DATA and not entry.has_outsider_contact:
+        is_contact = packet.kind in (PacketKind.OUTSIDER_DATA, PacketKind.LINK) and any(
+            mention.kind == EntryKind.REMOTE for mention in mentions
+        )
+        if is_contact and not entry.has_outsider_contact:
             entry.has_outsider_contact = True
             self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
-        # The roster bounds the entries for members' addresses, so they need no quota.
-        quota_address = None if packet.kind in _MEMBER_KINDS else handheld.address
+        # The roster bounds members' addresses. Strangers cause accepted links, which have their own limit.
+        has_quota = is_contact or packet.kind == PacketKind.GATEWAY_CONTROL
+        quota_address = handheld.address if has_quota else None
         has_new_entry = self._whitelist.record_mentions(mentions, quota_address, packet.is_emergency, now_s)
         if has_new_entry and not self._replicator.is_replicated(self._replicator.sequence):
             return self.hold_queue.append_packet(packet, self._replicator.sequence, now_s)
@@ -155,24 +160,20 @@ class OutboundForwarder:
     def _parse_payload(self, packet: Packet) -> payloads.Payload | Member:
         """Return the payload, or the recipient of a member's message or proof."""
         if packet.kind not in _MEMBER_KINDS and packet.destination == UPLINK_ADDRESS:
-            return self._expand_payload(packet.source, payloads.parse_payload(packet))
+            return self._expand_payload(payloads.parse_payload(packet))
         recipient = self._channel.roster.get_member(packet.destination)
         if packet.kind in _MEMBER_KINDS and recipient and recipient.role in (Role.HANDHELD, Role.COORDINATOR):
             return recipient
         raise MalformedPacketError(f"packet kind {packet.kind} has invalid destination {packet.destination}")
 
-    def _expand_payload(self, source: int, payload: payloads.Payload) -> payloads.Payload:
-        """Restore the fields that the compact forms of `OutboundData` omit."""
+    def _expand_payload(self, payload: payloads.Payload) -> payloads.Payload:
+        """Restore the address of a `PrefixedData`."""
         if isinstance(payload, payloads.PrefixedData):
             rows = self._whitelist.tables[EntryKind.REMOTE].list_bucket(payload.prefix[0])
             addresses = [address for address, _ in rows if address.startswith(payload.prefix)]
             if len(addresses) != 1:
                 raise MentionRefusedError(payloads.RefusalReason.UNKNOWN_PREFIX, 0, payload.prefix)
-            payload = payloads.CompactData(addresses[0], payload.body)
-        if isinstance(payload, payloads.CompactData) and (sender := self._channel.roster.get_member(source)):
-            return payloads.OutboundData(
-                payload.address, expand_compact_body(sender.public_key, payload.body)
-            )
+            return payloads.OutboundData(addresses[0], payload.body)
         return payload
 
     def _is_for_path_owner(self, source: int, payload: payloads.Payload | Member) -> bool:
@@ -202,7 +203,9 @@ class OutboundForwarder:
                 existing = self._whitelist.get_reply(EntryKind.LINK, link_id)
                 if existing is not None and existing.handheld != packet.source:
                     raise MalformedPacketError(f"link {link_id.hex()} belongs to another handheld")
-                return [Mention(EntryKind.LINK, link_id, reply_entry)]
+                if existing is None:
+                    self._whitelist.check_accepted_link_limits(link_id, packet.source)
+                    return [Mention(EntryKind.LINK, link_id, ReplyEntry(_ACCEPTED_LINK_TICKS, packet.source))]
             case payloads.LinkData(prefix) | payloads.LinkProof(prefix):
                 link = self._whitelist.find_link(prefix, packet.source)
                 if link is not None:
@@ -241,7 +244,9 @@ class OutboundForwarder:
                 hop_count = 0 if entry.is_initiator else ANNOUNCE_HOP_COUNT
                 backbone_packet = create_link_packet(payload, link_id, hop_count)
                 if payload.context == Context.LINK_CLOSE:
-                    self._whitelist.update_entry(EntryKind.LINK, link_id, ReplyEntry(), now_s)
+                    self._whitelist.remove_link(link_id, entry, now_s)
+                    if not payload.body:  # It confirms the peer's close.
+                        return True
             case _:
                 backbone_packet = create_backbone_packet(payload, ANNOUNCE_HOP_COUNT, self._random)
         is_sent = self._channel.session.send_packet(backbone_packet)

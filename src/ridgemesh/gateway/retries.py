@@ -8,7 +8,10 @@ TOKEN_BODY_SIZES = range(96, 497, 16)  # An ephemeral key and a token of whole b
 # Stock sends at about 0, 11, 17, 27 and 39 s. An earlier packet is a different message, and the last
 # copy is admitted in case the radio lost the first.
 _RETRY_DELAY_MIN_S = 9.0
-_RETRY_WINDOW = Limit(b"retry", 1.0, 36.0)
+_RETRY_DELAY_MAX_S = 36.0
+# Two intervals of dropping are at least 25 s apart. That exceeds any gap between stock attempts, and one
+# interval is shorter than all five, so at least one attempt of every message passes.
+_RETRY_WINDOW = Limit(b"retry", 1.0, 52.0)
 
 
 class RetryDetector:
@@ -19,7 +22,7 @@ class RetryDetector:
 
     def is_retry(self, handheld: int, size_bytes: int, now_s: float) -> bool:
         remaining_s = self._limiter.get_used_s(_RETRY_WINDOW, _create_key(handheld, size_bytes), now_s)
-        return 0 < remaining_s < _RETRY_WINDOW.burst_s - _RETRY_DELAY_MIN_S
+        return _RETRY_DELAY_MIN_S < _RETRY_WINDOW.burst_s - remaining_s < _RETRY_DELAY_MAX_S
 
     def record_packet(self, handheld: int, size_bytes: int, now_s: float) -> None:
         """Open a window, unless one is open."""

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
@@ -30,6 +31,9 @@ _QUOTA_COSTS = (0, 1, 2, 8)
 _QUOTA_LIMIT = 48
 _EMERGENCY_QUOTA_LIMIT = 63
 _QUOTA_REFILL_PER_TICK = 16
+# Any backbone host can have a handheld accept links, so these get only a share of the link table.
+_ACCEPTED_LINK_SHARE = 3 / 4
+_HANDHELD_ACCEPTED_LINK_SHARE = 1 / 4
 # At 1.4 times the default capacity the journal's own buckets are half full. More would risk an overflow.
 _CAPACITY_PERCENT_MAX = 140
 _CAPACITY_PERCENT_MIN = 4
@@ -124,6 +128,26 @@ class Whitelist:
             if link_id.startswith(prefix) and entry.handheld == handheld:
                 return link_id, entry
         return None
+
+    def check_accepted_link_limits(self, link_id: bytes, handheld: int) -> None:
+        """Raise `MentionRefusedError` unless `handheld` may accept another link."""
+        capacity = self.tables[EntryKind.LINK].capacity - _EMERGENCY_RESERVES[EntryKind.LINK]
+        owners = [
+            entry.handheld for _, entry in self.iterate_replies(EntryKind.LINK) if not entry.is_initiator
+        ]
+        if (
+            len(owners) >= capacity * _ACCEPTED_LINK_SHARE
+            or owners.count(handheld) >= capacity * _HANDHELD_ACCEPTED_LINK_SHARE
+        ):
+            raise MentionRefusedError(RefusalReason.TABLE_FULL, TICK_S, link_id)
+
+    def remove_link(self, link_id: bytes, entry: ReplyEntry, now_s: float) -> None:
+        """If the handheld opened the link, a proof entry keeps the record of that contact."""
+        self.update_entry(EntryKind.LINK, link_id, ReplyEntry(), now_s)
+        if entry.is_initiator:
+            contact = ReplyEntry(entry.lifetime_ticks, entry.handheld, is_answered=True)
+            with suppress(MentionRefusedError):
+                self.record_mentions([Mention(EntryKind.PROOF, link_id, contact)], None, False, now_s)
 
     def list_records(self, bucket: int) -> list[Record]:
         """Return the records of all tables whose key starts with the byte `bucket`."""

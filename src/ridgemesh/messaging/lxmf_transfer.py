@@ -4,7 +4,7 @@ from ridgemesh.backbone.link import Link, LinkState
 from ridgemesh.backbone.lxmf import STAMP_COST_MAX, LxmfMessage, generate_stamp, parse_message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.backbone.serialization import pack_value, unpack_value
-from ridgemesh.crypto.token import TokenMode, encrypt_compact, encrypt_to_identity, expand_compact_body
+from ridgemesh.crypto.token import TokenMode, encrypt_to_identity
 from ridgemesh.messaging.lxmf_links import LinkTable
 from ridgemesh.messaging.model import OutboxMessage, PendingReason
 from ridgemesh.messaging.network import MessagingContext
@@ -63,6 +63,8 @@ class OutsiderTransfer:
         self._is_prefix_refused = False
 
     def prepare_attempt(self, now_s: float) -> PendingReason | None:
+        if self._context.is_revoked(self._message.recipient):  # The roster lacked it at submission.
+            return PendingReason.NO_ROUTE
         peer = self._keys.get_peer(self._message.recipient)
         if peer is None or self._is_refresh_due(peer):
             self._keys.request_key(self._message.recipient, self._message.is_emergency, now_s)
@@ -124,22 +126,17 @@ class OutsiderTransfer:
         plaintext, token_mode = self._stamp_part(peer).encode_opportunistic(), self._select_token_mode(peer)
         age_s = context.get_utc_s() - peer.fetched_at_s
         ratchet = peer.ratchet if age_s < _RATCHET_LIFETIME_S else None
-        payload: payloads.Payload
-        if context.profile.is_radio:
-            body = encrypt_compact(
-                context.identity, peer.public_key, plaintext, token_mode, context.random, ratchet
-            )
-            self._is_prefixed = age_s < _PREFIX_LIFETIME_S and not (
-                self._is_prefix_refused or self._attempt_count
-            )
-            if self._is_prefixed:
-                payload = payloads.PrefixedData(peer.address[: payloads.PREFIX_BYTES], body)
-            else:
-                payload = payloads.CompactData(peer.address, body)
-            body = expand_compact_body(context.identity.public_key, body)
-        else:
-            body = encrypt_to_identity(peer.public_key, plaintext, token_mode, context.random, ratchet)
-            payload = payloads.OutboundData(peer.address, body)
+        body = encrypt_to_identity(peer.public_key, plaintext, token_mode, context.random, ratchet)
+        self._is_prefixed = (
+            context.profile.is_radio
+            and age_s < _PREFIX_LIFETIME_S
+            and not (self._is_prefix_refused or self._attempt_count)
+        )
+        payload = (
+            payloads.PrefixedData(peer.address[: payloads.PREFIX_BYTES], body)
+            if self._is_prefixed
+            else payloads.OutboundData(peer.address, body)
+        )
         self._record_attempt(BackbonePacket(PacketType.DATA, peer.address, body).compute_hash(), token_mode)
         return payloads.create_outbound_packet(context.short_address, payload, self._message.is_emergency)
 

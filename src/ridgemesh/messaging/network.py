@@ -50,7 +50,7 @@ class NetworkProfile:
     unverified_count_max: int  # LXMF messages held until their senders' keys arrive.
     lookup_timeout_s: float
     link_count_max: int
-    is_radio: bool  # Lookups use airtime, and LXMF packets have their compact form.
+    is_radio: bool  # Lookups use airtime, and a gateway expands address prefixes.
 
 
 RADIO_PROFILE = NetworkProfile(

@@ -80,7 +80,7 @@ class BackboneEndpointNode(EndpointNode):
             handle_ready=self._handle_ready,
             get_emission_time_s=context.endpoint.get_utc_s,
             now_s=now_s,
-            app_data=encode_app_data(membership.call_sign) if membership else b"",
+            app_data=encode_app_data(context.display_name),
             is_paced=membership is not None,
         )
         self._pacer = (

@@ -96,6 +96,12 @@ class NodeContext:
     uplink: UplinkPort | None = None  # gateway, coordinator, outsider
     flash: Flash | None = None  # gateway
     endpoint: EndpointPorts | None = None  # handheld, coordinator, outsider
+    is_call_sign_public: bool = False  # handheld, coordinator
+
+    @property
+    def display_name(self) -> str | None:
+        """The name in this node's announces, which every backbone host can read."""
+        return self.membership.call_sign if self.membership and self.is_call_sign_public else None
 
 
 class Node:

@@ -60,6 +60,7 @@ class NodeConfig:
     state_budget_bytes: int = DEFAULT_STATE_BUDGET_BYTES
     memory_limit_mib: int = 96
     watchdog_timeout_s: float = 30
+    is_call_sign_public: bool = False
     gpsd: TcpAddress | None = None
     report_to: str | None = None
     report_interval_s: float = 600
@@ -100,6 +101,12 @@ def _parse_text(value: object) -> str:
     if not isinstance(value, str) or not value.strip():
         raise InputError("expected a non-empty string")
     return value.strip()
+
+
+def _parse_boolean(value: object) -> bool:
+    if not isinstance(value, bool):
+        raise InputError(f"{value!r} is not true or false, without quotes")
+    return value
 
 
 def _parse_cot_url(value: object) -> str:
@@ -175,6 +182,12 @@ _SETTINGS = (
     _Setting("radio.sense_delay_s", _Range(0.0, 60.0), "Time to detect a carrier.", RADIO_ROLES),
     _Setting("radio.duty_cycle_percent", _Range(0.1, 100.0), "Airtime limit in any hour.", RADIO_ROLES),
     _Setting("backbone.hubs", _parse_hubs, 'Hubs as "HOST:PORT", in failover order.', UPLINK_ROLES, True),
+    _Setting(
+        "backbone.is_call_sign_public",
+        _parse_boolean,
+        "Announce the call sign to every backbone host, as the LXMF display name.",
+        _ENDPOINT_MEMBER_ROLES,
+    ),
     _Setting(
         "console.listen", parse_tcp_address, 'Also serve the console on this "HOST:PORT".', ENDPOINT_ROLES
     ),

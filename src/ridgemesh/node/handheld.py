@@ -24,7 +24,7 @@ class HandheldNode(RadioNode, EndpointNode):
         self.messenger = create_messenger(context, self.radio, RADIO_PROFILE, now_s)
         self._identity = context.identity
         self._short_address = context.membership.short_address
-        self._call_sign = context.membership.call_sign
+        self._display_name = context.display_name
         self._get_utc_s = context.endpoint.get_utc_s
         self._emission_time_s = 0
         self._announced_s = -math.inf
@@ -70,6 +70,6 @@ class HandheldNode(RadioNode, EndpointNode):
         with suppress(StorageError):  # A handheld with a full disk stays reachable.
             emission_time_s = self.messenger.store.advance_counter("emission_time_s", emission_time_s)
         self._emission_time_s = emission_time_s
-        reply = sign_announce(self._identity, self._call_sign, emission_time_s)
+        reply = sign_announce(self._identity, self._display_name, emission_time_s)
         self._announce_reply = create_outbound_packet(self._short_address, reply)
         self.radio.send_packet(self._announce_reply, now_s)

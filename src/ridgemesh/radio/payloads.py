@@ -72,15 +72,8 @@ class OutboundData(NamedTuple):
     body: bytes
 
 
-class CompactData(NamedTuple):
-    """From a handheld: an `OutboundData` whose `body` is the result of `encrypt_compact`."""
-
-    address: bytes
-    body: bytes
-
-
 class PrefixedData(NamedTuple):
-    """From a handheld: a `CompactData` for the only whitelisted remote address that starts with `prefix`."""
+    """From a handheld: an `OutboundData` for the only whitelisted remote address with `prefix`."""
 
     prefix: bytes
     body: bytes
@@ -150,7 +143,6 @@ Payload = (
     | PathAnnounce
     | Refusal
     | OutboundData
-    | CompactData
     | PrefixedData
     | InboundData
     | OutboundProof
@@ -187,8 +179,7 @@ _LAYOUTS: dict[type[Payload], _Layout] = {
         PacketKind.GATEWAY_CONTROL, False, b"\x10", (_UINT8, _Field(PUBLIC_KEY_BYTES), _BODY)
     ),
     OutboundData: _Layout(PacketKind.OUTSIDER_DATA, True, b"\0", (_ADDRESS, _BODY)),
-    CompactData: _Layout(PacketKind.OUTSIDER_DATA, True, b"\1", (_ADDRESS, _BODY)),
-    PrefixedData: _Layout(PacketKind.OUTSIDER_DATA, True, b"\2", (_PREFIX, _BODY)),
+    PrefixedData: _Layout(PacketKind.OUTSIDER_DATA, True, b"\1", (_PREFIX, _BODY)),
     InboundData: _Layout(PacketKind.OUTSIDER_DATA, False, b"", (_BODY,)),
     OutboundProof: _Layout(PacketKind.OUTSIDER_PROOF, True, b"", (_ADDRESS, _SIGNATURE)),
     InboundProof: _Layout(PacketKind.OUTSIDER_PROOF, False, b"", (_PREFIX, _SIGNATURE)),
@@ -200,11 +191,10 @@ _LAYOUTS: dict[type[Payload], _Layout] = {
 }
 
 
-def sign_announce(identity: Identity, call_sign: str, emitted_s: int) -> AnnounceReply:
-    """Sign an announce with the display name `call_sign`. Only a later `emitted_s` moves a hub's path."""
-    return AnnounceReply(
-        emitted_s, create_announce(identity, emitted_s, encode_app_data(call_sign)).signature
-    )
+def sign_announce(identity: Identity, display_name: str | None, emitted_s: int) -> AnnounceReply:
+    """`display_name` is the roster's call sign or None. Only a later `emitted_s` moves a hub's path."""
+    announce = create_announce(identity, emitted_s, encode_app_data(display_name))
+    return AnnounceReply(emitted_s, announce.signature)
 
 
 def create_outbound_packet(source: int, payload: Payload, is_emergency: bool = False) -> Packet:

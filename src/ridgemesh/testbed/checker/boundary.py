@@ -26,7 +26,7 @@ class _GatewayObserver:
     def __init__(self, context: CheckContext, name: str, routes: dict[int, Route]) -> None:
         self.leaks = LeakChecker(context, name)
         self.replies = ReplyChecker(context, name, routes)
-        self.mentions = MentionDecoder(context.district.roster)
+        self.mentions = MentionDecoder()
         self.received_payloads: set[bytes] = set()
         self.received_fragments = FragmentCollector()
         self.transmitted_fragments = FragmentCollector()

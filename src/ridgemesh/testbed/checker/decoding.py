@@ -9,8 +9,6 @@ from ridgemesh.backbone.packet import (
     compute_link_id,
 )
 from ridgemesh.crypto.identity import ADDRESS_BYTES
-from ridgemesh.crypto.roster import Roster
-from ridgemesh.crypto.token import expand_compact_body
 from ridgemesh.radio import payloads
 from ridgemesh.radio.fragments import fragment_packet, split_fragment
 from ridgemesh.radio.packet import Packet, PacketKind
@@ -77,8 +75,7 @@ def compute_reply_address(packet: BackbonePacket) -> bytes:
 class MentionDecoder:
     """Decodes one gateway's received packets. A prefix refers to an address in an earlier one."""
 
-    def __init__(self, roster: Roster) -> None:
-        self._roster = roster
+    def __init__(self) -> None:
         self._addresses: defaultdict[bytes, set[bytes]] = defaultdict(set)  # By prefix.
 
     def list_reply_addresses(self, packet: Packet) -> list[bytes]:
@@ -93,11 +90,8 @@ class MentionDecoder:
                 return [compute_reply_address(BackbonePacket(PacketType.LINK_REQUEST, address, body))]
             case payloads.OutboundData(address, body):
                 addresses = [address]
-            case payloads.CompactData(address, body) | payloads.PrefixedData(address, body) if (
-                sender := self._roster.get_member(packet.source)
-            ):
-                addresses = [address] if len(address) == ADDRESS_BYTES else sorted(self._addresses[address])
-                body = expand_compact_body(sender.public_key, body)
+            case payloads.PrefixedData(prefix, body):
+                addresses = sorted(self._addresses[prefix])
             case _:
                 return []
         return [

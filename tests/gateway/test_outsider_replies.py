@@ -1,0 +1,91 @@
+"""P5 for ordinary LXMF clients, whose packets carry no member tag."""
+
+from itertools import product
+
+import pytest
+from support.gateway_rig import create_attached_rig
+from support.mentions import open_link, send_data
+
+from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
+from ridgemesh.core.arena import Arena
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.gateway.limiter import RateLimiter
+from ridgemesh.gateway.retries import RetryDetector
+from ridgemesh.radio import payloads
+
+STOCK_ATTEMPT_TIMES_S = (0, 11, 17, 27, 39)
+
+
+def is_data_admitted(rig, handheld):
+    packet = BackbonePacket(PacketType.DATA, rig.identities[handheld].address, rig.random.randbytes(96))
+    return bool(rig.gateways[0].inject_packet(packet))
+
+
+def accept_link(gateway, handheld):
+    """Return a packet of a link that `handheld` has accepted."""
+    link_id = gateway.random.randbytes(16)
+    gateway.deliver_payload(handheld, payloads.LinkAccept(link_id, bytes(96)))
+    return BackbonePacket(PacketType.DATA, link_id, bytes(64), DestinationType.LINK)
+
+
+@pytest.mark.parametrize("mention", [send_data, open_link])
+@pytest.mark.parametrize("is_link_closed", [False, True])
+def test_replies_of_equal_size_are_admitted_at_minute_29(mention, is_link_closed):
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    reply = mention(gateway, handheld, generate_identity(rig.random))
+    if is_link_closed:
+        gateway.deliver_payload(handheld, payloads.LinkData(reply.destination[:4], Context.LINK_CLOSE, b""))
+        assert gateway.get_entry_counts()[3] == 0
+    rig.advance_time(29 * 60)
+    gateway.queued_bytes = 0.6 * gateway.queue_capacity_bytes
+    for _ in range(4):
+        assert is_data_admitted(rig, handheld)
+        rig.advance_time(11)
+    assert gateway.inject_packet(accept_link(gateway, handheld))
+
+
+def test_retries_of_a_stranger_are_dropped_until_the_proof():
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    admissions = []
+    for delay_s in 0, 11, 6, 10, 12, 20, 11:
+        rig.advance_time(delay_s)
+        admissions.append(is_data_admitted(rig, handheld))
+    assert admissions == [True, False, False, False, True, True, False]
+    gateway.deliver_payload(handheld, payloads.OutboundProof(bytes(16), bytes(64)))
+    assert is_data_admitted(rig, handheld)
+
+
+def test_retry_detector_passes_an_attempt_of_every_stock_message():
+    """Packets of the same size arrive at every phase, and none is proven."""
+    for interval_s, start_s in product(range(1, 60), range(120)):
+        detector = RetryDetector(RateLimiter(Arena(100), "limits", 2))
+        attempt_times_s = {start_s + delay_s + 0.5 for delay_s in STOCK_ATTEMPT_TIMES_S}
+        admitted_times_s = set()
+        for now_s in sorted({*range(0, 160, interval_s), *attempt_times_s}):
+            if not detector.is_retry(1, 96, now_s):
+                detector.record_packet(1, 96, now_s)
+                admitted_times_s.add(now_s)
+        assert attempt_times_s & admitted_times_s, (interval_s, start_s)
+
+
+def test_accepted_links_leave_room_for_other_links_and_expire_unless_used():
+    rig, gateway, target = create_attached_rig(gateway_count=1)
+    junk = [accept_link(gateway, target) for _ in range(40)]
+    used_link = accept_link(gateway, target + 1)
+    gateway.deliver_payload(
+        target + 1, payloads.LinkProof(used_link.destination[:4], Context.NONE, bytes(96))
+    )
+    for handheld in list(rig.handhelds) * 10:
+        accept_link(gateway, handheld)
+    assert gateway.inject_packet(open_link(gateway, target, generate_identity(rig.random)))
+    rig.advance_time(1200)
+    assert not gateway.inject_packet(junk[0])
+    assert gateway.inject_packet(used_link)
+
+
+def test_forged_close_does_not_end_a_link():
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    reply = open_link(gateway, handheld, generate_identity(rig.random))
+    gateway.inject_packet(reply._replace(packet_type=PacketType.DATA, context=Context.LINK_CLOSE))
+    rig.advance_time(700)
+    assert gateway.inject_packet(reply)
