@@ -50,7 +50,9 @@ again.
 Congested districts had shown "dropped a reply". Three default districts with faults (seeds 1 and 2 at 1,000
 messages/h, seed 3 at 4,000) were run with each gateway's verdict recorded beside the checker's. Of 5,947 replies, 543
 were not on the air within 120 s. All had passed the whitelist: 542 had entered the radio queue and one met a full
-queue. The cause is link backoff, not admission.
+queue. So most are link backoff, not admission. One real drop appeared in 1,000
+schedules (seed 460): a repeated proof merged with a queued copy that had used its last attempt, and both were
+discarded. A merge now leaves at least one attempt.
 
 ## Room for the radio
 

@@ -142,3 +142,17 @@ def test_emergency_enters_a_full_queue_and_leaves_first():
     assert mesh["h1"].send_payload(UPLINK_ADDRESS, b"emergency", is_emergency=True)
     mesh.advance_time(30)
     assert mesh["g0"].list_payloads()[0] == b"emergency"
+
+
+def test_packet_that_merges_with_an_exhausted_copy_is_transmitted():
+    mesh = create_settled_mesh("g0-h1", loss=0)
+    mesh.medium.set_links("h1", [])
+    mesh["g0"].send_payload(mesh["h1"].short_address, b"reply")
+    while sum(b"reply" in frame for _, frame in mesh.frames) < 10:
+        assert mesh["g0"].radio.queued_bytes
+        mesh.advance_time(1)
+    mesh.advance_time(2)
+    mesh.medium.set_links("h1", [Link("h1", "g0", 20, 0)])
+    mesh["g0"].send_payload(mesh["h1"].short_address, b"reply")
+    mesh.advance_time(120)
+    assert mesh["h1"].list_payloads() == [b"reply"]

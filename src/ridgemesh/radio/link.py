@@ -84,6 +84,10 @@ class LinkLayer:
         missing = []
         for packet in packets:
             entries = self.find_packet(packet, is_upward)
+            for entry in entries:
+                if entry.attempt_count == _ATTEMPT_COUNT_MAX:  # `packet` would be dropped with it, unsent.
+                    renewed = entry._replace(attempt_count=_ATTEMPT_COUNT_MAX - 1)
+                    self.queue.set_state(renewed, EntryState(entry.state), entry.due_s)
             self.reset_entries([entry for entry in entries if entry.state == EntryState.RETAINED], now_s)
             if not entries:
                 missing.append(packet)
