@@ -183,7 +183,7 @@ class Outbox:
         if entry := self._entries.get(message_id):
             # After several timeouts, the elapsed time measures an outage and not queueing.
             is_sample = entry.timeout_count <= PROBE_TIMEOUT_COUNT and not message.is_emergency
-            # An extended timeout is no queueing delay either, as when an outsider ignores the first token mode.
+            # An extended timeout is no queueing delay either, as when an outsider ignores a token mode.
             is_sample &= not (entry.timeout_count and entry.transfer.timeout_extension_s)
             if is_sample and entry.first_sent_at_s is not None:
                 is_window_limited = not self._has_room(_Window.ROUTINE)
