@@ -17,8 +17,9 @@ _DUPLICATE_COUNT = 64
 _DUPLICATE_LIFETIME_S = 25.0
 _ATTEMPT_COUNT_MAX = 10
 _NOTICE_ATTEMPT_COUNT = 4  # A detach notice often follows a link that no longer exists.
+_WAIT_MAX_S = 150.0  # By then the sender has tried again.
 _NO_ROUTE_DELAY_S = 2.0
-_LINK_STATE_KINDS = (PacketKind.ATTACH, PacketKind.SURVEY)
+LINK_STATE_KINDS = (PacketKind.ATTACH, PacketKind.SURVEY)
 _PROOF_KINDS = (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF)
 
 
@@ -40,7 +41,7 @@ def _get_priority(entry: QueueEntry) -> tuple[bool, ...]:
     return (
         entry.state != EntryState.PLANNED,
         not entry.is_emergency,
-        entry.kind not in _PROOF_KINDS + _LINK_STATE_KINDS,
+        entry.kind not in _PROOF_KINDS + LINK_STATE_KINDS,
     )
 
 
@@ -48,12 +49,12 @@ def _get_capacity_share(packet: Packet, is_upward: bool) -> float:
     """Reserve room for the packets that finish work, so that new work cannot deadlock two full queues."""
     if packet.is_emergency:
         return 1.0
-    if packet.kind in _PROOF_KINDS + _LINK_STATE_KINDS:
+    if packet.kind in _PROOF_KINDS + LINK_STATE_KINDS:
         return 0.93
     return 0.5 if is_upward else 0.75
 
 
-def _needs_ack_in_slot(packet: Packet, next_hop: int) -> bool:
+def needs_ack_in_slot(packet: Packet, next_hop: int) -> bool:
     """A slot for an acknowledgement costs 40% of a proof, so a handheld asks for a missing proof instead."""
     return packet.kind is not PacketKind.PROOF or next_hop != packet.destination
 
@@ -168,7 +169,7 @@ class LinkLayer:
         accepted = [hop for hop in hops if self._accept_hop(hop, frame.sender, now_s)]
         if frame.is_in_slot:  # One acknowledgement stands for the whole frame.
             is_whole = len(accepted) == len(hops)
-            accepted = [hop for hop in hops if is_whole and _needs_ack_in_slot(hop.packet, hop.next_hop)][:1]
+            accepted = [hop for hop in hops if is_whole and needs_ack_in_slot(hop.packet, hop.next_hop)][:1]
         is_urgent = not (frame.is_in_slot or self.has_slots_for_acks)
         for packet, _, is_upward in accepted:
             self.acks.add_ack(frame.sender, compute_digest(packet, is_upward), is_urgent, now_s)
@@ -194,7 +195,7 @@ class LinkLayer:
             if entry.due_s > now_s:
                 continue
             # No layer above repeats these, and a handheld is unreachable without them.
-            is_persistent = entry.kind in _LINK_STATE_KINDS and entry.is_upward
+            is_persistent = entry.kind in LINK_STATE_KINDS and entry.is_upward
             attempt_count_max = (
                 _NOTICE_ATTEMPT_COUNT if entry.kind == PacketKind.ATTACH else _ATTEMPT_COUNT_MAX
             )
@@ -202,7 +203,9 @@ class LinkLayer:
                 attempt_counts.setdefault(entry.next_hop, entry.attempt_count)
             if entry.state == EntryState.RETAINED:
                 finished.append(entry)
-            elif entry.attempt_count >= attempt_count_max and not is_persistent:
+            elif not is_persistent and (
+                entry.attempt_count >= attempt_count_max or now_s - entry.due_s > _WAIT_MAX_S
+            ):
                 finished.append(entry)
                 self.drop_count += 1
             elif entry.state != EntryState.WAITING:
@@ -253,7 +256,7 @@ class LinkLayer:
             self.retransmission_count += entry.attempt_count > 0
             if timeout_s == math.inf:
                 state = EntryState.IN_MODEM
-            elif _needs_ack_in_slot(hop.packet, hop.next_hop):
+            elif needs_ack_in_slot(hop.packet, hop.next_hop):
                 state = EntryState.SENT_IN_SLOT
             else:
                 state = EntryState.RETAINED

@@ -84,7 +84,11 @@ class Transceiver:
     def control_due_s(self) -> float:
         router = self._router
         due_s = router.beacon_due_s
-        if router.is_scheduled and isinstance(router, RelayRouter) and not router.is_solicited:
+        if (
+            router.is_scheduled
+            and isinstance(router, RelayRouter)
+            and (router.has_own_uplink or not router.is_solicited)
+        ):
             due_s += _BEACON_SLOT_WAIT_S
         if self.updates and self.updates.due_s < due_s:
             due_s = self.updates.due_s

@@ -21,6 +21,7 @@ from ridgemesh.radio.transceiver import SlotContent, Transceiver
 _ACK_TIMEOUT_CYCLES = 1.4
 _REPAIR_CYCLES = 5.5
 _SILENT_CYCLE_COUNT = 2
+_JOIN_BYTES_MAX = 32
 LATENESS_MAX_S = 0.12  # A frame that would start later than this breaks the next slot, and is not sent.
 
 
@@ -152,9 +153,13 @@ class Scheduler(ABC):
     def _draw_request_offset_s(self) -> float:
         return self._context.random.randrange(self._cycle.request_slot_count) * self._cycle.request_slot_s
 
-    def _transmit_request(self, size_bytes: int, is_proof_missing: bool, now_s: float) -> None:
+    def _transmit_request(
+        self, size_bytes: int, is_proof_missing: bool, now_s: float, entries: Collection[QueueEntry] = ()
+    ) -> None:
         request = Request(size_bytes, self._get_tree_id(), is_proof_missing)
-        self._transmit_in_slot(ControlType.REQUEST, encode_request(request), (), (), 0, now_s)
+        self._transmit_in_slot(
+            ControlType.REQUEST, encode_request(request), [0], entries, _JOIN_BYTES_MAX * bool(entries), now_s
+        )
 
     def _transmit_in_slot(
         self,

@@ -53,7 +53,9 @@ class Batch:
         for depth, (parent, child) in enumerate(pairwise(path), 1):
             frame = self._get_frame(SlotKind.UP, child, path[: depth + 1], parent)
             if self._is_handheld(child):
-                frame.size_bytes += item_bytes - 1 * (not frame.has_packets)  # It sends no timestamp.
+                frame.size_bytes += item_bytes - 3 * (
+                    not frame.has_packets and item_bytes > 0
+                )  # No timestamp or source.
             else:
                 # The extra acknowledgement is for the child, which overhears this frame.
                 frame.size_bytes += (

@@ -15,6 +15,7 @@ _ALL_RELAYS = (1 << _INDEX_MODULUS) - 1
 _MASK_BYTES = 2 * _INDEX_MODULUS // 8
 _EMITTED_COUNT_MAX = HANDHELD_LINK_COUNT + 1
 _PROTECT_LOCAL = False
+_HANDHELD_NOISE_DB_MIN = 0
 
 
 class Footprint(NamedTuple):
@@ -56,8 +57,9 @@ def compute_footprint(
     """Return the footprint of a frame between a node and its parent or children."""
     emitted = harmful = 0
     if roster.get_role(sender.address) is Role.HANDHELD:
-        for bit, _ in _list_margins(sender, roster):
-            emitted |= bit << _INDEX_MODULUS
+        emitted = _get_relay_bit(sender.parent, roster) << _INDEX_MODULUS
+        for bit, margin_db in _list_margins(sender, roster):
+            emitted |= (bit << _INDEX_MODULUS) * (margin_db >= _HANDHELD_NOISE_DB_MIN)
     else:
         emitted = harmful = _get_relay_bit(sender.address, roster)
     for receiver in receivers:

@@ -23,7 +23,7 @@ from ridgemesh.radio.schedule.report_slots import ReportSlots
 from ridgemesh.radio.schedule.survey import TREE_RELAY_COUNT, SignalLog, Survey
 from ridgemesh.radio.tables import AddressTable, RecordList
 
-_JOB_COUNT = 24
+_JOB_COUNT = 32
 _JOB_ATTEMPT_COUNT = 3
 _JOB_HOLDOFF_S = 4.0  # A request that crossed its own grant arrives within this time of the data.
 _BATCH_BYTES_MAX = 330
@@ -33,7 +33,6 @@ _PLAN_INTERVAL_S = 0.8
 _PLAN_TURN_COUNT = 4
 _PLAN_LEAD_S = 0.03
 _ACK_DELAY_S = 8.0
-_SILENCE_CYCLES = 3
 _STATE_CYCLES = 3
 _SURVEY_WAIT_CYCLES = 4
 # Room for what a handheld answers at once: an acknowledgement, and a proof if the packet completes a message.
@@ -101,7 +100,11 @@ class GatewayScheduler(RelayScheduler):
             return super()._get_slot_wait_s(entry)
         if entry.is_upward:
             return 0.0  # Left from a time without an uplink. Contention finds no route for it and drops it.
-        return math.inf if self._get_route(entry.destination) else super()._get_slot_wait_s(entry)
+        return (
+            math.inf
+            if self._get_route(entry.destination)
+            else _SURVEY_WAIT_CYCLES * self._cycle.period_s * (not entry.is_emergency)
+        )
 
     def _get_route(self, address: int) -> list[int]:
         """Return the surveyed path to `address`, or an empty list if routing would not follow it."""
@@ -140,7 +143,10 @@ class GatewayScheduler(RelayScheduler):
         jobs = {job[:2]: job for job in self._tables.jobs.read_records()}
         for demand in added:
             job = jobs.setdefault(demand[:2], _Job(*demand, now_s, 0))
-            jobs[demand[:2]] = job._replace(size_bytes=demand.size_bytes)
+            if demand.size_bytes:
+                jobs[demand[:2]] = job._replace(size_bytes=demand.size_bytes)
+            else:
+                jobs[demand[:2]] = job._replace(due_s=now_s + _JOB_HOLDOFF_S, attempt_count=_COMPLETED)
         self._tables.jobs.store_records(jobs.values())
 
     def _run_schedule(self, now_s: float) -> None:
@@ -195,7 +201,7 @@ class GatewayScheduler(RelayScheduler):
         )
 
     def _plan_beacon(self, now_s: float) -> list[Booking]:
-        due_s = min(self._router.beacon_due_s, self._transmitted_s + _SILENCE_CYCLES * self._cycle.period_s)
+        due_s = min(self._router.beacon_due_s, self._get_keepalive_due_s())
         if now_s < max(due_s, self._beacon_booked_until_s):
             return []
         own_address, calendar = self._context.own_address, self._tables.calendar

@@ -3,15 +3,18 @@
 import math
 
 from ridgemesh.radio.frame import ControlType, Frame
+from ridgemesh.radio.link import LINK_STATE_KINDS, needs_ack_in_slot
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import EntryState, QueueEntry
 from ridgemesh.radio.router import Router
 from ridgemesh.radio.schedule.base import LATENESS_MAX_S, AccessContext, Scheduler, measure_item_bytes
 from ridgemesh.radio.schedule.items import (
+    PROOF_FRAME_MODULUS,
     Grant,
     SlotKind,
     parse_demands,
     parse_grants,
+    parse_proof_frame_count,
 )
 from ridgemesh.radio.schedule.survey import SignalLog, encode_survey
 
@@ -19,10 +22,8 @@ _REQUEST_BYTES_MAX = 300
 _GRANT_COUNT_MAX = 8
 _PROMPT_REQUEST_COUNT = 5  # Later requests back off, because the gateway is overloaded.
 _BACKOFF_CYCLES_MAX = 8
-_PROOF_WAIT_CYCLES = 0.8
-_PROOF_WAIT_PER_RELAY_CYCLES = 0.4
 _PROOF_QUERY_COUNT = 2
-_REPORTED_WAIT_CYCLES = 1.0
+_REPORTED_WAIT_CYCLES = 2.0
 
 
 class HandheldScheduler(Scheduler):
@@ -35,14 +36,12 @@ class HandheldScheduler(Scheduler):
         self._request_allowed_s = -math.inf
         self._request_count = 0
         self._awaited_proof_count = 0
+        self._proof_frame_count = 0
+        self._proof_expiry_s = -math.inf
         self._proof_query_count = 0
         self._proof_query_due_s = math.inf
 
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
-        # Until its ATTACH and survey arrive, the gateway may have no path along which to grant a slot.
-        if entry.kind in (PacketKind.ATTACH, PacketKind.SURVEY):
-            is_joining = any(other.kind == PacketKind.ATTACH for other in self._link.queue.list_entries())
-            return 0.0 if is_joining else math.inf
         is_direct = self._link.get_next_hop(entry) != self._neighbors.parent
         return 0.0 if is_direct or entry.is_emergency else math.inf
 
@@ -61,6 +60,7 @@ class HandheldScheduler(Scheduler):
                     self._surveyed_attachment = (0, 0)
                 elif packet.kind is PacketKind.PROOF:
                     self._count_proofs(-1, self._proof_query_due_s)
+        self._check_proof_frames(frame, now_s)
         if not is_addressed and not self._link.queue.used_bytes:
             return
         if body := frame.controls.get(ControlType.DOWN_SLOT):
@@ -78,6 +78,18 @@ class HandheldScheduler(Scheduler):
         if is_addressed and frame.is_in_slot:
             self._reset_unacknowledged(frame.sender, size_bytes, now_s)
         self._timer_s = now_s
+
+    def _check_proof_frames(self, frame: Frame, now_s: float) -> None:
+        """Ask for an awaited proof if the parent has sent a frame of proofs that this handheld missed."""
+        body = frame.controls.get(ControlType.DOWN_SLOT) or frame.controls.get(ControlType.UP_SLOT)
+        if not body:
+            return
+        count = parse_proof_frame_count(body[0])
+        if count != self._proof_frame_count and self._awaited_proof_count and now_s < self._proof_expiry_s:
+            self._proof_query_count = 0
+            self._timer_s = self._proof_query_due_s = now_s
+        has_proofs = any(not needs_ack_in_slot(hop.packet, hop.next_hop) for hop in frame.hops)
+        self._proof_frame_count = (count + has_proofs) % PROOF_FRAME_MODULUS
 
     def _run_schedule(self, now_s: float) -> None:
         self._set_scheduled(self._is_parent_scheduled())
@@ -152,9 +164,19 @@ class HandheldScheduler(Scheduler):
         if is_proof_missing:
             self._proof_query_count += 1
             is_last = self._proof_query_count >= _PROOF_QUERY_COUNT
-            self._count_proofs(-self._awaited_proof_count * is_last, now_s + 0.5 * period_s)
+            self._proof_query_due_s = math.inf if is_last else now_s + 1.5 * period_s
         if size_bytes or is_proof_missing:
-            self._transmit_request(size_bytes, is_proof_missing, now_s)
+            # Until its ATTACH and survey arrive, the gateway may have no path along which to grant a slot.
+            entries = [entry for entry in self._list_waiting() if entry.kind in LINK_STATE_KINDS]
+            if size_bytes and any(entry.kind == PacketKind.ATTACH for entry in entries):
+                self._transmit_request(
+                    max(0, size_bytes - sum(map(measure_item_bytes, entries))),
+                    is_proof_missing,
+                    now_s,
+                    entries,
+                )
+            else:
+                self._transmit_request(size_bytes, is_proof_missing, now_s)
 
     def _use_grant(self, grant: Grant, now_s: float) -> None:
         entries = self._list_waiting()
@@ -165,9 +187,10 @@ class HandheldScheduler(Scheduler):
         unsent = {entry.digest for entry in self._list_waiting()}
         sent = [entry for entry in entries if entry.digest not in unsent and entry.kind == PacketKind.MESSAGE]
         if sent:
-            self._proof_query_count = 0
-            wait_s = (_PROOF_WAIT_CYCLES + _PROOF_WAIT_PER_RELAY_CYCLES * parent.depth) * self._cycle.period_s
-            self._count_proofs(sum(not entry.attempt_count for entry in sent), now_s + wait_s)
+            if now_s >= self._proof_expiry_s:
+                self._awaited_proof_count = 0
+            self._proof_expiry_s = now_s + self.repair_time_s
+            self._count_proofs(sum(not entry.attempt_count for entry in sent), self._proof_query_due_s)
 
     def _count_proofs(self, change: int, query_due_s: float) -> None:
         self._awaited_proof_count = max(0, self._awaited_proof_count + change)

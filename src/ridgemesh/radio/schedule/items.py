@@ -16,9 +16,10 @@ GRANT_BYTES = _GRANT.size
 TIMESTAMP_BYTES = 1
 HOLDER_DEPTH_MAX = 7
 TREE_ID_MODULUS = 127
+PROOF_FRAME_MODULUS = 4
 
-_TIMESTAMP_TICK_S = 0.005
-_START_TICK_S = 0.01
+_TIMESTAMP_MODULUS = 64
+_TICK_S = 0.01
 _MISSING_PROOF_FLAG = 0x80
 
 
@@ -58,24 +59,30 @@ def _encode_size(size_bytes: int) -> int:
 
 
 def encode_time(time_s: float) -> int:
-    return round(time_s / _START_TICK_S) & 0xFFFF
+    return round(time_s / _TICK_S) & 0xFFFF
 
 
 def decode_time_s(ticks: int, reference_s: float) -> float:
     """Return the time nearest to `reference_s` that `encode_time` maps to `ticks`."""
-    reference_ticks = round(reference_s / _START_TICK_S)
-    return (reference_ticks + (ticks - reference_ticks + 0x8000) % 0x10000 - 0x8000) * _START_TICK_S
+    reference_ticks = round(reference_s / _TICK_S)
+    return (reference_ticks + (ticks - reference_ticks + 0x8000) % 0x10000 - 0x8000) * _TICK_S
 
 
-def encode_timestamp(mesh_time_s: float) -> bytes:
-    return bytes((int(mesh_time_s / _TIMESTAMP_TICK_S) & 0xFF,))
+def encode_timestamp(mesh_time_s: float, proof_frame_count: int) -> bytes:
+    """Pack the low bits of the time with those of the number of frames that carried proofs to handhelds."""
+    ticks = int(mesh_time_s / _TICK_S) % _TIMESTAMP_MODULUS
+    return bytes((proof_frame_count % PROOF_FRAME_MODULUS * _TIMESTAMP_MODULUS + ticks,))
+
+
+def parse_proof_frame_count(timestamp: int) -> int:
+    return timestamp // _TIMESTAMP_MODULUS
 
 
 def compute_clock_lead_s(timestamp: int, mesh_time_s: float) -> float:
     """Return by how much `timestamp` is ahead of `mesh_time_s`, or 0 if it is behind or ambiguous."""
-    range_s = 256 * _TIMESTAMP_TICK_S
-    lead_s = (timestamp * _TIMESTAMP_TICK_S - mesh_time_s) % range_s
-    return lead_s if lead_s < range_s / 4 else 0.0
+    range_s = _TIMESTAMP_MODULUS * _TICK_S
+    lead_s = (timestamp * _TICK_S - mesh_time_s) % range_s
+    return lead_s if lead_s < range_s / 3 else 0.0
 
 
 def encode_request(request: Request) -> bytes:

@@ -24,7 +24,8 @@ HELD_GRANT_COUNT = 32
 _DEMAND_COUNT = 16
 _BACKLOG_BYTES_MAX = 300
 _KEEPALIVE_CYCLES = 2.5  # An idle relay still reports, so that its handhelds' clocks stay accurate.
-_DOWNWARD_WAIT_CYCLES = 4
+_PROOF_FOLLOW_UP_CYCLES = 1.3
+_UNSURVEYED_WAIT_CYCLES = 3
 _SURVEY_PAYLOAD_BYTES_MAX = 80
 _SURVEY_INTERVAL_S = 90.0
 
@@ -61,6 +62,8 @@ class RelayScheduler(Scheduler):
         self._tables = tables
         self._surveys = tables.surveys
         self._batch_number = 0
+        self._proof_frame_count = 0
+        self._is_proof_frame_latest = False
         self._report_grant = Grant(0, SlotKind.REPORT, 0.0, 0)
         self._report_start_s = math.inf  # In mesh time.
         self._lease_end_s = -math.inf
@@ -76,7 +79,9 @@ class RelayScheduler(Scheduler):
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
         if entry.is_emergency or (entry.digest == self._own_survey_digest and not self._has_lease):
             return 0.0
-        return math.inf if entry.is_upward else _DOWNWARD_WAIT_CYCLES * self._cycle.period_s
+        if entry.is_upward or (entry.kind != PacketKind.ATTACH and self._surveys.get_path(entry.destination)):
+            return math.inf
+        return _UNSURVEYED_WAIT_CYCLES * self._cycle.period_s
 
     def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
         own_address, controls = self._context.own_address, frame.controls
@@ -96,7 +101,12 @@ class RelayScheduler(Scheduler):
             self._read_request(frame, now_s)
         elif ControlType.UP_SLOT in controls and (is_addressed or self._is_child(frame.sender)):
             self._reset_unacknowledged(frame.sender, size_bytes, now_s)
-            if self.is_scheduled:
+            if self._is_handheld(frame.sender):
+                if not any(
+                    entry.source == frame.sender for entry in self._link.list_entries(EntryState.WAITING)
+                ):
+                    self._add_demands([Demand(frame.sender, 0, 0)], now_s)  # Ends the gateway's attempts.
+            elif self.is_scheduled:
                 self._add_demands(items.parse_demands(controls[ControlType.UP_SLOT]), now_s)
             else:
                 self._router.request_beacon(now_s)
@@ -313,13 +323,26 @@ class RelayScheduler(Scheduler):
         }
         body = self._create_timestamp(now_s) + items.encode_grants(Grant(*grant[:4]) for grant in passed)
         has_beacon = slot.kind == SlotKind.BEACON
+        retained = self._link.list_entries(EntryState.RETAINED)
         self._transmit_in_slot(
             ControlType.DOWN_SLOT, body, receivers, entries, slot.size_bytes, now_s, has_beacon
+        )
+        self._is_proof_frame_latest = len(self._link.list_entries(EntryState.RETAINED)) > len(retained)
+        self._proof_frame_count = (
+            self._proof_frame_count + self._is_proof_frame_latest
+        ) % items.PROOF_FRAME_MODULUS
+
+    def _get_keepalive_due_s(self) -> float:
+        """A handheld notices a missed proof only from a later frame, so one follows soon."""
+        cycle_count = _PROOF_FOLLOW_UP_CYCLES if self._is_proof_frame_latest else _KEEPALIVE_CYCLES
+        return self._transmitted_s + cycle_count * self._cycle.period_s * (
+            not self._has_lease or not self._is_proof_frame_latest
         )
 
     def _create_timestamp(self, now_s: float) -> bytes:
         self._transmitted_s = now_s
-        return items.encode_timestamp(self._clock.get_mesh_time_s(now_s))
+        self._is_proof_frame_latest = False
+        return items.encode_timestamp(self._clock.get_mesh_time_s(now_s), self._proof_frame_count)
 
     def _list_sendable(self, kind: int, address: int, now_s: float) -> list[QueueEntry]:
         self._link.expire_entries(now_s)
@@ -383,10 +406,10 @@ class RelayScheduler(Scheduler):
         else:
             demands = self._list_own_demands([], parent.depth + 1) + relayed
             if self._has_lease:
-                room_bytes -= packet_bytes + 2 * len(entries)
+                room_bytes -= packet_bytes
         demands = demands[: max(0, room_bytes // items.DEMAND_BYTES)]
         has_beacon = is_report and not demands and not entries and self._router.beacon_due_s <= now_s
-        is_keepalive = now_s - self._transmitted_s > _KEEPALIVE_CYCLES * self._cycle.period_s
+        is_keepalive = now_s >= self._get_keepalive_due_s()
         if not (
             demands
             or entries
