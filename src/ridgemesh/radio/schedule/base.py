@@ -18,16 +18,21 @@ from ridgemesh.radio.schedule.items import TREE_ID_MODULUS, Request, compute_clo
 from ridgemesh.radio.transceiver import SlotContent, Transceiver
 
 # A report slot passes within this many cycles, so an acknowledgement that takes longer is lost.
-_ACK_TIMEOUT_CYCLES = 1.4
+_ACK_TIMEOUT_CYCLES = 2.2
 _REPAIR_CYCLES = 5.5
 _SILENT_CYCLE_COUNT = 2
-_JOIN_BYTES_MAX = 32
+_PREEMPTION_COUNT = 2
 LATENESS_MAX_S = 0.12  # A frame that would start later than this breaks the next slot, and is not sent.
 
 
 def measure_item_bytes(entry: QueueEntry) -> int:
     """Return the most that `entry` takes in a frame between two relays, without the next hop."""
     return entry.payload_bytes + (6 if entry.source else 4)
+
+
+def may_preempt(entry: QueueEntry) -> bool:
+    """An upward emergency first tries contention, which saves a cycle but may break a booked frame."""
+    return entry.is_emergency and entry.is_upward and entry.attempt_count < _PREEMPTION_COUNT
 
 
 @dataclass(frozen=True, slots=True)
@@ -153,13 +158,9 @@ class Scheduler(ABC):
     def _draw_request_offset_s(self) -> float:
         return self._context.random.randrange(self._cycle.request_slot_count) * self._cycle.request_slot_s
 
-    def _transmit_request(
-        self, size_bytes: int, is_proof_missing: bool, now_s: float, entries: Collection[QueueEntry] = ()
-    ) -> None:
+    def _transmit_request(self, size_bytes: int, is_proof_missing: bool, now_s: float) -> None:
         request = Request(size_bytes, self._get_tree_id(), is_proof_missing)
-        self._transmit_in_slot(
-            ControlType.REQUEST, encode_request(request), [0], entries, _JOIN_BYTES_MAX * bool(entries), now_s
-        )
+        self._transmit_in_slot(ControlType.REQUEST, encode_request(request), (), (), 0, now_s)
 
     def _transmit_in_slot(
         self,

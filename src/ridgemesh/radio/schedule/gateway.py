@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
+from ridgemesh.crypto.identity import PUBLIC_KEY_BYTES
 from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.packet import PacketKind
@@ -17,14 +18,14 @@ from ridgemesh.radio.schedule.calendar import Booking, Calendar, create_booking
 from ridgemesh.radio.schedule.cycle import Cycle
 from ridgemesh.radio.schedule.exchange import ScheduleExchange
 from ridgemesh.radio.schedule.footprint import Footprint, compute_footprint, compute_tree_footprint
-from ridgemesh.radio.schedule.items import Demand, Grant, SlotKind
+from ridgemesh.radio.schedule.items import MISSING_PROOF_DEPTH, Demand, Grant, SlotKind
 from ridgemesh.radio.schedule.relay import EMPTY_SLOT_BYTES, HELD_GRANT_COUNT, RelayScheduler, RelayTables
 from ridgemesh.radio.schedule.report_slots import ReportSlots
 from ridgemesh.radio.schedule.survey import TREE_RELAY_COUNT, SignalLog, Survey
 from ridgemesh.radio.tables import AddressTable, RecordList
 
 _JOB_COUNT = 32
-_JOB_ATTEMPT_COUNT = 3
+_JOB_ATTEMPT_COUNT = 2
 _JOB_HOLDOFF_S = 4.0  # A request that crossed its own grant arrives within this time of the data.
 _BATCH_BYTES_MAX = 330
 _LOOKAHEAD_S = 8.0
@@ -35,8 +36,10 @@ _PLAN_LEAD_S = 0.03
 _ACK_DELAY_S = 8.0
 _STATE_CYCLES = 3
 _SURVEY_WAIT_CYCLES = 4
-# Room for what a handheld answers at once: an acknowledgement, and a proof if the packet completes a message.
-_REPLY_BYTES: dict[int, int] = {PacketKind.MESSAGE: 71, PacketKind.OUTSIDER_DATA: 86, PacketKind.FRAGMENT: 43}
+_PROOF_ITEM_BYTES = 73
+_DOWNWARD_PROOF_BYTES = 69
+_OUTSIDER_PROOF_ITEM_BYTES = 88
+_OUTSIDER_MESSAGE_BYTES = 224
 _RATE_TIME_CONSTANT_S = 120.0
 # Shares of the tree's time that exchanges of one hop would fill: about 320 and 180 messages an hour.
 _BUSY_SHARE = 0.09
@@ -54,6 +57,20 @@ class _Job(NamedTuple):
     size_bytes: int
     due_s: float
     attempt_count: int
+
+
+def _estimate_reply_bytes(entry: QueueEntry) -> int:
+    """Return the size of what a handheld answers at once to `entry`, besides an acknowledgement."""
+    match entry.kind:
+        case PacketKind.MESSAGE:
+            return _PROOF_ITEM_BYTES
+        case PacketKind.OUTSIDER_DATA:
+            return _OUTSIDER_PROOF_ITEM_BYTES
+        case PacketKind.FRAGMENT:
+            return _OUTSIDER_PROOF_ITEM_BYTES // 2
+        case PacketKind.GATEWAY_CONTROL if entry.payload_bytes > PUBLIC_KEY_BYTES:
+            return _OUTSIDER_MESSAGE_BYTES  # A message waits for this key.
+    return 0
 
 
 class GatewayTables(RelayTables):
@@ -131,7 +148,7 @@ class GatewayScheduler(RelayScheduler):
         jobs = self._tables.jobs
         jobs.store_records(
             job._replace(due_s=now_s + _JOB_HOLDOFF_S, attempt_count=_COMPLETED)
-            if job[:2] == (source, 0) and job.attempt_count
+            if job[:2] == (source, 0) and job.attempt_count and self._is_handheld(source)
             else job
             for job in jobs.read_records()
         )
@@ -140,14 +157,21 @@ class GatewayScheduler(RelayScheduler):
         if not self._is_root:
             super()._add_demands(added, now_s)
             return
-        jobs = {job[:2]: job for job in self._tables.jobs.read_records()}
+        jobs = self._read_jobs(now_s)
         for demand in added:
+            if demand.holder_depth == MISSING_PROOF_DEPTH:
+                self._resend_proofs(demand.address, now_s)
+                continue
             job = jobs.setdefault(demand[:2], _Job(*demand, now_s, 0))
             if demand.size_bytes:
                 jobs[demand[:2]] = job._replace(size_bytes=demand.size_bytes)
             else:
                 jobs[demand[:2]] = job._replace(due_s=now_s + _JOB_HOLDOFF_S, attempt_count=_COMPLETED)
         self._tables.jobs.store_records(jobs.values())
+
+    def _read_jobs(self, now_s: float) -> dict[tuple[int, int], _Job]:
+        jobs = self._tables.jobs.read_records()
+        return {job[:2]: job for job in jobs if job.due_s > now_s or job.attempt_count < _JOB_ATTEMPT_COUNT}
 
     def _run_schedule(self, now_s: float) -> None:
         if self._is_root and now_s >= self._cycle_due_s:
@@ -222,11 +246,7 @@ class GatewayScheduler(RelayScheduler):
         """Book one batch for each branch that has work and whose previous batch is under way."""
         if self._link.queue.used_bytes:
             self._link.expire_entries(now_s)
-        jobs = {
-            job[:2]: job
-            for job in self._tables.jobs.read_records()
-            if job.due_s > now_s or job.attempt_count < _JOB_ATTEMPT_COUNT
-        }
+        jobs = self._read_jobs(now_s)
         entries = [entry for entry in self._link.list_entries(EntryState.WAITING) if not entry.is_upward]
         work: list[tuple[float, int, QueueEntry | _Job | None]] = [
             *(
@@ -289,13 +309,15 @@ class GatewayScheduler(RelayScheduler):
                 entries.append(item)
                 batch.add_downward(path, 0, size_bytes)
                 if item.kind != PacketKind.PROOF and self._is_handheld(item.destination):
-                    batch.add_upward(path, _REPLY_BYTES.get(item.kind, 0))
+                    batch.add_upward(path, _estimate_reply_bytes(item))
             else:
                 served.append(item)
                 if is_upward:
                     batch.add_upward(path, size_bytes)
                 else:
                     batch.add_downward(path, item.holder_depth, size_bytes)
+                    if self._is_handheld(item.address) and size_bytes % _DOWNWARD_PROOF_BYTES > 1:
+                        batch.add_upward(path, _PROOF_ITEM_BYTES)  # The demand is not for proofs alone.
         for relay in renewals:
             path = self._get_route(relay)
             if path and path[1] == branch and 0 < batch.grant_count < free_count - len(path):
@@ -316,6 +338,10 @@ class GatewayScheduler(RelayScheduler):
         for job in served:
             # A relay repeats its own demand in the next report; only a handheld's is repeated from here.
             is_repeated = self._is_handheld(job.address) and not job.holder_depth
-            attempt_count = job.attempt_count + 1 if is_repeated else _COMPLETED
-            jobs[job[:2]] = job._replace(due_s=end_s + self._cycle.turnaround_s, attempt_count=attempt_count)
+            if is_repeated:
+                jobs[job[:2]] = job._replace(
+                    due_s=end_s + self._cycle.turnaround_s, attempt_count=job.attempt_count + 1
+                )
+            else:
+                jobs[job[:2]] = job._replace(due_s=end_s, attempt_count=_COMPLETED)
         return bookings

@@ -7,7 +7,13 @@ from ridgemesh.radio.link import LINK_STATE_KINDS, needs_ack_in_slot
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import EntryState, QueueEntry
 from ridgemesh.radio.router import Router
-from ridgemesh.radio.schedule.base import LATENESS_MAX_S, AccessContext, Scheduler, measure_item_bytes
+from ridgemesh.radio.schedule.base import (
+    LATENESS_MAX_S,
+    AccessContext,
+    Scheduler,
+    may_preempt,
+    measure_item_bytes,
+)
 from ridgemesh.radio.schedule.items import (
     PROOF_FRAME_MODULUS,
     Grant,
@@ -42,8 +48,12 @@ class HandheldScheduler(Scheduler):
         self._proof_query_due_s = math.inf
 
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
+        # Until its ATTACH and survey arrive, the gateway may have no path along which to grant a slot.
+        if entry.kind in LINK_STATE_KINDS:
+            is_joining = any(other.kind == PacketKind.ATTACH for other in self._link.queue.list_entries())
+            return 0.0 if is_joining else math.inf
         is_direct = self._link.get_next_hop(entry) != self._neighbors.parent
-        return 0.0 if is_direct or entry.is_emergency else math.inf
+        return 0.0 if is_direct or may_preempt(entry) else math.inf
 
     def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
         if frame.sender != self._neighbors.parent:
@@ -131,6 +141,11 @@ class HandheldScheduler(Scheduler):
         return [entry for entry in waiting if self._link.get_next_hop(entry) == self._neighbors.parent]
 
     def _measure_ungranted_bytes(self) -> int:
+        if any(
+            entry.kind == PacketKind.ATTACH and entry.attempt_count < 2
+            for entry in self._link.queue.list_entries()
+        ):
+            return 0
         waiting_bytes = sum(map(measure_item_bytes, self._list_waiting()))
         is_covered = waiting_bytes <= sum(grant.size_bytes for grant in self._grants) - 8 * len(self._grants)
         if is_covered or not self._grants:
@@ -166,17 +181,7 @@ class HandheldScheduler(Scheduler):
             is_last = self._proof_query_count >= _PROOF_QUERY_COUNT
             self._proof_query_due_s = math.inf if is_last else now_s + 1.5 * period_s
         if size_bytes or is_proof_missing:
-            # Until its ATTACH and survey arrive, the gateway may have no path along which to grant a slot.
-            entries = [entry for entry in self._list_waiting() if entry.kind in LINK_STATE_KINDS]
-            if size_bytes and any(entry.kind == PacketKind.ATTACH for entry in entries):
-                self._transmit_request(
-                    max(0, size_bytes - sum(map(measure_item_bytes, entries))),
-                    is_proof_missing,
-                    now_s,
-                    entries,
-                )
-            else:
-                self._transmit_request(size_bytes, is_proof_missing, now_s)
+            self._transmit_request(size_bytes, is_proof_missing, now_s)
 
     def _use_grant(self, grant: Grant, now_s: float) -> None:
         entries = self._list_waiting()

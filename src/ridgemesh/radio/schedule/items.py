@@ -14,7 +14,8 @@ REQUEST_BYTES = _REQUEST.size
 DEMAND_BYTES = _DEMAND.size
 GRANT_BYTES = _GRANT.size
 TIMESTAMP_BYTES = 1
-HOLDER_DEPTH_MAX = 7
+HOLDER_DEPTH_MAX = 6
+MISSING_PROOF_DEPTH = 7  # Asks the gateway for a proof that it sent to one of its own handhelds.
 TREE_ID_MODULUS = 127
 PROOF_FRAME_MODULUS = 4
 

@@ -12,7 +12,13 @@ from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import EntryState, QueueEntry, compute_digest
 from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.schedule import items
-from ridgemesh.radio.schedule.base import LATENESS_MAX_S, AccessContext, Scheduler, measure_item_bytes
+from ridgemesh.radio.schedule.base import (
+    LATENESS_MAX_S,
+    AccessContext,
+    Scheduler,
+    may_preempt,
+    measure_item_bytes,
+)
 from ridgemesh.radio.schedule.items import Demand, Grant, SlotKind
 from ridgemesh.radio.schedule.survey import SignalLog, SurveyTable, encode_survey, parse_surveys
 from ridgemesh.radio.tables import RecordList
@@ -39,6 +45,16 @@ class _HeldGrant(NamedTuple):
     size_bytes: int
     batch_number: int
     next_hop: int  # 0 for this relay's own slot.
+
+
+def _split_entries(entries: list[QueueEntry], room_bytes: int) -> tuple[list[QueueEntry], list[QueueEntry]]:
+    """Return the entries that fit `room_bytes`, emergencies first, and the others."""
+    fitting: list[QueueEntry] = []
+    for entry in sorted(entries, key=lambda entry: not entry.is_emergency):
+        if measure_item_bytes(entry) <= room_bytes:
+            room_bytes -= measure_item_bytes(entry)
+            fitting.append(entry)
+    return fitting, [entry for entry in entries if entry not in fitting]
 
 
 class RelayTables:
@@ -77,7 +93,7 @@ class RelayScheduler(Scheduler):
         self._has_unreported_surveys = False
 
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
-        if entry.is_emergency or (entry.digest == self._own_survey_digest and not self._has_lease):
+        if may_preempt(entry) or (entry.digest == self._own_survey_digest and not self._has_lease):
             return 0.0
         if entry.is_upward or (entry.kind != PacketKind.ATTACH and self._surveys.get_path(entry.destination)):
             return math.inf
@@ -141,14 +157,20 @@ class RelayScheduler(Scheduler):
             if is_own:
                 self._router.request_beacon(now_s)
             return
-        if request.is_proof_missing:
-            retained = self._link.list_entries(EntryState.RETAINED)
-            self._link.reset_entries(
-                [entry for entry in retained if entry.destination == frame.sender], now_s
-            )
         # Requests collide differently at each relay, so any relay of the tree passes one on.
-        if request.size_bytes and (is_own or request.tree_id == self._get_tree_id()):
+        if not is_own and request.tree_id != self._get_tree_id():
+            return
+        if request.is_proof_missing and not self._resend_proofs(frame.sender, now_s) and not is_own:
+            self._add_demands([Demand(frame.sender, items.MISSING_PROOF_DEPTH, 0)], now_s)
+        if request.size_bytes:
             self._add_demands([Demand(frame.sender, 0, request.size_bytes)], now_s)
+
+    def _resend_proofs(self, handheld: int, now_s: float) -> bool:
+        entries = [
+            entry for entry in self._link.list_entries(EntryState.RETAINED) if entry.destination == handheld
+        ]
+        self._link.reset_entries(entries, now_s)
+        return bool(entries)
 
     def _add_demands(self, added: Iterable[Demand], now_s: float) -> None:
         demands = {demand[:2]: demand for demand in (*self._tables.demands.read_records(), *added)}
@@ -398,14 +420,24 @@ class RelayScheduler(Scheduler):
         overheard = [demand for demand in relayed if self._is_overheard(demand)]
         relayed = [demand for demand in relayed if demand not in overheard]
         packet_bytes = sum(map(measure_item_bytes, entries)) + 2 * bool(entries)
+        is_covered = packet_bytes + is_report * len(relayed + overheard) * items.DEMAND_BYTES <= room_bytes
+        # A held slot carries the oldest packets, and its frame reports what it leaves behind.
+        is_covered |= is_report and any(
+            grant[:2] == (self._context.own_address, SlotKind.UP)
+            for grant in self._tables.grants.read_records()
+        )
         if is_report:
-            is_covered = packet_bytes + len(relayed + overheard) * items.DEMAND_BYTES <= room_bytes
             demands = (
                 self._list_own_demands([] if is_covered else entries, parent.depth + 1) + relayed + overheard
             )
         else:
             demands = self._list_own_demands([], parent.depth + 1) + relayed
-            if self._has_lease:
+            if not is_covered:
+                room_bytes -= items.DEMAND_BYTES
+                entries, excess = _split_entries(entries, room_bytes + ack_bytes - 2)
+                demands = self._list_own_demands(excess, parent.depth + 1)
+                room_bytes = items.DEMAND_BYTES
+            elif self._has_lease:
                 room_bytes -= packet_bytes
         demands = demands[: max(0, room_bytes // items.DEMAND_BYTES)]
         has_beacon = is_report and not demands and not entries and self._router.beacon_due_s <= now_s
@@ -431,8 +463,7 @@ class RelayScheduler(Scheduler):
         return self._is_handheld(demand.address) and not self._router.routes.is_attached(demand.address)
 
     def _list_own_demands(self, upward_entries: list[QueueEntry], depth: int) -> list[Demand]:
-        """Return demands for the waiting packets that no held grant will carry."""
-        slots = [grant for grant in self._tables.grants.read_records() if not grant.next_hop]
+        """Return demands for `upward_entries`, and for the packets that wait to go down."""
         sizes: Counter[tuple[int, int]] = Counter()
         downward_entries = [
             entry for entry in self._link.list_entries(EntryState.WAITING) if not entry.is_upward
@@ -444,11 +475,4 @@ class RelayScheduler(Scheduler):
                 else (entry.destination, min(depth, items.HOLDER_DEPTH_MAX))
             )
             sizes[key] += measure_item_bytes(entry)
-        for slot in slots:
-            if slot.kind == SlotKind.UP:
-                sizes[self._context.own_address, 0] -= slot.size_bytes - EMPTY_SLOT_BYTES
-        longest_bytes = max(map(measure_item_bytes, upward_entries), default=0)
-        return [
-            Demand(address, holder, min(size if holder else max(size, longest_bytes), _BACKLOG_BYTES_MAX))
-            for (address, holder), size in (+sizes).items()
-        ]
+        return [Demand(*key, min(size, _BACKLOG_BYTES_MAX)) for key, size in sizes.items()]
