@@ -66,6 +66,15 @@ def bind_socket():
     return bound_socket
 
 
+@contextmanager
+def reserve_port():
+    """Yield a loopback port that a server can bind with `SO_REUSEADDR` but the kernel gives to no other."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield reservation.getsockname()[1]
+
+
 def create_identity(call_sign):
     return generate_identity(Random(call_sign))
 

@@ -76,7 +76,7 @@ def _print_usage_hint(cluster: "Cluster") -> None:
 
 
 async def _run_demo(should_keep: bool) -> None:
-    from ridgemesh.daemon.service import wait_for_stop_signal
+    from ridgemesh.daemon.tasks import wait_for_stop_signal
     from ridgemesh.testbed.cluster.demo import DEMO_STAGES, DEMO_TOPOLOGY, create_demo_scenario
     from ridgemesh.testbed.cluster.run import open_cluster
 

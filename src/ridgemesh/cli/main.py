@@ -17,6 +17,7 @@ SUBCOMMAND_NAMES = (
     "join",
     "run",
     "hub",
+    "channel",
     "console",
     "send",
     "inbox",

@@ -30,4 +30,5 @@ def command(spreadsheet: Path, directory: Path, hubs: list[str], modem: str, ass
     click.echo(
         f"Copy each directory in {layout.nodes_directory} to its device, then: ridgemesh run DIRECTORY"
     )
+    click.echo("To try them on this computer without radios, first run: ridgemesh channel")
     click.echo(f"Keep {directory} offline and backed up: {layout.authority_key.name} controls the district.")

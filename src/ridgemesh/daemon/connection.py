@@ -2,11 +2,26 @@
 
 import asyncio
 import socket
+from collections.abc import Callable
 from typing import cast
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.node.config import TcpAddress
 
 READ_SIZE_BYTES = 4096
 
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 3, "TCP_USER_TIMEOUT": 25_000}
+
+
+async def open_listener(
+    create_connection: Callable[[], asyncio.BaseProtocol], address: TcpAddress
+) -> tuple[asyncio.Server, TcpAddress]:
+    """Return the listener and its bound address."""
+    try:
+        listener = await asyncio.get_running_loop().create_server(create_connection, *address)
+    except OSError as error:
+        raise InputError(f"cannot listen on {address}: {error.strerror or error}") from error
+    return listener, TcpAddress(*listener.sockets[0].getsockname()[:2])
 
 
 def enable_keepalive(transport: asyncio.BaseTransport) -> None:

@@ -5,9 +5,8 @@ import itertools
 from random import SystemRandom
 
 from ridgemesh.backbone.hub import Hub
-from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import ADDRESS_BYTES
-from ridgemesh.daemon.connection import BoundedConnection, enable_keepalive
+from ridgemesh.daemon.connection import BoundedConnection, enable_keepalive, open_listener
 from ridgemesh.daemon.driver import Driver
 from ridgemesh.node.config import TcpAddress
 
@@ -28,13 +27,10 @@ class HubServer:
     async def start_listening(self, address: TcpAddress) -> TcpAddress:
         """Return the bound address. Call `serve_forever` next."""
         connection_ids = itertools.count(1)
-        try:
-            self._listener = await asyncio.get_running_loop().create_server(
-                lambda: _ClientConnection(self, next(connection_ids)), *address
-            )
-        except OSError as error:
-            raise InputError(f"cannot listen on {address}: {error.strerror or error}") from error
-        return TcpAddress(*self._listener.sockets[0].getsockname()[:2])
+        self._listener, bound_address = await open_listener(
+            lambda: _ClientConnection(self, next(connection_ids)), address
+        )
+        return bound_address
 
     async def serve_forever(self) -> None:
         try:

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import os
 import resource
-import signal
 import threading
 import time
 from collections.abc import Sequence
@@ -28,7 +27,7 @@ from ridgemesh.daemon.operations_api import register_operations_routes
 from ridgemesh.daemon.port_file import publish_port
 from ridgemesh.daemon.rnode import RNodeModem
 from ridgemesh.daemon.schema import API_HOST
-from ridgemesh.daemon.tasks import wait_for_first
+from ridgemesh.daemon.tasks import wait_for_first, wait_for_stop_signal
 from ridgemesh.daemon.tracker import PositionTracker
 from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
@@ -202,13 +201,6 @@ class NodeService:
         daemon |= {name: integration.get_status() for name, integration in self._integrations.items()}
         call_sign = member.call_sign if member else None
         return {"call_sign": call_sign, **self._driver.node.get_status(now_s), "daemon": daemon}
-
-
-async def wait_for_stop_signal() -> None:
-    stop_requested = asyncio.Event()
-    for signal_number in signal.SIGINT, signal.SIGTERM:
-        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
-    await stop_requested.wait()
 
 
 def configure_logging() -> None:

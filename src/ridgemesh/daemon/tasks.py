@@ -1,6 +1,7 @@
 """Structured use of asyncio tasks."""
 
 import asyncio
+import signal
 from collections.abc import Coroutine, Iterable
 from typing import Any
 
@@ -16,3 +17,10 @@ async def wait_for_first(awaitables: Iterable[Coroutine[Any, Any, Any] | asyncio
         await asyncio.gather(*tasks, return_exceptions=True)
     for task in finished:
         task.result()
+
+
+async def wait_for_stop_signal() -> None:
+    stop_requested = asyncio.Event()
+    for signal_number in signal.SIGINT, signal.SIGTERM:
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+    await stop_requested.wait()

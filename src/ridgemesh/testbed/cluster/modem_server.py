@@ -1,6 +1,7 @@
 """Presents one modem of the radio medium to its node as a KISS TCP server."""
 
 import asyncio
+from collections.abc import Callable
 
 from ridgemesh.daemon.connection import BoundedConnection
 from ridgemesh.daemon.kiss import (
@@ -24,8 +25,8 @@ class ModemServer:
         self._scheduler = scheduler
         self._connection: _HostConnection | None = None
 
-    def create_connection(self) -> BoundedConnection:
-        return _HostConnection(self)
+    def create_connection(self, handle_closed: Callable[[], None] = lambda: None) -> BoundedConnection:
+        return _HostConnection(self, handle_closed)
 
     def set_connection(self, connection: "_HostConnection | None") -> None:
         if self._connection is not None:
@@ -58,9 +59,10 @@ class ModemServer:
 
 
 class _HostConnection(BoundedConnection):
-    def __init__(self, server: ModemServer) -> None:
+    def __init__(self, server: ModemServer, handle_closed: Callable[[], None]) -> None:
         super().__init__(BUFFER_BYTES_MAX)
         self._server = server
+        self._handle_closed = handle_closed
         self._decoder = KissDecoder(BUFFER_BYTES_MAX)
 
     def handle_connected(self, transport: asyncio.Transport) -> None:
@@ -69,3 +71,6 @@ class _HostConnection(BoundedConnection):
     def receive_bytes(self, data: bytes) -> None:
         for command, payload in self._decoder.decode_frames(data):
             self._server.execute_command(command, payload)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._handle_closed()

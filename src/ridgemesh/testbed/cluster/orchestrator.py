@@ -13,6 +13,7 @@ from typing import Any, TextIO, TypeVar
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
+from ridgemesh.daemon.connection import open_listener
 from ridgemesh.daemon.incident_schema import GroupRequest
 from ridgemesh.daemon.schema import EventRecord, SendRequest
 from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
@@ -290,9 +291,9 @@ class Cluster:
 async def _open_listener(
     create_protocol: Callable[[], asyncio.BaseProtocol], resources: ExitStack
 ) -> TcpAddress:
-    listener = await asyncio.get_running_loop().create_server(create_protocol, _LOOPBACK_HOST, 0)
+    listener, address = await open_listener(create_protocol, TcpAddress(_LOOPBACK_HOST, 0))
     resources.callback(listener.close)
-    return TcpAddress(*listener.sockets[0].getsockname())
+    return address
 
 
 def _create_directory_name(name: str, index: int) -> str:
