@@ -3,7 +3,7 @@ import subprocess
 from contextlib import ExitStack
 
 import pytest
-from support.processes import bind_socket, provision_member, start_command, wait_until
+from support.processes import bind_socket, provision_member, reserve_port, start_command, wait_until
 
 from ridgemesh.daemon.client import NodeClient
 
@@ -21,6 +21,12 @@ def start_node():
             return process, client
 
         yield start_process
+
+
+@pytest.fixture
+def reserved_port():
+    with reserve_port() as port:
+        yield port
 
 
 @pytest.fixture(scope="module")

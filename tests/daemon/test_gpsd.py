@@ -5,7 +5,7 @@ from functools import reduce
 from operator import xor
 
 import pytest
-from support.processes import bind_socket, provision_member, run_node, start_process, wait_until
+from support.processes import provision_member, run_node, start_process, wait_until
 from support.serial_devices import SerialTnc
 
 from ridgemesh.node.config import TcpAddress
@@ -22,12 +22,13 @@ def encode_nmea_epoch(time_s, has_fix):
 
 
 @pytest.mark.interop
-def test_handheld_reports_each_fix_with_its_own_time(tmp_path, hub_port, create_listener, start_node):
+def test_handheld_reports_each_fix_with_its_own_time(
+    tmp_path, hub_port, reserved_port, create_listener, start_node
+):
     _, base = start_node(provision_member(tmp_path / "base", "Base", hub_port))
     receiver = create_listener()
     receiver.listen()
-    with bind_socket() as reservation:
-        address = TcpAddress(*reservation.getsockname())
+    address = TcpAddress("127.0.0.1", reserved_port)
     # The IPC namespace keeps the replayed time out of the shared memory that an NTP daemon reads.
     command = ["unshare", "--map-root-user", "--ipc", "gpsd", "-N", "-n", "-b", "-S", address.port]
     settings = {"gpsd": address, "report_to": "Base", "report_interval_s": 2}

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from support.api import invoke_command, send_request
-from support.processes import TIMEOUT_S, bind_socket, provision_member, wait_until
+from support.processes import TIMEOUT_S, provision_member, wait_until
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
@@ -88,10 +88,11 @@ def test_invalid_request_names_its_cause_and_saves_nothing(
     assert len(client.list_outbox()) == message_count
 
 
-def test_console_listener_serves_only_static_files_without_the_token(tmp_path, start_node, create_listener):
+def test_console_listener_serves_only_static_files_without_the_token(
+    tmp_path, start_node, create_listener, reserved_port
+):
     hub_port = create_listener().getsockname()[1]
-    with bind_socket() as reserved_socket:
-        address = TcpAddress(*reserved_socket.getsockname())
+    address = TcpAddress("127.0.0.1", reserved_port)
     start_node(provision_member(tmp_path / "node", "Base", hub_port, listen=address))
     url = urlsplit(invoke_command(tmp_path / "node", "console").stdout.split()[-1])
     assert url.netloc == str(address)

@@ -1,22 +1,30 @@
 """Hub restart and failover with real processes on loopback."""
 
-import re
 import subprocess
 from contextlib import ExitStack
 
 import pytest
-from support.processes import assert_text_is_delivered, provision_member, run_node, start_command, wait_until
+from support.processes import (
+    assert_text_is_delivered,
+    provision_member,
+    reserve_port,
+    run_node,
+    start_command,
+    wait_until,
+)
 from support.serial_devices import SerialTnc
 
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.node.config import TcpAddress
 
 
-def start_hub(stack, port=0):
+def start_hub(stack, port=None):
+    port = port or stack.enter_context(reserve_port())
     process = stack.enter_context(
         start_command("hub", "--listen", f"127.0.0.1:{port}", stderr=subprocess.PIPE)
     )
-    return process, TcpAddress("127.0.0.1", int(re.search(r":(\d+)$", process.stderr.readline())[1]))
+    assert "listening" in process.stderr.readline()
+    return process, TcpAddress("127.0.0.1", port)
 
 
 def kill_process(process):

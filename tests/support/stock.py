@@ -4,21 +4,18 @@ Within `closing(StockNetwork(directory)) as stock`, call `stock.start_client(sto
 """
 
 import json
-import socket
 import subprocess
 import sys
 import threading
 import time
+from contextlib import ExitStack
 from pathlib import Path
+
+from support.processes import reserve_port
 
 LOOPBACK_HOST = "127.0.0.1"
 DEBUG_LOG_LEVEL = 6
 POLL_INTERVAL_S = 0.05
-
-
-def find_free_port():
-    with socket.create_server((LOOPBACK_HOST, 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def format_interface(name, **settings):
@@ -99,8 +96,8 @@ class StockProcess:
 class StockHub(StockProcess):
     """A transport node with a default TCP server, chained to the hub at `upstream_port` if one is given."""
 
-    def __init__(self, directory, upstream_port=None, log_level=DEBUG_LOG_LEVEL):
-        self.port = find_free_port()
+    def __init__(self, directory, port, upstream_port=None, log_level=DEBUG_LOG_LEVEL):
+        self.port = port
         interfaces = format_interface(
             "server", type="TCPServerInterface", listen_ip=LOOPBACK_HOST, listen_port=self.port
         )
@@ -149,9 +146,10 @@ class StockNetwork:
     def __init__(self, directory):
         self._directory = directory
         self._processes = []
+        self._ports = ExitStack()
 
     def start_hub(self, **options):
-        return self._start_process(StockHub, **options)
+        return self._start_process(StockHub, port=self._ports.enter_context(reserve_port()), **options)
 
     def start_client(self, hub_port, **options):
         return self._start_process(StockClient, hub_port=hub_port, **options)
@@ -159,6 +157,7 @@ class StockNetwork:
     def close(self):
         for process in self._processes:
             process.stop_process()
+        self._ports.close()
 
     def _start_process(self, process_type, **options):
         process = process_type(self._directory / f"stock-{len(self._processes)}", **options)
