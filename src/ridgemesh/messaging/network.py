@@ -96,6 +96,10 @@ class MessagingContext:
     emit_event: Callable[[MessageEvent], None]
     group_keys: GroupKeys | None = None
 
+    @property
+    def lookup_timeout_s(self) -> float:
+        return max(self.profile.lookup_timeout_s, self.network.retry_timeout_min_s)
+
     def find_member(self, address: bytes) -> Member | None:
         return self.roster.find_member(address) if self.roster else None
 

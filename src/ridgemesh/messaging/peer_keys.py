@@ -46,9 +46,7 @@ class PeerKeys:
             lookup = self._lookups[address] = _Lookup(packet, now_s)
         lookup.expires_at_s = now_s + _LOOKUP_LIFETIME_S
         if context.network.is_queued(lookup.packet):
-            lookup.retry_at_s = max(
-                lookup.retry_at_s, now_s + POLL_INTERVAL_S + context.profile.lookup_timeout_s
-            )
+            lookup.retry_at_s = max(lookup.retry_at_s, now_s + POLL_INTERVAL_S + context.lookup_timeout_s)
         elif (
             now_s >= lookup.retry_at_s
             and context.network.can_reach(UPLINK_ADDRESS, now_s)
@@ -58,9 +56,7 @@ class PeerKeys:
             factor = min(
                 max(1, lookup.attempt_count - _LOOKUP_IMMEDIATE_RETRY_COUNT), _LOOKUP_BACKOFF_FACTOR_MAX
             )
-            lookup.retry_at_s = now_s + factor * context.profile.lookup_timeout_s * context.random.uniform(
-                1, 1.1
-            )
+            lookup.retry_at_s = now_s + factor * context.lookup_timeout_s * context.random.uniform(1, 1.1)
 
     def handle_refusal(self, address_prefix: bytes, retry_after_s: float, now_s: float) -> None:
         for address, lookup in self._lookups.items():

@@ -18,6 +18,7 @@ _DUPLICATE_LIFETIME_S = 25.0
 _ATTEMPT_COUNT_MAX = 10
 _NOTICE_ATTEMPT_COUNT = 4  # A detach notice often follows a link that no longer exists.
 _WAIT_MAX_S = 150.0  # By then the sender has tried again.
+_RETENTION_S = 70.0
 _NO_ROUTE_DELAY_S = 2.0
 LINK_STATE_KINDS = (PacketKind.ATTACH, PacketKind.SURVEY)
 _PROOF_KINDS = (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF)
@@ -261,7 +262,7 @@ class LinkLayer:
             else:
                 state = EntryState.RETAINED
             entry = entry._replace(next_hop=hop.next_hop, attempt_count=entry.attempt_count + 1)
-            self.queue.set_state(entry, state, timeout_s)
+            self.queue.set_state(entry, state, timeout_s + _RETENTION_S * (state is EntryState.RETAINED))
         self.update_due_time()
         return items
 

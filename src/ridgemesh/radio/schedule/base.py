@@ -18,9 +18,9 @@ from ridgemesh.radio.schedule.items import TREE_ID_MODULUS, Request, compute_clo
 from ridgemesh.radio.transceiver import SlotContent, Transceiver
 
 # A report slot passes within this many cycles, so an acknowledgement that takes longer is lost.
-_ACK_TIMEOUT_CYCLES = 2.2
+_ACK_TIMEOUT_CYCLES = 1.8
 _REPAIR_CYCLES = 5.5
-_SILENT_CYCLE_COUNT = 2
+_SILENT_CYCLE_COUNT = 3
 _PREEMPTION_COUNT = 2
 LATENESS_MAX_S = 0.12  # A frame that would start later than this breaks the next slot, and is not sent.
 
@@ -33,6 +33,16 @@ def measure_item_bytes(entry: QueueEntry) -> int:
 def may_preempt(entry: QueueEntry) -> bool:
     """An upward emergency first tries contention, which saves a cycle but may break a booked frame."""
     return entry.is_emergency and entry.is_upward and entry.attempt_count < _PREEMPTION_COUNT
+
+
+def split_entries(entries: list[QueueEntry], room_bytes: int) -> tuple[list[QueueEntry], list[QueueEntry]]:
+    """Return the entries that fit `room_bytes`, emergencies first, and the others."""
+    fitting: list[QueueEntry] = []
+    for entry in sorted(entries, key=lambda entry: not entry.is_emergency):
+        if measure_item_bytes(entry) <= room_bytes:
+            room_bytes -= measure_item_bytes(entry)
+            fitting.append(entry)
+    return fitting, [entry for entry in entries if entry not in fitting]
 
 
 @dataclass(frozen=True, slots=True)
@@ -158,6 +168,11 @@ class Scheduler(ABC):
     def _draw_request_offset_s(self) -> float:
         return self._context.random.randrange(self._cycle.request_slot_count) * self._cycle.request_slot_s
 
+    def _encode_request_item(self, size_bytes: int) -> bytes:
+        return encode_control(
+            ControlType.REQUEST, encode_request(Request(size_bytes, self._get_tree_id(), False))
+        )
+
     def _transmit_request(self, size_bytes: int, is_proof_missing: bool, now_s: float) -> None:
         request = Request(size_bytes, self._get_tree_id(), is_proof_missing)
         self._transmit_in_slot(ControlType.REQUEST, encode_request(request), (), (), 0, now_s)
@@ -171,12 +186,17 @@ class Scheduler(ABC):
         size_bytes: int,
         now_s: float,
         has_beacon: bool = False,
+        timeout_s: float | None = None,
+        extra_item: bytes = b"",
     ) -> bool:
         if self._contention.is_modem_occupied:
             return False
-        timeout_s = now_s + _ACK_TIMEOUT_CYCLES * self._cycle.period_s
-        content = SlotContent(encode_control(control_type, body), receivers, entries, has_beacon, timeout_s)
-        limit_bytes = min(size_bytes, self._cycle.parameters.mtu_bytes)
+        if timeout_s is None:
+            timeout_s = now_s + _ACK_TIMEOUT_CYCLES * self._cycle.period_s
+        content = SlotContent(
+            encode_control(control_type, body) + extra_item, receivers, entries, has_beacon, timeout_s
+        )
+        limit_bytes = min(size_bytes + len(extra_item), self._cycle.parameters.mtu_bytes)
         frame = self._context.transceiver.build_slot_frame(content, limit_bytes, now_s)
         if frame is not None:
             self._contention.transmit_at_once(frame)

@@ -25,7 +25,7 @@ from ridgemesh.radio.schedule.survey import TREE_RELAY_COUNT, SignalLog, Survey
 from ridgemesh.radio.tables import AddressTable, RecordList
 
 _JOB_COUNT = 32
-_JOB_ATTEMPT_COUNT = 2
+_JOB_ATTEMPT_COUNT = 4
 _JOB_HOLDOFF_S = 4.0  # A request that crossed its own grant arrives within this time of the data.
 _BATCH_BYTES_MAX = 330
 _LOOKAHEAD_S = 8.0
@@ -39,7 +39,7 @@ _SURVEY_WAIT_CYCLES = 4
 _PROOF_ITEM_BYTES = 73
 _DOWNWARD_PROOF_BYTES = 69
 _OUTSIDER_PROOF_ITEM_BYTES = 88
-_OUTSIDER_MESSAGE_BYTES = 224
+_OUTSIDER_MESSAGE_BYTES = 250
 _RATE_TIME_CONSTANT_S = 120.0
 # Shares of the tree's time that exchanges of one hop would fill: about 320 and 180 messages an hour.
 _BUSY_SHARE = 0.09
@@ -163,7 +163,13 @@ class GatewayScheduler(RelayScheduler):
                 self._resend_proofs(demand.address, now_s)
                 continue
             job = jobs.setdefault(demand[:2], _Job(*demand, now_s, 0))
-            if demand.size_bytes:
+            if (
+                job.attempt_count == _COMPLETED
+                and demand.size_bytes not in (0, job.size_bytes)
+                and self._is_handheld(job.address)
+            ):
+                jobs[demand[:2]] = _Job(*demand, now_s, 0)  # Not a late copy of the request that was served.
+            elif demand.size_bytes:
                 jobs[demand[:2]] = job._replace(size_bytes=demand.size_bytes)
             else:
                 jobs[demand[:2]] = job._replace(due_s=now_s + _JOB_HOLDOFF_S, attempt_count=_COMPLETED)
@@ -197,7 +203,9 @@ class GatewayScheduler(RelayScheduler):
         self._is_busy = self._load_share > threshold and len(parents) >= _BUSY_HANDHELD_COUNT
         previous_pressure, self._pressure = (
             self._pressure,
-            self.schedule_exchange.get_pressure(self._is_busy * (2 + int(self._load_share / _BUSY_SHARE))),
+            self.schedule_exchange.get_pressure(
+                self._is_busy * max(2, int(3 * self._load_share / _BUSY_SHARE))
+            ),
         )
         paths = {parent: self._surveys.get_path(parent) for parent in set(parents)}
         parent_paths = [paths[parent] for parent in parents if self._pressure]
@@ -233,7 +241,9 @@ class GatewayScheduler(RelayScheduler):
         footprint = self._get_footprint(
             own_address, [relay for relay in relays if len(self._get_route(relay)) == 2]
         )
-        size_bytes = EMPTY_SLOT_BYTES + self._router.measure_beacon_bytes()
+        size_bytes = EMPTY_SLOT_BYTES + self._router.measure_beacon_bytes() * (
+            self._router.beacon_due_s < now_s + self._cycle.period_s
+        )
         mesh_time_s = self._clock.get_mesh_time_s(now_s)
         start_s = calendar.find_start_s(footprint, size_bytes, mesh_time_s + _PLAN_LEAD_S)
         self._beacon_booked_until_s = self._get_local_time_s(start_s, now_s) + 1

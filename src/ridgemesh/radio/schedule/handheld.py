@@ -13,6 +13,7 @@ from ridgemesh.radio.schedule.base import (
     Scheduler,
     may_preempt,
     measure_item_bytes,
+    split_entries,
 )
 from ridgemesh.radio.schedule.items import (
     PROOF_FRAME_MODULUS,
@@ -26,9 +27,10 @@ from ridgemesh.radio.schedule.survey import SignalLog, encode_survey
 
 _REQUEST_BYTES_MAX = 300
 _GRANT_COUNT_MAX = 8
+_SLOT_OVERHEAD_BYTES = 8
 _PROMPT_REQUEST_COUNT = 5  # Later requests back off, because the gateway is overloaded.
 _BACKOFF_CYCLES_MAX = 8
-_PROOF_QUERY_COUNT = 2
+_PROOF_QUERY_COUNT = 4
 _REPORTED_WAIT_CYCLES = 2.0
 
 
@@ -147,7 +149,9 @@ class HandheldScheduler(Scheduler):
         ):
             return 0
         waiting_bytes = sum(map(measure_item_bytes, self._list_waiting()))
-        is_covered = waiting_bytes <= sum(grant.size_bytes for grant in self._grants) - 8 * len(self._grants)
+        is_covered = waiting_bytes <= sum(
+            grant.size_bytes for grant in self._grants
+        ) - _SLOT_OVERHEAD_BYTES * len(self._grants)
         if is_covered or not self._grants:
             return 0 if is_covered else min(waiting_bytes, _REQUEST_BYTES_MAX)
         return measure_item_bytes(self._list_waiting()[-1])
@@ -179,7 +183,7 @@ class HandheldScheduler(Scheduler):
         if is_proof_missing:
             self._proof_query_count += 1
             is_last = self._proof_query_count >= _PROOF_QUERY_COUNT
-            self._proof_query_due_s = math.inf if is_last else now_s + 1.5 * period_s
+            self._proof_query_due_s = math.inf if is_last else now_s + 0.5 * period_s
         if size_bytes or is_proof_missing:
             self._transmit_request(size_bytes, is_proof_missing, now_s)
 
@@ -188,7 +192,21 @@ class HandheldScheduler(Scheduler):
         parent = self._neighbors.get_parent()
         if parent is None or not (entries or self._link.acks.measure_item_bytes([parent.address])):
             return
-        self._transmit_in_slot(ControlType.UP_SLOT, b"", [parent.address], entries, grant.size_bytes, now_s)
+        entries, excess = split_entries(entries, grant.size_bytes - _SLOT_OVERHEAD_BYTES)
+        request_item = b""
+        if excess and not self._grants:  # These 4 bytes fit in the slot's guard time.
+            request_item = self._encode_request_item(
+                min(sum(map(measure_item_bytes, excess)), _REQUEST_BYTES_MAX)
+            )
+        self._transmit_in_slot(
+            ControlType.UP_SLOT,
+            b"",
+            [parent.address],
+            entries,
+            grant.size_bytes,
+            now_s,
+            extra_item=request_item,
+        )
         unsent = {entry.digest for entry in self._list_waiting()}
         sent = [entry for entry in entries if entry.digest not in unsent and entry.kind == PacketKind.MESSAGE]
         if sent:

@@ -18,18 +18,19 @@ from ridgemesh.radio.schedule.base import (
     Scheduler,
     may_preempt,
     measure_item_bytes,
+    split_entries,
 )
 from ridgemesh.radio.schedule.items import Demand, Grant, SlotKind
 from ridgemesh.radio.schedule.survey import SignalLog, SurveyTable, encode_survey, parse_surveys
 from ridgemesh.radio.tables import RecordList
 
 EMPTY_SLOT_BYTES = FRAME_OVERHEAD_BYTES + CONTROL_HEADER_BYTES + items.TIMESTAMP_BYTES
-LEASE_CYCLES = 24
+LEASE_CYCLES = 60
 HELD_GRANT_COUNT = 32
 
 _DEMAND_COUNT = 16
 _BACKLOG_BYTES_MAX = 300
-_KEEPALIVE_CYCLES = 2.5  # An idle relay still reports, so that its handhelds' clocks stay accurate.
+_KEEPALIVE_CYCLES = 1.8  # An idle relay still reports, so that its handhelds' clocks stay accurate.
 _PROOF_FOLLOW_UP_CYCLES = 1.3
 _UNSURVEYED_WAIT_CYCLES = 3
 _SURVEY_PAYLOAD_BYTES_MAX = 80
@@ -45,16 +46,6 @@ class _HeldGrant(NamedTuple):
     size_bytes: int
     batch_number: int
     next_hop: int  # 0 for this relay's own slot.
-
-
-def _split_entries(entries: list[QueueEntry], room_bytes: int) -> tuple[list[QueueEntry], list[QueueEntry]]:
-    """Return the entries that fit `room_bytes`, emergencies first, and the others."""
-    fitting: list[QueueEntry] = []
-    for entry in sorted(entries, key=lambda entry: not entry.is_emergency):
-        if measure_item_bytes(entry) <= room_bytes:
-            room_bytes -= measure_item_bytes(entry)
-            fitting.append(entry)
-    return fitting, [entry for entry in entries if entry not in fitting]
 
 
 class RelayTables:
@@ -116,13 +107,13 @@ class RelayScheduler(Scheduler):
         elif ControlType.REQUEST in controls:
             self._read_request(frame, now_s)
         elif ControlType.UP_SLOT in controls and (is_addressed or self._is_child(frame.sender)):
-            self._reset_unacknowledged(frame.sender, size_bytes, now_s)
             if self._is_handheld(frame.sender):
                 if not any(
                     entry.source == frame.sender for entry in self._link.list_entries(EntryState.WAITING)
                 ):
                     self._add_demands([Demand(frame.sender, 0, 0)], now_s)  # Ends the gateway's attempts.
             elif self.is_scheduled:
+                self._reset_unacknowledged(frame.sender, size_bytes, now_s)
                 self._add_demands(items.parse_demands(controls[ControlType.UP_SLOT]), now_s)
             else:
                 self._router.request_beacon(now_s)
@@ -236,7 +227,7 @@ class RelayScheduler(Scheduler):
         if (attachment, tree_id) != (self._attachment, self._tree_id):
             self._lease_end_s = now_s
         self._tree_id = tree_id
-        if not attachment[0] or self._surveys.is_empty:
+        if not attachment[0] or (self._surveys.is_empty and not self.is_scheduled):
             self._attachment = (0, 0)
             return
         is_new_parent, self._attachment = attachment != self._attachment, attachment
@@ -344,10 +335,21 @@ class RelayScheduler(Scheduler):
             *map(self._link.get_next_hop, entries),
         }
         body = self._create_timestamp(now_s) + items.encode_grants(Grant(*grant[:4]) for grant in passed)
-        has_beacon = slot.kind == SlotKind.BEACON
+        has_beacon = slot.kind == SlotKind.BEACON and slot.size_bytes > EMPTY_SLOT_BYTES
+        timeout_s = None
+        if slot.kind == SlotKind.LOCAL and passed:
+            # The handhelds answer in the slots that this frame grants. One that is off costs ever less.
+            end_s = max(grant.start_s + self._cycle.get_slot_s(grant.size_bytes) for grant in passed)
+            backoff_cycles = max([0, *(entry.attempt_count - 2 for entry in entries)])
+            timeout_s = (
+                self._get_local_time_s(end_s, now_s)
+                + self._cycle.turnaround_s
+                - 0.02
+                + backoff_cycles * self._cycle.period_s
+            )
         retained = self._link.list_entries(EntryState.RETAINED)
         self._transmit_in_slot(
-            ControlType.DOWN_SLOT, body, receivers, entries, slot.size_bytes, now_s, has_beacon
+            ControlType.DOWN_SLOT, body, receivers, entries, slot.size_bytes, now_s, has_beacon, timeout_s
         )
         self._is_proof_frame_latest = len(self._link.list_entries(EntryState.RETAINED)) > len(retained)
         self._proof_frame_count = (
@@ -434,7 +436,7 @@ class RelayScheduler(Scheduler):
             demands = self._list_own_demands([], parent.depth + 1) + relayed
             if not is_covered:
                 room_bytes -= items.DEMAND_BYTES
-                entries, excess = _split_entries(entries, room_bytes + ack_bytes - 2)
+                entries, excess = split_entries(entries, room_bytes + ack_bytes - 2)
                 demands = self._list_own_demands(excess, parent.depth + 1)
                 room_bytes = items.DEMAND_BYTES
             elif self._has_lease:

@@ -15,6 +15,7 @@ from ridgemesh.radio.tables import AddressTable
 _REPORT_BYTES_MIN = 28  # Holds a beacon.
 _REPORT_STEP_BYTES = 6
 _HANDHELDS_PER_STEP = 25
+_FEW_HANDHELD_COUNT = 12  # Such a relay may report before the last request slot has reached it.
 _LATEST_OFFSET_CYCLES = 0.6
 _NEW_GRANT_COPY_COUNT = 2
 _RENEWAL_CYCLES = LEASE_CYCLES // 4  # From this age a lease is renewed in any frame to its relay.
@@ -50,13 +51,19 @@ class ReportSlots:
         senior = [slot for slot in foreign if slot.gateway < self._own_address]
         slots: list[ReportSlot] = []
         ready_s: dict[int, float] = {}
-        for path in sorted(handheld_counts, key=lambda path: (-len(path), path))[-TREE_RELAY_COUNT:]:
+        for path in sorted(handheld_counts, key=lambda path: (-len(path), handheld_counts[path], path))[
+            -TREE_RELAY_COUNT:
+        ]:
             *_, parent, relay = path
             footprint = get_footprint(relay, [parent])
             size_bytes = _REPORT_BYTES_MIN + _REPORT_STEP_BYTES * (
                 handheld_counts[path] // _HANDHELDS_PER_STEP
             )
-            earliest_s = ready_s.get(relay, cycle.request_window_s + cycle.parameters.latency_s)
+            earliest_s = ready_s.get(
+                relay,
+                cycle.request_window_s
+                + cycle.parameters.latency_s * (handheld_counts[path] > _FEW_HANDHELD_COUNT),
+            )
             old = previous.get(relay)
             is_kept = (
                 old is not None
@@ -91,7 +98,7 @@ class ReportSlots:
     def list_renewals(self) -> list[tuple[int, bool]]:
         """Return each relay whose lease can be renewed, and whether that is worth a frame of its own."""
         return [
-            (relay, copy_count > 0 or age_cycles >= _RENEWAL_CYCLES + 2)
+            (relay, copy_count > 0 or age_cycles >= 2 * _RENEWAL_CYCLES)
             for relay, age_cycles, copy_count in self._leases
             if age_cycles >= (1 if copy_count else _RENEWAL_CYCLES)
         ]
