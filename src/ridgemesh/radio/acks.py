@@ -19,59 +19,65 @@ class _Ack(NamedTuple):
     received_s: float
     is_urgent: bool
     copy_count: int
+    is_sent: bool = False  # It has been in a frame to its neighbor.
 
 
 class PendingAcks:
     """An urgent acknowledgement causes a frame. Any other waits for a frame to its neighbor.
 
-    Until then it also fills spare room in other frames, which the neighbor may overhear.
+    It also fills spare room in the next frame to that neighbor, and in others, which it may overhear.
     """
 
     def __init__(self, arena: Arena) -> None:
-        self._acks = RecordList(arena, "radio_acks", _CAPACITY, f"H{ACK_BYTES}sd?B", _Ack._make)
+        self._acks = RecordList(arena, "radio_acks", _CAPACITY, f"H{ACK_BYTES}sd?B?", _Ack._make)
         self.urgent_since_s = math.inf
 
     def add_ack(self, neighbor: int, digest: bytes, is_urgent: bool, now_s: float) -> None:
         ack = _Ack(neighbor, digest[:ACK_BYTES], now_s, is_urgent, 0)
-        others = [
-            other
-            for other in self._acks.read_records()
-            if other[:2] != ack[:2] and other.received_s > now_s - _LIFETIME_S
-        ]
+        others = [other for other in self._acks.read_records() if other[:2] != ack[:2]]
         self._store_acks([ack, *others][:_CAPACITY])
 
     def list_neighbors(self, received_before_s: float, copy_count_max: int = _SPARE_COPY_COUNT) -> list[int]:
         return [
             ack.neighbor
             for ack in self._acks.read_records()
-            if ack.received_s <= received_before_s and ack.copy_count <= copy_count_max
+            if not ack.is_sent and ack.received_s <= received_before_s and ack.copy_count <= copy_count_max
         ]
 
-    def measure_item_bytes(self, receivers: Collection[int], spare_count: int = 0) -> int:
-        """Return the size of the item for a frame to `receivers`, with up to `spare_count` for others."""
-        required, optional = self._split_acks(receivers)
-        ack_count = min(len(required) + len(optional[:spare_count]), ACK_COUNT_MAX)
+    def measure_item_bytes(self, receivers: Collection[int]) -> int:
+        """Return the size of the item for a frame to `receivers`."""
+        ack_count = min(len(self._split_acks(receivers)[0]), ACK_COUNT_MAX)
         return ack_count and 1 + ack_count * ACK_BYTES
 
-    def take_item(self, receivers: Collection[int], limit_bytes: int) -> bytes:
+    def take_item(self, receivers: Collection[int], limit_bytes: int, now_s: float) -> bytes:
         if not self._acks.count:
             return b""
+        self._store_acks([ack for ack in self._acks.read_records() if ack.received_s > now_s - _LIFETIME_S])
         required, optional = self._split_acks(receivers)
         taken = (required + optional)[: max(0, min(ACK_COUNT_MAX, (limit_bytes - 1) // ACK_BYTES))]
-        self._store_acks(
-            [
-                ack._replace(copy_count=ack.copy_count + (ack in taken))
-                for ack in self._acks.read_records()
-                if not (ack in taken and ack in required)
-            ]
-        )
+        remaining = []
+        for ack in self._acks.read_records():
+            is_received = ack.neighbor in receivers
+            if ack not in taken:
+                remaining.append(ack)
+            elif not ack.is_urgent and not (is_received and ack.is_sent):
+                remaining.append(
+                    ack._replace(copy_count=ack.copy_count + 1, is_sent=ack.is_sent or is_received)
+                )
+        self._store_acks(remaining)
         return encode_acks([ack.digest for ack in taken]) if taken else b""
 
     def _split_acks(self, receivers: Collection[int]) -> tuple[list[_Ack], list[_Ack]]:
         acks = self._acks.read_records()
-        required = [ack for ack in acks if ack.is_urgent or ack.neighbor in receivers]
-        optional = [ack for ack in acks if ack not in required and ack.copy_count < _SPARE_COPY_COUNT]
-        return required, sorted(optional, key=lambda ack: ack.copy_count)
+        required = [ack for ack in acks if ack.is_urgent or (ack.neighbor in receivers and not ack.is_sent)]
+        optional = [
+            ack
+            for ack in acks
+            if ack not in required and (ack.copy_count < _SPARE_COPY_COUNT or ack.neighbor in receivers)
+        ]
+        return required, sorted(
+            optional, key=lambda ack: (ack.neighbor not in receivers, ack.is_sent, ack.copy_count)
+        )
 
     def _store_acks(self, acks: list[_Ack]) -> None:
         self._acks.store_records(acks)

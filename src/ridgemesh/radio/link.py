@@ -80,6 +80,7 @@ class LinkLayer:
         self.packet_due_s = math.inf
         self.retransmission_count = 0
         self.drop_count = 0
+        self.new_proof_count = 0  # Proofs from the tree that channel access has not yet counted.
 
     def enqueue_packets(self, packets: list[Packet], is_upward: bool, now_s: float) -> bool:
         """Queue all of `packets` or none. One that is already queued is not added again."""
@@ -152,6 +153,8 @@ class LinkLayer:
             if hop.next_hop == self._own_address:
                 self._receive_hops(frame, now_s)
                 break
+            if hop.packet.destination == self._own_address and hop.packet.kind is PacketKind.PROOF:
+                self._accept_hop(hop, frame.sender, now_s)  # Overheard before its last hop, which may fail.
 
     def _receive_ack(self, ack: bytes, sender: int, now_s: float) -> None:
         entries = [entry for entry in self.queue.find_entries(ack) if entry.next_hop == sender][:1]
@@ -183,6 +186,12 @@ class LinkLayer:
             return True
         if not self._forwarder.accept_hop(hop, sender, now_s):
             return False
+        if (
+            hop.packet.kind is PacketKind.PROOF
+            and hop.packet.destination == self._own_address
+            and not hop.is_upward
+        ):
+            self.new_proof_count += 1
         # A repeated ATTACH may mean that the handheld left and came back, so it is always processed.
         if hop.packet.kind is not PacketKind.ATTACH:
             self._received.add_key(digest, now_s)

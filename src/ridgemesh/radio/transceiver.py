@@ -157,7 +157,7 @@ class Transceiver:
         # A slot is sized for its packets, so acknowledgements that were not foreseen must not displace them.
         ack_bytes = 0 if receivers else self.link.acks.measure_item_bytes(receivers)
         items += take_packets(room_bytes - len(items) - ack_bytes)
-        return items + self.link.acks.take_item(receivers, room_bytes - len(items))
+        return items + self.link.acks.take_item(receivers, room_bytes - len(items), now_s)
 
     def _encode_header(self) -> bytes:
         return encode_header(self.own_address, self.sent_count % SEQUENCE_MODULUS)

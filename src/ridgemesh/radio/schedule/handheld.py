@@ -70,8 +70,9 @@ class HandheldScheduler(Scheduler):
                 is_addressed = True
                 if packet.kind is PacketKind.ATTACH:
                     self._surveyed_attachment = (0, 0)
-                elif packet.kind is PacketKind.PROOF:
-                    self._count_proofs(-1, self._proof_query_due_s)
+        if self._link.new_proof_count:
+            self._count_proofs(-self._link.new_proof_count, self._proof_query_due_s)
+            self._link.new_proof_count = 0
         self._check_proof_frames(frame, now_s)
         if not is_addressed and not self._link.queue.used_bytes:
             return
