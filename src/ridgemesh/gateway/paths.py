@@ -35,6 +35,8 @@ _REPLY_FRAME_BYTES = 80
 _ACTIVE_REQUEST_GAP = 3
 _IDLE_REQUEST_GAP = 5
 _UNANSWERED_COUNT_MAX = 6
+# A joining handheld announces without a request, but its ATTACH overtakes the announce in relays' queues.
+_JOIN_HOLDOFF_S = 150.0
 _PENDING_WORK_MASK = LocalEntry(peer=0x1FFF, is_path_requested=True, path_state=0b111).encode()
 _ANNOUNCE = struct.Struct(">I?64s")  # A `StoredAnnounce`.
 
@@ -65,7 +67,7 @@ class PathKeeper:
         self._is_full_check_due = False
         self._sweep_count = 0
         self._sweep_time_s = self._announce_time_s = self._recheck_time_s = math.inf
-        self._requested_at_s = -math.inf
+        self._requested_at_s = self._holdoff_end_s = -math.inf
         self._unanswered_count = 0
 
     def start_sweeps(self, now_s: float) -> None:
@@ -103,6 +105,8 @@ class PathKeeper:
         announce = StoredAnnounce(reply.emitted_s, False, reply.signature)
         if announce.to_announce(handheld).is_valid():
             self._unanswered_count //= 2
+            if not entry.request_count and self._store.load_announce(handheld) is None:
+                self._holdoff_end_s = now_s + _JOIN_HOLDOFF_S
             self._replicate_announce(handheld, announce, now_s)
             self._set_state(handheld.address, entry, PathState.PUBLISH_DUE, now_s)
 
@@ -176,13 +180,14 @@ class PathKeeper:
         return PathState.PROBE_SENT
 
     def _request_announces(self, candidates: list[tuple[Member, LocalEntry]], now_s: float) -> None:
+        is_holdoff = now_s < self._holdoff_end_s
         for handheld, entry in candidates:
-            # Unanswered requests indicate congestion, so each one slows the requests to idle handhelds.
-            gap = (
-                _ACTIVE_REQUEST_GAP if entry.has_traffic else _IDLE_REQUEST_GAP * (1 + self._unanswered_count)
-            )
+            # Unanswered requests indicate congestion, so each one slows the requests that are not urgent.
+            is_urgent = entry.has_traffic and not is_holdoff
+            gap = _ACTIVE_REQUEST_GAP if is_urgent else _IDLE_REQUEST_GAP * (1 + self._unanswered_count)
             due_s = self._requested_at_s + gap * self._reply_airtime_s
-            if now_s < due_s or (not entry.has_traffic and self._attachments.is_radio_congested()):
+            is_busy = is_holdoff or self._attachments.is_radio_congested()
+            if now_s < due_s or (is_busy and not entry.has_traffic):
                 return
             request = create_inbound_packet(handheld.short_address, AnnounceRequest(0))
             if self._attachments.radio.send_packet(request, now_s):

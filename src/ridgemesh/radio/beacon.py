@@ -11,22 +11,27 @@ NONCE_BYTES = 4
 DEPTH_MAX = 15
 ANY_RELAY = 0
 
-_BEACON = struct.Struct(">4s5sHBB")  # timebase id, mesh time, boot id, cost, uplink flag and depth
+_BEACON = struct.Struct(">4s5sHBBB")  # timebase id, mesh time, boot id, cost, tree load, flags and depth
 BEACON_BYTES_MIN = _BEACON.size
 _SOLICITATION = struct.Struct(">H4s")
 _TICKS_PER_S = 200
 _COST_STEPS_PER_HOP = 8
+_LOAD_PER_STEP = 2
 _UPLINK_FLAG = 0x80
 _SCHEDULED_FLAG = 0x40
 
 
 class Beacon(NamedTuple):
-    """`ancestors` runs from the sender's parent to the root; `nonces` echoes solicitations."""
+    """`ancestors` runs from the sender's parent to the root; `nonces` echoes solicitations.
+
+    `tree_load` counts the handhelds of the sender's tree, and those behind a relay twice.
+    """
 
     timebase_id: bytes
     mesh_time_s: float
     boot_id: int
     cost: float
+    tree_load: int
     has_uplink: bool
     is_scheduled: bool
     ancestors: tuple[int, ...]
@@ -52,6 +57,7 @@ def encode_beacon(beacon: Beacon) -> bytes:
         int(beacon.mesh_time_s * _TICKS_PER_S).to_bytes(5),
         beacon.boot_id,
         min(round(beacon.cost * _COST_STEPS_PER_HOP), 255),
+        min(beacon.tree_load // _LOAD_PER_STEP, 255),
         _UPLINK_FLAG * beacon.has_uplink | _SCHEDULED_FLAG * beacon.is_scheduled | len(beacon.ancestors),
     )
     return header + encode_addresses(beacon.ancestors) + b"".join(beacon.nonces)
@@ -61,7 +67,7 @@ def encode_beacon(beacon: Beacon) -> bytes:
 def parse_beacon(body: bytes) -> Beacon:
     if len(body) < _BEACON.size:
         raise MalformedPacketError(f"beacon has {len(body)} bytes, fewer than {_BEACON.size}")
-    timebase_id, ticks, boot_id, cost, flags = _BEACON.unpack_from(body)
+    timebase_id, ticks, boot_id, cost, load, flags = _BEACON.unpack_from(body)
     nonce_offset = _BEACON.size + 2 * (flags & DEPTH_MAX)
     if len(body) < nonce_offset or (len(body) - nonce_offset) % NONCE_BYTES:
         raise MalformedPacketError(f"beacon of depth {flags & DEPTH_MAX} cannot have {len(body)} bytes")
@@ -70,6 +76,7 @@ def parse_beacon(body: bytes) -> Beacon:
         int.from_bytes(ticks) / _TICKS_PER_S,
         boot_id,
         cost / _COST_STEPS_PER_HOP,
+        load * _LOAD_PER_STEP,
         bool(flags & _UPLINK_FLAG),
         bool(flags & _SCHEDULED_FLAG),
         parse_addresses(body[_BEACON.size : nonce_offset]),

@@ -18,8 +18,12 @@ _GATEWAY_ACK_DELAY_S = 0.45
 _ACK_TIMEOUT_S = 2.5
 _BACKOFF_WINDOW_S = 3.0
 _BACKOFF_GROWTH = 2.0
-_BACKOFF_EXPONENT_MAX = 4
-_RESPONSE_WINDOW_S = 1.0
+_BACKOFF_EXPONENT_MAX = 3
+# A relay's backoff stalls its whole subtree, and must stay within the lifetime of the duplicate filter.
+_RELAY_BACKOFF_EXPONENT_MAX = 2
+_RESPONSE_BYTES_MIN = 90
+_RESPONSE_SPREAD_S = 1.0
+_FORWARDING_BYTES = 10  # What a relay adds to a frame: addresses and acknowledgements.
 _SILENT_WINDOW_COUNT_MAX = 4
 # For each congestion level, the probability that a handheld transmits instead of waiting another interval.
 _TRAFFIC_ADMISSION = 0.55
@@ -49,6 +53,9 @@ class CsmaAccess:
         self._time_scale = compute_time_scale(parameters)
         self._is_handheld = role is Role.HANDHELD
         self._ack_delay_s = _GATEWAY_ACK_DELAY_S if role is Role.GATEWAY else 0.0
+        self._backoff_exponent_max = (
+            _BACKOFF_EXPONENT_MAX if self._is_handheld else _RELAY_BACKOFF_EXPONENT_MAX
+        )
         self._persistence = _PERSISTENCE[role]
         self._frame_timeout_s = math.inf  # Finite while a frame is in the modem.
         self._slot_frame_count = 0  # Frames sent at once whose READY is outstanding.
@@ -130,27 +137,36 @@ class CsmaAccess:
         else:
             self._finish_frame(now_s)
 
-    def defer_to_response(self, now_s: float) -> None:
+    def defer_until(self, time_s: float) -> None:
+        if time_s > self._silent_until_s:
+            self._silent_until_s = time_s
+
+    def defer_to_response(self, size_bytes: int, now_s: float) -> None:
         """Stay silent while an overheard sender listens for a node that may be hidden from this one."""
-        window_s = self._draw_response_window_s()
+        window_s = self._draw_response_window_s(size_bytes)
         if now_s >= self._silent_until_s:
             self._silent_since_s = now_s
         if now_s < self._silent_since_s + _SILENT_WINDOW_COUNT_MAX * window_s:
-            self._silent_until_s = now_s + window_s
+            self.defer_until(now_s + window_s)
 
-    def _draw_response_window_s(self) -> float:
+    def _draw_response_window_s(self, size_bytes: int) -> float:
         """A fixed window would put a child's next frame on its grandparent's acknowledgement every time."""
-        return _RESPONSE_WINDOW_S * self._random.uniform(1, 2) * self._time_scale
+        airtime_s = self._parameters.get_airtime_s(max(size_bytes + _FORWARDING_BYTES, _RESPONSE_BYTES_MIN))
+        return (
+            self._parameters.latency_s
+            + airtime_s
+            + self._random.uniform(0, _RESPONSE_SPREAD_S) * self._time_scale
+        )
 
     def _finish_frame(self, now_s: float) -> None:
         self._frame_timeout_s = math.inf
         self._silent_since_s = now_s
-        self._silent_until_s = now_s + self._draw_response_window_s()
+        self._silent_until_s = now_s + self._draw_response_window_s(0)
         round_trip_s = 2 * (self._parameters.latency_s + self._parameters.jitter_s)
         backoff_share = self._random.uniform(0.3, 1)
 
         def get_due_s(entry: QueueEntry) -> float:
-            exponent = 0 if entry.is_emergency else min(entry.attempt_count - 1, _BACKOFF_EXPONENT_MAX)
+            exponent = 0 if entry.is_emergency else min(entry.attempt_count - 1, self._backoff_exponent_max)
             backoff_s = backoff_share * _BACKOFF_WINDOW_S * _BACKOFF_GROWTH**exponent
             # Only an ATTACH is attempted this often; it slows down while no relay answers.
             backoff_s += min(5 * max(0, entry.attempt_count - 10), 120)

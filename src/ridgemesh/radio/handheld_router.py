@@ -5,6 +5,7 @@ import math
 from ridgemesh.radio.beacon import ANY_RELAY, Beacon, Solicitation, encode_addresses
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.frame import Frame, Hop
+from ridgemesh.radio.join_delay import JoinDelay
 from ridgemesh.radio.neighbors import Neighbor
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.router import PARENT_SILENCE_TIMEOUT_S, Router, RouterContext
@@ -17,9 +18,6 @@ _PEER_ATTEMPT_COUNT_MAX = 4
 _WINDOW_MIN_S = 2.0
 _WINDOW_PER_MEMBER_S = 0.25
 _WINDOW_MAX_S = 40.0
-_POWER_ON_WINDOW_FACTOR = 20
-_JOIN_DELAY_SHARE_MIN = 1 / 12
-_JOIN_DELAY_GROWTH = 3
 _SOLICITATION_INTERVAL_WITH_TRAFFIC_S = 20.0
 # A clear beacon of an unknown relay suggests a move, so a shorter silence of the parent causes a probe.
 _MOVE_SILENCE_SHARE = 0.4
@@ -40,16 +38,18 @@ class HandheldRouter(Router):
         self._refresh_due_s = math.inf
         self._silence_timeout_s = self._draw_delay_s(PARENT_SILENCE_TIMEOUT_S, PARENT_SILENCE_TIMEOUT_S + 90)
         self._move_suspected_s = -math.inf
-        self._booted_at_s = now_s
-        self._join_delay_max_s = self._draw_delay_s(
-            2 * self._window_s, _POWER_ON_WINDOW_FACTOR * self._window_s
-        )
-        self._join_delay_s = _JOIN_DELAY_SHARE_MIN * self._join_delay_max_s
-        self._schedule_solicitation(ANY_RELAY, now_s + self._join_delay_s)
+        self._join_delay = JoinDelay(self._window_s, context.time_scale, context.random, now_s)
+        self._schedule_solicitation(ANY_RELAY, self._join_delay.due_s)
+
+    def observe_unverified_frame(self, frame: Frame, now_s: float) -> None:
+        if self.solicitation_due_s == self._join_delay.due_s:  # Idle since the boot.
+            self._join_delay.observe_frame(frame, now_s)
+            self.solicitation_due_s = self._join_delay.due_s
 
     def receive_foreign_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
-        if self.solicitation_due_s == self._booted_at_s + self._join_delay_s:  # Idle since the boot.
-            self._extend_join_delay(beacon)
+        if self.solicitation_due_s == self._join_delay.due_s:
+            self._join_delay.observe_beacon(beacon)
+            self.solicitation_due_s = self._join_delay.due_s
         self._detect_move(sender, now_s)
         super().receive_foreign_beacon(beacon, sender, now_s)
 
@@ -66,15 +66,6 @@ class HandheldRouter(Router):
             and neighbors.get_neighbor(sender.address) is None
         ):
             self.timer_s = self._move_suspected_s = now_s
-
-    def _extend_join_delay(self, beacon: Beacon) -> None:
-        """Postpone the first solicitation if `beacon` shows that other nodes are joining too."""
-        if beacon.mesh_time_s < _POWER_ON_WINDOW_FACTOR * self._window_s:
-            self._join_delay_s = self._join_delay_max_s
-        else:
-            growth = _JOIN_DELAY_GROWTH ** len(beacon.nonces)
-            self._join_delay_s = min(growth * self._join_delay_s, self._join_delay_max_s)
-        self.solicitation_due_s = self._booted_at_s + self._join_delay_s
 
     def can_reach(self, destination: int, now_s: float) -> bool:
         """Return whether a route may exist. Because traffic is waiting, a missing parent is sought now."""

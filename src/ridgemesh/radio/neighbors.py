@@ -12,11 +12,15 @@ _CAPACITY = 20
 # Costs are in units of one hop over a perfect link.
 _RELAY_SWITCH_COST = 0.5
 _HANDHELD_SWITCH_COST = 1.5  # Many handhelds see the same change, and each move costs frames.
+_LOAD_PER_COST = 64
+_HELD_LOAD = 10
 _SILENT_COST = 8.0
 _FAILURE_COST = 0.5
 _FAILURE_COUNT_TOLERATED = 3
 _FAILURE_COUNT_IF_HEARD = 12
 _SILENCE_TIMEOUT_S = 40.0
+_MASKED_S_PER_FRAME = 1.5
+_MASKED_MAX_S = 40.0
 _HOLD_DURATION_S = 600.0
 _INITIAL_RECEPTION_PERCENT = 70
 _UNKNOWN_MARGIN_DB = -128
@@ -33,6 +37,7 @@ class Neighbor(NamedTuple):
     failure_count: int  # Consecutive frames to it that it did not acknowledge.
     boot_id: int
     advertised_cost: float
+    tree_load: int
     has_uplink: bool
     is_scheduled: bool
     depth: int
@@ -65,11 +70,14 @@ class NeighborTable:
     def __init__(self, own_address: int, can_be_root: bool, arena: Arena) -> None:
         self._own_address = own_address
         self._root_rank: Rank = (own_address if can_be_root else 0xFFFF, 0.0)
-        self._table = AddressTable(arena, "radio_neighbors", _CAPACITY, f"dBbBBHe??B{2 * DEPTH_MAX}s")
+        self._table = AddressTable(arena, "radio_neighbors", _CAPACITY, f"dBbBBHeH??B{2 * DEPTH_MAX}s")
         self._switch_cost = _RELAY_SWITCH_COST if can_be_root else _HANDHELD_SWITCH_COST
         self._silent_before_s = -math.inf
         self._hold_end_s = -math.inf
         self._is_held = False
+        self._masked_s = 0.0
+        self._can_be_root = can_be_root
+        self.subtree_load = 0  # What this node and its handhelds would add to another tree's load.
         self.parent = 0
 
     def __len__(self) -> int:
@@ -95,6 +103,11 @@ class NeighborTable:
 
     def record_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> bool:
         """Update the link estimate of the frame's sender. Return whether it is a known neighbor."""
+        if frame.sender == self.parent:
+            self._masked_s = 0.0
+        elif frame.hops and not frame.is_in_slot:
+            # Contention nearby destroys the parent's frames here, so its silence is weaker evidence.
+            self._masked_s = min(self._masked_s + _MASKED_S_PER_FRAME, _MASKED_MAX_S)
         record = self._table.get_record(frame.sender)
         if record is None:
             return False
@@ -119,6 +132,7 @@ class NeighborTable:
             known.failure_count // 2 if known else 0,
             beacon.boot_id,
             beacon.cost,
+            beacon.tree_load,
             beacon.has_uplink,
             beacon.is_scheduled,
             len(beacon.ancestors),
@@ -160,7 +174,8 @@ class NeighborTable:
     def is_parent_lost(self, now_s: float) -> bool:
         """Return whether there is no parent, or it neither acknowledges nor is heard."""
         parent = self.get_parent()
-        return parent is None or (parent.is_failing and now_s - parent.heard_s > _SILENCE_TIMEOUT_S)
+        timeout_s = _SILENCE_TIMEOUT_S + self._masked_s
+        return parent is None or (parent.is_failing and now_s - parent.heard_s > timeout_s)
 
     def get_rank(self, neighbor: Neighbor) -> Rank:
         path = neighbor.path
@@ -173,7 +188,17 @@ class NeighborTable:
             cost += _SILENT_COST
         if neighbor.address != self.parent:
             cost += _SILENT_COST if self._is_held else self._switch_cost
+            cost += self._compute_load_cost(neighbor)
         return (0 if neighbor.has_uplink else path[-1], cost)
+
+    def _compute_load_cost(self, neighbor: Neighbor) -> float:
+        """Return the cost of the load that the tree of `neighbor` would have, relative to the parent's."""
+        parent = self.get_parent()
+        if parent and parent.path[-1] == neighbor.path[-1]:
+            return 0.0
+        cost = (neighbor.tree_load + self.subtree_load - (parent.tree_load if parent else 0)) / _LOAD_PER_COST
+        # Load never attracts an attached handheld, because all that hear the same beacon would move.
+        return cost if self._can_be_root else max(cost, 0.0)
 
     def select_parent(self, now_s: float) -> None:
         """Take the best parent. After a failure has forced a change, only another failure undoes it soon."""
@@ -181,5 +206,5 @@ class NeighborTable:
         self._is_held = now_s < self._hold_end_s and not (parent is None or parent.is_failing)
         candidates = [(self.get_rank(neighbor), neighbor.address) for neighbor in self.list_neighbors()]
         self.parent = min([(self._root_rank, 0), *candidates])[1]
-        if parent and parent.is_failing and parent.address != self.parent:
+        if parent and parent.address != self.parent and (parent.is_failing or self.subtree_load > _HELD_LOAD):
             self._hold_end_s = now_s + _HOLD_DURATION_S

@@ -28,7 +28,7 @@ from ridgemesh.radio.schedule.relay import RelayScheduler, RelayTables
 from ridgemesh.radio.schedule.survey import HANDHELD_LINK_COUNT, RELAY_LINK_COUNT, SignalLog
 from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
 
-MTU_BYTES_MIN = 96  # The longest beacon has 87 bytes.
+MTU_BYTES_MIN = 96  # The longest beacon has 88 bytes.
 
 
 class RadioNetwork:
@@ -158,6 +158,7 @@ class RadioNetwork:
 
     def receive_frame(self, data: bytes, margin_db: float | None, now_s: float) -> None:
         frame = self._transceiver.receive_frame(data, margin_db, now_s)
+        self._contention.defer_until(self._router.silent_until_s)
         if frame is not None:
             self._access.observe_frame(frame, len(data), now_s)
 

@@ -30,6 +30,7 @@ _NONCE_COUNT = 8
 # Requests can be recordings, or come from a neighbor in a boot loop, so the sustained beacon rate is bounded.
 _SUSTAINED_BEACON_INTERVAL_S = 12.0
 _BEACON_BURST_COUNT = 10
+_RELAYED_LOAD = 2  # A handheld behind a relay occupies the root's channel for at least two hops.
 _REPORT_DELAY_S = 3.0
 _REPORT_ADDRESS_COUNT_MAX = 24
 _PARENT_CHECK_INTERVAL_S = 30.0
@@ -90,6 +91,9 @@ class RelayRouter(Router):
             self.neighbors.remove_neighbor(sender)
             self._update_parent(now_s)
         if packet.kind is PacketKind.ATTACH:
+            if self._is_handheld(sender) and not self.routes.get_next_hop(sender):
+                # The solicitation was no recording, so its answer does not count toward the beacon rate.
+                self._beacon_allowed_s -= _SUSTAINED_BEACON_INTERVAL_S * self._context.time_scale
             self._learn_routes(parse_addresses(packet.payload), sender, True, now_s)
             self.timer_s = min(self.timer_s, now_s)
             return True
@@ -162,6 +166,8 @@ class RelayRouter(Router):
         if solicitation.target in (ANY_RELAY, self._context.own_address):
             self._nonces.put_record((sender, solicitation.nonce))
             self.request_beacon(now_s)
+            if solicitation.target != ANY_RELAY and self._is_handheld(sender):  # No other relay answers.
+                self.beacon_due_s = min(self.beacon_due_s, max(now_s, self._beacon_allowed_s))
 
     @property
     def is_solicited(self) -> bool:
@@ -191,6 +197,11 @@ class RelayRouter(Router):
             self._context.clock.get_mesh_time_s(now_s),
             self._boot_id,
             parent.path_cost if parent else 0.0,
+            parent.tree_load
+            if parent
+            else sum(
+                1 if handheld == child else _RELAYED_LOAD for handheld, child in self.routes.list_attached()
+            ),
             self.has_uplink,
             self.is_scheduled,
             parent.path if parent else (),
@@ -217,6 +228,7 @@ class RelayRouter(Router):
         if self.has_own_uplink:
             self.neighbors.parent = 0
         else:
+            self.neighbors.subtree_load = _RELAYED_LOAD * len(self.routes.list_attached())
             self.neighbors.select_parent(now_s)
         parent = self.neighbors.get_parent()
         position = (self.neighbors.parent, parent.boot_id if parent else 0, self.has_uplink)

@@ -22,6 +22,8 @@ _NONCE_LIFETIME_S = 30.0
 _SOLICITATION_RETRY_COUNT = 2
 _SOLICITATION_INTERVAL_MIN_S = 8.0
 _SOLICITATION_INTERVAL_MAX_S = 120.0
+_JOIN_TURN_S = 1.6
+_JOIN_TURN_HOP_COUNT_MAX = 3
 PARENT_SILENCE_TIMEOUT_S = 330.0  # After this, a node probes its parent with an ATTACH.
 
 
@@ -46,6 +48,7 @@ class Router(ABC):
         self.link = LinkLayer(context.own_address, self, context.arena)
         self.timer_s = math.inf
         self.is_scheduled = False  # Set by channel access, and advertised in beacons.
+        self.silent_until_s = -math.inf
         self.beacon_due_s = math.inf
         self.solicitation_due_s = math.inf
         self._solicitation_target = ANY_RELAY
@@ -90,13 +93,26 @@ class Router(ABC):
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         self.neighbors.record_frame(frame, margin_db, now_s)
 
+    def observe_unverified_frame(self, frame: Frame, now_s: float) -> None:  # noqa: B027
+        """Note that the channel was busy. `frame` may be forged or a recording."""
+
     def receive_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
         """Handle a current beacon, whose `mesh_time_s` has been advanced by its least possible delay."""
         self._context.clock.advance_to(beacon.mesh_time_s, now_s)
+        if beacon.nonces:
+            self._defer_to_joins(beacon, now_s)
         self.neighbors.put_neighbor(self._flap_damper.adjust_cost(sender, self.neighbors.get_parent(), now_s))
         if self._nonce in beacon.nonces or sender.address == self._solicitation_target:
             self.solicitation_due_s = math.inf
         self._update_parent(now_s)
+
+    def _defer_to_joins(self, beacon: Beacon, now_s: float) -> None:
+        """Leave the channel to the handhelds that `beacon` answers, which take turns in reverse order."""
+        turn_count = 1
+        if self._nonce in beacon.nonces:
+            hop_count = min(len(beacon.ancestors) + 1, _JOIN_TURN_HOP_COUNT_MAX)
+            turn_count = hop_count * beacon.nonces[::-1].index(self._nonce)
+        self.silent_until_s = now_s + turn_count * _JOIN_TURN_S * self._context.time_scale
 
     def receive_foreign_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
         """Handle a beacon of unknown age. It teaches nothing unless it echoes this node's recent nonce."""

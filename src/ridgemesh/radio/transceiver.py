@@ -190,6 +190,8 @@ class Transceiver:
             freshness = self._authenticator.check_untimed_frame(data, beacon, now_s)
         else:
             freshness = self._authenticator.check_frame(data, now_s)
+        if freshness is not Freshness.CURRENT:
+            self._router.observe_unverified_frame(frame, now_s)
         if freshness is Freshness.INVALID:
             self.rejected_count += 1
             if self.updates and (beacon or solicitation):

@@ -113,7 +113,7 @@ class Scheduler(ABC):
                 self._clock.advance_to(mesh_time_s + lead_s, now_s)
                 self._timer_s -= lead_s
         elif body is None and frame.hops:
-            self._contention.defer_to_response(now_s)
+            self._contention.defer_to_response(size_bytes, now_s)
         self._read_frame(frame, size_bytes, now_s)
 
     def _get_contention_delay_s(self, entry: QueueEntry) -> float:
