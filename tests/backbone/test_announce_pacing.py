@@ -17,7 +17,7 @@ class DownstreamLimiter(HubClient):
 
     def __init__(self, rig):
         super().__init__(rig)
-        self.addresses = set()
+        self.addresses, self.admitted_addresses = set(), set()
         self.limiter = IngressLimiter(rig.now_s)
         self.open_connection()
 
@@ -30,6 +30,7 @@ class DownstreamLimiter(HubClient):
         for packet in self.received_packets:
             if self.limiter.admit_announce(packet, packet.destination in self.addresses, self.rig.now_s):
                 self.addresses.add(packet.destination)
+                self.admitted_addresses.add(packet.destination)
 
 
 class StockHubProxy:
@@ -86,6 +87,18 @@ def test_cold_start_does_not_trip_a_downstream_limiter(handheld_count, crashed_c
     rig.advance_time(60 + 1.4 * handheld_count)
     assert addresses <= downstream.addresses
     assert downstream.limiter.held_count == 0
+
+
+def test_unpaced_replays_after_a_hub_restart_are_not_held_downstream():
+    rig = Rig(gateway_count=12, handheld_count=60)
+    rig.advance_time(40)
+    downstream = DownstreamLimiter(rig)
+    addresses = power_on_handhelds(rig, rig.gateways)
+    rig.advance_time(150)
+    downstream.admitted_addresses.clear()
+    rig.restart_hub()
+    rig.advance_time(60)
+    assert addresses <= downstream.admitted_addresses
 
 
 @pytest.mark.interop

@@ -189,6 +189,28 @@ def test_p5_gateway_that_drops_outsider_proofs_or_path_responses(packet_type):
     assert_violation(simulation, "P5", "gateway0", "dropped a reply")
 
 
+@pytest.mark.parametrize("cause", ["other_traffic", "other_flood", "earlier_flood"])
+def test_p5_unrelated_load_does_not_exempt_a_dropped_reply(cause):
+    simulation = create_simulation(outsider_count=1)
+    (handheld, other), outsider = simulation.handhelds, simulation.outsiders[0]
+    message_id = handheld.send_text(outsider.address, "Status?")
+    simulation.wait_until(lambda: handheld.get_status(message_id) is not MessageStatus.PENDING)
+    if cause != "other_traffic":
+        target, duration_s = (other, 600) if cause == "other_flood" else (handheld, 10)
+        simulation.apply_event(
+            "backbone_flood", kind="data", rate_per_s=1, target=target, duration_s=duration_s
+        )
+    simulation.advance_time(300)
+    forgotten_address = handheld.address
+    intercept_uplink(simulation.gateways[0], lambda packet: packet.destination == forgotten_address)
+    outsider.send_text(handheld.address, "Copy", expiry_s=40)
+    for _ in range(30):
+        if cause == "other_traffic":
+            other.send_text(simulation.coordinators[0].address, "Copy")
+        simulation.advance_time(6)
+    assert_violation(simulation, "P5", "gateway0", "dropped a reply for handheld0")
+
+
 def test_stalled_node_is_reset_by_watchdog():
     simulation = create_simulation(relay_count=1)
     relay = simulation.relays[0]
@@ -199,11 +221,16 @@ def test_stalled_node_is_reset_by_watchdog():
     assert_violation(simulation, "watchdog", "relay0", "stalled")
 
 
-@pytest.mark.parametrize(("gateway_count", "expected_outcome"), [(1, "no_replica"), (2, "dropped")])
-def test_p5_disk_loss_is_exempt_only_without_a_peer(gateway_count, expected_outcome):
+@pytest.mark.parametrize(
+    ("gateway_count", "is_attached_again", "expected_outcome"),
+    [(1, False, "no_replica"), (1, True, "dropped"), (2, False, "dropped")],
+)
+def test_p5_disk_loss_is_exempt_only_without_a_peer(gateway_count, is_attached_again, expected_outcome):
     simulation = create_simulation(gateway_count=gateway_count)
     send_texts(simulation)
     gateway, forgotten_address = simulation.gateways[0], simulation.handhelds[0].address
+    if not is_attached_again:
+        simulation.handhelds[0].node.receive_radio_frame = lambda frame, margin_db, now_s: None
     simulation.crash_node(gateway, disk="empty")
     simulation.restart_node(gateway)
     intercept_uplink(gateway, lambda packet: packet.destination == forgotten_address)

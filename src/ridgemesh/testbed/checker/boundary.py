@@ -55,9 +55,9 @@ class BoundaryChecker:
             "link_request",
         ):
             return
+        handheld = self._context.district.short_addresses[event.target]
         for gateway in self._gateways.values():
-            replies = gateway.replies
-            replies.targeted_flood_end_s = max(replies.targeted_flood_end_s, event.at_s + event.duration_s)
+            gateway.replies.record_flood(handheld, event.at_s + event.duration_s)
 
     def record_uplink_packet(self, name: str, packet: BackbonePacket, is_outbound: bool) -> None:
         gateway = self._gateways[name]
@@ -95,13 +95,12 @@ class BoundaryChecker:
         if gateway is None:
             return
         gateway.replies.channel_airtime_s += airtime_s
-        gateway.replies.transmitted_bytes += len(frame)
         gateway.leaks.check_frame(frame, self._load_targets)
         try:
             for item, next_hop, _ in parse_frame(frame).hops:
                 gateway.replies.record_hop(next_hop, item.payload)
                 if packet := gateway.transmitted_fragments.add_packet(item):
-                    gateway.replies.record_forwarded_content(extract_content(packet))
+                    gateway.replies.record_transmitted_content(extract_content(packet))
                     if isinstance(payload := decode_payload(packet), PathAnnounce):
                         gateway.replies.record_forwarded_content(payload.public_key)
                     if gateway.received_payloads.isdisjoint((item.payload, packet.payload)):

@@ -6,7 +6,7 @@ observer saw a cause that can lose an admitted packet; such replies are counted 
 """
 
 import math
-from collections import Counter, defaultdict, deque
+from collections import Counter, deque
 from typing import NamedTuple
 
 from ridgemesh.backbone.member_packet import MemberPacketCodec
@@ -24,12 +24,15 @@ CONTACT_LIFETIME_S = 1800
 PATH_REQUEST_LIFETIME_S = 15
 REPLY_TIMEOUT_S = 120
 DUPLICATE_WINDOW_S = 30
-# A gateway whose queue was full transmits this much within `REPLY_TIMEOUT_S`, unless the channel is busy.
-CONGESTED_TRANSMITTED_BYTES = 1000
+# A queue refuses packets from 1,000 bytes on, of which each packet's header takes 22.
+QUEUE_ENTRY_BYTES = 22
+CONGESTED_BACKLOG_BYTES = 700
 CONGESTED_CHANNEL_SHARE = 0.5
 # A gateway cannot tell an outsider's message from junk, so it bounds such airtime for each handheld.
-UNTAGGED_WINDOW_S = 600
-UNTAGGED_AIRTIME_S_MAX = 12
+UNTAGGED_SHARE = 0.02
+UNTAGGED_BURST_S = 16
+LINK_ACCEPT_BYTES = 132
+PEER_RECOVERY_S = 60  # After an interruption, a peer reconnects and refreshes its replicas within this time.
 
 _ANNOUNCE_REQUEST = create_inbound_packet(0, AnnounceRequest(0)).payload
 _ANY_OUTSIDER = -1  # An outsider's packet does not name its sender.
@@ -50,16 +53,13 @@ class _Reply(NamedTuple):
     content: bytes
     exemption: str | None  # A cause of loss that was known on arrival.
     route: Route | None
-    transmitted_bytes: int
     channel_airtime_s: float
 
 
 class ReplyChecker:
     def __init__(self, context: CheckContext, name: str, routes: dict[int, Route]) -> None:
         self.outcomes: Counter[str] = Counter()
-        self.transmitted_bytes = 0
         self.channel_airtime_s = 0.0
-        self.targeted_flood_end_s = -math.inf
         self._context = context
         self._name = name
         self._routes = routes
@@ -72,7 +72,10 @@ class ReplyChecker:
         self._awaited: dict[bytes, tuple[int, float]] = {}  # By reply address; also forwarded.
         self._contact_times_s: dict[tuple[int, int], float] = {}  # By handheld and peer.
         self._forward_times_s: dict[bytes, float] = {}  # By content.
-        self._untagged_arrivals: defaultdict[int, deque[tuple[float, float]]] = defaultdict(deque)
+        self._refill_times_s: dict[int, float] = {}  # By handheld: the latest end of its airtime limit.
+        self._arrival_times_s: dict[bytes, float] = {}  # By content, from the uplink.
+        # Each transmitted packet's time, time of arrival (minus infinity if unknown) and content.
+        self._transmissions: deque[tuple[float, float, bytes]] = deque()
         self._hop_times_s: dict[tuple[int, bytes], float] = {}  # By next hop and payload.
         self._retransmission_times_s: dict[int, float] = {}  # By next hop.
         self._replies: deque[_Reply] = deque()
@@ -87,6 +90,17 @@ class ReplyChecker:
         if self._hop_times_s.get((next_hop, payload), -math.inf) >= now_s - REPLY_TIMEOUT_S:
             self._retransmission_times_s[next_hop] = now_s
         self._hop_times_s[next_hop, payload] = now_s
+
+    def record_transmitted_content(self, content: bytes) -> None:
+        now_s = self._context.scheduler.now_s
+        self.record_forwarded_content(content)
+        self._transmissions.append((now_s, self._arrival_times_s.get(content, -math.inf), content))
+        while self._transmissions[0][0] < now_s - 2 * REPLY_TIMEOUT_S:
+            self._transmissions.popleft()
+
+    def record_flood(self, handheld: int, end_s: float) -> None:
+        refill_time_s = end_s + UNTAGGED_BURST_S / UNTAGGED_SHARE
+        self._refill_times_s[handheld] = max(self._refill_times_s.get(handheld, 0), refill_time_s)
 
     def record_forwarded_content(self, content: bytes) -> None:
         self._forward_times_s[content] = self._context.scheduler.now_s
@@ -107,17 +121,20 @@ class ReplyChecker:
                 self._contact_times_s[handheld, _ANY_OUTSIDER] = now_s
 
     def record_inbound_packet(self, packet: BackbonePacket) -> None:
-        if packet.packet_type is PacketType.DATA and packet.destination in self._short_addresses:
-            handheld = self._short_addresses[packet.destination]
+        handheld = self._short_addresses.get(packet.destination)
+        if handheld and packet.packet_type in (PacketType.DATA, PacketType.LINK_REQUEST):
             decoded = self._codec.decode_body(packet.destination, packet.body)
             peer, content = (
                 (decoded[0].source, decoded[0].payload)
                 if decoded
-                else (_ANY_OUTSIDER, truncate_mac(packet.body))
+                else (
+                    _ANY_OUTSIDER,
+                    truncate_mac(packet.body) if packet.packet_type is PacketType.DATA else packet.body,
+                )
             )
             contact_s = self._contact_times_s.get((handheld, peer), -math.inf)
             exemption = None if decoded else self._charge_untagged_packet(handheld, packet)
-            self._expect_reply(handheld, content, contact_s, exemption=exemption)
+            self._expect_reply(handheld, content, contact_s, exemption=exemption, is_tagged=bool(decoded))
         elif packet.destination in self._awaited and packet.context != Context.KEEPALIVE:
             handheld, contact_s = self._awaited[packet.destination]
             if packet.destination_type is DestinationType.LINK:
@@ -150,40 +167,51 @@ class ReplyChecker:
         contact_s: float,
         lifetime_s: float = CONTACT_LIFETIME_S,
         exemption: str | None = None,
+        is_tagged: bool = False,
     ) -> None:
         now_s = self._context.scheduler.now_s
+        self._arrival_times_s.setdefault(content, now_s)
         if now_s > contact_s + lifetime_s:
             return
-        if self._is_every_copy_lost(contact_s):
-            exemption = "no_replica"
         name, route = self._names[handheld], self._routes.get(handheld)
-        self._replies.append(
-            _Reply(now_s, name, content, exemption, route, self.transmitted_bytes, self.channel_airtime_s)
-        )
+        # A member's reply needs only the handheld's own entry, which any of its packets restores.
+        if self._is_every_copy_lost(route.confirmed_at_s if is_tagged and route else contact_s):
+            exemption = "no_replica"
+        self._replies.append(_Reply(now_s, name, content, exemption, route, self.channel_airtime_s))
         self._context.scheduler.call_at(now_s + REPLY_TIMEOUT_S, self.check_deadlines)
 
     def _is_every_copy_lost(self, contact_s: float) -> bool:
-        """Return whether the disk was lost after `contact_s` and no peer stayed reachable since then."""
+        """Return whether the disk was lost after `contact_s` and no peer could supply its replica."""
         get_end_s = self._context.get_interruption_end_s
-        return get_end_s(self._name, "disk_loss") >= contact_s and (
-            get_end_s(self._name, "uplink_outage") >= contact_s
+        loss_s = get_end_s(self._name, "disk_loss")
+        since_s = loss_s - PEER_RECOVERY_S
+        return loss_s >= contact_s and (
+            get_end_s(self._name, "uplink_outage") >= since_s
             or all(
-                get_end_s(name, "crash", "pause", "uplink_outage") >= contact_s
+                get_end_s(name, "crash", "pause", "uplink_outage") >= since_s
                 for name in self._context.scenario.get_names(Role.GATEWAY)
             )
         )
 
     def _charge_untagged_packet(self, handheld: int, packet: BackbonePacket) -> str | None:
-        """Add `packet` to `handheld`'s untagged airtime, and return the exemption that applies."""
-        now_s = self._context.scheduler.now_s
-        arrivals = self._untagged_arrivals[handheld]
-        arrivals.append((now_s, self._context.scenario.radio.get_airtime_s(len(packet.encode()))))
-        while arrivals[0][0] < now_s - UNTAGGED_WINDOW_S:
-            arrivals.popleft()
-        if now_s <= self.targeted_flood_end_s + UNTAGGED_WINDOW_S:
-            return "targeted_flood"
-        return (
-            "outsider_share" if sum(airtime_s for _, airtime_s in arrivals) > UNTAGGED_AIRTIME_S_MAX else None
+        """Return the exemption of `packet`. Refused packets are charged too, but only up to the burst."""
+        now_s, get_airtime_s = self._context.scheduler.now_s, self._context.scenario.radio.get_airtime_s
+        airtime_s = get_airtime_s(len(packet.encode()))
+        if packet.packet_type is PacketType.LINK_REQUEST:
+            airtime_s += get_airtime_s(LINK_ACCEPT_BYTES)
+        previous_s = max(now_s, self._refill_times_s.get(handheld, 0))
+        refill_time_s = previous_s + airtime_s / UNTAGGED_SHARE
+        refill_time_max_s = now_s + UNTAGGED_BURST_S / UNTAGGED_SHARE
+        self._refill_times_s[handheld] = max(previous_s, min(refill_time_s, refill_time_max_s))
+        return "outsider_share" if refill_time_s > refill_time_max_s else None
+
+    def _is_congested(self, reply: _Reply) -> bool:
+        """Return whether `reply` met a long queue, or a busy channel on which no later arrival passed it."""
+        later = [item for item in self._transmissions if item[0] > reply.received_at_s]
+        backlog = {content for _, arrival_s, content in later if arrival_s <= reply.received_at_s}
+        return sum(QUEUE_ENTRY_BYTES + len(content) for content in backlog) >= CONGESTED_BACKLOG_BYTES or (
+            self.channel_airtime_s - reply.channel_airtime_s >= CONGESTED_CHANNEL_SHARE * REPLY_TIMEOUT_S
+            and all(content in backlog for _, _, content in later)
         )
 
     def _classify_reply(self, reply: _Reply) -> str:
@@ -202,10 +230,7 @@ class ReplyChecker:
             return "route_down"
         if reply.exemption:
             return reply.exemption
-        if (
-            self.transmitted_bytes - reply.transmitted_bytes >= CONGESTED_TRANSMITTED_BYTES
-            or self.channel_airtime_s - reply.channel_airtime_s >= CONGESTED_CHANNEL_SHARE * REPLY_TIMEOUT_S
-        ):
+        if self._is_congested(reply):
             return "congested"
         midpoint_s = reply.received_at_s + REPLY_TIMEOUT_S / 2
         if self._retransmission_times_s.get(route.next_hop, -math.inf) >= midpoint_s:
