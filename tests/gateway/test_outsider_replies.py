@@ -89,3 +89,15 @@ def test_forged_close_does_not_end_a_link():
     gateway.inject_packet(reply._replace(packet_type=PacketType.DATA, context=Context.LINK_CLOSE))
     rig.advance_time(700)
     assert gateway.inject_packet(reply)
+
+
+def test_path_owner_forwards_replies_of_equal_size_to_a_moved_handheld():
+    rig, _, handheld = create_attached_rig()
+    server = rig.gateways[1]
+    server.attach_handheld(handheld)
+    rig.advance_time(12)
+    send_data(server, handheld, generate_identity(rig.random))
+    for _ in range(3):
+        is_data_admitted(rig, handheld)
+        rig.advance_time(11)
+    assert len(server.list_payloads(payloads.InboundData)) == 3

@@ -107,6 +107,11 @@ class LocalEntry(_BitFields):
     backoff_periods: int = 0
     quota_usage: int = 0
 
+    @property
+    def may_await_outsider(self) -> bool:
+        """A handheld that has moved makes its contacts through another gateway, unseen by this one."""
+        return bool(self.has_outsider_contact or (self.peer and not self.is_attached))
+
 
 @dataclass
 class ReplyEntry(_BitFields):

@@ -155,7 +155,7 @@ class InboundForwarder:
             return Verdict.MALFORMED
         local_entry = self._get_local_entry(entry.handheld)
         # A stock client replies over a link of its own.
-        is_solicited = entry.is_initiator or (local_entry is not None and local_entry.has_outsider_contact)
+        is_solicited = entry.is_initiator or (local_entry is not None and local_entry.may_await_outsider)
         limits = (
             _REPLY_LIMIT if entry.is_initiator else _ACCEPTED_LINK_LIMIT,
             _RESERVED_POOL if is_solicited else _OPEN_POOL,
@@ -199,13 +199,13 @@ class InboundForwarder:
         if handheld is None:
             return Verdict.UNLISTED
         limits = (
-            (_CONTACT_LIMIT, _RESERVED_POOL) if entry.has_outsider_contact else (_STRANGER_LIMIT, _OPEN_POOL)
+            (_CONTACT_LIMIT, _RESERVED_POOL) if entry.may_await_outsider else (_STRANGER_LIMIT, _OPEN_POOL)
         )
         short_address, body = handheld.short_address, packet.body
         if not is_data:
             return self._send_payload(short_address, payloads.InboundLinkRequest(body), limits, now_s)
         # The detector can mistake a new message for a retry, so it must not judge a possible reply.
-        is_unsolicited = not entry.has_outsider_contact
+        is_unsolicited = not entry.may_await_outsider
         if is_unsolicited and self.retries.is_retry(short_address, len(body), now_s):
             return Verdict.REPLAYED
         verdict = self._send_payload(short_address, payloads.InboundData(truncate_mac(body)), limits, now_s)
