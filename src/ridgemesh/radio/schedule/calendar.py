@@ -6,15 +6,16 @@ from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.radio.schedule.cycle import Cycle
-from ridgemesh.radio.schedule.footprint import Footprint
+from ridgemesh.radio.schedule.footprint import FOOTPRINT_FORMAT, Footprint
 from ridgemesh.radio.schedule.items import decode_time_s, encode_time
 from ridgemesh.radio.tables import RecordList
 
-_BOOKING_FORMAT = "HH4s16s"
+_FOOTPRINT = struct.Struct(">" + FOOTPRINT_FORMAT)
+_BOOKING_FORMAT = f"HH{_FOOTPRINT.size}s"
 _REPORT_SLOT_FORMAT = "HH" + _BOOKING_FORMAT
 BOOKING = struct.Struct(">" + _BOOKING_FORMAT)
 REPORT_SLOT = struct.Struct(">" + _REPORT_SLOT_FORMAT)
-_BOOKING_COUNT = 48
+_BOOKING_COUNT = 68
 _REPORT_SLOT_COUNT = 20
 _SEARCH_CYCLE_COUNT = 6
 _TOLERANCE_S = 0.011  # Start times are rounded to 10 ms.
@@ -23,8 +24,7 @@ _TOLERANCE_S = 0.011  # Start times are rounded to 10 ms.
 class Booking(NamedTuple):
     start_ticks: int
     size_bytes: int
-    emitted_signals: bytes
-    harmful_signals: bytes
+    encoded_footprint: bytes
 
 
 class ReportSlot(NamedTuple):
@@ -34,8 +34,7 @@ class ReportSlot(NamedTuple):
     relay: int
     start_ticks: int
     size_bytes: int
-    emitted_signals: bytes
-    harmful_signals: bytes
+    encoded_footprint: bytes
 
     @property
     def offset_s(self) -> float:
@@ -43,7 +42,11 @@ class ReportSlot(NamedTuple):
 
 
 def create_booking(start_s: float, size_bytes: int, footprint: Footprint) -> Booking:
-    return Booking(encode_time(start_s), size_bytes, *footprint.encode())
+    return Booking(encode_time(start_s), size_bytes, _FOOTPRINT.pack(*footprint))
+
+
+def parse_footprint(booking: Booking | ReportSlot) -> Footprint:
+    return Footprint._make(_FOOTPRINT.unpack(booking.encoded_footprint))
 
 
 class Calendar:
@@ -93,7 +96,7 @@ class Calendar:
         return [
             self._get_interval(booking, reference_s)
             for booking in bookings
-            if footprint.conflicts_with(booking.emitted_signals, booking.harmful_signals)
+            if footprint.conflicts_with(parse_footprint(booking))
         ]
 
     def _get_interval(self, booking: Booking | ReportSlot, reference_s: float) -> tuple[float, float]:

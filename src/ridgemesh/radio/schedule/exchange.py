@@ -7,12 +7,19 @@ from typing import NamedTuple, Protocol
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.radio.clock import MeshClock
-from ridgemesh.radio.schedule.calendar import BOOKING, REPORT_SLOT, Booking, Calendar, ReportSlot
-from ridgemesh.radio.schedule.footprint import Footprint
+from ridgemesh.radio.schedule.calendar import (
+    BOOKING,
+    REPORT_SLOT,
+    Booking,
+    Calendar,
+    ReportSlot,
+    parse_footprint,
+)
+from ridgemesh.radio.schedule.footprint import TreeFootprint
 from ridgemesh.radio.tables import RecordList
 
 _HEADER = struct.Struct(">4sB")  # timebase id, message type
-_STATE = struct.Struct(">B16s16s")  # pressure, the tree's emitted and harmful signals
+_STATE = struct.Struct(">BQQ")  # pressure, the tree's footprint
 _STATE_MESSAGE, _BOOKINGS_MESSAGE = range(2)
 _RECORD_COUNT_MAX = 16
 _NEIGHBOR_COUNT = 12
@@ -45,7 +52,7 @@ class ScheduleExchange:
         self._calendar = calendar
         self._discovery_index = 0
         self.port: PeerPort | None = None
-        self.tree_footprint = Footprint(0, 0)
+        self.tree_footprint = TreeFootprint(0, 0)
 
     def get_pressure(self, own_pressure: int) -> int:
         """Return a value above 0 if this tree or one nearby is too busy for contention."""
@@ -63,7 +70,7 @@ class ScheduleExchange:
         others = [
             peers[(self._discovery_index + step) % len(peers)] for step in range(_DISCOVERY_COUNT) if peers
         ]
-        body = _STATE.pack(pressure, *(mask.to_bytes(16) for mask in self.tree_footprint))
+        body = _STATE.pack(pressure, *self.tree_footprint)
         body += b"".join(REPORT_SLOT.pack(*slot) for slot in slots[:_RECORD_COUNT_MAX])
         self._send_message(_STATE_MESSAGE, body, others, now_s)
 
@@ -93,9 +100,8 @@ class ScheduleExchange:
             raise MalformedPacketError(f"invalid schedule message of {len(content)} bytes") from error
 
     def _receive_state(self, peer: int, body: bytes, now_s: float) -> None:
-        pressure, emitted, harmful = _STATE.unpack_from(body)
-        own = self.tree_footprint
-        is_neighbor = own.emitted & int.from_bytes(harmful) or own.harmful & int.from_bytes(emitted)
+        pressure, *masks = _STATE.unpack_from(body)
+        is_neighbor = self.tree_footprint.overlaps(TreeFootprint(*masks))
         slots = [ReportSlot(peer, *record[1:]) for record in REPORT_SLOT.iter_unpack(body[_STATE.size :])]
         neighbor = _Neighbor(peer, min(pressure, _PRESSURE_MAX), int(now_s) % 2**32) if is_neighbor else None
         self._replace_neighbor(peer, neighbor, list(filter(self._is_relevant, slots)))
@@ -107,4 +113,4 @@ class ScheduleExchange:
         self._calendar.replace_report_slots(peer, slots if is_stored else (), is_own=False)
 
     def _is_relevant(self, booking: Booking | ReportSlot) -> bool:
-        return self.tree_footprint.conflicts_with(booking.emitted_signals, booking.harmful_signals)
+        return self.tree_footprint.may_conflict_with(parse_footprint(booking))

@@ -29,6 +29,7 @@ _JOB_ATTEMPT_COUNT = 4
 _JOB_HOLDOFF_S = 4.0  # A request that crossed its own grant arrives within this time of the data.
 _BATCH_BYTES_MAX = 330
 _LOOKAHEAD_S = 8.0
+_MERGE_WAIT_S = 2.5
 # Neighbors plan in turns, so that each usually knows the others' latest bookings.
 _PLAN_INTERVAL_S = 0.8
 _PLAN_TURN_COUNT = 4
@@ -284,10 +285,20 @@ class GatewayScheduler(RelayScheduler):
         bookings = []
         for branch, units in branches.items():
             record = self._tables.branches.get_record(branch)
-            if record is None or record[1] <= now_s:
+            if (record is None or record[1] <= now_s) and not self._is_demand_imminent(branch, now_s):
                 bookings += self._plan_branch(branch, units, jobs, [relay for relay, _ in renewals], now_s)
         self._tables.jobs.store_records(jobs.values())
         return bookings
+
+    def _is_demand_imminent(self, branch: int, now_s: float) -> bool:
+        """Return whether a batch would start no sooner than one that also serves this cycle's requests."""
+        cycle = self._cycle
+        slots = (slot for slot in self._tables.report_slots.list_own_slots() if slot.relay == branch)
+        end_s = max(
+            [cycle.request_window_s, *(slot.offset_s + cycle.get_slot_s(slot.size_bytes) for slot in slots)]
+        )
+        offset_s = (self._clock.get_mesh_time_s(now_s) + _MERGE_WAIT_S) % cycle.period_s - _MERGE_WAIT_S
+        return offset_s < end_s + cycle.parameters.latency_s
 
     def _get_branch(self, path: Sequence[int]) -> int:
         return path[0] if self._is_handheld(path[1]) else path[1]
