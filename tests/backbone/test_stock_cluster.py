@@ -16,10 +16,10 @@ from ridgemesh.testbed.scenario import parse_event, parse_scenario
 pytestmark = pytest.mark.interop
 
 
-def send_text(node, recipient, text, **fields):
+def send_text(node, recipient, text, timeout_s=TIMEOUT_S, **fields):
     """Return the final status of the message."""
     message = node.send_message({"to": recipient, "text": text, **fields})
-    return node.wait_for_outcome(message, TIMEOUT_S)["status"]
+    return node.wait_for_outcome(message, timeout_s)["status"]
 
 
 class Conversation:
@@ -38,10 +38,13 @@ class Conversation:
         (message,) = (message for message in self.node.list_inbox() if message["text"] == text)
         assert (message["sender"], message["display_name"]) == (self.client.address.hex(), "Stock")
 
-    def send_to_client(self, text, is_direct=False):
+    def send_to_client(self, text, is_direct=False, timeout_s=TIMEOUT_S):
         """Return the texts that the client shows."""
         # A stock client proves before it stores, so its proof gives "received" and not "delivered".
-        assert send_text(self.node, self.client.address.hex(), text, is_direct=is_direct) == "received"
+        assert (
+            send_text(self.node, self.client.address.hex(), text, timeout_s, is_direct=is_direct)
+            == "received"
+        )
         values = {"source": self.address.hex(), "is_verified": True, "is_direct": is_direct}
         texts = [self.client.wait_for_event("received", **values)["content"]]
         while not texts[-1].endswith(text[-8:]):
@@ -51,7 +54,8 @@ class Conversation:
 
     def exchange_by_both_methods(self):
         for is_direct in True, False:
-            self.send_from_client(f"Is the pass open? {is_direct=}", is_direct)
+            # The client reports "delivered" for each proven copy, so no two messages may share a text.
+            self.send_from_client(f"Is pass {self.address.hex()[:4]} open? {is_direct=}", is_direct)
             assert self.send_to_client("Open until dusk", is_direct) == ["Open until dusk"]
 
 
@@ -112,7 +116,8 @@ def test_stamps_parts_and_rejections(stock):
         client.send_message(conversation.address, "x" * 1000, is_direct=True)
         client.wait_for_event("failed", TIMEOUT_S, content="x" * 1000, is_rejected=True)
         text = " ".join(f"Höhe{index}" for index in range(60))
-        parts = conversation.send_to_client(text)
+        # The first attempt uses AES-256, which the client cannot read. Its timeout alone is up to 80 s.
+        parts = conversation.send_to_client(text, timeout_s=2 * TIMEOUT_S)
         assert [part[:6] for part in parts] == ["(1/3) ", "(2/3) ", "(3/3) "]
         assert "".join(part[6:] for part in parts) == text
         client.send_message(conversation.address, "Photo", fields={ATTACHMENT_FIELDS[1]: b"image"})
