@@ -81,6 +81,17 @@ def test_targeted_junk_takes_at_most_five_percent_of_airtime(condition, kind, ra
     simulation.assert_promises_kept()
 
 
+def test_junk_stays_within_five_percent_after_a_contact_with_an_outsider():
+    simulation = create_simulation(outsider_count=1)
+    target = simulation.handhelds[0]
+    target.send_text(simulation.outsiders[0].address, "Status?")
+    simulation.scheduler.run_until(300)
+    simulation.crash_node(target)
+    simulation.apply_event("backbone_flood", kind="data", rate_per_s=1, duration_s=900, target=target)
+    simulation.advance_time(900)
+    assert 0 < measure_junk_share(simulation, 300) <= JUNK_AIRTIME_SHARE_MAX
+
+
 @pytest.mark.parametrize("kind", get_args(FloodKind))
 def test_gateway_restarts_and_catches_up_while_its_address_is_flooded(kind):
     simulation = create_simulation(gateway_count=3)

@@ -34,7 +34,7 @@ from ridgemesh.radio.translation import create_link_packet, create_link_payload,
 _OPEN_POOL = Limit(b"open", 0.06, 24)
 _RESERVED_POOL = Limit(b"reserved", 0.15, 90)
 _STRANGER_LIMIT = Limit(b"data", 0.02, 8)
-_CONTACT_LIMIT = Limit(b"data", 0.02, 16)
+_CONTACT_LIMIT = Limit(b"data", 0.02, 12)
 _ACCEPTED_LINK_LIMIT = Limit(b"link", 0.015, 12)
 _REPLY_LIMIT = Limit(b"reply", 0.03, 20)
 _LIMIT_SLOT_COUNT = 20

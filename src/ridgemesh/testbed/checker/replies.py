@@ -30,7 +30,7 @@ CONGESTED_BACKLOG_BYTES = 700
 CONGESTED_CHANNEL_SHARE = 0.5
 # A gateway cannot tell an outsider's message from junk, so it bounds such airtime for each handheld.
 UNTAGGED_SHARE = 0.02
-UNTAGGED_BURST_S = 16
+UNTAGGED_BURST_S = 12
 LINK_ACCEPT_BYTES = 132
 PEER_RECOVERY_S = 60  # After an interruption, a peer reconnects and refreshes its replicas within this time.
 
