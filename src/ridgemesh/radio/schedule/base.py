@@ -18,9 +18,9 @@ from ridgemesh.radio.schedule.items import TREE_ID_MODULUS, Request, compute_clo
 from ridgemesh.radio.transceiver import SlotContent, Transceiver
 
 # A report slot passes within this many cycles, so an acknowledgement that takes longer is lost.
-_ACK_TIMEOUT_CYCLES = 1.8
-_REPAIR_CYCLES = 5.5
-_SILENT_CYCLE_COUNT = 3
+_ACK_TIMEOUT_CYCLES = 1.4
+_REPAIR_CYCLES = 4.2
+_SILENT_CYCLE_COUNT = 2
 _PREEMPTION_COUNT = 2
 LATENESS_MAX_S = 0.12  # A frame that would start later than this breaks the next slot, and is not sent.
 

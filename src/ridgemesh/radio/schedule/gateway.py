@@ -26,9 +26,9 @@ from ridgemesh.radio.tables import AddressTable, RecordList
 
 _JOB_COUNT = 32
 _JOB_ATTEMPT_COUNT = 4
-_JOB_HOLDOFF_S = 4.0  # A request that crossed its own grant arrives within this time of the data.
 _BATCH_BYTES_MAX = 330
 _LOOKAHEAD_S = 8.0
+_REPAIR_PRIORITY_S = 40.0
 _MERGE_WAIT_S = 2.5
 # Neighbors plan in turns, so that each usually knows the others' latest bookings.
 _PLAN_INTERVAL_S = 0.8
@@ -97,6 +97,7 @@ class GatewayScheduler(RelayScheduler):
         self.schedule_exchange = tables.schedule_exchange
         self._load_share = 0.0
         self._latest_source = 0
+        self._arrived_s = -math.inf
         self._is_busy = False
         self._pressure = 0
         self._cycle_count = 0
@@ -146,9 +147,10 @@ class GatewayScheduler(RelayScheduler):
             self._load_share += self._cycle.parameters.get_airtime_s(_EXCHANGE_BYTES) / _RATE_TIME_CONSTANT_S
         if not frame.is_in_slot and not frame.hops[0].packet.is_emergency:
             self._tables.report_slots.request_renewal(frame.sender)
+        self._arrived_s = now_s
         jobs = self._tables.jobs
         jobs.store_records(
-            job._replace(due_s=now_s + _JOB_HOLDOFF_S, attempt_count=_COMPLETED)
+            job._replace(due_s=self._get_holdoff_end_s(now_s), attempt_count=_COMPLETED)
             if job[:2] == (source, 0) and job.attempt_count and self._is_handheld(source)
             else job
             for job in jobs.read_records()
@@ -164,17 +166,24 @@ class GatewayScheduler(RelayScheduler):
                 self._resend_proofs(demand.address, now_s)
                 continue
             job = jobs.setdefault(demand[:2], _Job(*demand, now_s, 0))
-            if (
-                job.attempt_count == _COMPLETED
-                and demand.size_bytes not in (0, job.size_bytes)
-                and self._is_handheld(job.address)
-            ):
-                jobs[demand[:2]] = _Job(*demand, now_s, 0)  # Not a late copy of the request that was served.
+            if job.attempt_count == _COMPLETED and demand.size_bytes and now_s == self._arrived_s:
+                jobs[demand[:2]] = _Job(*demand, now_s, 0)  # It came with the data, so it asks for the rest.
             elif demand.size_bytes:
                 jobs[demand[:2]] = job._replace(size_bytes=demand.size_bytes)
             else:
-                jobs[demand[:2]] = job._replace(due_s=now_s + _JOB_HOLDOFF_S, attempt_count=_COMPLETED)
-        self._tables.jobs.store_records(jobs.values())
+                jobs[demand[:2]] = job._replace(
+                    due_s=self._get_holdoff_end_s(now_s), attempt_count=_COMPLETED
+                )
+        self._tables.jobs.store_records(sorted(jobs.values(), key=self._is_request))
+
+    def _get_holdoff_end_s(self, now_s: float) -> float:
+        """Until the next request slots, any request is a late copy of the one that has been served."""
+        start_s = self._cycle.get_next_time_s(0, self._clock.get_mesh_time_s(now_s))
+        return self._get_local_time_s(start_s, now_s)
+
+    def _is_request(self, job: _Job) -> bool:
+        """Return whether `job` starts new work, as opposed to moving packets that a relay already holds."""
+        return self._is_handheld(job.address) and not job.holder_depth
 
     def _read_jobs(self, now_s: float) -> dict[tuple[int, int], _Job]:
         jobs = self._tables.jobs.read_records()
@@ -264,7 +273,11 @@ class GatewayScheduler(RelayScheduler):
                 (-math.inf if entry.is_emergency else entry.due_s, entry.destination, entry)
                 for entry in entries
             ),
-            *((job.due_s, job.address, job) for job in jobs.values() if job.due_s <= now_s),
+            *(
+                (job.due_s - _REPAIR_PRIORITY_S * (not self._is_request(job)), job.address, job)
+                for job in jobs.values()
+                if job.due_s <= now_s
+            ),
         ]
         acks = self._link.acks
         unacknowledged = [
@@ -358,8 +371,7 @@ class GatewayScheduler(RelayScheduler):
         self._tables.branches.put_record((branch, max(start_s + 0.01, end_s - _LOOKAHEAD_S)))
         for job in served:
             # A relay repeats its own demand in the next report; only a handheld's is repeated from here.
-            is_repeated = self._is_handheld(job.address) and not job.holder_depth
-            if is_repeated:
+            if self._is_request(job):
                 jobs[job[:2]] = job._replace(
                     due_s=end_s + self._cycle.turnaround_s, attempt_count=job.attempt_count + 1
                 )

@@ -31,7 +31,7 @@ _SLOT_OVERHEAD_BYTES = 8
 _PROMPT_REQUEST_COUNT = 5  # Later requests back off, because the gateway is overloaded.
 _BACKOFF_CYCLES_MAX = 8
 _PROOF_QUERY_COUNT = 4
-_REPORTED_WAIT_CYCLES = 2.0
+_REPORTED_WAIT_CYCLES = 1.0
 
 
 class HandheldScheduler(Scheduler):
@@ -74,7 +74,8 @@ class HandheldScheduler(Scheduler):
             self._count_proofs(-self._link.new_proof_count, self._proof_query_due_s)
             self._link.new_proof_count = 0
         self._check_proof_frames(frame, now_s)
-        if not is_addressed and not self._link.queue.used_bytes:
+        may_be_granted = (own_address << 3).to_bytes(2) in frame.controls.get(ControlType.DOWN_SLOT, b"")
+        if not (is_addressed or may_be_granted or self._link.queue.used_bytes):
             return
         if body := frame.controls.get(ControlType.DOWN_SLOT):
             for grant in parse_grants(body, self._clock.get_mesh_time_s(now_s)):
@@ -189,9 +190,10 @@ class HandheldScheduler(Scheduler):
             self._transmit_request(size_bytes, is_proof_missing, now_s)
 
     def _use_grant(self, grant: Grant, now_s: float) -> None:
+        """Send in the slot even with nothing to send, because an empty frame ends the gateway's attempts."""
         entries = self._list_waiting()
         parent = self._neighbors.get_parent()
-        if parent is None or not (entries or self._link.acks.measure_item_bytes([parent.address])):
+        if parent is None:
             return
         entries, excess = split_entries(entries, grant.size_bytes - _SLOT_OVERHEAD_BYTES)
         request_item = b""

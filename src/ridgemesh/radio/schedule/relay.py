@@ -30,8 +30,8 @@ HELD_GRANT_COUNT = 32
 
 _DEMAND_COUNT = 16
 _BACKLOG_BYTES_MAX = 300
-_KEEPALIVE_CYCLES = 1.8  # An idle relay still reports, so that its handhelds' clocks stay accurate.
-_PROOF_FOLLOW_UP_CYCLES = 1.3
+_KEEPALIVE_CYCLES = 1.3  # An idle relay still reports, so that its handhelds' clocks stay accurate.
+_PROOF_FOLLOW_UP_CYCLES = 0.9
 _UNSURVEYED_WAIT_CYCLES = 3
 _SURVEY_PAYLOAD_BYTES_MAX = 80
 _SURVEY_INTERVAL_S = 90.0
@@ -178,6 +178,9 @@ class RelayScheduler(Scheduler):
         hops = (hop for hop in frame.hops if hop.next_hop == own_address)
         entries = [entry for hop in hops for entry in self._link.find_packet(hop.packet, hop.is_upward)]
         self._accept_batch(grants, entries, now_s)
+        served = {(grant.address, 0) for grant in grants if grant.kind == SlotKind.UP}
+        demands = self._tables.demands.read_records()
+        self._tables.demands.store_records(demand for demand in demands if demand[:2] not in served)
         return True
 
     def _accept_batch(self, grants: Iterable[Grant], entries: list[QueueEntry], now_s: float) -> None:

@@ -14,6 +14,7 @@ from ridgemesh.radio.tables import AddressTable
 
 _REPORT_BYTES_MIN = 28  # Holds a beacon.
 _REPORT_STEP_BYTES = 6
+_LEASE_HANDHELD_COUNT_MIN = 7
 _HANDHELDS_PER_STEP = 25
 _FEW_HANDHELD_COUNT = 12  # Such a relay may report before the last request slot has reached it.
 _LATEST_OFFSET_CYCLES = 0.6
@@ -45,6 +46,9 @@ class ReportSlots:
         cycle, calendar = self._cycle, self._calendar
         handheld_counts = Counter(
             tuple(path[:end]) for path in parent_paths for end in range(2, len(path) + 1)
+        )
+        handheld_counts = Counter(
+            {path: count for path, count in handheld_counts.items() if count >= _LEASE_HANDHELD_COUNT_MIN}
         )
         previous = {slot.relay: slot for slot in self.list_own_slots()}
         foreign = [slot for slot in calendar.report_slots.read_records() if slot.gateway != self._own_address]
