@@ -20,8 +20,9 @@ from support.processes import bind_socket, run_command, start_command, wait_unti
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, create_member, sign_roster
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind
-from ridgemesh.messaging.store import EncodedMessage, MessageStore, VerifiedProof, open_database
+from ridgemesh.messaging.store import EncodedMessage, MessageStore, VerifiedProof
 from ridgemesh.node.config import NodeConfig, TcpAddress
 from ridgemesh.node.directory import DistrictCredentials, provision_node
 from ridgemesh.node.layout import NodeLayout

@@ -38,7 +38,8 @@ from ridgemesh.node.config import (
     NodeConfig,
     TcpAddress,
 )
-from ridgemesh.node.directory import provision_node, write_private_file
+from ridgemesh.node.directory import provision_node
+from ridgemesh.node.files import write_private_file
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.testbed.cluster.backbone_server import UplinkConnection
 from ridgemesh.testbed.cluster.modem_server import ModemServer

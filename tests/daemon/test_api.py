@@ -9,7 +9,7 @@ import pytest
 from support.api import invoke_command, send_request
 from support.processes import TIMEOUT_S, create_identity, provision_member, run_command, wait_until
 
-from ridgemesh.cli.send import parse_location
+from ridgemesh.cli.locations import parse_location
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import verify_signature
 from ridgemesh.daemon.api import SUBSCRIPTION_COUNT_MAX

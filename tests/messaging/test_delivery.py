@@ -8,8 +8,8 @@ from support.messaging import UTC_ORIGIN_S, MemberNetwork
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.identity import verify_signature
 from ridgemesh.crypto.proof import create_proof
+from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.store import open_database
 from ridgemesh.radio.packet import Packet, PacketKind
 
 # Two-byte characters from alternating Unicode blocks do not compress.

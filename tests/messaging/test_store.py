@@ -1,8 +1,9 @@
 import pytest
 
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.messaging.database import SCHEMA_VERSION, open_database
 from ridgemesh.messaging.model import InboxMessage, Location
-from ridgemesh.messaging.store import SCHEMA_VERSION, MessageStore, open_database
+from ridgemesh.messaging.store import MessageStore
 
 
 def create_message(index, content="text"):

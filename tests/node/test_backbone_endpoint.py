@@ -15,8 +15,8 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
+from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.store import open_database
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 from ridgemesh.node.base import EndpointPorts, Membership, NodeContext
 

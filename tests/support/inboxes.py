@@ -5,8 +5,9 @@ from contextlib import closing
 
 from support.processes import create_identity
 
+from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import InboxMessage, Notice
-from ridgemesh.messaging.store import MessageStore, open_database
+from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.layout import NodeLayout
 
 

@@ -7,7 +7,7 @@ from support.simulation import create_simulation
 
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.packet import PacketType, parse_packet
-from ridgemesh.cli.sim import print_report
+from ridgemesh.cli.report_output import print_report
 from ridgemesh.messaging.model import EventKind, MessageEvent, MessageStatus
 from ridgemesh.node.factory import create_node
 from ridgemesh.radio.frame import TAG_BYTES, Hop, encode_header, encode_hop

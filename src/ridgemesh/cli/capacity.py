@@ -10,8 +10,7 @@ from typing import Any, TextIO
 
 import click
 
-from ridgemesh.cli.scenario import add_generator_options
-from ridgemesh.cli.sim import page_option
+from ridgemesh.cli.scenario_options import add_generator_options, page_option
 from ridgemesh.core.errors import InputError
 from ridgemesh.testbed.capacity import Trial, find_capacity, run_trial
 from ridgemesh.testbed.generator import GeneratorOptions

@@ -5,7 +5,8 @@ from typing import TYPE_CHECKING, TextIO
 
 import click
 
-from ridgemesh.cli.sim import print_report, report_options
+from ridgemesh.cli.report_output import print_report
+from ridgemesh.cli.scenario_options import add_replay_options
 from ridgemesh.node.config import parse_tcp_address
 from ridgemesh.testbed.scenario import load_scenario
 
@@ -25,7 +26,7 @@ def _print_progress(cluster: "Cluster") -> None:
 
 
 @click.command("cluster")
-@report_options
+@add_replay_options
 @click.option("--hub", metavar="HOST:PORT", help="Route through this hub instead of the built-in one.")
 def command(
     scenario_path: Path, as_json: bool, trace_file: TextIO | None, is_plain_tnc: bool, hub: str | None

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from ridgemesh.node.layout import read_text_file
+from ridgemesh.node.files import read_text_file
 from ridgemesh.provisioning.cards import CARD_PREFIX, parse_card
 from ridgemesh.provisioning.district import Applicant, District, open_district
 from ridgemesh.provisioning.spreadsheet import read_spreadsheet

@@ -12,12 +12,13 @@ import click
 
 from ridgemesh.cli.node_options import node_option
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.daemon.mailbox import resolve_address
 from ridgemesh.feeds.geojson import generate_geojson
 from ridgemesh.feeds.gpx import generate_gpx
 from ridgemesh.feeds.tracks import TrackQuery
-from ridgemesh.messaging.store import open_database
-from ridgemesh.node.directory import convert_storage_errors, load_node
+from ridgemesh.messaging.database import open_database
+from ridgemesh.node.directory import load_node
+from ridgemesh.node.files import convert_storage_errors
+from ridgemesh.node.recipients import resolve_address
 
 _GENERATORS = {"gpx": generate_gpx, "geojson": generate_geojson}
 _FORMATS_BY_SUFFIX = {".gpx": "gpx", ".geojson": "geojson", ".json": "geojson"}

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from ridgemesh.cli.sim import scenario_argument
+from ridgemesh.cli.scenario_options import scenario_argument
 from ridgemesh.core.errors import InputError
 from ridgemesh.testbed.scenario import load_scenario
 

@@ -2,35 +2,14 @@
 
 import gzip
 import json
-from collections.abc import Callable
-from dataclasses import fields
 from pathlib import Path
 from typing import Any
 
 import click
 
+from ridgemesh.cli.scenario_options import add_generator_options
 from ridgemesh.core.errors import StorageError
 from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-
-_Callback = Callable[..., None]
-
-
-def add_generator_options(*excluded_names: str) -> Callable[[_Callback], _Callback]:
-    """Return a decorator that adds an option for each field of `GeneratorOptions` but `excluded_names`."""
-
-    def add_options(callback: _Callback) -> _Callback:
-        for option in reversed(fields(GeneratorOptions)):
-            if option.name not in excluded_names:
-                callback = click.option(
-                    f"--{option.name.replace('_', '-')}",
-                    default=option.default,
-                    is_flag=isinstance(option.default, bool) or None,
-                    show_default=True,
-                    help=option.metadata["description"],
-                )(callback)
-        return callback
-
-    return add_options
 
 
 @click.command("scenario")

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import click
 
+from ridgemesh.cli.locations import parse_location
 from ridgemesh.cli.node_options import json_option, node_option
 from ridgemesh.cli.output import (
     escape_text,
@@ -14,7 +15,6 @@ from ridgemesh.cli.output import (
     print_record,
     print_records,
 )
-from ridgemesh.cli.send import parse_location
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.incident_schema import SosRecord, SosRequest

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.ports import FLASH_SIZE_BYTES
-from ridgemesh.node.directory import convert_storage_errors, sync_directory
+from ridgemesh.node.files import convert_storage_errors, sync_directory
 
 
 class FileFlash:

@@ -18,7 +18,7 @@ from ridgemesh.daemon.incident_schema import (
     PositionRecord,
     SosRecord,
 )
-from ridgemesh.daemon.mailbox import Mailbox, format_location, parse_location, resolve_recipient, resolve_team
+from ridgemesh.daemon.mailbox import Mailbox, format_location, parse_location
 from ridgemesh.daemon.schema import API_PREFIX, OutboxRecord
 from ridgemesh.daemon.validation import (
     INTEGER_RANGE,
@@ -35,6 +35,7 @@ from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_mess
 from ridgemesh.messaging.positions import Position
 from ridgemesh.messaging.sos import SosAlert, SosService
 from ridgemesh.messaging.teams import list_team_statuses
+from ridgemesh.node.recipients import resolve_recipient, resolve_team
 
 
 class IncidentApi:

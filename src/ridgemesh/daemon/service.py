@@ -33,16 +33,9 @@ from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
 from ridgemesh.node.base import EndpointPorts, NodeContext
 from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES
-from ridgemesh.node.directory import (
-    ProvisionedNode,
-    convert_storage_errors,
-    generate_api_token,
-    load_node,
-    lock_directory,
-    sync_directory,
-    write_private_file,
-)
+from ridgemesh.node.directory import ProvisionedNode, generate_api_token, load_node, lock_directory
 from ridgemesh.node.factory import create_node
+from ridgemesh.node.files import convert_storage_errors, sync_directory, write_private_file
 from ridgemesh.node.layout import read_api_token
 
 if TYPE_CHECKING:
@@ -125,7 +118,7 @@ class NodeService:
         if config.role is Role.GATEWAY:
             flash = resources.enter_context(closing(FileFlash(layout.flash)))
         if config.role in ENDPOINT_ROLES:
-            from ridgemesh.messaging.store import open_database
+            from ridgemesh.messaging.database import open_database
 
             database = resources.enter_context(closing(open_database(layout.database)))
             endpoint = EndpointPorts(database, time.time, self._broker.publish_event)

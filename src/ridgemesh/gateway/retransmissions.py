@@ -1,4 +1,4 @@
-"""Bounds the airtime that the link layer spends on repeating packets that may be junk."""
+"""Bounds the airtime that the link layer spends on retransmitting unauthenticated packets."""
 
 from collections.abc import Callable
 
@@ -14,7 +14,7 @@ FRAME_OVERHEAD_BYTES = 16
 _TRANSMISSION_LIMIT = Limit(b"transmitted", 0.03, 10)
 
 
-def _may_be_junk(packet: Packet) -> bool:
+def _is_unauthenticated(packet: Packet) -> bool:
     if packet.source != UPLINK_ADDRESS:
         return False
     if packet.kind is PacketKind.LINK:
@@ -35,7 +35,7 @@ class RetransmissionLimiter:
 
     def observe_frame(self, frame: bytes, now_s: float) -> None:
         """Charge the packets of the outgoing `frame`, and cancel those whose next attempt would not fit."""
-        for packet in filter(_may_be_junk, extract_packets(frame)):
+        for packet in filter(_is_unauthenticated, extract_packets(frame)):
             key = packet.destination.to_bytes(2)
             cost_s = self._parameters.get_airtime_s(len(packet.payload) + FRAME_OVERHEAD_BYTES)
             self._limiter.charge_cost(_TRANSMISSION_LIMIT, key, cost_s, now_s)

@@ -5,20 +5,25 @@ import mmap
 import os
 import secrets
 import struct
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
 
-from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.key_chain import derive_earlier_key
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.node.base import Membership
 from ridgemesh.node.config import ENDPOINT_ROLES, NodeConfig, format_config, parse_config
-from ridgemesh.node.layout import NodeLayout, read_text_file
+from ridgemesh.node.files import (
+    convert_storage_errors,
+    read_text_file,
+    stage_directory,
+    write_private_file,
+)
+from ridgemesh.node.layout import NodeLayout
 
 KEY_FORMAT_VERSION = 1
 
@@ -42,39 +47,6 @@ class ProvisionedNode:
     config: NodeConfig
     identity: Identity
     membership: Membership | None
-
-
-@contextmanager
-def convert_storage_errors(action: str) -> Iterator[None]:
-    """Raise `StorageError` "cannot `action`" for an operating system error."""
-    try:
-        yield
-    except OSError as error:
-        raise StorageError(f"cannot {action}: {error.strerror or error}") from error
-
-
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def write_private_file(path: Path, data: bytes, is_durable: bool = True) -> None:
-    """Atomically replace `path` with a file that only its owner can read."""
-    descriptor, temporary_path = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
-    try:
-        with open(descriptor, "wb") as file:
-            file.write(data)
-            file.flush()
-            if is_durable:
-                os.fsync(descriptor)
-        os.replace(temporary_path, path)
-    finally:
-        Path(temporary_path).unlink(missing_ok=True)
-    if is_durable:
-        sync_directory(path.parent)
 
 
 def generate_api_token() -> bytes:
@@ -145,23 +117,6 @@ def format_node_files(
         if config.role in ENDPOINT_ROLES:
             contents[layout.group_secret] = format_key("group", credentials.group_secret).encode()
     return contents
-
-
-@contextmanager
-def stage_directory(directory: Path, is_durable: bool = True) -> Iterator[Path]:
-    """Yield a private directory that, on success, becomes `directory`, which must be absent or empty."""
-    action = f"provision {directory}"
-    with convert_storage_errors(action):
-        if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
-            raise InputError(f"cannot {action}: it exists and is not an empty directory")
-        directory.parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(prefix=".provision.", dir=directory.parent) as temporary_directory:
-            staging_directory = Path(temporary_directory) / "staging"
-            staging_directory.mkdir(mode=0o700)
-            yield staging_directory
-            staging_directory.rename(directory)
-        if is_durable:
-            sync_directory(directory.parent)
 
 
 def load_roster(path: Path, authority_public_key: bytes) -> Roster:

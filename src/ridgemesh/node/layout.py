@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.node.files import read_text_file
 
 
 class NodeLayout:
@@ -29,26 +30,6 @@ class NodeLayout:
             raise InputError(
                 f"{self.directory} is not a readable node directory: {self.config.name}: {error.strerror}"
             ) from error
-
-
-def read_text_file(path: Path) -> str:
-    try:
-        return path.read_text(encoding="utf-8-sig")
-    except OSError as error:
-        raise InputError(f"cannot read {path}: {error.strerror}") from error
-    except UnicodeDecodeError as error:
-        raise InputError(f"{path} is corrupt or is not UTF-8 text") from error
-
-
-def read_binary_file(path: Path, size_bytes_max: int) -> bytes:
-    try:
-        with path.open("rb") as file:
-            data = file.read(size_bytes_max + 1)
-    except OSError as error:
-        raise InputError(f"cannot read {path}: {error.strerror}") from error
-    if len(data) > size_bytes_max:
-        raise InputError(f"{path} exceeds the limit of {size_bytes_max} bytes")
-    return data
 
 
 def read_api_token(layout: NodeLayout) -> str:

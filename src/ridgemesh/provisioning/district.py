@@ -28,16 +28,14 @@ from ridgemesh.crypto.roster import (
 from ridgemesh.node.config import NodeConfig, parse_shared_config
 from ridgemesh.node.directory import (
     DistrictCredentials,
-    convert_storage_errors,
     format_key,
     format_node_files,
     load_roster,
     lock_directory,
     read_key_file,
-    stage_directory,
-    write_private_file,
 )
-from ridgemesh.node.layout import NodeLayout, read_text_file
+from ridgemesh.node.files import convert_storage_errors, read_text_file, stage_directory, write_private_file
+from ridgemesh.node.layout import NodeLayout
 from ridgemesh.provisioning.spreadsheet import RosterRow
 from ridgemesh.provisioning.update_file import encode_update_file
 

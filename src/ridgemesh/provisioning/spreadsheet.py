@@ -13,7 +13,7 @@ from charset_normalizer import from_bytes
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.call_signs import normalize_call_sign
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, Role, check_name_size
-from ridgemesh.node.layout import read_binary_file
+from ridgemesh.node.files import read_binary_file
 
 FILE_BYTES_MAX = 16 * 2**20
 MEMBER_ROLES = {role.name.lower(): role for role in Role if role is not Role.OUTSIDER}

@@ -18,7 +18,7 @@ from ridgemesh.crypto.key_chain import (
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.node.config import ENDPOINT_ROLES
 from ridgemesh.node.directory import DistrictCredentials
-from ridgemesh.node.layout import read_binary_file
+from ridgemesh.node.files import read_binary_file
 
 FORMAT_VERSION = 1
 FILE_BYTES_MAX = 8 * 2**20

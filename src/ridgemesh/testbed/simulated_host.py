@@ -6,7 +6,7 @@ from functools import partial
 from typing import Any
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.messaging.store import open_database
+from ridgemesh.messaging.database import open_database
 from ridgemesh.node.base import EndpointPorts, Node, NodeContext
 from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES, UPLINK_ROLES
 from ridgemesh.testbed.backbone_network import Connection

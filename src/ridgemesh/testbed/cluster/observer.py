@@ -16,8 +16,9 @@ from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.daemon.client import POLL_INTERVAL_S, NodeClient
 from ridgemesh.daemon.mailbox import create_inbox_record, create_outbox_record
 from ridgemesh.daemon.schema import EventRecord, InboxRecord, OutboxRecord
+from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import EventKind, MessageStatus
-from ridgemesh.messaging.store import MessageStore, open_database
+from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.layout import NodeLayout
 
 _ROW_COUNT_MAX = 2**62

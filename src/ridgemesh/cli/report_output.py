@@ -1,0 +1,50 @@
+"""Terminal formatting of the report of `sim` and `cluster`."""
+
+import json
+import math
+import sys
+from typing import Any
+
+import click
+
+from ridgemesh.testbed.report import format_times
+
+_PRINTED_VIOLATION_COUNT_MAX = 20
+_PRINTED_RADIO_COUNT = 3
+
+
+def _format_counts(counts: dict[str, float]) -> str:
+    return ", ".join(f"{count:,.0f} {name}" for name, count in counts.items()) or "none"
+
+
+def format_report(report: dict[str, Any]) -> str:
+    rows = {"messages": _format_counts(report["messages"]), "all": format_times(report)}
+    for name, group in report["groups"].items():
+        has_completion = name.startswith("label:") and group["completion_s"] is not None
+        completion = f"; all proven in {group['completion_s']:.0f} s" if has_completion else ""
+        rows[f"{name} ({group['measured']})"] = format_times(group) + completion
+    for callout in report["callouts"]:
+        shown_s, proven_s = (callout[key]["p99"] or math.inf for key in ("time_to_show_s", "time_to_proof_s"))
+        rows[f"call-out {callout['index']}"] = f"99% shown in {shown_s:.0f} s, proven in {proven_s:.0f} s"
+    if name := report["worst_neighborhood"]:
+        group = report["neighborhoods"][name]
+        rows["worst_neighborhood"] = f"{name} ({group['measured']}): {format_times(group)}"
+    rows["proven_per_hour"] = f"{report['proven_per_hour']:,}"
+    for name, times_s in list(report["radio_time_s"].items())[:_PRINTED_RADIO_COUNT]:
+        rows[f"seconds at {name}"] = _format_counts(times_s)
+    rows |= {name: _format_counts(report[name]) for name in ("airtime_s", "frames", "backbone", "replies")}
+    rows |= {name: str(report[name]) for name in ("max_duty_cycle", "peak_state_bytes", "watchdog_resets")}
+    rows["violations"] = str(len(report["violations"]))
+    lines = [f"{name:<26}{value}" for name, value in rows.items()]
+    lines += map(
+        "  {promise} at {at_s} s, {node}: {detail}".format_map,
+        report["violations"][:_PRINTED_VIOLATION_COUNT_MAX],
+    )
+    return "\n".join(lines)
+
+
+def print_report(report: dict[str, Any], as_json: bool) -> None:
+    """Print `report`, then exit with status 1 if it has violations."""
+    click.echo(json.dumps(report, indent=2) if as_json else format_report(report))
+    if report["violations"]:
+        sys.exit(1)

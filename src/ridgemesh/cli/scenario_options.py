@@ -1,0 +1,53 @@
+"""The parameters of the commands that generate or replay a scenario."""
+
+from collections.abc import Callable
+from dataclasses import fields
+from pathlib import Path
+
+import click
+
+from ridgemesh.testbed.generator import GeneratorOptions
+
+_Callback = Callable[..., None]
+
+
+def add_generator_options(*excluded_names: str) -> Callable[[_Callback], _Callback]:
+    """Return a decorator that adds an option for each field of `GeneratorOptions` but `excluded_names`."""
+
+    def add_options(callback: _Callback) -> _Callback:
+        for option in reversed(fields(GeneratorOptions)):
+            if option.name not in excluded_names:
+                callback = click.option(
+                    f"--{option.name.replace('_', '-')}",
+                    default=option.default,
+                    is_flag=isinstance(option.default, bool) or None,
+                    show_default=True,
+                    help=option.metadata["description"],
+                )(callback)
+        return callback
+
+    return add_options
+
+
+scenario_argument = click.argument(
+    "scenario_path", metavar="SCENARIO", type=click.Path(dir_okay=False, path_type=Path)
+)
+page_option = click.option(
+    "--report",
+    "page_file",
+    type=click.File("w", "utf-8", lazy=False),
+    help="Write a self-contained HTML page.",
+)
+_REPLAY_PARAMETERS = (
+    scenario_argument,
+    click.option("--json", "as_json", is_flag=True, help="Print the report as JSON."),
+    click.option("--trace", "trace_file", type=click.File("w", lazy=False), help="Write a JSON Lines trace."),
+    click.option("--plain-tnc", "is_plain_tnc", is_flag=True, help="Modems send no READY or signal reports."),
+)
+
+
+def add_replay_options(callback: _Callback) -> _Callback:
+    """Add the parameters `scenario_path`, `as_json`, `trace_file` and `is_plain_tnc`."""
+    for add_parameter in reversed(_REPLAY_PARAMETERS):
+        callback = add_parameter(callback)
+    return callback
