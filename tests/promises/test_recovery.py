@@ -121,14 +121,33 @@ def test_late_packet_through_the_old_gateway_does_not_undo_a_move(delay_s, is_no
     simulation.assert_promises_kept()
 
 
-def test_false_report_by_a_child_relay_is_corrected():
-    simulation = create_simulation(links=create_chain("handheld0", "gateway0", "relay0"), startup_s=300)
+def send_false_report(simulation):
+    """Make relay0 report handheld0 as its own."""
     relay, short_addresses = simulation.relays[0], simulation.district.short_addresses
     report = Packet(PacketKind.ATTACH, short_addresses["relay0"], 0, short_addresses["handheld0"].to_bytes(2))
     relay.node.radio._link.enqueue_packets([report], True, relay.host.now_s)
     relay.host.schedule_timer()
+
+
+def test_false_report_by_a_child_relay_is_corrected():
+    simulation = create_simulation(links=create_chain("handheld0", "gateway0", "relay0"), startup_s=300)
+    send_false_report(simulation)
     simulation.advance_time(30)
     assert_delivered(simulation, simulation.coordinators[0], simulation.handhelds[0])
+
+
+@pytest.mark.parametrize("false_root", ["gateway0", "gateway1"])
+@pytest.mark.parametrize("disconnected_node", ["relay1", "handheld0"])
+def test_false_report_is_corrected_when_the_detach_notice_is_lost(false_root, disconnected_node):
+    links = create_chain("gateway0", "relay1", "handheld0") + create_chain(false_root, "relay0")
+    simulation = create_simulation(links=links, startup_s=600)
+    simulation.apply_event("set_links", node=disconnected_node, links=[])
+    send_false_report(simulation)
+    simulation.advance_time(90)
+    restored_links = [link for link in links if disconnected_node in link]
+    simulation.apply_event("set_links", node=disconnected_node, links=restored_links)
+    assert_delivered(simulation, simulation.coordinators[0], simulation.handhelds[0], IDLE_RECOVERY_TIMEOUT_S)
+    simulation.assert_promises_kept()
 
 
 def test_every_endpoint_is_reachable_after_a_hub_restart_without_radio_announces():

@@ -44,6 +44,7 @@ class ControlType(IntEnum):
     REQUEST = 2
     DOWN_SLOT = 3  # Marks a frame from a parent in a booked slot, and carries grants.
     UP_SLOT = 4  # Marks a frame to a parent in a booked slot, and carries demands.
+    DETACHED = 6  # Follows a beacon, and repeats detach notices.
     CONGESTION = 7
     UPDATE = 5  # Alone in its frame, which has its own tag.
 

@@ -1,6 +1,7 @@
 """Routing at a handheld: attaching to a parent, and direct delivery to handhelds in range."""
 
 import math
+from collections.abc import Sequence
 
 from ridgemesh.radio.beacon import ANY_RELAY, Beacon, Solicitation, encode_addresses
 from ridgemesh.radio.broadcast import is_broadcast_part
@@ -86,11 +87,15 @@ class HandheldRouter(Router):
     def accept_hop(self, hop: Hop, sender: int, now_s: float) -> bool:
         packet = hop.packet
         if packet.kind is PacketKind.ATTACH:
-            if sender == self.neighbors.parent:  # A relay elsewhere has reported this handheld as its own.
-                self._attachment = (0, 0)
-                self._update_parent(now_s)
+            if sender == self.neighbors.parent:
+                self.detach_handhelds([packet.destination], now_s)
             return True
         return packet.destination == self._context.own_address and self._deliver_packet(packet, now_s)
+
+    def detach_handhelds(self, addresses: Sequence[int], now_s: float) -> None:
+        if self._context.own_address in addresses:
+            self._attachment = (0, 0)
+            self._update_parent(now_s)
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         if not self._is_handheld(frame.sender):

@@ -76,6 +76,7 @@ class LinkLayer:
         self.queue = PacketQueue(arena, "radio_queue", queue_bytes)
         self.get_contention_delay_s: Callable[[QueueEntry], float] = lambda entry: 0.0
         self.handle_new_packets: Callable[[float], None] = lambda now_s: None
+        self.handle_lost_notice: Callable[[Packet], None] = lambda notice: None
         self.has_slots_for_acks = False
         self.packet_due_s = math.inf
         self.retransmission_count = 0
@@ -218,6 +219,8 @@ class LinkLayer:
             ):
                 finished.append(entry)
                 self.drop_count += 1
+                if entry.kind == PacketKind.ATTACH and not entry.is_upward:
+                    self.handle_lost_notice(self.queue.read_packet(entry))
             elif entry.state != EntryState.WAITING:
                 self.queue.set_state(entry, EntryState.WAITING, entry.due_s)
         self.remove_entries(finished)

@@ -14,6 +14,7 @@ from ridgemesh.radio.beacon import (
     parse_addresses,
 )
 from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, Hop
+from ridgemesh.radio.lost_notices import LostNotices
 from ridgemesh.radio.neighbors import Neighbor
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.router import PARENT_SILENCE_TIMEOUT_S, Router, RouterContext
@@ -50,7 +51,9 @@ class RelayRouter(Router):
     def __init__(self, context: RouterContext, now_s: float) -> None:
         self.routes = RouteTable(context.arena)
         self._nonces = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "4s")
+        self.lost_notices = LostNotices(context.arena)
         super().__init__(context, can_be_root=True)
+        self.link.handle_lost_notice = self._record_lost_notice
         self.has_own_uplink = False
         self._boot_id = context.random.getrandbits(16)
         self._position = (0, 0, False)  # parent, its boot id, whether an uplink is reachable
@@ -107,6 +110,7 @@ class RelayRouter(Router):
         )
         for address in handhelds:
             self.routes.add_route(address, child, needs_report)
+            self.lost_notices.remove_notice(child, address)
 
     def detach_handhelds(self, addresses: Sequence[int], now_s: float) -> None:
         """Mark the routes to `addresses` as obsolete, and tell the children that they lead through."""
@@ -116,7 +120,11 @@ class RelayRouter(Router):
             self.routes.mark_detached(address)
         for child, detached in addresses_by_child.items():
             notice = Packet(PacketKind.ATTACH, UPLINK_ADDRESS, child, encode_addresses(detached))
-            self.link.enqueue_packets([notice], False, now_s)
+            if not self.link.enqueue_packets([notice], False, now_s):
+                self._record_lost_notice(notice)
+
+    def _record_lost_notice(self, notice: Packet) -> None:
+        self.lost_notices.add_notice(notice.destination, parse_addresses(notice.payload))
 
     def _forward_upward(self, packet: Packet, now_s: float) -> bool:
         # Only the root learns of every move, and only a handheld's parent learns of a failed delivery.
@@ -174,7 +182,9 @@ class RelayRouter(Router):
         return len(self._nonces) > 0
 
     def measure_beacon_bytes(self) -> int:
-        return CONTROL_HEADER_BYTES + BEACON_BYTES_MIN + NONCE_BYTES * len(self._nonces)
+        """Include the lost notices, which follow every beacon that is not solicited."""
+        variable_bytes = NONCE_BYTES * len(self._nonces) or len(self.lost_notices.encode_item())
+        return CONTROL_HEADER_BYTES + BEACON_BYTES_MIN + variable_bytes
 
     def take_beacon(self, now_s: float) -> Beacon:
         """Return the beacon that was due at `beacon_due_s`, and double the interval to the next."""

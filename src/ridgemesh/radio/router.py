@@ -2,7 +2,7 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from random import Random
 
@@ -69,6 +69,10 @@ class Router(ABC):
 
     @abstractmethod
     def accept_hop(self, hop: Hop, sender: int, now_s: float) -> bool: ...
+
+    @abstractmethod
+    def detach_handhelds(self, addresses: Sequence[int], now_s: float) -> None:
+        """Handle the parent's notice that `addresses` were reported in another branch."""
 
     @abstractmethod
     def handle_timer(self, now_s: float) -> None:

@@ -21,6 +21,7 @@ from ridgemesh.radio.frame import (
     encode_header,
     parse_frame,
 )
+from ridgemesh.radio.lost_notices import parse_detached_handhelds
 from ridgemesh.radio.queue import QueueEntry
 from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.router import Router
@@ -152,7 +153,10 @@ class Transceiver:
         items = b""
         if has_beacon:
             assert isinstance(self._router, RelayRouter)
-            items = encode_control(ControlType.BEACON, encode_beacon(self._router.take_beacon(now_s)))
+            notices = b"" if self._router.is_solicited else self._router.lost_notices.take_item()
+            items = (
+                encode_control(ControlType.BEACON, encode_beacon(self._router.take_beacon(now_s))) + notices
+            )
         room_bytes = limit_bytes - FRAME_OVERHEAD_BYTES
         # A slot is sized for its packets, so acknowledgements that were not foreseen must not displace them.
         ack_bytes = 0 if receivers else self.link.acks.measure_item_bytes(receivers)
@@ -217,6 +221,9 @@ class Transceiver:
             router.receive_solicitation(solicitation, frame.sender, now_s)
         if not is_current:
             return None
+        if beacon and frame.sender == router.neighbors.parent and ControlType.DETACHED in frame.controls:
+            handhelds = parse_detached_handhelds(frame.controls[ControlType.DETACHED], self.own_address)
+            router.detach_handhelds(handhelds, now_s)
         self.congestion.observe_frame(frame, now_s)
         self.link.receive_frame(frame, now_s)
         return frame
