@@ -186,12 +186,6 @@ class Gateway(HubClient):
             self.rig.schedule_call(self.deliver_payload, packet.destination, reply)
         return True
 
-    def get_scheduled_parent(self, handheld):
-        return 0
-
-    def merge_proof(self, proof, offers):
-        return False
-
     def remove_route(self, short_address, now_s):
         assert self.rig.locations.get(short_address) is not self, "removed the route of a handheld in range"
 

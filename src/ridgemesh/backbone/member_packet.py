@@ -29,8 +29,8 @@ CLOCK_TICKS_PER_S = 20
 _MEMBER_FORMAT = b"\xd1"
 _CONTROL_FORMAT = b"\xb1"
 _CHALLENGE_FORMAT = b"\xc1"
-# format, flags, source, source's parent, origin, session id, counter, origin's clock, nonce
-_HEADER = struct.Struct(f">cBHHHIII{NONCE_BYTES}s")
+# format, flags, source, origin, session id, counter, origin's clock, nonce
+_HEADER = struct.Struct(f">cBHHIII{NONCE_BYTES}s")
 _CHALLENGE_HEADER = struct.Struct(
     f">c{NONCE_BYTES}sB{ADDRESS_BYTES}s"
 )  # format, nonce, age limit, destination
@@ -57,7 +57,6 @@ class MemberPacket(NamedTuple):
     payload: bytes
     is_emergency: bool = False
     service: int = Service.DEFAULT
-    source_parent: int = 0  # Messages with the same nonzero value can share a proof.
 
 
 class Stamp(NamedTuple):
@@ -113,15 +112,10 @@ class MemberPacketCodec:
         """Decode as `decode_packet` does, but accept packets from `CONTROL_SOURCE` too."""
         if not self._verify_body(destination, body, (_MEMBER_FORMAT, _CONTROL_FORMAT), _HEADER.size):
             return None
-        _, flags, source, source_parent, *stamp = _HEADER.unpack_from(body)
+        _, flags, source, *stamp = _HEADER.unpack_from(body)
         payload = body[_HEADER.size : -TAG_BYTES]
         packet = MemberPacket(
-            bool(flags & _FLAG_PROOF),
-            source,
-            payload,
-            bool(flags & _FLAG_EMERGENCY),
-            flags >> _SERVICE_SHIFT,
-            source_parent,
+            bool(flags & _FLAG_PROOF), source, payload, bool(flags & _FLAG_EMERGENCY), flags >> _SERVICE_SHIFT
         )
         return packet, Stamp(*stamp)
 
@@ -154,7 +148,7 @@ class MemberPacketCodec:
         flags = packet.is_proof * _FLAG_PROOF | packet.is_emergency * _FLAG_EMERGENCY
         flags |= packet.service << _SERVICE_SHIFT
         body_format = _CONTROL_FORMAT if packet.source == CONTROL_SOURCE else _MEMBER_FORMAT
-        header = _HEADER.pack(body_format, flags, packet.source, packet.source_parent, *stamp)
+        header = _HEADER.pack(body_format, flags, packet.source, *stamp)
         return self._append_tag(destination, header + packet.payload)
 
     def _append_tag(self, destination: bytes, content: bytes) -> bytes:

@@ -2,6 +2,7 @@
 
 from hashlib import sha256
 
+from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import SIGNATURE_BYTES, Identity
 
 PROOF_BYTES = 1 + SIGNATURE_BYTES
@@ -29,3 +30,10 @@ def create_proof(identity: Identity, message_id: bytes, variant: int = 0) -> byt
     """Sign `message_id`. The low bit of `variant` lets a repeated proof pass radio duplicate filters."""
     reference = get_proof_reference(message_id) | variant & 1
     return bytes([reference]) + identity.sign(get_signed_bytes(message_id))
+
+
+def parse_proof(payload: bytes) -> tuple[int, bytes]:
+    """Return the reference and the unverified signature."""
+    if len(payload) != PROOF_BYTES:
+        raise MalformedPacketError(f"proof has {len(payload)} bytes, expected {PROOF_BYTES}")
+    return payload[0] & _REFERENCE_MASK, payload[1:]

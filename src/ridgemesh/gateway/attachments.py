@@ -10,7 +10,6 @@ from typing import Protocol
 
 from ridgemesh.backbone.member_packet import CONTROL_SOURCE, NONCE_BYTES, MemberPacket
 from ridgemesh.crypto.roster import Member
-from ridgemesh.crypto.shared_proof import ProofOffer
 from ridgemesh.gateway.entries import LOCAL_LIFETIME_TICKS, EntryKind, LocalEntry, PathState
 from ridgemesh.gateway.filter import Verdict
 from ridgemesh.gateway.peers import PeerChannel, PeerMessage, encode_radio_packet
@@ -41,10 +40,6 @@ class RadioPort(Protocol):
     def queue_capacity_bytes(self) -> int: ...
 
     def send_packet(self, packet: Packet, now_s: float) -> bool: ...
-
-    def get_scheduled_parent(self, handheld: int) -> int: ...
-
-    def merge_proof(self, proof: Packet, offers: list[ProofOffer]) -> bool: ...
 
     def remove_route(self, short_address: int, now_s: float) -> None: ...
 

@@ -14,7 +14,6 @@ from ridgemesh.backbone.packet import (
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.identity import ADDRESS_BYTES, SIGNATURE_BYTES
-from ridgemesh.crypto.shared_proof import split_offers
 from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.gateway.attachments import Attachments
 from ridgemesh.gateway.entries import EntryKind, LocalEntry, ReplyEntry
@@ -183,14 +182,11 @@ class InboundForwarder:
         verdict = self._channel.check_replay(packet, member_packet, stamp, now_s)
         if verdict is not Verdict.ADMITTED:
             return verdict
-        is_proof, source, payload, is_emergency, *_ = member_packet
+        is_proof, source, payload, is_emergency, _ = member_packet
         kind = PacketKind.PROOF if is_proof else PacketKind.MESSAGE
         radio_packet = Packet(kind, source, handheld.short_address, payload, is_emergency)
         if is_proof:
-            plain_proof, offers = split_offers(payload)
-            radio_packet = radio_packet._replace(source=UPLINK_ADDRESS, payload=plain_proof)
-            if offers and entry.is_attached and self._attachments.radio.merge_proof(radio_packet, offers):
-                return Verdict.ADMITTED
+            radio_packet = radio_packet._replace(source=UPLINK_ADDRESS)
         return self._attachments.send_to_handheld(radio_packet, entry, now_s)
 
     def _receive_untagged(self, packet: BackbonePacket, entry: LocalEntry, now_s: float) -> Verdict:

@@ -231,11 +231,9 @@ class OutboundForwarder:
         match payload:
             case Member(address=address, role=role):
                 is_proof = packet.kind == PacketKind.PROOF
+                if role is Role.COORDINATOR and not is_proof:  # Repeating it costs no airtime.
+                    self.hold_queue.append_copy(packet, now_s)
                 member_packet = MemberPacket(is_proof, packet.source, packet.payload, packet.is_emergency)
-                if role is Role.COORDINATOR and not is_proof:
-                    self.hold_queue.append_copy(packet, now_s)  # Repeating it costs no airtime.
-                    parent = self._attachments.radio.get_scheduled_parent(packet.source)
-                    member_packet = member_packet._replace(source_parent=parent)
                 body = self._channel.codec.encode_packet(address, member_packet, now_s)
                 backbone_packet = BackbonePacket(PacketType.DATA, address, body)
             case payloads.LinkData() | payloads.LinkProof():

@@ -5,14 +5,12 @@ from functools import lru_cache, partial
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.envelope import EnvelopeCipher
 from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
-from ridgemesh.crypto.proof import compute_message_id, create_proof
+from ridgemesh.crypto.proof import compute_message_id, create_proof, get_signed_bytes, parse_proof
 from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.crypto.shared_proof import ProofClaim, SavedMessage, parse_proof
 from ridgemesh.messaging.fragments import AttemptPlanner, ReassemblyTable
 from ridgemesh.messaging.model import Content, Location, OutboxMessage, PendingReason
 from ridgemesh.messaging.network import MessagingContext
 from ridgemesh.messaging.outbox import Outbox
-from ridgemesh.messaging.proof_offers import ProofOfferer
 from ridgemesh.messaging.records import (
     CREATED_AT_S_MAX,
     ID_PREFIX_BYTES,
@@ -72,7 +70,6 @@ class MemberExchange:
         self._context = context
         self._outbox = outbox
         self._reassemblies = ReassemblyTable(context.profile.reassembly_count_max)
-        self._offerer = ProofOfferer(context.identity)
         self._get_cipher = lru_cache(_CIPHER_CACHE_SIZE)(partial(EnvelopeCipher, context.identity))
 
     def create_record(self, content: Content, is_emergency: bool, fix_time_s: float | None) -> MessageRecord:
@@ -123,7 +120,7 @@ class MemberExchange:
             PacketKind.MESSAGE, self._context.short_address, recipient.short_address, envelope, is_emergency
         )
 
-    def receive_envelope(self, packet: Packet, source_parent: int, now_s: float) -> Packet | None:
+    def receive_envelope(self, packet: Packet, now_s: float) -> Packet | None:
         """Handle a MESSAGE packet and return the reply, if it has one."""
         roster = self._context.roster
         sender = roster.get_member(packet.source) if roster else None
@@ -135,34 +132,24 @@ class MemberExchange:
             return None
         if isinstance(record, MessageRecord):
             message_id = self._save_message(sender, record, b"", now_s)
-            proof = self._create_proof_packet(sender, message_id, record.variant, record.is_emergency)
-            if record.is_emergency or not source_parent:
-                return proof
-            message = SavedMessage(sender.short_address, message_id)
-            return proof._replace(
-                payload=self._offerer.append_offers(proof.payload, message, source_parent, now_s)
-            )
+            return self._create_proof_packet(sender, message_id, record.variant, record.is_emergency)
         return self._receive_fragment_or_query(sender, record, packet.is_emergency, now_s)
 
-    def receive_proof(self, packet: Packet, now_s: float) -> None:
-        for claim in parse_proof(packet.payload, packet.destination, self._context.short_address):
-            self._verify_claim(claim, now_s)
-
-    def _verify_claim(self, claim: ProofClaim, now_s: float) -> None:
-        """Verify `claim` against each unproven message with its reference. A duplicate matches none."""
-        reference = claim.reference
+    def receive_proof(self, payload: bytes, now_s: float) -> None:
+        """Verify `payload` against each unproven message with its reference. A duplicate matches none."""
+        reference, signature = parse_proof(payload)
         transfers = self._outbox.find_transfers((bytes([reference]), bytes([reference + 1])))
-        if not self._apply_proof([message for message, _ in transfers], claim, now_s):
+        if not self._apply_proof([message for message, _ in transfers], signature, now_s):
             store = self._context.store
             failures = store.list_unproven_failures(reference, reference + 1, _LATE_PROOF_CANDIDATE_COUNT_MAX)
-            self._apply_proof(failures, claim, now_s)
+            self._apply_proof(failures, signature, now_s)
 
-    def _apply_proof(self, candidates: list[OutboxMessage], claim: ProofClaim, now_s: float) -> bool:
+    def _apply_proof(self, candidates: list[OutboxMessage], signature: bytes, now_s: float) -> bool:
         for message in candidates:
             recipient = self._context.find_member(message.recipient)
-            signed_bytes = claim.compute_signed_bytes(message.message_id)
-            if recipient and verify_signature(recipient.public_key, claim.signature, signed_bytes):
-                proof = VerifiedProof(claim.signature, signed_bytes, recipient.public_key[KEY_BYTES:])
+            signed_bytes = get_signed_bytes(message.message_id)
+            if recipient and verify_signature(recipient.public_key, signature, signed_bytes):
+                proof = VerifiedProof(signature, signed_bytes, recipient.public_key[KEY_BYTES:])
                 self._outbox.complete_message(message.message_id, proof, now_s)
                 return True
         return False

@@ -151,14 +151,14 @@ class Messenger:
         """Return why the message is still pending, or None if it is not."""
         return self._outbox.get_pending_reason(message_id)
 
-    def receive_member_packet(self, packet: Packet, now_s: float, source_parent: int = 0) -> None:
-        """Handle a MESSAGE, PROOF or GROUP packet. Messages with one `source_parent` can share a proof."""
+    def receive_member_packet(self, packet: Packet, now_s: float) -> None:
+        """Handle a MESSAGE, PROOF or GROUP packet."""
         with self._count_errors():
             if packet.kind == PacketKind.PROOF:
-                self._members.receive_proof(packet, now_s)
+                self._members.receive_proof(packet.payload, now_s)
             elif packet.kind == PacketKind.GROUP:
                 self._broadcasts.receive_broadcast(packet.payload, now_s)
-            elif reply := self._members.receive_envelope(packet, source_parent, now_s):
+            elif reply := self._members.receive_envelope(packet, now_s):
                 self._send_reply(reply, now_s)
 
     def receive_payload(self, payload: Payload, now_s: float) -> None:

@@ -237,7 +237,7 @@ class BackboneEndpointNode(EndpointNode):
                 packet = Packet(
                     kind, content.source, membership.short_address, content.payload, content.is_emergency
                 )
-                self.messenger.receive_member_packet(packet, now_s, content.source_parent)
+                self.messenger.receive_member_packet(packet, now_s)
         elif codec and (answer := codec.answer_challenge(self._address, body, now_s)):
             self._session.send_packet(BackbonePacket(PacketType.DATA, *answer))
         elif self._updates and self._updates.has_valid_tag(body):

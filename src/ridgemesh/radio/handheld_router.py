@@ -10,7 +10,6 @@ from ridgemesh.radio.join_delay import JoinDelay
 from ridgemesh.radio.neighbors import Neighbor
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.router import PARENT_SILENCE_TIMEOUT_S, Router, RouterContext
-from ridgemesh.radio.shared_proofs import list_further_receivers
 from ridgemesh.radio.tables import AddressTable
 
 _PEER_COUNT = 64
@@ -102,9 +101,7 @@ class HandheldRouter(Router):
         if not self._is_handheld(frame.sender):
             super().observe_frame(frame, margin_db, now_s)
             for packet, next_hop, is_upward in frame.hops:
-                if is_upward or next_hop == self._context.own_address:
-                    continue
-                if is_broadcast_part(packet) or self._context.own_address in list_further_receivers(packet):
+                if not is_upward and next_hop != self._context.own_address and is_broadcast_part(packet):
                     self._deliver_packet(packet, now_s)
         elif margin_db is None or margin_db >= _PEER_MARGIN_MIN_DB:
             self._peers.put_record((frame.sender,))

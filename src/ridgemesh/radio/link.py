@@ -108,16 +108,6 @@ class LinkLayer:
         self.handle_new_packets(now_s)
         return True
 
-    def replace_packet(self, entry: QueueEntry, packet: Packet) -> bool:
-        """Queue `packet` with the due time of the waiting `entry`, which it supersedes, if there is room."""
-        limit_bytes = self.queue.capacity_bytes * _get_capacity_share(packet, entry.is_upward)
-        if self.queue.used_bytes - entry.payload_bytes + len(packet.payload) > limit_bytes:
-            return False
-        self.queue.remove_entries([entry])
-        self.queue.append_packet(packet, entry.is_upward, entry.due_s)
-        self.update_due_time()
-        return True
-
     def find_packet(self, packet: Packet, is_upward: bool) -> list[QueueEntry]:
         return self.queue.find_entries(compute_digest(packet, is_upward))
 

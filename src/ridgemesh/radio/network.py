@@ -9,7 +9,6 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import ModemPort, RadioParameters
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.crypto.shared_proof import ProofOffer
 from ridgemesh.radio.authentication import FrameAuthenticator
 from ridgemesh.radio.clock import MeshClock, compute_time_scale
 from ridgemesh.radio.csma import CsmaAccess
@@ -27,7 +26,6 @@ from ridgemesh.radio.schedule.gateway import GatewayScheduler, GatewayTables
 from ridgemesh.radio.schedule.handheld import HandheldScheduler
 from ridgemesh.radio.schedule.relay import RelayScheduler, RelayTables
 from ridgemesh.radio.schedule.survey import HANDHELD_LINK_COUNT, RELAY_LINK_COUNT, SignalLog
-from ridgemesh.radio.shared_proofs import merge_proof
 from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
 
 MTU_BYTES_MIN = 96  # The longest beacon has 88 bytes.
@@ -118,15 +116,6 @@ class RadioNetwork:
         fragments = fragment_packet(packet, self._payload_bytes_max)
         is_upward = self._is_handheld or packet.destination == UPLINK_ADDRESS
         return self._link.enqueue_packets(fragments, is_upward, now_s)
-
-    def get_scheduled_parent(self, handheld: int) -> int:
-        assert isinstance(self._access, GatewayScheduler)
-        return self._access.get_scheduled_parent(handheld)
-
-    def merge_proof(self, proof: Packet, offers: list[ProofOffer]) -> bool:
-        """Return whether one of `offers` has replaced a waiting proof, so that `proof` need not be sent."""
-        offers = [offer for offer in offers if len(offer.payload) <= self._payload_bytes_max]
-        return merge_proof(self._link, proof, offers, self.get_scheduled_parent)
 
     def is_queued(self, packet: Packet) -> bool:
         """Return whether any part of `packet` still awaits the first hop's acknowledgement."""

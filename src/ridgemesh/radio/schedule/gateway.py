@@ -134,11 +134,6 @@ class GatewayScheduler(RelayScheduler):
             return []
         return path
 
-    def get_scheduled_parent(self, handheld: int) -> int:
-        """Return the router whose slots reach `handheld`, or 0 without a schedule or a route."""
-        path = self._get_route(handheld) if self.is_scheduled else []
-        return path[-2] if path else 0
-
     def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
         if self._is_root:
             for packet, next_hop, _ in frame.hops:
@@ -347,9 +342,6 @@ class GatewayScheduler(RelayScheduler):
             if isinstance(item, QueueEntry):
                 entries.append(item)
                 batch.add_downward(path, 0, size_bytes)
-                for overhearer_path in map(self._get_route, self._list_overhearers(item)):
-                    if overhearer_path[:-1] == path[:-1]:
-                        batch.add_downward(overhearer_path, 0, 0)
                 if item.kind != PacketKind.PROOF and self._is_handheld(item.destination):
                     batch.add_upward(path, _estimate_reply_bytes(item))
             else:

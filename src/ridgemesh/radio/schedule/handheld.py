@@ -24,7 +24,6 @@ from ridgemesh.radio.schedule.items import (
     parse_proof_frame_count,
 )
 from ridgemesh.radio.schedule.survey import SignalLog, encode_survey
-from ridgemesh.radio.shared_proofs import list_further_receivers
 
 _REQUEST_BYTES_MAX = 300
 _GRANT_COUNT_MAX = 8
@@ -67,8 +66,6 @@ class HandheldScheduler(Scheduler):
         own_address = self._context.own_address
         is_addressed = False
         for packet, next_hop, _ in frame.hops:
-            if proof_count := list_further_receivers(packet).count(own_address):
-                self._count_proofs(-proof_count, self._proof_query_due_s)
             if next_hop == own_address:
                 is_addressed = True
                 if packet.kind is PacketKind.ATTACH:

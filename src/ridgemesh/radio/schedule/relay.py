@@ -22,7 +22,6 @@ from ridgemesh.radio.schedule.base import (
 )
 from ridgemesh.radio.schedule.items import Demand, Grant, SlotKind
 from ridgemesh.radio.schedule.survey import SignalLog, SurveyTable, encode_survey, parse_surveys
-from ridgemesh.radio.shared_proofs import list_further_receivers
 from ridgemesh.radio.tables import RecordList
 
 EMPTY_SLOT_BYTES = FRAME_OVERHEAD_BYTES + CONTROL_HEADER_BYTES + items.TIMESTAMP_BYTES
@@ -159,15 +158,10 @@ class RelayScheduler(Scheduler):
 
     def _resend_proofs(self, handheld: int, now_s: float) -> bool:
         entries = [
-            entry
-            for entry in self._link.list_entries(EntryState.RETAINED)
-            if handheld in (entry.destination, *self._list_overhearers(entry))
+            entry for entry in self._link.list_entries(EntryState.RETAINED) if entry.destination == handheld
         ]
         self._link.reset_entries(entries, now_s)
         return bool(entries)
-
-    def _list_overhearers(self, entry: QueueEntry) -> list[int]:
-        return list_further_receivers(self._link.queue.read_packet(entry))
 
     def _add_demands(self, added: Iterable[Demand], now_s: float) -> None:
         demands = {demand[:2]: demand for demand in (*self._tables.demands.read_records(), *added)}

@@ -9,7 +9,6 @@ from ridgemesh.backbone.packet import (
     compute_link_id,
 )
 from ridgemesh.crypto.identity import ADDRESS_BYTES
-from ridgemesh.crypto.shared_proof import REPLACED_PREFIX_BYTES, split_offers
 from ridgemesh.radio import payloads
 from ridgemesh.radio.fragments import fragment_packet, split_fragment
 from ridgemesh.radio.packet import Packet, PacketKind
@@ -42,26 +41,6 @@ class FragmentCollector:
         # Transfer ids collide, so `parts` can still hold a fragment of an earlier packet.
         payload_bytes_max = len(packet.payload) - len(data) + max(map(len, parts.values()))
         return whole if packet in fragment_packet(whole, payload_bytes_max) else None
-
-
-class SharedProofIndex:
-    """The plain proofs that each shared proof offered to one gateway stands for."""
-
-    def __init__(self) -> None:
-        self._plain_proofs: dict[bytes, list[bytes]] = {}  # By payload.
-        self._payloads: dict[bytes, bytes] = {}  # By prefix.
-
-    def add_offers(self, backbone_payload: bytes) -> bytes:
-        """Index the offers in `backbone_payload` and return its plain proof."""
-        plain_proof, offers = split_offers(backbone_payload)
-        for replaced_prefix, payload in [(b"", plain_proof), *offers]:
-            replaced_payload = self._payloads.get(replaced_prefix, b"")
-            self._plain_proofs[payload] = [plain_proof, *self.list_plain_proofs(replaced_payload)]
-            self._payloads[payload[:REPLACED_PREFIX_BYTES]] = payload
-        return plain_proof
-
-    def list_plain_proofs(self, payload: bytes) -> list[bytes]:
-        return self._plain_proofs.get(payload, [])
 
 
 def decode_payload(packet: Packet) -> payloads.Payload | None:

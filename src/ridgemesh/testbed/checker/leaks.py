@@ -8,7 +8,6 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio import payloads
 from ridgemesh.radio.broadcast import is_in_group
 from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.radio.shared_proofs import list_further_receivers
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import decode_payload, extract_content
 
@@ -46,9 +45,7 @@ class LeakChecker:
             return
         description = f"transmitted {packet.kind.name} for short address {packet.destination}"
         content = extract_content(packet)
-        if not self.mentioned_short_addresses.issuperset(
-            [packet.destination, *list_further_receivers(packet)]
-        ):
+        if packet.destination not in self.mentioned_short_addresses:
             self._report(f"{description}, which its radio side never mentioned")
         elif not any(
             marker in content and self._get_short_address(target) == packet.destination

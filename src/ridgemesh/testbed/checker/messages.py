@@ -90,9 +90,7 @@ class MessageChecker:
             is_bound = signed_bytes not in self._proven_packet_hashes
             self._proven_packet_hashes.add(signed_bytes)
         else:
-            is_bound = record.message_id in signed_bytes or _is_in_shared_proof(
-                record.message_id, signed_bytes
-            )
+            is_bound = record.message_id in signed_bytes
         if not is_bound:
             self._report("P1", name, record, "was delivered with a proof that is not bound to it")
         if self._check_pending(record, name):
@@ -145,12 +143,3 @@ class MessageChecker:
 
     def _report(self, promise: str, name: str, record: MessageRecord, detail: str) -> None:
         self._context.record_violation(promise, name, f"message {record.event.index} {detail}")
-
-
-def _is_in_shared_proof(message_id: bytes, signed_bytes: bytes) -> bool:
-    """Parse `signed_bytes` by the documented layout, independently of the code that creates them."""
-    domain, prefix_bytes = b"ridgemesh shared proof 1", 16
-    offsets = range(len(domain), len(signed_bytes), prefix_bytes)
-    return signed_bytes.startswith(domain) and any(
-        signed_bytes.startswith(message_id[:prefix_bytes], offset) for offset in offsets
-    )

@@ -17,7 +17,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.radio.payloads import AnnounceRequest, create_inbound_packet
 from ridgemesh.testbed.checker.context import CheckContext
-from ridgemesh.testbed.checker.decoding import SharedProofIndex, compute_reply_address
+from ridgemesh.testbed.checker.decoding import compute_reply_address
 from ridgemesh.testbed.district import create_random
 
 CONTACT_LIFETIME_S = 1800
@@ -79,7 +79,6 @@ class ReplyChecker:
         self._hop_times_s: dict[tuple[int, bytes], float] = {}  # By next hop and payload.
         self._retransmission_times_s: dict[int, float] = {}  # By next hop.
         self._replies: deque[_Reply] = deque()
-        self._shared_proofs = SharedProofIndex()
 
     def record_reply_address(self, address: bytes, handheld: int) -> None:
         self._requesters[address] = handheld
@@ -104,8 +103,7 @@ class ReplyChecker:
         self._refill_times_s[handheld] = max(self._refill_times_s.get(handheld, 0), refill_time_s)
 
     def record_forwarded_content(self, content: bytes) -> None:
-        for forwarded in (content, *self._shared_proofs.list_plain_proofs(content)):
-            self._forward_times_s[forwarded] = self._context.scheduler.now_s
+        self._forward_times_s[content] = self._context.scheduler.now_s
 
     def record_outbound_packet(self, packet: BackbonePacket) -> None:
         now_s = self._context.scheduler.now_s
@@ -134,8 +132,6 @@ class ReplyChecker:
                     truncate_mac(packet.body) if packet.packet_type is PacketType.DATA else packet.body,
                 )
             )
-            if decoded and decoded[0].is_proof:
-                content = self._shared_proofs.add_offers(content)
             contact_s = self._contact_times_s.get((handheld, peer), -math.inf)
             exemption = None if decoded else self._charge_untagged_packet(handheld, packet)
             self._expect_reply(handheld, content, contact_s, exemption=exemption, is_tagged=bool(decoded))
