@@ -14,10 +14,10 @@ Frame logs of seeds 1, 2 and 5 at 4,000/h, for the four busiest radios of each:
 | question | result |
 | --- | --- |
 | airtime saved if all proofs of one signer in a frame shared a signature | 1.8 to 6.4% |
-| proofs from a handheld that follow another in the same frame | 8 of 691 |
+| proofs from any handheld in the district that follow another in the same frame | 8 of 691 |
 
 The first estimate was up to 19%, and wrong: downward proofs have source 0, so it treated all signers as one.
-Only about a third of the proofs that follow another in a frame repeat a signer.
+Only 160 of the 404 proofs that follow another in a frame repeat a signer.
 
 ## Options
 
