@@ -14,8 +14,20 @@ client announce first.
 | **Slots from one arbiter, over the backbone** | Chosen. It is work-conserving and needs no clock or table. |
 
 The interval must be under 1.42 s for 632 announces in 15 minutes, and a default client hears each announce twice.
-Only 1.3 s was run. With 12 gateways, a radio stub, two real stock hubs and a default stock client, the client knew
+1.3 s was run first. With 12 gateways, a radio stub, two real stock hubs and a default stock client, the client knew
 72 of 72 destinations after 138 s, and 612 of 612 after 867 s (one run each).
+
+A second run at 1.3 s failed: the client knew 588 of 612. The two hubs' ticks were in phase, so scheduling jitter
+put three announces into two ticks, twice, 6 s apart. The second hub's repeats of the first three then made six,
+which tripped the client. A model of that worst case (a rebroadcast delay of 0-0.5 s, and each tick late by one with
+probability 0.5; 300 cold starts for each interval) gave:
+
+| Interval, s | 1.25 | 1.3 | 1.33 | 1.36 | 1.39 | 1.42 | 1.5 | 1.6 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold starts with a trip | 100% | 83% | 26% | 23% | 42% | 52% | 46% | 0% |
+
+Slower is not always safer: the best interval puts the repeats midway between slots. It is now 1.34 s. Only 1.6 s
+removes the risk, but takes 17 minutes, and neither hub tripped in either run.
 
 **Cost.** Pacing was expected to delay a cold start, but the radio delivers announces no faster. Handhelds with a hub
 path in the default district at 1,000 messages/h, with CSMA, one simulated run each:

@@ -14,8 +14,9 @@ from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.crypto.roster import Role, Roster
 
-# 600 handhelds and 20 other nodes take 13.5 minutes. journal/announce-pacing.md has the measurements.
-SLOT_INTERVAL_S = 1.3
+# 600 handhelds and 32 other nodes take 14.1 minutes. A stock hub repeats an announce after 6 s, which at
+# this interval is midway between two slots. journal/announce-pacing.md has the measurements.
+SLOT_INTERVAL_S = 1.34
 
 # Two announces in one tick of a hub trip a limiter that has no earlier sample.
 _FIRST_SLOT_INTERVAL_S = 4.0
