@@ -165,6 +165,7 @@ class Messenger:
         """Handle LXMF traffic or a gateway's answer. Other payload types are ignored."""
         with self._count_errors():
             self._outsiders.receive_payload(payload, now_s)
+        self._outbox.resume_key_lookups(now_s)
 
     def is_key_requested(self, address: bytes) -> bool:
         return self._outsiders.keys.is_requested(address)

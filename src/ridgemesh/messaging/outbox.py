@@ -213,6 +213,13 @@ class Outbox:
                     flow.resume_at_s = max(now_s, flow.paused_until_s)
                 self.request_dispatch(now_s)
 
+    def resume_key_lookups(self, now_s: float) -> None:
+        """Check at once for awaited keys, because a scheduled radio holds a slot for the message."""
+        for flow in self._flows.values():
+            if flow.reason is PendingReason.AWAITING_KEY:
+                flow.resume_at_s = now_s
+                self.request_dispatch(now_s)
+
     def handle_refusal(self, address_prefix: bytes, retry_after_s: float, now_s: float) -> None:
         """Suspend routine flows to `address_prefix`. Emergencies continue: gateways reserve room for them."""
         for flow in self._flows.values():

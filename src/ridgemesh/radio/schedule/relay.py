@@ -149,12 +149,17 @@ class RelayScheduler(Scheduler):
                 self._router.request_beacon(now_s)
             return
         # Requests collide differently at each relay, so any relay of the tree passes one on.
-        if not is_own and request.tree_id != self._get_tree_id():
+        if not is_own and (request.tree_id != self._get_tree_id() or self._has_reported(now_s)):
             return
         if request.is_proof_missing and not self._resend_proofs(frame.sender, now_s) and not is_own:
             self._add_demands([Demand(frame.sender, items.MISSING_PROOF_DEPTH, 0)], now_s)
         if request.size_bytes:
             self._add_demands([Demand(frame.sender, 0, request.size_bytes)], now_s)
+
+    def _has_reported(self, now_s: float) -> bool:
+        """Return whether the next report is a cycle away, by when the request has probably been served."""
+        wait_s = self._report_start_s - self._clock.get_mesh_time_s(now_s)
+        return self._cycle.period_s / 2 < wait_s < math.inf
 
     def _resend_proofs(self, handheld: int, now_s: float) -> bool:
         entries = [
