@@ -172,6 +172,7 @@ def test_capacity_and_replication_traffic_are_independent_of_gateway_count():
     results = []
     for gateway_count in 10, 40:
         rig, gateway, handheld = create_attached_rig(gateway_count=gateway_count)
+        rig.advance_time(100)  # The announce slots of the cold start would fall into the count.
         gateway.sent_packets.clear()
         create_replies(gateway, handheld)
         rig.advance_time(1)
