@@ -11,7 +11,8 @@ from ridgemesh.radio.payloads import InboundLinkRequest, parse_payload
 
 FRAME_OVERHEAD_BYTES = 16
 
-_TRANSMISSION_LIMIT = Limit(b"transmitted", 0.03, 10)
+# The burst exceeds that of admission, or first transmissions alone would exhaust it.
+_TRANSMISSION_LIMIT = Limit(b"transmitted", 0.028, 16)
 
 
 def _is_unauthenticated(packet: Packet) -> bool:
@@ -27,17 +28,22 @@ class RetransmissionLimiter:
     """Admission pays for one transmission, but a handheld that does not acknowledge would cause ten."""
 
     def __init__(
-        self, limiter: RateLimiter, parameters: RadioParameters, cancel_packet: Callable[[Packet], None]
+        self, limiter: RateLimiter, parameters: RadioParameters, stop_retries: Callable[[Packet], None]
     ) -> None:
         self._limiter = limiter
         self._parameters = parameters
-        self._cancel_packet = cancel_packet
+        self._stop_retries = stop_retries
 
     def observe_frame(self, frame: bytes, now_s: float) -> None:
-        """Charge the packets of the outgoing `frame`, and cancel those whose next attempt would not fit."""
+        """Charge the packets of the outgoing `frame`, and stop the retries that would not fit."""
         for packet in filter(_is_unauthenticated, extract_packets(frame)):
             key = packet.destination.to_bytes(2)
             cost_s = self._parameters.get_airtime_s(len(packet.payload) + FRAME_OVERHEAD_BYTES)
             self._limiter.charge_cost(_TRANSMISSION_LIMIT, key, cost_s, now_s)
             if not self._limiter.has_allowance(_TRANSMISSION_LIMIT, key, cost_s, now_s):
-                self._cancel_packet(packet)
+                self._stop_retries(packet)
+
+    def observe_outbound_packet(self, packet: Packet) -> None:
+        """Restore the allowance of a handheld that proves a message: what it received was no junk."""
+        if packet.kind is PacketKind.OUTSIDER_PROOF:
+            self._limiter.reset_allowance(_TRANSMISSION_LIMIT, packet.source.to_bytes(2))

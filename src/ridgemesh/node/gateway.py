@@ -35,10 +35,10 @@ class GatewayNode(RouterNode):
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         self.boundary.start_broadcast = self._start_broadcast
         self.boundary.attach_radio(self.radio, now_s)
-        limiter = RetransmissionLimiter(
-            self.boundary.airtime_limits, context.radio_parameters, self.radio.cancel_packet
+        self._retransmissions = RetransmissionLimiter(
+            self.boundary.airtime_limits, context.radio_parameters, self.radio.stop_retries
         )
-        self.radio.set_frame_observer(limiter.observe_frame)
+        self.radio.set_frame_observer(self._retransmissions.observe_frame)
         self._updates = self.boundary.updates = BackboneExchange(self.updater, self.boundary.session)
         self.updater.subscribe_to_keys(self.boundary.set_district_keys)
         self.updater.listeners.append(self.boundary.handle_membership_change)
@@ -72,6 +72,7 @@ class GatewayNode(RouterNode):
         return explain_admission(self.boundary.whitelist, self._roster, address, now_s)
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
+        self._retransmissions.observe_outbound_packet(packet)
         if packet.kind not in (PacketKind.GROUP, PacketKind.HEALTH):
             return self.boundary.receive_radio_packet(packet, now_s)
         if packet.source == UPLINK_ADDRESS:  # Without an uplink, this node is a relay in another tree.

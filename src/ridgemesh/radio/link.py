@@ -123,6 +123,12 @@ class LinkLayer:
         self.queue.remove_entries(entries)
         self.update_due_time()
 
+    def stop_retries(self, entries: list[QueueEntry]) -> None:
+        """Make the current attempt the last. Removal would send the next packet into its acknowledgement."""
+        for entry in entries:
+            final = entry._replace(attempt_count=_ATTEMPT_COUNT_MAX)
+            self.queue.set_state(final, EntryState(entry.state), entry.due_s)
+
     def reset_entries(self, entries: list[QueueEntry], now_s: float) -> None:
         """Make `entries` due, because their latest attempt is known to have failed."""
         for entry in entries:

@@ -124,8 +124,11 @@ class RadioNetwork:
     def cancel_packet(self, packet: Packet) -> None:
         self._link.remove_entries(self._find_entries(packet))
 
+    def stop_retries(self, packet: Packet) -> None:
+        self._link.stop_retries(self._find_entries(packet))
+
     def set_frame_observer(self, observe_frame: Callable[[bytes, float], None]) -> None:
-        """Have `observe_frame` called with each frame that is about to be sent. It may cancel packets."""
+        """Have `observe_frame` called with each frame that is about to be sent. It may stop retries."""
         self._transceiver.observe_sent_frame = observe_frame
 
     def _find_entries(self, packet: Packet) -> list[QueueEntry]:
