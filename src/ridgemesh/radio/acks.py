@@ -25,15 +25,18 @@ class _Ack(NamedTuple):
 class PendingAcks:
     """An urgent acknowledgement causes a frame. Any other waits for a frame to its neighbor.
 
-    It also fills spare room in the next frame to that neighbor, and in others, which it may overhear.
+    Each also fills spare room in the next frame to that neighbor, and in others, which it may overhear.
     """
 
     def __init__(self, arena: Arena) -> None:
         self._acks = RecordList(arena, "radio_acks", _CAPACITY, f"H{ACK_BYTES}sd?B?", _Ack._make)
         self.urgent_since_s = math.inf
 
-    def add_ack(self, neighbor: int, digest: bytes, is_urgent: bool, now_s: float) -> None:
-        ack = _Ack(neighbor, digest[:ACK_BYTES], now_s, is_urgent, 0)
+    def add_ack(
+        self, neighbor: int, digest: bytes, is_urgent: bool, now_s: float, is_repeatable: bool = True
+    ) -> None:
+        copy_count = _SPARE_COPY_COUNT if is_urgent and not is_repeatable else 0
+        ack = _Ack(neighbor, digest[:ACK_BYTES], now_s, is_urgent, copy_count)
         others = [other for other in self._acks.read_records() if other[:2] != ack[:2]]
         self._store_acks([ack, *others][:_CAPACITY])
 
@@ -60,7 +63,10 @@ class PendingAcks:
             is_received = ack.neighbor in receivers
             if ack not in taken:
                 remaining.append(ack)
-            elif not ack.is_urgent and not (is_received and ack.is_sent):
+            elif ack.is_urgent:
+                if not ack.copy_count:
+                    remaining.append(ack._replace(is_urgent=False, is_sent=True))
+            elif not (is_received and ack.is_sent):
                 remaining.append(
                     ack._replace(copy_count=ack.copy_count + 1, is_sent=ack.is_sent or is_received)
                 )

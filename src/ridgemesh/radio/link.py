@@ -183,7 +183,10 @@ class LinkLayer:
             accepted = [hop for hop in hops if is_whole and needs_ack_in_slot(hop.packet, hop.next_hop)][:1]
         is_urgent = not (frame.is_in_slot or self.has_slots_for_acks)
         for packet, _, is_upward in accepted:
-            self.acks.add_ack(frame.sender, compute_digest(packet, is_upward), is_urgent, now_s)
+            is_repeatable = packet.kind is not PacketKind.ATTACH  # A late copy would match the next ATTACH.
+            self.acks.add_ack(
+                frame.sender, compute_digest(packet, is_upward), is_urgent, now_s, is_repeatable
+            )
 
     def _accept_hop(self, hop: Hop, sender: int, now_s: float) -> bool:
         if hop.packet.kind is PacketKind.SURVEY:

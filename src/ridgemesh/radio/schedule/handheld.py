@@ -116,7 +116,9 @@ class HandheldScheduler(Scheduler):
             return
         # If a proof was lost, its message or its grant is repeated, so a missed acknowledgement is no cause.
         sent = self._link.list_entries(EntryState.SENT_IN_SLOT)
-        self._link.queue.remove_entries([entry for entry in sent if entry.kind == PacketKind.PROOF and entry.due_s <= now_s])
+        self._link.queue.remove_entries(
+            [entry for entry in sent if entry.kind == PacketKind.PROOF and entry.due_s <= now_s]
+        )
         self._link.expire_entries(now_s)
         mesh_time_s = self._clock.get_mesh_time_s(now_s)
         while self._grants and self._grants[0].start_s <= mesh_time_s:
