@@ -109,12 +109,18 @@ class OutsiderExchange:
         self._links.handle_timer(now_s)
         if now_s < self._timer_s:
             return
-        for key, reception in list(self._unverified.items()):
-            if now_s - reception.received_at_s > UNVERIFIED_LIFETIME_S:
-                del self._unverified[key]
-            else:
-                self.keys.request_key(reception.message.source, False, now_s)
-        self._timer_s = now_s + POLL_INTERVAL_S if self._unverified else math.inf
+        receptions = self._select_recent_receptions(now_s)
+        for reception in receptions.values():
+            self.keys.request_key(reception.message.source, False, now_s)
+        self._timer_s = now_s + POLL_INTERVAL_S if receptions else math.inf
+
+    def _select_recent_receptions(self, now_s: float) -> dict[bytes, _Reception]:
+        """An older message causes no more lookups, but awaits a late answer until its room is needed."""
+        return {
+            key: reception
+            for key, reception in self._unverified.items()
+            if now_s - reception.received_at_s <= UNVERIFIED_LIFETIME_S
+        }
 
     def _receive_data(self, body: bytes, now_s: float) -> None:
         identity = self._context.identity
@@ -145,6 +151,8 @@ class OutsiderExchange:
             return
         # The signature is part of the key so that a forged copy cannot replace the authentic one.
         key = message.message_id + message.signature
+        if len(self._unverified) >= context.profile.unverified_count_max:
+            self._unverified = self._select_recent_receptions(now_s)
         if key in self._unverified or len(self._unverified) < context.profile.unverified_count_max:
             self._unverified[key] = reception
             self._timer_s = now_s

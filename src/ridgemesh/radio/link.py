@@ -244,6 +244,7 @@ class LinkLayer:
         # Stop and wait for each neighbor: otherwise a longer queue would cancel the backoff.
         sent = sorted(self.list_entries(EntryState.SENT), key=lambda entry: entry.due_s)
         backoff_end_s = {entry.next_hop: entry.due_s for entry in sent}
+        emergency_backoff_end_s = {entry.next_hop: entry.due_s for entry in sent if entry.is_emergency}
         entries = []
         for entry in self.list_entries(EntryState.WAITING):
             if entry.due_s + self.get_contention_delay_s(entry) > now_s:
@@ -254,6 +255,9 @@ class LinkLayer:
                 self.queue.set_state(entry, EntryState.WAITING, now_s + _NO_ROUTE_DELAY_S)
             elif next_hop in backoff_end_s and not entry.is_emergency:
                 self.queue.set_state(entry, EntryState.WAITING, backoff_end_s[next_hop])
+            elif next_hop in emergency_backoff_end_s and entry.attempt_count:
+                # Emergency retries share a frame. With a timer each, hidden senders would always collide.
+                self.queue.set_state(entry, EntryState.WAITING, emergency_backoff_end_s[next_hop])
             else:
                 entries.append(entry)
         # Two neighbors would answer at the same moment, and may be hidden from each other.
