@@ -161,6 +161,8 @@ class Transceiver:
         # A slot is sized for its packets, so acknowledgements that were not foreseen must not displace them.
         ack_bytes = 0 if receivers else self.link.acks.measure_item_bytes(receivers)
         items += take_packets(room_bytes - len(items) - ack_bytes)
+        if not (items or receivers or ack_bytes):
+            return b""  # Spare copies of acknowledgements never cause a frame.
         return items + self.link.acks.take_item(receivers, room_bytes - len(items), now_s)
 
     def _encode_header(self) -> bytes:

@@ -22,17 +22,13 @@ _ACK_TIMEOUT_CYCLES = 1.4
 _REPAIR_CYCLES = 4.2
 _SILENT_CYCLE_COUNT = 2
 _PREEMPTION_COUNT = 2
+_EMERGENCY_WAIT_CYCLES = 0.2
 LATENESS_MAX_S = 0.12  # A frame that would start later than this breaks the next slot, and is not sent.
 
 
 def measure_item_bytes(entry: QueueEntry) -> int:
     """Return the most that `entry` takes in a frame between two relays, without the next hop."""
     return entry.payload_bytes + (6 if entry.source else 4)
-
-
-def may_preempt(entry: QueueEntry) -> bool:
-    """An upward emergency first tries contention, which saves a cycle but may break a booked frame."""
-    return entry.is_emergency and entry.is_upward and entry.attempt_count < _PREEMPTION_COUNT
 
 
 def split_entries(entries: list[QueueEntry], room_bytes: int) -> tuple[list[QueueEntry], list[QueueEntry]]:
@@ -117,7 +113,13 @@ class Scheduler(ABC):
         self._read_frame(frame, size_bytes, now_s)
 
     def _get_contention_delay_s(self, entry: QueueEntry) -> float:
-        return self._get_slot_wait_s(entry) if self.is_scheduled else 0.0
+        if not self.is_scheduled:
+            return 0.0
+        if not entry.is_emergency:
+            return self._get_slot_wait_s(entry)
+        # Contention may break a booked frame, but does not depend on request slots, which overload jams.
+        is_immediate = entry.is_upward and entry.attempt_count < _PREEMPTION_COUNT
+        return 0.0 if is_immediate else _EMERGENCY_WAIT_CYCLES * self._cycle.period_s
 
     def _set_scheduled(self, is_scheduled: bool) -> None:
         # Without READY, nothing shows that the modem sends a frame at once when told to.

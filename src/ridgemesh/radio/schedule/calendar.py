@@ -1,5 +1,6 @@
 """The slots that a gateway and its neighbors have booked, and which of them would break each other."""
 
+import math
 import struct
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -52,18 +53,22 @@ def parse_footprint(booking: Booking | ReportSlot) -> Footprint:
 class Calendar:
     def __init__(self, arena: Arena, cycle: Cycle) -> None:
         self._cycle = cycle
+        self._evicted_until_s = -math.inf  # In mesh time.
         self._bookings = RecordList(arena, "radio_bookings", _BOOKING_COUNT, _BOOKING_FORMAT, Booking._make)
         self.report_slots = RecordList(
             arena, "radio_report_slots", _REPORT_SLOT_COUNT, _REPORT_SLOT_FORMAT, ReportSlot._make
         )
 
     def add_bookings(self, added: Iterable[Booking], mesh_time_s: float) -> None:
-        """Store `added`. If they do not fit, the bookings that end first are forgotten."""
+        """Store `added`. On overflow, those that end first are evicted, and all time until then is busy."""
         bookings = [*self._bookings.read_records(), *added]
         ends = [(self._get_interval(booking, mesh_time_s)[1], booking) for booking in bookings]
-        self._bookings.store_records(
-            booking for end_s, booking in sorted(ends, reverse=True) if end_s > mesh_time_s
-        )
+        ends = sorted((pair for pair in ends if pair[0] > mesh_time_s), reverse=True)
+        self._bookings.store_records(booking for _, booking in ends)
+        if len(ends) > _BOOKING_COUNT:
+            self._evicted_until_s = max(self._evicted_until_s, ends[_BOOKING_COUNT][0])
+        elif len(ends) < _BOOKING_COUNT:
+            self._evicted_until_s = -math.inf  # A booking that outlasted the evicted ones has ended.
 
     def replace_report_slots(self, gateway: int, slots: Iterable[ReportSlot], is_own: bool) -> None:
         others = [slot for slot in self.report_slots.read_records() if slot.gateway != gateway]
@@ -72,6 +77,7 @@ class Calendar:
     def find_start_s(self, footprint: Footprint, size_bytes: int, earliest_s: float) -> float:
         """Return the first time from `earliest_s` at which the frame conflicts with nothing."""
         cycle = self._cycle
+        earliest_s = max(earliest_s, self._evicted_until_s)
         periodic = [
             (0.0, cycle.request_window_s),
             *self._list_conflicts(footprint, self.report_slots.read_records(), 0),

@@ -19,7 +19,13 @@ from ridgemesh.radio.schedule.cycle import Cycle
 from ridgemesh.radio.schedule.exchange import ScheduleExchange
 from ridgemesh.radio.schedule.footprint import Footprint, compute_footprint, compute_tree_footprint
 from ridgemesh.radio.schedule.items import MISSING_PROOF_DEPTH, Demand, Grant, SlotKind
-from ridgemesh.radio.schedule.relay import EMPTY_SLOT_BYTES, HELD_GRANT_COUNT, RelayScheduler, RelayTables
+from ridgemesh.radio.schedule.relay import (
+    EMPTY_SLOT_BYTES,
+    HELD_GRANT_COUNT,
+    POLL_BYTES,
+    RelayScheduler,
+    RelayTables,
+)
 from ridgemesh.radio.schedule.report_slots import ReportSlots
 from ridgemesh.radio.schedule.survey import TREE_RELAY_COUNT, SignalLog, Survey
 from ridgemesh.radio.tables import AddressTable, RecordList
@@ -38,6 +44,7 @@ _ACK_DELAY_S = 8.0
 _STATE_CYCLES = 3
 _SURVEY_WAIT_CYCLES = 4
 _PROOF_ITEM_BYTES = 74
+_RESUMPTION_CYCLES = 12
 _DOWNWARD_PROOF_BYTES = 69
 _OUTSIDER_PROOF_ITEM_BYTES = 88
 _OUTSIDER_MESSAGE_BYTES = 250
@@ -99,6 +106,7 @@ class GatewayScheduler(RelayScheduler):
         self._latest_source = 0
         self._arrived_s = -math.inf
         self._is_busy = False
+        self._resumed_until_s = -math.inf
         self._pressure = 0
         self._cycle_count = 0
         self._cycle_due_s = -math.inf
@@ -119,11 +127,7 @@ class GatewayScheduler(RelayScheduler):
             return super()._get_slot_wait_s(entry)
         if entry.is_upward:
             return 0.0  # Left from a time without an uplink. Contention finds no route for it and drops it.
-        return (
-            math.inf
-            if self._get_route(entry.destination)
-            else _SURVEY_WAIT_CYCLES * self._cycle.period_s * (not entry.is_emergency)
-        )
+        return math.inf if self._get_route(entry.destination) else _SURVEY_WAIT_CYCLES * self._cycle.period_s
 
     def _get_route(self, address: int) -> list[int]:
         """Return the surveyed path to `address`, or an empty list if routing would not follow it."""
@@ -139,7 +143,16 @@ class GatewayScheduler(RelayScheduler):
             for packet, next_hop, _ in frame.hops:
                 if next_hop == self._context.own_address:
                     self._record_arrival(packet.source, packet.kind, frame, now_s)
+        if self._cycle_count < _STATE_CYCLES and not self._is_busy:
+            self._resume_schedule(frame.sender, now_s)
         super()._read_frame(frame, size_bytes, now_s)
+
+    def _resume_schedule(self, sender: int, now_s: float) -> None:
+        """After a restart among scheduled relays, schedule until the load has been measured again."""
+        neighbor = self._neighbors.get_neighbor(sender)
+        if neighbor and neighbor.is_scheduled:
+            self._resumed_until_s = now_s + _RESUMPTION_CYCLES * self._cycle.period_s
+            self._timer_s = self._cycle_due_s = now_s
 
     def _record_arrival(self, source: int, kind: PacketKind, frame: Frame, now_s: float) -> None:
         if kind in (PacketKind.MESSAGE, PacketKind.PROOF) and source != self._latest_source:
@@ -165,6 +178,8 @@ class GatewayScheduler(RelayScheduler):
             if demand.holder_depth == MISSING_PROOF_DEPTH:
                 self._resend_proofs(demand.address, now_s)
                 continue
+            if demand[1:] == (0, POLL_BYTES):
+                self._tables.report_slots.request_renewal(demand.address)
             job = jobs.setdefault(demand[:2], _Job(*demand, now_s, 0))
             if job.attempt_count == _COMPLETED and demand.size_bytes and now_s == self._arrived_s:
                 jobs[demand[:2]] = _Job(*demand, now_s, 0)  # It came with the data, so it asks for the rest.
@@ -210,7 +225,9 @@ class GatewayScheduler(RelayScheduler):
         self._load_share *= math.exp(-self._cycle.period_s / _RATE_TIME_CONSTANT_S)
         parents = self._list_attached_parents()
         threshold = _IDLE_SHARE if self._is_busy else _BUSY_SHARE
-        self._is_busy = self._load_share > threshold and len(parents) >= _BUSY_HANDHELD_COUNT
+        self._is_busy = now_s < self._resumed_until_s or (
+            self._load_share > threshold and len(parents) >= _BUSY_HANDHELD_COUNT
+        )
         previous_pressure, self._pressure = (
             self._pressure,
             self.schedule_exchange.get_pressure(

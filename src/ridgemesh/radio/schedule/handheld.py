@@ -11,7 +11,6 @@ from ridgemesh.radio.schedule.base import (
     LATENESS_MAX_S,
     AccessContext,
     Scheduler,
-    may_preempt,
     measure_item_bytes,
     split_entries,
 )
@@ -28,8 +27,10 @@ from ridgemesh.radio.schedule.survey import SignalLog, encode_survey
 _REQUEST_BYTES_MAX = 300
 _GRANT_COUNT_MAX = 8
 _SLOT_OVERHEAD_BYTES = 8
-_PROMPT_REQUEST_COUNT = 5  # Later requests back off, because the gateway is overloaded.
-_BACKOFF_CYCLES_MAX = 8
+_PROMPT_REQUEST_COUNT = 4  # Later requests back off, because the gateway is overloaded.
+_BACKOFF_CYCLES_MAX = 24
+_BACKOFF_STEP_CYCLES = 3
+_JOIN_WAIT_CYCLES_MAX = 2
 _PROOF_QUERY_COUNT = 4
 _REPORTED_WAIT_CYCLES = 1.0
 
@@ -53,9 +54,10 @@ class HandheldScheduler(Scheduler):
         # Until its ATTACH and survey arrive, the gateway may have no path along which to grant a slot.
         if entry.kind in LINK_STATE_KINDS:
             is_joining = any(other.kind == PacketKind.ATTACH for other in self._link.queue.list_entries())
-            return 0.0 if is_joining else math.inf
+            cycle_count = min(max(0, entry.attempt_count - 1), _JOIN_WAIT_CYCLES_MAX)
+            return cycle_count * self._cycle.period_s if is_joining else math.inf
         is_direct = self._link.get_next_hop(entry) != self._neighbors.parent
-        return 0.0 if is_direct or may_preempt(entry) else math.inf
+        return 0.0 if is_direct else math.inf
 
     def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
         if frame.sender != self._neighbors.parent:
@@ -185,7 +187,8 @@ class HandheldScheduler(Scheduler):
         if size_bytes:
             self._count_unanswered_cycle(now_s)
             self._request_count += 1
-            cycle_count = min(max(0, self._request_count - _PROMPT_REQUEST_COUNT), _BACKOFF_CYCLES_MAX)
+            step_count = max(0, self._request_count - _PROMPT_REQUEST_COUNT)
+            cycle_count = min(step_count * _BACKOFF_STEP_CYCLES, _BACKOFF_CYCLES_MAX)
             self._request_allowed_s = now_s + (0.5 + self._context.random.uniform(0, cycle_count)) * period_s
         if is_proof_missing:
             self._proof_query_count += 1

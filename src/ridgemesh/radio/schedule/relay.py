@@ -16,17 +16,17 @@ from ridgemesh.radio.schedule.base import (
     LATENESS_MAX_S,
     AccessContext,
     Scheduler,
-    may_preempt,
     measure_item_bytes,
     split_entries,
 )
 from ridgemesh.radio.schedule.items import Demand, Grant, SlotKind
-from ridgemesh.radio.schedule.survey import SignalLog, SurveyTable, encode_survey, parse_surveys
+from ridgemesh.radio.schedule.survey import SignalLog, Survey, SurveyTable, encode_survey, parse_surveys
 from ridgemesh.radio.tables import RecordList
 
 EMPTY_SLOT_BYTES = FRAME_OVERHEAD_BYTES + CONTROL_HEADER_BYTES + items.TIMESTAMP_BYTES
 LEASE_CYCLES = 60
 HELD_GRANT_COUNT = 32
+POLL_BYTES = 24
 
 _DEMAND_COUNT = 16
 _BACKLOG_BYTES_MAX = 300
@@ -35,6 +35,9 @@ _PROOF_FOLLOW_UP_CYCLES = 0.9
 _UNSURVEYED_WAIT_CYCLES = 3
 _SURVEY_PAYLOAD_BYTES_MAX = 80
 _SURVEY_INTERVAL_S = 90.0
+_POLL_INTERVAL_CYCLES = 2
+_POLL_SILENCE_CYCLES = 4.5  # Two keepalives are missing.
+_POLL_SILENCE_CYCLES_MAX = 60
 
 
 class _HeldGrant(NamedTuple):
@@ -81,10 +84,11 @@ class RelayScheduler(Scheduler):
         self._attachment = (0, 0)
         self._tree_id = 0
         self._survey_due_s = -math.inf
+        self._poll_due_s = -math.inf
         self._has_unreported_surveys = False
 
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
-        if may_preempt(entry) or (entry.digest == self._own_survey_digest and not self._has_lease):
+        if entry.digest == self._own_survey_digest and not self._has_lease:
             return 0.0
         if entry.is_upward or (entry.kind != PacketKind.ATTACH and self._surveys.get_path(entry.destination)):
             return math.inf
@@ -151,6 +155,14 @@ class RelayScheduler(Scheduler):
         # Requests collide differently at each relay, so any relay of the tree passes one on.
         if not is_own and (request.tree_id != self._get_tree_id() or self._has_reported(now_s)):
             return
+        if self._router.routes.get_next_hop(frame.sender) == frame.sender and is_own:
+            self._assume_survey(frame.sender)
+        elif (
+            not self._neighbors.parent
+            and not self._router.routes.get_next_hop(frame.sender)
+            and self._is_handheld(frame.sender)
+        ):
+            self._assume_survey(frame.sender)  # A restart has erased the route.
         if request.is_proof_missing and not self._resend_proofs(frame.sender, now_s) and not is_own:
             self._add_demands([Demand(frame.sender, items.MISSING_PROOF_DEPTH, 0)], now_s)
         if request.size_bytes:
@@ -226,12 +238,55 @@ class RelayScheduler(Scheduler):
     def _run_schedule(self, now_s: float) -> None:
         self._follow_parent(now_s)
         self._update_mode(now_s)
+        if self.is_scheduled and now_s >= self._poll_due_s:
+            self._poll_due_s = now_s + _POLL_INTERVAL_CYCLES * self._cycle.period_s
+            self._poll_children(now_s)
         mesh_time_s = self._clock.get_mesh_time_s(now_s)
         start_s = min(self._use_grants(mesh_time_s, now_s), self._use_report_slot(mesh_time_s, now_s))
         self._timer_s = min(self._get_local_time_s(start_s, now_s), now_s + self._cycle.period_s)
 
+    def _poll_children(self, now_s: float) -> None:
+        """Demand a slot for each child relay that is silent or has sent no survey.
+
+        Such a relay lacks a lease, and handhelds, whose signals are stronger, can mask all its requests.
+        """
+        next_hops = {next_hop for _, next_hop in self._router.routes.list_attached()}
+        for child in self._neighbors.list_neighbors():
+            if not self._is_child(child.address):
+                continue
+            self._assume_survey(child.address)
+            survey = self._surveys.get_survey(child.address)
+            is_assumed = survey is not None and not survey.parent_margin_db
+            silent_cycles = (now_s - child.heard_s) / self._cycle.period_s
+            is_silent = child.address in next_hops and silent_cycles > _POLL_SILENCE_CYCLES
+            if (is_assumed or is_silent) and silent_cycles < _POLL_SILENCE_CYCLES_MAX:
+                self._add_demands([Demand(child.address, 0, POLL_BYTES)], now_s)
+
+    def _assume_survey(self, child: int) -> None:
+        """Give `child` a path if it has none. The margin of 0 makes every signal conflict with its frames."""
+        if len(self._surveys.get_path(child)) != 2:
+            survey = Survey(child, self._context.own_address, 0, ())
+            self._surveys.put_survey(survey, self._is_handheld(child), needs_report=True)
+            self._has_unreported_surveys = True
+
+    def _remove_obsolete_packets(self) -> None:
+        """Remove surveys for a former parent, and detach notices for a former child, which ignores them."""
+        obsolete = [
+            entry
+            for entry in self._link.list_entries(EntryState.WAITING)
+            if (entry.kind == PacketKind.SURVEY and entry.destination != self._neighbors.parent)
+            or (
+                entry.kind == PacketKind.ATTACH
+                and not entry.is_upward
+                and len(self._surveys.get_path(entry.destination)) > 2
+            )
+        ]
+        if obsolete:
+            self._link.remove_entries(obsolete)
+
     def _follow_parent(self, now_s: float) -> None:
         attachment, tree_id = self._get_attachment(), self._get_tree_id()
+        self._remove_obsolete_packets()
         if (attachment, tree_id) != (self._attachment, self._tree_id):
             self._lease_end_s = now_s
         self._tree_id = tree_id
