@@ -104,8 +104,9 @@ class SurveyTable:
         return None if record is None else _decode_record(record)
 
     def put_survey(self, survey: Survey, is_handheld: bool, needs_report: bool) -> None:
-        table = self._handhelds if is_handheld else self._relays
-        table.remove_record(survey.address)
+        self.remove_survey(survey.address)
+        # An evicted relay would cut off its subtree, so a further one keeps only its strongest links.
+        table = self._handhelds if is_handheld or self._relays.is_full else self._relays
         flags = survey.parent_margin_db | _UNREPORTED_FLAG * needs_report
         table.put_record((survey.address, survey.parent, flags, encode_addresses(survey.links)))
 
