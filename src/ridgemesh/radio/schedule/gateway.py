@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.identity import PUBLIC_KEY_BYTES
+from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.packet import PacketKind
@@ -35,6 +36,8 @@ _JOB_ATTEMPT_COUNT = 4
 _BATCH_BYTES_MAX = 330
 _LOOKAHEAD_S = 8.0
 _REPAIR_PRIORITY_S = 40.0
+_REQUEST_AGE_WEIGHT = 0.2
+_FREE_GRANT_COUNT_MIN = 14
 _MERGE_WAIT_S = 2.5
 # Neighbors plan in turns, so that each usually knows the others' latest bookings.
 _PLAN_INTERVAL_S = 0.8
@@ -142,7 +145,10 @@ class GatewayScheduler(RelayScheduler):
         if self._is_root:
             for packet, next_hop, _ in frame.hops:
                 if next_hop == self._context.own_address:
-                    self._record_arrival(packet.source, packet.kind, frame, now_s)
+                    self._record_load(packet.source, packet.kind, now_s)
+                    self._record_arrival(packet.source, frame, now_s)
+                elif self._context.roster.get_role(frame.sender) is Role.GATEWAY:
+                    self._record_load(packet.destination, packet.kind, now_s)  # It shares this channel.
         if self._cycle_count < _STATE_CYCLES and not self._is_busy:
             self._resume_schedule(frame.sender, now_s)
         super()._read_frame(frame, size_bytes, now_s)
@@ -154,10 +160,15 @@ class GatewayScheduler(RelayScheduler):
             self._resumed_until_s = now_s + _RESUMPTION_CYCLES * self._cycle.period_s
             self._timer_s = self._cycle_due_s = now_s
 
-    def _record_arrival(self, source: int, kind: PacketKind, frame: Frame, now_s: float) -> None:
-        if kind in (PacketKind.MESSAGE, PacketKind.PROOF) and source != self._latest_source:
-            self._latest_source = source  # One sender alone collides with nobody.
-            self._load_share += self._cycle.parameters.get_airtime_s(_EXCHANGE_BYTES) / _RATE_TIME_CONSTANT_S
+    def _record_load(self, handheld: int, kind: PacketKind, now_s: float) -> None:
+        if kind in (PacketKind.MESSAGE, PacketKind.PROOF) and handheld != self._latest_source:
+            self._latest_source = handheld  # One sender alone collides with nobody.
+            # Congested contention delivers only a part of the load.
+            weight = 1 if self.is_scheduled else 1 + self._context.transceiver.congestion.get_level(now_s)
+            airtime_s = self._cycle.parameters.get_airtime_s(_EXCHANGE_BYTES)
+            self._load_share += weight * airtime_s / _RATE_TIME_CONSTANT_S
+
+    def _record_arrival(self, source: int, frame: Frame, now_s: float) -> None:
         if not frame.is_in_slot and not frame.hops[0].packet.is_emergency:
             self._tables.report_slots.request_renewal(frame.sender)
         self._arrived_s = now_s
@@ -286,15 +297,8 @@ class GatewayScheduler(RelayScheduler):
         jobs = self._read_jobs(now_s)
         entries = [entry for entry in self._link.list_entries(EntryState.WAITING) if not entry.is_upward]
         work: list[tuple[float, int, QueueEntry | _Job | None]] = [
-            *(
-                (-math.inf if entry.is_emergency else entry.due_s, entry.destination, entry)
-                for entry in entries
-            ),
-            *(
-                (job.due_s - _REPAIR_PRIORITY_S * (not self._is_request(job)), job.address, job)
-                for job in jobs.values()
-                if job.due_s <= now_s
-            ),
+            *((self._get_rank(entry, now_s), entry.destination, entry) for entry in entries),
+            *((self._get_rank(job, now_s), job.address, job) for job in jobs.values() if job.due_s <= now_s),
         ]
         acks = self._link.acks
         unacknowledged = [
@@ -316,9 +320,23 @@ class GatewayScheduler(RelayScheduler):
         for branch, units in branches.items():
             record = self._tables.branches.get_record(branch)
             if (record is None or record[1] <= now_s) and not self._is_demand_imminent(branch, now_s):
+                if HELD_GRANT_COUNT - self._tables.grants.count < _FREE_GRANT_COUNT_MIN:
+                    break  # Otherwise short branches, which need fewer grants, would starve long ones.
                 bookings += self._plan_branch(branch, units, jobs, [relay for relay, _ in renewals], now_s)
         self._tables.jobs.store_records(jobs.values())
         return bookings
+
+    def _get_rank(self, item: QueueEntry | _Job, now_s: float) -> float:
+        """Return the time by which work is ordered. A backlog of requests must not hold up replies."""
+        if isinstance(item, QueueEntry):
+            return (
+                -math.inf
+                if item.is_emergency
+                else item.due_s - _REPAIR_PRIORITY_S * (item.kind == PacketKind.PROOF)
+            )
+        if self._is_request(item):
+            return now_s - (now_s - item.due_s) * _REQUEST_AGE_WEIGHT
+        return item.due_s - _REPAIR_PRIORITY_S
 
     def _is_demand_imminent(self, branch: int, now_s: float) -> bool:
         """Return whether a batch would start no sooner than one that also serves this cycle's requests."""
