@@ -88,6 +88,8 @@ class RelayRouter(Router):
                 return True
             if packet.destination == self._context.own_address:
                 return self._deliver_packet(packet, now_s)
+            if sender != self.neighbors.parent and not self.routes.is_attached(packet.destination):
+                return True  # A former parent follows an obsolete route.
             return self.link.enqueue_packets([packet], False, now_s)
         if sender == self.neighbors.parent:
             # Each of the two takes the other for its parent, so one has missed a beacon.

@@ -311,7 +311,10 @@ class GatewayScheduler(RelayScheduler):
 
         branches = defaultdict(list)
         for _, address, item in sorted(work, key=lambda unit: unit[0]):
-            if path := self._get_route(address):
+            path = self._get_route(address)
+            if path and isinstance(item, _Job) and item.holder_depth >= len(path) - 1:
+                del jobs[item[:2]]  # The holder is not on the path.
+            elif path:
                 branches[self._get_branch(path)].append((path, item))
             elif isinstance(item, _Job) and now_s - item.due_s > _SURVEY_WAIT_CYCLES * self._cycle.period_s:
                 del jobs[item[:2]]

@@ -105,6 +105,10 @@ class SurveyTable:
 
     def put_survey(self, survey: Survey, is_handheld: bool, needs_report: bool) -> None:
         self.remove_survey(survey.address)
+        if self._relays.is_full and not is_handheld:
+            departed = [record[0] for record in self._relays if not self.get_path(record[0])]
+            if departed:
+                self._relays.remove_record(departed[0])
         # An evicted relay would cut off its subtree, so a further one keeps only its strongest links.
         table = self._handhelds if is_handheld or self._relays.is_full else self._relays
         flags = survey.parent_margin_db | _UNREPORTED_FLAG * needs_report
