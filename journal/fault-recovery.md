@@ -60,3 +60,13 @@ discarded. A merge now leaves at least one attempt.
 | --- | --- |
 | 16-byte rows and a small table of pending requests; not built, as 2,000 requests could no longer be pending | Under 2,008 |
 | **Bit-packed values in all tables; the requester is read from the journal** | 3,190 |
+
+## A message that arrives during a reconnection
+
+On real processes, three hub failures in a row delayed two-way contact by 46 s, 80 s and over 120 s, although the
+gateway was online again after 5 s each time. It acknowledged and dropped the message that arrived meanwhile. The
+handheld waited a full timeout and took that for queueing delay, so its timeout grew from 35 s to 65 s and beyond.
+Ignoring such samples is not enough at a handheld: in one of four observed outages its status never showed the loss
+of the uplink. The gateway now keeps a message for a coordinator among its 30 s copies, and repeats it after the
+handheld's announce, which costs no state or airtime. In simulation, each of three such messages is now proven
+in 10-13 s. Other messages still wait for their timeout, but one that first waited for a route no longer lengthens it.

@@ -161,6 +161,24 @@ def test_every_endpoint_is_reachable_after_a_hub_restart_without_radio_announces
     simulation.assert_promises_kept()
 
 
+def test_message_sent_while_the_gateway_reconnects_needs_no_retry():
+    simulation = create_simulation(handheld_count=1)
+    handheld, coordinator = simulation.handhelds[0], simulation.coordinators[0]
+    for _ in range(3):
+        simulation.runner.backbone.restart_hub()
+        assert_delivered(simulation, handheld, coordinator)
+    assert handheld.get_node_status()["messages"]["timeouts"] == 0
+    simulation.assert_promises_kept()
+
+
+def test_repeated_hub_restarts_do_not_lengthen_the_retry_timeout():
+    simulation = create_simulation(handheld_count=1)
+    for _ in range(4):
+        simulation.runner.backbone.restart_hub()
+        simulation.advance_time(1)
+        assert_delivered(simulation, simulation.coordinators[0], simulation.handhelds[0], timeout_s=60)
+
+
 def test_district_fails_over_to_a_second_hub_and_back():
     simulation = create_simulation(gateway_count=2, outsider_count=1)
     first_backbone, second_backbone = simulation.runner.backbone, simulation.add_hub()

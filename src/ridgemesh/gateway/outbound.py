@@ -43,6 +43,12 @@ def list_requester_keys(address: bytes) -> list[bytes]:
     return [address, *(sha256(b"%b%c" % (address, index)).digest()[:ADDRESS_BYTES] for index in indexes)]
 
 
+def _is_repeatable(packet: Packet, payload: payloads.Payload | Member) -> bool:
+    """Return whether `packet` is a message to a coordinator, whose repetition costs no airtime."""
+    is_for_coordinator = isinstance(payload, Member) and payload.role is Role.COORDINATOR
+    return is_for_coordinator and packet.kind is PacketKind.MESSAGE
+
+
 class OutboundForwarder:
     def __init__(
         self,
@@ -119,6 +125,10 @@ class OutboundForwarder:
             if entry is None:
                 return True
             if not self.is_online:
+                if _is_repeatable(packet, payload):
+                    mentions = self._list_mentions(packet, payload)
+                    self._whitelist.record_mentions(mentions, None, packet.is_emergency, now_s)
+                    self.hold_queue.append_copy(packet, now_s)
                 return False
             if not is_from_peer and entry.peer and self._is_for_path_owner(packet.source, payload):
                 content = encode_radio_packet(packet)
@@ -229,9 +239,9 @@ class OutboundForwarder:
         """Write `packet`, whose mentions are stored, to the uplink."""
         payload = self._parse_payload(packet)
         match payload:
-            case Member(address=address, role=role):
+            case Member(address=address):
                 is_proof = packet.kind == PacketKind.PROOF
-                if role is Role.COORDINATOR and not is_proof:  # Repeating it costs no airtime.
+                if _is_repeatable(packet, payload):
                     self.hold_queue.append_copy(packet, now_s)
                 member_packet = MemberPacket(is_proof, packet.source, packet.payload, packet.is_emergency)
                 body = self._channel.codec.encode_packet(address, member_packet, now_s)

@@ -66,6 +66,7 @@ class _Entry:
     flow: "_Flow"
     dispatch_order: float
     is_repair: bool = False  # It follows a broadcast.
+    has_awaited_route: bool = False
     window: _Window | None = None  # None while waiting.
     unsent_packets: list[Packet] = field(default_factory=list)
     queued_packets: list[Packet] = field(default_factory=list)
@@ -185,6 +186,8 @@ class Outbox:
             is_sample = entry.timeout_count <= PROBE_TIMEOUT_COUNT and not message.is_emergency
             # An extended timeout is no queueing delay either, as when an outsider ignores a token mode.
             is_sample &= not (entry.timeout_count and entry.transfer.timeout_extension_s)
+            # Nor is a timeout after an outage, when the recipient's path may not have been restored yet.
+            is_sample &= not (entry.timeout_count and entry.has_awaited_route)
             if is_sample and entry.first_sent_at_s is not None:
                 is_window_limited = not self._has_room(_Window.ROUTINE)
                 self._congestion.record_proof(now_s - entry.first_sent_at_s, is_window_limited, now_s)
@@ -326,6 +329,7 @@ class Outbox:
         if not self._context.network.can_reach(flow.waiting[0].transfer.destination, now_s):
             if flow.unreachable_since_s is None:
                 flow.unreachable_since_s = now_s
+            flow.waiting[0].has_awaited_route = True
             flow.defer_attempts(PendingReason.NO_ROUTE, now_s + POLL_INTERVAL_S)
             return False
         if flow.unreachable_since_s is None:

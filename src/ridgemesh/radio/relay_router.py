@@ -140,6 +140,8 @@ class RelayRouter(Router):
             return self._deliver_packet(packet, now_s)
         if not self._is_handheld(packet.destination):
             self.request_beacon(now_s)  # The sender has missed that there is no uplink.
+            if packet.kind is PacketKind.MESSAGE:
+                self._deliver_packet(packet, now_s)  # A gateway that is reconnecting keeps a copy.
         return True
 
     def handle_ack_timeout(self, neighbor: int, attempt_count: int, now_s: float) -> None:
