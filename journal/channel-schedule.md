@@ -46,6 +46,8 @@ Single changes, as the mean over the seeds:
 | 12 request slots in 20 s, not 8 | 3,800; the same | 94.6 | 92.0 | No |
 | Cycle of 26 s, not 20 | 3,800; the same | 94.9 | 92.6 | No |
 | Batches of 200 bytes, not 330 | 3,800; the same | 94.9 | 90.2 | No |
+| A full handheld survey also implies the parent's neighbors | 3,300; 5, 7, 9, 12, 14, 16 | 93.0 | 94.4 | Yes |
+| Five links in a handheld's survey, not three (700 more bytes) | 3,300; the same | 93.0 | 94.2 | No |
 
 The long cycle is a trade: at 4,000/h on seed 3 the median time to proof was 18 s with an 11 s cycle and 21 s
 with a 17 s cycle. Capacity was given priority.

@@ -98,6 +98,8 @@ def compute_footprint(
             flags |= _TO_RELAY_FLAG
             harmful_level = _encode_level(index, threshold_db)
             harmful_relays |= 1 << index
+        elif len(receiver.links) == HANDHELD_LINK_COUNT and receiver.links[-1] % 32 >= threshold_db:
+            harmful_relays |= _compute_heard_mask(sender, 0)  # The best guess at the relays that it omits.
     levels = bytes(_encode_level(*margin) for margin in margins)
     return Footprint(flags, (levels * _LEVEL_COUNT)[:_LEVEL_COUNT], harmful_level, harmful_relays)
 
