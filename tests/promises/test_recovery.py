@@ -188,6 +188,10 @@ def test_district_fails_over_to_a_second_hub_and_back():
             failed_backbone.start_outage(client.name)
         for peer in simulation.coordinators[0], simulation.handhelds[1], simulation.outsiders[0]:
             assert_two_way_contact(simulation, simulation.handhelds[0], peer)
+        # During a failback attempt, hub_index names the hub that is being tried.
+        simulation.wait_until(
+            lambda: simulation.gateways[0].get_node_status()["uplink"]["state"] == "ready", 10
+        )
         assert simulation.gateways[0].get_node_status()["uplink"]["hub_index"] == expected_index
         for client in clients:
             failed_backbone.end_outage(client.name)

@@ -19,6 +19,7 @@ _COST_STEPS_PER_HOP = 8
 _LOAD_PER_STEP = 2
 _UPLINK_FLAG = 0x80
 _SCHEDULED_FLAG = 0x40
+_DENSE_FLAG = 0x20
 
 
 class Beacon(NamedTuple):
@@ -34,6 +35,7 @@ class Beacon(NamedTuple):
     tree_load: int
     has_uplink: bool
     is_scheduled: bool
+    is_dense: bool  # The sender hears more relays than its neighbor table holds.
     ancestors: tuple[int, ...]
     nonces: tuple[bytes, ...]
 
@@ -58,7 +60,10 @@ def encode_beacon(beacon: Beacon) -> bytes:
         beacon.boot_id,
         min(round(beacon.cost * _COST_STEPS_PER_HOP), 255),
         min(beacon.tree_load // _LOAD_PER_STEP, 255),
-        _UPLINK_FLAG * beacon.has_uplink | _SCHEDULED_FLAG * beacon.is_scheduled | len(beacon.ancestors),
+        _UPLINK_FLAG * beacon.has_uplink
+        | _SCHEDULED_FLAG * beacon.is_scheduled
+        | _DENSE_FLAG * beacon.is_dense
+        | len(beacon.ancestors),
     )
     return header + encode_addresses(beacon.ancestors) + b"".join(beacon.nonces)
 
@@ -79,6 +84,7 @@ def parse_beacon(body: bytes) -> Beacon:
         load * _LOAD_PER_STEP,
         bool(flags & _UPLINK_FLAG),
         bool(flags & _SCHEDULED_FLAG),
+        bool(flags & _DENSE_FLAG),
         parse_addresses(body[_BEACON.size : nonce_offset]),
         tuple(body[offset : offset + NONCE_BYTES] for offset in range(nonce_offset, len(body), NONCE_BYTES)),
     )

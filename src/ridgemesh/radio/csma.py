@@ -6,12 +6,15 @@ from random import Random
 from ridgemesh.core.ports import ModemPort, RadioParameters
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.clock import compute_time_scale
+from ridgemesh.radio.neighbors import NeighborTable
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import QueueEntry
 from ridgemesh.radio.transceiver import Transceiver
 
-_FRAME_BYTES_MAX = 170
+_FRAME_BYTES_MAX = 230  # Two forwarded joins.
 _PERSISTENCE = {Role.HANDHELD: 63, Role.RELAY: 127, Role.GATEWAY: 191}
+_DENSE_PERSISTENCE = 15  # Many relays wait for the end of the same frame.
+_IMMEDIATE_PERSISTENCE = 255  # Also skips carrier sense.
 _SLOT_S = 0.05
 # A gateway holds an acknowledgement for one backbone round trip, so that the proof shares its frame.
 _GATEWAY_ACK_DELAY_S = 0.45
@@ -41,12 +44,14 @@ class CsmaAccess:
         self,
         role: Role,
         transceiver: Transceiver,
+        neighbors: NeighborTable,
         modem: ModemPort,
         parameters: RadioParameters,
         random: Random,
     ) -> None:
         self._transceiver = transceiver
         self._link = transceiver.link
+        self._neighbors = neighbors
         self._modem = modem
         self._parameters = parameters
         self._random = random
@@ -60,12 +65,11 @@ class CsmaAccess:
         self._frame_timeout_s = math.inf  # Finite while a frame is in the modem.
         self._slot_frame_count = 0  # Frames sent at once whose READY is outstanding.
         self._silent_since_s = self._silent_until_s = -math.inf
-        self._skips_carrier_sense = False
         self.scheduled_parent = 0  # A parent that acknowledges only in its slots, within `slot_wait_s`.
         self.slot_wait_s = 0.0
         self.modem_reports_ready = False
         self.airtime_s = 0.0
-        self._configure_modem(skips_carrier_sense=False)
+        self._configure_modem(self._persistence)
 
     @property
     def is_modem_occupied(self) -> bool:
@@ -89,31 +93,31 @@ class CsmaAccess:
             return
         if self._defer_to_congestion(now_s):
             return
+        is_contended = self._neighbors.is_dense and self._link.acks.urgent_since_s == math.inf
+        persistence = _DENSE_PERSISTENCE if is_contended else self._persistence
         frame = self._transceiver.build_frame(min(_FRAME_BYTES_MAX, self._parameters.mtu_bytes), now_s)
         if frame is not None:
             delay_s = _READY_TIMEOUT_S if self.modem_reports_ready else _ACCESS_DELAY_ESTIMATE_S
             self._frame_timeout_s = (
                 now_s + self._parameters.get_airtime_s(len(frame)) + delay_s * self._time_scale
             )
-            self._transmit_frame(frame, skips_carrier_sense=False)
+            self._transmit_frame(frame, persistence)
 
     def transmit_at_once(self, frame: bytes) -> None:
         """Send a frame whose slot is booked. Carrier sense would defer to frames that may share the slot."""
         self._slot_frame_count += 1
-        self._transmit_frame(frame, skips_carrier_sense=True)
+        self._transmit_frame(frame, _IMMEDIATE_PERSISTENCE)
 
-    def _transmit_frame(self, frame: bytes, skips_carrier_sense: bool) -> None:
-        if skips_carrier_sense != self._skips_carrier_sense:
-            self._configure_modem(skips_carrier_sense)
+    def _transmit_frame(self, frame: bytes, persistence: int) -> None:
+        if persistence != self._modem_persistence:
+            self._configure_modem(persistence)
         self.airtime_s += self._parameters.get_airtime_s(len(frame))
         self._modem.transmit_frame(frame)
 
-    def _configure_modem(self, skips_carrier_sense: bool) -> None:
-        self._skips_carrier_sense = skips_carrier_sense
+    def _configure_modem(self, persistence: int) -> None:
+        self._modem_persistence: int = persistence
         slot_s = max(_SLOT_S, self._parameters.sense_delay_s + 0.01)
-        self._modem.configure_access(
-            255 if skips_carrier_sense else self._persistence, slot_s, skips_carrier_sense
-        )
+        self._modem.configure_access(persistence, slot_s, persistence == _IMMEDIATE_PERSISTENCE)
 
     def _defer_to_congestion(self, now_s: float) -> bool:
         """Let a handheld skip a turn, with a probability that rises with the congestion around it."""

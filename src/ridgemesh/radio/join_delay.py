@@ -12,6 +12,8 @@ _SOLITARY_DELAY_SHARE = 1 / 8
 _GROWTH_PER_NONCE = 3
 _POWER_ON_DURATION = 20
 _STRETCH_FACTOR_MAX = 4.0
+# Dense relays share their channel with joins that the handheld cannot hear.
+_DENSE_FACTOR = 8.0
 _BUSY_S = 1.2
 _CONGESTED_BUSY_S = 4.0
 
@@ -30,6 +32,7 @@ class JoinDelay:
         self._delay_s = _SOLITARY_DELAY_SHARE * self._crowd_delay_s
         self._booted_at_s = self._busy_until_s = now_s
         self._busy_total_s = 0.0
+        self._is_dense = False
 
     @property
     def due_s(self) -> float:
@@ -38,6 +41,9 @@ class JoinDelay:
         )
 
     def observe_beacon(self, beacon: Beacon) -> None:
+        if beacon.is_dense and not self._is_dense:
+            self._is_dense = True
+            self._crowd_delay_s *= _DENSE_FACTOR
         if beacon.mesh_time_s < self._power_on_duration_s:
             self._delay_s = self._crowd_delay_s
         else:

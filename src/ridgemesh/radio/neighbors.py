@@ -9,6 +9,7 @@ from ridgemesh.radio.frame import SEQUENCE_MODULUS, Frame
 from ridgemesh.radio.tables import AddressTable
 
 _CAPACITY = 20
+_HEARD_MASK_BITS = 127
 # Costs are in units of one hop over a perfect link.
 _RELAY_SWITCH_COST = 0.5
 _HANDHELD_SWITCH_COST = 1.5  # Many handhelds see the same change, and each move costs frames.
@@ -19,6 +20,10 @@ _FAILURE_COST = 0.5
 _FAILURE_COUNT_TOLERATED = 3
 _FAILURE_COUNT_IF_HEARD = 12
 _SILENCE_TIMEOUT_S = 40.0
+# A relay that hears a parent soon after leaving it has left too early, and then waits longer.
+_FALSE_SUSPICION_WINDOW_S = 90.0
+_LONG_SILENCE_TIMEOUT_S = 130.0
+_LONG_TIMEOUT_DURATION_S = 1800.0
 _MASKED_S_PER_FRAME = 1.5
 _MASKED_MAX_S = 40.0
 _HOLD_DURATION_S = 600.0
@@ -75,7 +80,10 @@ class NeighborTable:
         self._silent_before_s = -math.inf
         self._hold_end_s = -math.inf
         self._is_held = False
+        self._heard_mask = 0
         self._masked_s = 0.0
+        self._suspect = 0  # The parent that was last considered lost.
+        self._suspected_s = self._long_timeout_end_s = -math.inf
         self._can_be_root = can_be_root
         self.subtree_load = 0  # What this node and its handhelds would add to another tree's load.
         self.parent = 0
@@ -86,6 +94,15 @@ class NeighborTable:
     @property
     def is_full(self) -> bool:
         return self._table.is_full
+
+    @property
+    def heard_count(self) -> int:
+        """Estimate the relays in range, including those in other timebases or not in the table."""
+        return self._heard_mask.bit_count()
+
+    @property
+    def is_dense(self) -> bool:
+        return self._can_be_root and self.heard_count > _CAPACITY
 
     def get_neighbor(self, address: int) -> Neighbor | None:
         record = self._table.get_record(address)
@@ -105,6 +122,8 @@ class NeighborTable:
         """Update the link estimate of the frame's sender. Return whether it is a known neighbor."""
         if frame.sender == self.parent:
             self._masked_s = 0.0
+        elif frame.sender == self._suspect and now_s < self._suspected_s + _FALSE_SUSPICION_WINDOW_S:
+            self._suspect, self._long_timeout_end_s = 0, now_s + _LONG_TIMEOUT_DURATION_S
         elif frame.hops and not frame.is_in_slot:
             # Contention nearby destroys the parent's frames here, so its silence is weaker evidence.
             self._masked_s = min(self._masked_s + _MASKED_S_PER_FRAME, _MASKED_MAX_S)
@@ -121,7 +140,8 @@ class NeighborTable:
     def create_neighbor(
         self, frame: Frame, beacon: Beacon, margin_db: float | None, now_s: float
     ) -> Neighbor:
-        """Return the record of a beacon's sender, without storing it."""
+        """Count a beacon's sender as heard, and return its record without storing it."""
+        self._heard_mask |= 1 << frame.sender % _HEARD_MASK_BITS
         known = self.get_neighbor(frame.sender)
         return Neighbor(
             frame.sender,
@@ -170,12 +190,20 @@ class NeighborTable:
         if address == self.parent and self.is_parent_lost(now_s):
             # This node may have moved, so prefer neighbors that were heard after the parent last was.
             self._silent_before_s = now_s - _SILENCE_TIMEOUT_S
+            self._suspect, self._suspected_s = address, now_s
 
     def is_parent_lost(self, now_s: float) -> bool:
         """Return whether there is no parent, or it neither acknowledges nor is heard."""
         parent = self.get_parent()
-        timeout_s = _SILENCE_TIMEOUT_S + self._masked_s
+        is_long = self._can_be_root and (now_s < self._long_timeout_end_s or self.is_dense)
+        timeout_s = _LONG_SILENCE_TIMEOUT_S if is_long else _SILENCE_TIMEOUT_S + self._masked_s
         return parent is None or (parent.is_failing and now_s - parent.heard_s > timeout_s)
+
+    def has_alternative_uplink(self) -> bool:
+        return any(
+            neighbor.has_uplink and not {self._own_address, self.parent} & {*neighbor.path}
+            for neighbor in self.list_neighbors()
+        )
 
     def get_rank(self, neighbor: Neighbor) -> Rank:
         path = neighbor.path
@@ -194,8 +222,8 @@ class NeighborTable:
     def _compute_load_cost(self, neighbor: Neighbor) -> float:
         """Return the cost of the load that the tree of `neighbor` would have, relative to the parent's."""
         parent = self.get_parent()
-        if parent and parent.path[-1] == neighbor.path[-1]:
-            return 0.0
+        if self.is_dense or (parent and parent.path[-1] == neighbor.path[-1]):
+            return 0.0  # The load would use the same channel.
         cost = (neighbor.tree_load + self.subtree_load - (parent.tree_load if parent else 0)) / _LOAD_PER_COST
         # Load never attracts an attached handheld, because all that hear the same beacon would move.
         return cost if self._can_be_root else max(cost, 0.0)

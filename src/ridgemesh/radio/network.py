@@ -80,7 +80,9 @@ class RadioNetwork:
         )
         self._transceiver.updates = updates
         self.set_district_keys = authenticator.set_district_keys
-        self._contention = CsmaAccess(role, self._transceiver, modem, parameters, random)
+        self._contention = CsmaAccess(
+            role, self._transceiver, self._router.neighbors, modem, parameters, random
+        )
         access_context = AccessContext(
             short_address, roster, clock, random, cycle, self._transceiver, self._contention
         )

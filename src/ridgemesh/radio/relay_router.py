@@ -25,8 +25,9 @@ _BEACON_INTERVAL_MIN_S = 4.0
 _BEACON_INTERVAL_MAX_S = 120.0
 # Keeps the beacons of all relays in range near 3% of the channel.
 _BEACON_INTERVAL_PER_NEIGHBOR_S = 16.0
-# A full neighbor table hides how many relays are in range.
 _DENSE_BEACON_INTERVAL_MAX_S = 1800.0
+_ANSWER_WINDOW_S = 2.0
+_DENSE_RESPONDER_COUNT = 2
 _NONCE_COUNT = 8
 # Requests can be recordings, or come from a neighbor in a boot loop, so the sustained beacon rate is bounded.
 _SUSTAINED_BEACON_INTERVAL_S = 12.0
@@ -39,6 +40,8 @@ _CHILD_ATTEMPT_COUNT_MAX = 5
 _PARENT_PROBE_FAILURE_COUNT = 2
 _PARENT_PROBE_SILENCE_S = 15.0
 _PARENT_FAILURE_COUNT_MAX = 4
+# Giving up the only uplink makes the whole subtree search for another, so it needs a longer silence.
+_SOLE_PARENT_TIMEOUT_S = 100.0
 
 
 class RelayRouter(Router):
@@ -57,6 +60,7 @@ class RelayRouter(Router):
         self.has_own_uplink = False
         self._boot_id = context.random.getrandbits(16)
         self._position = (0, 0, False)  # parent, its boot id, whether an uplink is reachable
+        self._best_timebase_id, self._best_timebase_expiry_s = b"", -math.inf
         self._beacon_interval_s = _BEACON_INTERVAL_MIN_S
         self._beacon_sent_s = self._beacon_allowed_s = -math.inf
         self.beacon_due_s = now_s + self._draw_delay_s(5, 10)
@@ -178,8 +182,10 @@ class RelayRouter(Router):
         if solicitation.target in (ANY_RELAY, self._context.own_address):
             self._nonces.put_record((sender, solicitation.nonce))
             self.request_beacon(now_s)
-            if solicitation.target != ANY_RELAY and self._is_handheld(sender):  # No other relay answers.
-                self.beacon_due_s = min(self.beacon_due_s, max(now_s, self._beacon_allowed_s))
+            # Only a relay's solicitation of any relay has many answers, which need a long window.
+            if solicitation.target != ANY_RELAY or self._is_handheld(sender):
+                delay_s = self._draw_delay_s(0, _ANSWER_WINDOW_S) if solicitation.target == ANY_RELAY else 0.0
+                self.beacon_due_s = min(self.beacon_due_s, max(now_s + delay_s, self._beacon_allowed_s))
 
     @property
     def is_solicited(self) -> bool:
@@ -193,7 +199,7 @@ class RelayRouter(Router):
     def take_beacon(self, now_s: float) -> Beacon:
         """Return the beacon that was due at `beacon_due_s`, and double the interval to the next."""
         interval_max_s = max(_BEACON_INTERVAL_MAX_S, _BEACON_INTERVAL_PER_NEIGHBOR_S * len(self.neighbors))
-        if self.neighbors.is_full:
+        if self.neighbors.is_dense:
             interval_max_s = _DENSE_BEACON_INTERVAL_MAX_S
         growth = 1 if len(self._nonces) else 2  # A joining node that misses its answers needs another beacon.
         interval_s = self._beacon_interval_s = min(growth * self._beacon_interval_s, interval_max_s)
@@ -218,13 +224,28 @@ class RelayRouter(Router):
             ),
             self.has_uplink,
             self.is_scheduled,
+            self.neighbors.is_dense,
             parent.path if parent else (),
             nonces,
         )
 
+    @property
+    def _spread_s(self) -> float:
+        """The extra time over which the relays in range spread their reactions to one event."""
+        return self.neighbors.heard_count**2 / 20
+
+    def _correct_neighbor(self, now_s: float) -> None:
+        """Send a beacon for a neighbor that is out of date. Among many relays, only a few do."""
+        neighbors = self.neighbors
+        if (
+            not neighbors.is_dense
+            or self._context.random.randrange(neighbors.heard_count) < _DENSE_RESPONDER_COUNT
+        ):
+            self.request_beacon(now_s)
+
     def request_beacon(self, now_s: float) -> None:
         """Bring the next beacon forward. The more relays are in range, the more they spread out."""
-        window_s = 2 + len(self.neighbors) ** 2 / 20
+        window_s = _ANSWER_WINDOW_S + self._spread_s
         if self.beacon_due_s > now_s + 2 * window_s * self._context.time_scale:
             earliest_s = max(
                 now_s, self._beacon_sent_s + window_s * self._context.time_scale, self._beacon_allowed_s
@@ -237,6 +258,7 @@ class RelayRouter(Router):
             parent
             and parent.failure_count > _PARENT_FAILURE_COUNT_MAX
             and self.neighbors.is_parent_lost(now_s)
+            and (self.neighbors.has_alternative_uplink() or now_s - parent.heard_s > _SOLE_PARENT_TIMEOUT_S)
         ):
             self.neighbors.remove_neighbor(parent.address)
         if self.has_own_uplink:
@@ -259,7 +281,7 @@ class RelayRouter(Router):
             self._restart_beacons(now_s)
 
     def _restart_beacons(self, now_s: float) -> None:
-        self._beacon_interval_s = _BEACON_INTERVAL_MIN_S + len(self.neighbors) ** 2 / 20
+        self._beacon_interval_s = _BEACON_INTERVAL_MIN_S + self._spread_s
         self.request_beacon(now_s)
 
     def receive_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
@@ -267,12 +289,16 @@ class RelayRouter(Router):
             self.routes.detach_subtree(sender.address)
         super().receive_beacon(beacon, sender, now_s)
         if self.has_uplink and not beacon.has_uplink:
-            self.request_beacon(now_s)
+            self._correct_neighbor(now_s)
 
     def _evaluate_timebase(self, beacon: Beacon, sender: Neighbor, now_s: float) -> bool:
         if self._context.clock.is_superseded_by(beacon.timebase_id, beacon.mesh_time_s, now_s):
-            return True
-        self.request_beacon(now_s)  # The sender will join this node's timebase.
+            # Following each better timebase in turn would cost every relay many changes.
+            if now_s >= self._best_timebase_expiry_s or beacon.timebase_id > self._best_timebase_id:
+                self._best_timebase_id = beacon.timebase_id
+                self._best_timebase_expiry_s = now_s + self._spread_s
+            return beacon.timebase_id == self._best_timebase_id or not self.neighbors.is_dense
+        self._correct_neighbor(now_s)  # The sender will join this node's timebase.
         return False
 
     def _handle_timebase_change(self, is_move: bool, now_s: float) -> None:
@@ -280,4 +306,4 @@ class RelayRouter(Router):
         self._restart_beacons(now_s)
 
     def _solicit_timebase(self, sender: Neighbor, now_s: float) -> None:
-        self._schedule_solicitation(sender.address, now_s + self._draw_delay_s(0, 4))
+        self._schedule_solicitation(sender.address, now_s + self._draw_delay_s(0, 4 + self._spread_s / 2))
