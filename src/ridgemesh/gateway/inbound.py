@@ -22,7 +22,7 @@ from ridgemesh.gateway.limiter import SLOT_BYTES, Limit, RateLimiter
 from ridgemesh.gateway.outbound import list_requester_keys
 from ridgemesh.gateway.paths import ANNOUNCE_HOP_COUNT, PathKeeper
 from ridgemesh.gateway.peers import PeerChannel
-from ridgemesh.gateway.retransmissions import FRAME_OVERHEAD_BYTES, TRANSMISSION_LIMIT
+from ridgemesh.gateway.retransmissions import FRAME_OVERHEAD_BYTES
 from ridgemesh.gateway.retries import TOKEN_BODY_SIZES, RetryDetector
 from ridgemesh.gateway.whitelist import Whitelist
 from ridgemesh.radio import payloads
@@ -222,9 +222,6 @@ class InboundForwarder:
             return self._attachments.send_to_handheld(packet, self._get_local_entry(handheld), now_s)
         (limit, pool), key = limits, handheld.to_bytes(2)
         cost_s = self._radio_parameters.get_airtime_s(len(packet.payload) + FRAME_OVERHEAD_BYTES)
-        may_be_junk = isinstance(payload, payloads.InboundData | payloads.InboundLinkRequest)
-        if may_be_junk and not self.limits.has_allowance(TRANSMISSION_LIMIT, key, cost_s, now_s):
-            return Verdict.RATE_LIMITED
         if isinstance(payload, payloads.InboundLinkRequest):  # Even a junk request is answered.
             cost_s += self._radio_parameters.get_airtime_s(_LINK_ACCEPT_BYTES + FRAME_OVERHEAD_BYTES)
         if not self.limits.has_allowance(limit, key, cost_s, now_s):

@@ -11,8 +11,7 @@ from ridgemesh.radio.payloads import InboundLinkRequest, parse_payload
 
 FRAME_OVERHEAD_BYTES = 16
 
-# The burst exceeds that of admission, or first transmissions alone would exhaust it.
-TRANSMISSION_LIMIT = Limit(b"transmitted", 0.028, 15)
+_TRANSMISSION_LIMIT = Limit(b"transmitted", 0.03, 10)
 
 
 def _is_unauthenticated(packet: Packet) -> bool:
@@ -39,11 +38,11 @@ class RetransmissionLimiter:
         for packet in filter(_is_unauthenticated, extract_packets(frame)):
             key = packet.destination.to_bytes(2)
             cost_s = self._parameters.get_airtime_s(len(packet.payload) + FRAME_OVERHEAD_BYTES)
-            self._limiter.charge_cost(TRANSMISSION_LIMIT, key, cost_s, now_s)
-            if not self._limiter.has_allowance(TRANSMISSION_LIMIT, key, cost_s, now_s):
+            self._limiter.charge_cost(_TRANSMISSION_LIMIT, key, cost_s, now_s)
+            if not self._limiter.has_allowance(_TRANSMISSION_LIMIT, key, cost_s, now_s):
                 self._stop_retries(packet)
 
     def observe_outbound_packet(self, packet: Packet) -> None:
         """Restore the allowance of a handheld that proves a message: what it received was no junk."""
         if packet.kind is PacketKind.OUTSIDER_PROOF:
-            self._limiter.reset_allowance(TRANSMISSION_LIMIT, packet.source.to_bytes(2))
+            self._limiter.reset_allowance(_TRANSMISSION_LIMIT, packet.source.to_bytes(2))
