@@ -17,6 +17,7 @@ from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, Hop
 from ridgemesh.radio.lost_notices import LostNotices
 from ridgemesh.radio.neighbors import Neighbor
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.queue import EntryState
 from ridgemesh.radio.router import PARENT_SILENCE_TIMEOUT_S, Router, RouterContext
 from ridgemesh.radio.routes import RouteTable
 from ridgemesh.radio.tables import AddressTable
@@ -37,6 +38,7 @@ _REPORT_DELAY_S = 3.0
 _REPORT_ADDRESS_COUNT_MAX = 24
 _PARENT_CHECK_INTERVAL_S = 30.0
 _CHILD_ATTEMPT_COUNT_MAX = 5
+_DETACHED_ATTEMPT_COUNT_MAX = 3
 _PARENT_PROBE_FAILURE_COUNT = 2
 _PARENT_PROBE_SILENCE_S = 15.0
 _PARENT_FAILURE_COUNT_MAX = 4
@@ -151,6 +153,10 @@ class RelayRouter(Router):
     def handle_ack_timeout(self, neighbor: int, attempt_count: int, now_s: float) -> None:
         if attempt_count >= _CHILD_ATTEMPT_COUNT_MAX:
             self.routes.mark_failed(neighbor)
+        if attempt_count >= _DETACHED_ATTEMPT_COUNT_MAX and self.routes.is_detached(neighbor):
+            # The handheld has left. Ten attempts for each of its packets would jam the branch for minutes.
+            entries = [e for e in self.link.list_entries(EntryState.WAITING) if e.kind != PacketKind.ATTACH]
+            self.link.remove_entries([e for e in entries if self.link.get_next_hop(e) == neighbor])
         parent = self.neighbors.get_parent()
         if (
             parent

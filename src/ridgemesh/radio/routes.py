@@ -24,6 +24,9 @@ class RouteTable:
         value = self._get_value(destination)
         return value != 0 and not value & _DETACHED_FLAG
 
+    def is_detached(self, destination: int) -> bool:
+        return bool(self._get_value(destination) & _DETACHED_FLAG)
+
     def is_confirmed_child(self, destination: int) -> bool:
         return self._get_value(destination) & ~_UNREPORTED_FLAG == destination != 0
 
