@@ -130,7 +130,7 @@ class GatewayScheduler(RelayScheduler):
             return super()._get_slot_wait_s(entry)
         if entry.is_upward:
             return 0.0  # Left from a time without an uplink. Contention finds no route for it and drops it.
-        return math.inf if self._get_route(entry.destination) else _SURVEY_WAIT_CYCLES * self._cycle.period_s
+        return math.inf if self._get_route(entry.destination) else self._get_unsurveyed_wait_s(entry)
 
     def _get_route(self, address: int) -> list[int]:
         """Return the surveyed path to `address`, or an empty list if routing would not follow it."""
@@ -191,6 +191,8 @@ class GatewayScheduler(RelayScheduler):
                 continue
             if demand[1:] == (0, POLL_BYTES):
                 self._tables.report_slots.request_renewal(demand.address)
+                if demand[:2] in jobs and not self._is_handheld(demand.address):
+                    continue  # A poll must not shrink a known backlog.
             job = jobs.setdefault(demand[:2], _Job(*demand, now_s, 0))
             if job.attempt_count == _COMPLETED and demand.size_bytes and now_s == self._arrived_s:
                 jobs[demand[:2]] = _Job(*demand, now_s, 0)  # It came with the data, so it asks for the rest.

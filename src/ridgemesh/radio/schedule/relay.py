@@ -33,6 +33,7 @@ _BACKLOG_BYTES_MAX = 300
 _KEEPALIVE_CYCLES = 1.3  # An idle relay still reports, so that its handhelds' clocks stay accurate.
 _PROOF_FOLLOW_UP_CYCLES = 0.9
 _UNSURVEYED_WAIT_CYCLES = 3
+_UNSURVEYED_ATTEMPT_COUNT = 2
 _SURVEY_PAYLOAD_BYTES_MAX = 80
 _SURVEY_INTERVAL_S = 90.0
 _POLL_INTERVAL_CYCLES = 2
@@ -85,6 +86,7 @@ class RelayScheduler(Scheduler):
         self._tree_id = 0
         self._survey_due_s = -math.inf
         self._poll_due_s = -math.inf
+        self._backlogged_child = 0  # The latest child relay that is known to wait for a slot.
         self._has_unreported_surveys = False
 
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
@@ -92,7 +94,12 @@ class RelayScheduler(Scheduler):
             return 0.0
         if entry.is_upward or (entry.kind != PacketKind.ATTACH and self._surveys.get_path(entry.destination)):
             return math.inf
-        return _UNSURVEYED_WAIT_CYCLES * self._cycle.period_s
+        return self._get_unsurveyed_wait_s(entry)
+
+    def _get_unsurveyed_wait_s(self, entry: QueueEntry) -> float:
+        """A destination that stays silent has probably left, and each further attempt breaks slots."""
+        is_exhausted = entry.attempt_count >= _UNSURVEYED_ATTEMPT_COUNT
+        return math.inf if is_exhausted else _UNSURVEYED_WAIT_CYCLES * self._cycle.period_s
 
     def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
         own_address, controls = self._context.own_address, frame.controls
@@ -118,7 +125,12 @@ class RelayScheduler(Scheduler):
                     self._add_demands([Demand(frame.sender, 0, 0)], now_s)  # Ends the gateway's attempts.
             elif self.is_scheduled:
                 self._reset_unacknowledged(frame.sender, size_bytes, now_s)
-                self._add_demands(items.parse_demands(controls[ControlType.UP_SLOT]), now_s)
+                demands = items.parse_demands(controls[ControlType.UP_SLOT])
+                self._add_demands(demands, now_s)
+                if any(demand[:2] == (frame.sender, 0) for demand in demands):
+                    self._backlogged_child = frame.sender
+                elif self._backlogged_child == frame.sender:
+                    self._backlogged_child = 0
             else:
                 self._router.request_beacon(now_s)
 
@@ -163,6 +175,8 @@ class RelayScheduler(Scheduler):
             and self._is_handheld(frame.sender)
         ):
             self._assume_survey(frame.sender)  # A restart has erased the route.
+        if not self._is_handheld(frame.sender) and self._is_child(frame.sender):
+            self._backlogged_child = frame.sender
         if request.is_proof_missing and not self._resend_proofs(frame.sender, now_s) and not is_own:
             self._add_demands([Demand(frame.sender, items.MISSING_PROOF_DEPTH, 0)], now_s)
         if request.size_bytes:
@@ -259,6 +273,7 @@ class RelayScheduler(Scheduler):
             is_assumed = survey is not None and not survey.parent_margin_db
             silent_cycles = (now_s - child.heard_s) / self._cycle.period_s
             is_silent = child.address in next_hops and silent_cycles > _POLL_SILENCE_CYCLES
+            is_silent |= child.address == self._backlogged_child and silent_cycles > _POLL_INTERVAL_CYCLES
             if (is_assumed or is_silent) and silent_cycles < _POLL_SILENCE_CYCLES_MAX:
                 self._add_demands([Demand(child.address, 0, POLL_BYTES)], now_s)
 
