@@ -40,7 +40,7 @@ Single changes, as the mean over the seeds:
 | Handheld interference compared in four margin classes, against ignoring links under 4 dB | 5,200; 1, 2, 8, 10 | 90.7 | 88.6 | Yes: a booking shrinks from 24 to 18 bytes |
 | Hold a batch for the requests that are about to arrive, 4 s | 5,200; 1, 2, 8, 10 | 88.6 | 91.5 | At 2.5 s |
 | Plan 20 s ahead, not 8 | 4,600; 1, 2, 3, 8, 10 | 98.1 | 97.6 | No |
-| Cycle of 20 s with 8 request slots, not 14 s with 6 | 3,600; 7, 9, 12, 14, 15 | 88.3 | 95.3 | At 18 s with 7 |
+| Cycle of 20 s with 8 request slots, not 14 s with 6 | 3,600; 7, 9, 12, 14, 15 | 88.3 | 95.3 | With 7 slots |
 | No report slot for under 7 handhelds | 3,600; the same | 88.3 | 93.7 | Yes |
 | Batches of 460 bytes, one at a time | 3,600; the same | 88.3 | 87.1 | No |
 | 12 request slots in 20 s, not 8 | 3,800; the same | 94.6 | 92.0 | No |
@@ -48,6 +48,7 @@ Single changes, as the mean over the seeds:
 | Batches of 200 bytes, not 330 | 3,800; the same | 94.9 | 90.2 | No |
 | A full handheld survey also implies the parent's neighbors | 3,300; 5, 7, 9, 12, 14, 16 | 93.0 | 94.4 | Yes |
 | Five links in a handheld's survey, not three (700 more bytes) | 3,300; the same | 93.0 | 94.2 | No |
+| Cycle of 21 s, not 18, twice | 3,300; the same | 94.2, 93.1 | 95.4, 95.6 | At 20 s |
 
 The long cycle is a trade: at 4,000/h on seed 3 the median time to proof was 18 s with an 11 s cycle and 21 s
 with a 17 s cycle. Capacity was given priority.

@@ -5,7 +5,7 @@ from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, FRAME_OVERHEAD_BYTES
 from ridgemesh.radio.schedule.items import REQUEST_BYTES
 
-_PERIOD_S = 18.0
+_PERIOD_S = 20.0
 _REQUEST_SLOT_COUNT = 7
 _GUARD_S = 0.05  # Covers the difference between two mesh clocks, and a late timer.
 

@@ -36,6 +36,8 @@ _JOB_ATTEMPT_COUNT = 4
 _BATCH_BYTES_MAX = 330
 _LOOKAHEAD_S = 8.0
 _REPAIR_PRIORITY_S = 40.0
+_PROOF_PRIORITY_S = 10.0
+_REPLY_WAIT_MAX_S = 40.0
 _REQUEST_AGE_WEIGHT = 0.2
 _FREE_GRANT_COUNT_MIN = 14
 _MERGE_WAIT_S = 2.5
@@ -337,7 +339,7 @@ class GatewayScheduler(RelayScheduler):
             return (
                 -math.inf
                 if item.is_emergency
-                else item.due_s - _REPAIR_PRIORITY_S * (item.kind == PacketKind.PROOF)
+                else item.due_s - _PROOF_PRIORITY_S * (item.kind == PacketKind.PROOF)
             )
         if self._is_request(item):
             return now_s - (now_s - item.due_s) * _REQUEST_AGE_WEIGHT
@@ -366,8 +368,12 @@ class GatewayScheduler(RelayScheduler):
     ) -> list[Booking]:
         batch = Batch(self._is_handheld)
         entries, served = [], []
-        limit_bytes = min(_BATCH_BYTES_MAX, self._cycle.parameters.mtu_bytes - 30)
+        frame_bytes_max = self._cycle.parameters.mtu_bytes - 40  # Leaves room for the last item's grants.
+        limit_bytes = min(_BATCH_BYTES_MAX, frame_bytes_max)
         free_count = HELD_GRANT_COUNT - self._tables.grants.count
+        # Each request leads to a reply, so none is served while the branch is far behind with its replies.
+        if any(isinstance(item, QueueEntry) and now_s - item.due_s > _REPLY_WAIT_MAX_S for _, item in units):
+            units = [unit for unit in units if not (isinstance(unit[1], _Job) and self._is_request(unit[1]))]
         for path, item in units:
             if batch.grant_count + 2 * len(path) > free_count:
                 break
@@ -377,7 +383,8 @@ class GatewayScheduler(RelayScheduler):
             is_upward = isinstance(item, _Job) and not item.holder_depth
             size_bytes = item.size_bytes if isinstance(item, _Job) else measure_item_bytes(item)
             used_bytes = batch.get_frame_bytes_max(is_upward)
-            if used_bytes and used_bytes + size_bytes > limit_bytes:
+            is_overdue = isinstance(item, QueueEntry) and now_s - item.due_s > _REPLY_WAIT_MAX_S
+            if used_bytes and used_bytes + size_bytes > (frame_bytes_max if is_overdue else limit_bytes):
                 continue
             if isinstance(item, QueueEntry):
                 entries.append(item)
