@@ -27,7 +27,8 @@ probability 0.5; 300 cold starts for each interval) gave:
 | Cold starts with a trip | 100% | 83% | 26% | 23% | 42% | 52% | 46% | 0% |
 
 Slower is not always safer: the best interval puts the repeats midway between slots. It is now 1.34 s. Only 1.6 s
-removes the risk, but takes 17 minutes, and neither hub tripped in either run.
+removes the risk, but takes 17 minutes, and neither hub tripped in either run. At 1.34 s, the client knew 612 of 612
+after 835 s in each of three simultaneous runs, which is too few to confirm the model.
 
 **Cost.** Pacing was expected to delay a cold start, but the radio delivers announces no faster. Handhelds with a hub
 path in the default district at 1,000 messages/h, with CSMA, one simulated run each:
