@@ -263,13 +263,10 @@ class LinkLayer:
         # Two neighbors would answer at the same moment, and may be hidden from each other.
         next_hop = self.get_next_hop(min(entries, key=_get_priority)) if entries else 0
         entries = [entry for entry in entries if self.get_next_hop(entry) == next_hop]
-        return self._encode_entries(entries, limit_bytes, math.inf)
+        return self.take_items(entries, limit_bytes, math.inf)
 
-    def take_slot_items(self, entries: Collection[QueueEntry], limit_bytes: int, timeout_s: float) -> bytes:
+    def take_items(self, entries: Collection[QueueEntry], limit_bytes: int, timeout_s: float) -> bytes:
         """Encode those of `entries` that fit `limit_bytes`, and keep them until `timeout_s`."""
-        return self._encode_entries(entries, limit_bytes, timeout_s)
-
-    def _encode_entries(self, entries: Collection[QueueEntry], limit_bytes: int, timeout_s: float) -> bytes:
         items = b""
         previous_next_hop = None
         for entry in sorted(entries, key=_get_priority):

@@ -22,9 +22,10 @@ from ridgemesh.radio.router import Router, RouterContext
 from ridgemesh.radio.schedule.base import AccessContext, Scheduler
 from ridgemesh.radio.schedule.cycle import Cycle
 from ridgemesh.radio.schedule.exchange import ScheduleExchange
+from ridgemesh.radio.schedule.executor import RelayTables
 from ridgemesh.radio.schedule.gateway import GatewayScheduler, GatewayTables
 from ridgemesh.radio.schedule.handheld import HandheldScheduler
-from ridgemesh.radio.schedule.relay import RelayScheduler, RelayTables
+from ridgemesh.radio.schedule.relay import RelayScheduler
 from ridgemesh.radio.schedule.survey import HANDHELD_LINK_COUNT, RELAY_LINK_COUNT, SignalLog
 from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
 

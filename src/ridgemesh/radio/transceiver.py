@@ -137,7 +137,7 @@ class Transceiver:
         return self._seal_frame(items, has_beacon, now_s)
 
     def _assemble_slot_frame(self, content: SlotContent, limit_bytes: int, now_s: float) -> bytes:
-        take_packets = partial(self.link.take_slot_items, content.entries, timeout_s=content.ack_timeout_s)
+        take_packets = partial(self.link.take_items, content.entries, timeout_s=content.ack_timeout_s)
         limit_bytes -= len(content.control_item)
         items = self._take_items(content.has_beacon, content.receivers, take_packets, limit_bytes, now_s)
         return self._seal_frame(content.control_item + items, content.has_beacon, now_s)

@@ -10,11 +10,12 @@ from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.csma import CsmaAccess
 from ridgemesh.radio.frame import ControlType, Frame, encode_control
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.packet import Packet
 from ridgemesh.radio.queue import EntryState, QueueEntry
 from ridgemesh.radio.router import Router
 from ridgemesh.radio.schedule.cycle import Cycle
 from ridgemesh.radio.schedule.items import TREE_ID_MODULUS, Request, compute_clock_lead_s, encode_request
+from ridgemesh.radio.schedule.survey import create_survey_packet
 from ridgemesh.radio.transceiver import SlotContent, Transceiver
 
 # A report slot passes within this many cycles, so an acknowledgement that takes longer is lost.
@@ -165,7 +166,7 @@ class Scheduler(ABC):
         return (parent.address, parent.boot_id) if parent else (0, 0)
 
     def _create_survey_packet(self, payload: bytes) -> Packet:
-        return Packet(PacketKind.SURVEY, self._context.own_address, self._neighbors.parent, payload)
+        return create_survey_packet(self._context.own_address, self._neighbors.parent, payload)
 
     def _draw_request_offset_s(self) -> float:
         return self._context.random.randrange(self._cycle.request_slot_count) * self._cycle.request_slot_s

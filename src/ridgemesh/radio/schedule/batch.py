@@ -7,12 +7,11 @@ from itertools import pairwise
 from ridgemesh.radio.frame import ACK_BYTES
 from ridgemesh.radio.schedule.calendar import Booking, Calendar, create_booking
 from ridgemesh.radio.schedule.cycle import Cycle
+from ridgemesh.radio.schedule.executor import EMPTY_SLOT_BYTES
 from ridgemesh.radio.schedule.footprint import Footprint
 from ridgemesh.radio.schedule.items import GRANT_BYTES, Grant, SlotKind
-from ridgemesh.radio.schedule.relay import EMPTY_SLOT_BYTES
 
 _NEXT_HOP_BYTES = 2
-_UP_SPARE_BYTES = 0
 
 
 @dataclass(slots=True)
@@ -58,9 +57,7 @@ class Batch:
                 )  # No timestamp or source.
             else:
                 # The extra acknowledgement is for the child, which overhears this frame.
-                frame.size_bytes += (
-                    item_bytes + ACK_BYTES + (_NEXT_HOP_BYTES + _UP_SPARE_BYTES) * (not frame.has_packets)
-                )
+                frame.size_bytes += item_bytes + ACK_BYTES + _NEXT_HOP_BYTES * (not frame.has_packets)
             frame.has_packets = True
 
     def add_report_grant(self, path: Sequence[int], grant: Grant) -> None:

@@ -18,15 +18,10 @@ from ridgemesh.radio.schedule.batch import Batch
 from ridgemesh.radio.schedule.calendar import Booking, Calendar, create_booking
 from ridgemesh.radio.schedule.cycle import Cycle
 from ridgemesh.radio.schedule.exchange import ScheduleExchange
+from ridgemesh.radio.schedule.executor import EMPTY_SLOT_BYTES, HELD_GRANT_COUNT, RelayTables
 from ridgemesh.radio.schedule.footprint import Footprint, compute_footprint, compute_tree_footprint
 from ridgemesh.radio.schedule.items import MISSING_PROOF_DEPTH, Demand, Grant, SlotKind
-from ridgemesh.radio.schedule.relay import (
-    EMPTY_SLOT_BYTES,
-    HELD_GRANT_COUNT,
-    POLL_BYTES,
-    RelayScheduler,
-    RelayTables,
-)
+from ridgemesh.radio.schedule.relay import POLL_BYTES, RelayScheduler
 from ridgemesh.radio.schedule.report_slots import ReportSlots
 from ridgemesh.radio.schedule.survey import TREE_RELAY_COUNT, SignalLog, Survey
 from ridgemesh.radio.tables import AddressTable, RecordList

@@ -1,13 +1,11 @@
-"""A relay's part in the schedule: it reports demand and surveys upward, and executes grants."""
+"""A relay's part in the schedule: it follows its parent, and collects and reports demand."""
 
 import math
 from collections import Counter
 from collections.abc import Iterable
-from typing import NamedTuple
 
-from ridgemesh.core.arena import Arena
 from ridgemesh.radio.beacon import parse_beacon
-from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, FRAME_OVERHEAD_BYTES, ControlType, Frame
+from ridgemesh.radio.frame import ControlType, Frame
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import EntryState, QueueEntry, compute_digest
 from ridgemesh.radio.relay_router import RelayRouter
@@ -15,79 +13,41 @@ from ridgemesh.radio.schedule import items
 from ridgemesh.radio.schedule.base import (
     LATENESS_MAX_S,
     AccessContext,
-    Scheduler,
     measure_item_bytes,
     split_entries,
 )
-from ridgemesh.radio.schedule.items import Demand, Grant, SlotKind
-from ridgemesh.radio.schedule.survey import SignalLog, Survey, SurveyTable, encode_survey, parse_surveys
-from ridgemesh.radio.tables import RecordList
+from ridgemesh.radio.schedule.executor import EMPTY_SLOT_BYTES, GrantExecutor, RelayTables
+from ridgemesh.radio.schedule.items import Demand, SlotKind
+from ridgemesh.radio.schedule.subtree import Subtree
+from ridgemesh.radio.schedule.survey import SignalLog, encode_survey
 
-EMPTY_SLOT_BYTES = FRAME_OVERHEAD_BYTES + CONTROL_HEADER_BYTES + items.TIMESTAMP_BYTES
-LEASE_CYCLES = 60
-HELD_GRANT_COUNT = 32
 POLL_BYTES = 24
 
-_DEMAND_COUNT = 16
 _BACKLOG_BYTES_MAX = 300
-_KEEPALIVE_CYCLES = 1.3  # An idle relay still reports, so that its handhelds' clocks stay accurate.
-_PROOF_FOLLOW_UP_CYCLES = 0.9
 _UNSURVEYED_WAIT_CYCLES = 3
 _UNSURVEYED_ATTEMPT_COUNT = 2
-_SURVEY_PAYLOAD_BYTES_MAX = 80
 _SURVEY_INTERVAL_S = 90.0
 _POLL_INTERVAL_CYCLES = 2
 _POLL_SILENCE_CYCLES = 4.5  # Two keepalives are missing.
 _POLL_SILENCE_CYCLES_MAX = 60
 
 
-class _HeldGrant(NamedTuple):
-    """A grant to use, or to pass on in this relay's slot of the same batch."""
-
-    address: int
-    kind: int
-    start_s: float
-    size_bytes: int
-    batch_number: int
-    next_hop: int  # 0 for this relay's own slot.
-
-
-class RelayTables:
-    """Allocated apart from the scheduler, before the transmit queue takes the rest of the arena."""
-
-    def __init__(self, own_address: int, arena: Arena) -> None:
-        self.surveys = SurveyTable(own_address, arena)
-        self.grants = RecordList(arena, "radio_grants", HELD_GRANT_COUNT, "HBdHBH", _HeldGrant._make)
-        self.demands = RecordList(arena, "radio_demands", _DEMAND_COUNT, "HBH", Demand._make)
-
-
-class RelayScheduler(Scheduler):
+class RelayScheduler(GrantExecutor):
     """Without the lease of a report slot, a relay requests slots as a handheld does."""
 
     def __init__(
         self, context: AccessContext, router: RelayRouter, signals: SignalLog, tables: RelayTables
     ) -> None:
-        super().__init__(context, router)
+        super().__init__(context, router, tables)
+        self._subtree = Subtree(context.own_address, context.roster, router, tables.surveys)
         self._router = router
         self._signals = signals
-        self._tables = tables
-        self._surveys = tables.surveys
-        self._batch_number = 0
-        self._proof_frame_count = 0
-        self._is_proof_frame_latest = False
-        self._report_grant = Grant(0, SlotKind.REPORT, 0.0, 0)
-        self._report_start_s = math.inf  # In mesh time.
-        self._lease_end_s = -math.inf
-        self._has_lease = False
-        self._granted_s = -math.inf
         self._own_survey_digest = bytes(4)
-        self._transmitted_s = -math.inf
         self._attachment = (0, 0)
         self._tree_id = 0
         self._survey_due_s = -math.inf
         self._poll_due_s = -math.inf
         self._backlogged_child = 0  # The latest child relay that is known to wait for a slot.
-        self._has_unreported_surveys = False
 
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
         if entry.digest == self._own_survey_digest and not self._has_lease:
@@ -108,7 +68,8 @@ class RelayScheduler(Scheduler):
             if next_hop == own_address:
                 is_addressed = True
                 if packet.kind is PacketKind.SURVEY and is_upward:
-                    self._store_surveys(packet.payload, now_s)
+                    self._subtree.store_surveys(packet.payload)
+                    self._timer_s = now_s
         if ControlType.BEACON in controls:
             self._read_beacon(frame, now_s)
         if frame.sender == self._neighbors.parent:
@@ -139,13 +100,6 @@ class RelayScheduler(Scheduler):
         is_advertised = neighbor is not None and neighbor.path[1:2] == (self._context.own_address,)
         return is_advertised or len(self._surveys.get_path(address)) == 2
 
-    def _store_surveys(self, payload: bytes, now_s: float) -> None:
-        for survey in parse_surveys(payload):
-            if survey.address != self._context.own_address:
-                self._surveys.put_survey(survey, self._is_handheld(survey.address), needs_report=True)
-        self._has_unreported_surveys = True
-        self._timer_s = now_s
-
     def _read_beacon(self, frame: Frame, now_s: float) -> None:
         beacon = parse_beacon(frame.controls[ControlType.BEACON])
         survey = self._surveys.get_survey(frame.sender)
@@ -168,13 +122,13 @@ class RelayScheduler(Scheduler):
         if not is_own and (request.tree_id != self._get_tree_id() or self._has_reported(now_s)):
             return
         if self._router.routes.get_next_hop(frame.sender) == frame.sender and is_own:
-            self._assume_survey(frame.sender)
+            self._subtree.assume_survey(frame.sender)
         elif (
             not self._neighbors.parent
             and not self._router.routes.get_next_hop(frame.sender)
             and self._is_handheld(frame.sender)
         ):
-            self._assume_survey(frame.sender)  # A restart has erased the route.
+            self._subtree.assume_survey(frame.sender)  # A restart has erased the route.
         if not self._is_handheld(frame.sender) and self._is_child(frame.sender):
             self._backlogged_child = frame.sender
         if request.is_proof_missing and not self._resend_proofs(frame.sender, now_s) and not is_own:
@@ -214,41 +168,6 @@ class RelayScheduler(Scheduler):
         self._tables.demands.store_records(demand for demand in demands if demand[:2] not in served)
         return True
 
-    def _accept_batch(self, grants: Iterable[Grant], entries: list[QueueEntry], now_s: float) -> None:
-        """Hold `grants`, and reserve each of `entries` for its slot among them."""
-        own_address = self._context.own_address
-        self._granted_s = now_s
-        self._batch_number = (self._batch_number + 1) % 256
-        self._timer_s = now_s
-        for grant in grants:
-            if grant[:2] == (own_address, SlotKind.REPORT):
-                self._report_grant, self._report_start_s = grant, math.inf
-                self._lease_end_s = now_s + LEASE_CYCLES * self._cycle.period_s
-                continue
-            path = self._surveys.get_path(grant.address) or [own_address, grant.address]
-            if len(path) == 1 and grant.kind == SlotKind.DOWN:
-                continue  # The parent and the gateway disagree about the tree.
-            is_own = len(path) == 1 + (grant.kind == SlotKind.DOWN)
-            self._tables.grants.append_record(
-                _HeldGrant(*grant, self._batch_number, 0 if is_own else path[1])
-            )
-            if is_own and grant.kind != SlotKind.UP:
-                expiry_s = self._get_local_time_s(grant.start_s, now_s) + 2 * LATENESS_MAX_S
-                for entry in entries:
-                    if entry.state == EntryState.WAITING and self._is_for_slot(
-                        entry, grant.kind, grant.address
-                    ):
-                        self._link.queue.set_state(entry, EntryState.PLANNED, expiry_s)
-        self._link.update_due_time()
-
-    def _is_for_slot(self, entry: QueueEntry, kind: int, address: int) -> bool:
-        if kind in (SlotKind.UP, SlotKind.REPORT):
-            return entry.is_upward
-        return not entry.is_upward and self._is_receiver(self._link.get_next_hop(entry), kind, address)
-
-    def _is_receiver(self, next_hop: int, kind: int, address: int) -> bool:
-        return self._is_handheld(next_hop) if kind == SlotKind.LOCAL else next_hop == address
-
     def _run_schedule(self, now_s: float) -> None:
         self._follow_parent(now_s)
         self._update_mode(now_s)
@@ -268,7 +187,7 @@ class RelayScheduler(Scheduler):
         for child in self._neighbors.list_neighbors():
             if not self._is_child(child.address):
                 continue
-            self._assume_survey(child.address)
+            self._subtree.assume_survey(child.address)
             survey = self._surveys.get_survey(child.address)
             is_assumed = survey is not None and not survey.parent_margin_db
             silent_cycles = (now_s - child.heard_s) / self._cycle.period_s
@@ -277,31 +196,9 @@ class RelayScheduler(Scheduler):
             if (is_assumed or is_silent) and silent_cycles < _POLL_SILENCE_CYCLES_MAX:
                 self._add_demands([Demand(child.address, 0, POLL_BYTES)], now_s)
 
-    def _assume_survey(self, child: int) -> None:
-        """Give `child` a path if it has none. The margin of 0 makes every signal conflict with its frames."""
-        if len(self._surveys.get_path(child)) != 2:
-            survey = Survey(child, self._context.own_address, 0, ())
-            self._surveys.put_survey(survey, self._is_handheld(child), needs_report=True)
-            self._has_unreported_surveys = True
-
-    def _remove_obsolete_packets(self) -> None:
-        """Remove surveys for a former parent, and detach notices for a former child, which ignores them."""
-        obsolete = [
-            entry
-            for entry in self._link.list_entries(EntryState.WAITING)
-            if (entry.kind == PacketKind.SURVEY and entry.destination != self._neighbors.parent)
-            or (
-                entry.kind == PacketKind.ATTACH
-                and not entry.is_upward
-                and len(self._surveys.get_path(entry.destination)) > 2
-            )
-        ]
-        if obsolete:
-            self._link.remove_entries(obsolete)
-
     def _follow_parent(self, now_s: float) -> None:
         attachment, tree_id = self._get_attachment(), self._get_tree_id()
-        self._remove_obsolete_packets()
+        self._subtree.remove_obsolete_packets()
         if (attachment, tree_id) != (self._attachment, self._tree_id):
             self._lease_end_s = now_s
         self._tree_id = tree_id
@@ -310,7 +207,7 @@ class RelayScheduler(Scheduler):
             return
         is_new_parent, self._attachment = attachment != self._attachment, attachment
         if is_new_parent:
-            self._mark_surveys_unreported()
+            self._subtree.mark_surveys_unreported()
         if is_new_parent or now_s >= self._survey_due_s:
             self._survey_due_s = now_s + _SURVEY_INTERVAL_S
             parent = self._neighbors.get_parent()
@@ -331,39 +228,7 @@ class RelayScheduler(Scheduler):
                     packet = self._create_survey_packet(encode_survey(survey))
                     self._own_survey_digest = compute_digest(packet, is_upward=True)
                     self._signals.has_changed = not self._link.enqueue_packets([packet], True, now_s)
-        if self._has_unreported_surveys:
-            self._report_surveys(now_s)
-
-    def _list_attached_parents(self) -> list[int]:
-        """Return the parent of each surveyed handheld that is still in the subtree, and forget the others."""
-        parents = []
-        for handheld, parent in self._surveys.list_handheld_parents():
-            if self._router.routes.is_attached(handheld):
-                parents.append(parent)
-            elif self._router.routes.get_next_hop(handheld):
-                self._surveys.remove_survey(handheld)
-        return parents
-
-    def _mark_surveys_unreported(self) -> None:
-        self._list_attached_parents()
-        self._surveys.remove_survey(self._neighbors.parent)
-        for survey in self._surveys.list_surveys():
-            if self._surveys.get_path(survey.address):
-                self._surveys.put_survey(survey, self._is_handheld(survey.address), needs_report=True)
-        self._has_unreported_surveys = True
-
-    def _report_surveys(self, now_s: float) -> None:
-        surveys = self._surveys.list_surveys(is_unreported=True)
-        while surveys:
-            count = len(surveys)
-            while len(payload := b"".join(map(encode_survey, surveys[:count]))) > _SURVEY_PAYLOAD_BYTES_MAX:
-                count = min(count - 1, 16)
-            if not self._link.enqueue_packets([self._create_survey_packet(payload)], True, now_s):
-                return
-            for survey in surveys[:count]:
-                self._surveys.put_survey(survey, self._is_handheld(survey.address), needs_report=False)
-            del surveys[:count]
-        self._has_unreported_surveys = False
+        self._subtree.report_surveys(now_s)
 
     def _has_schedule(self, now_s: float) -> bool:
         return self._is_parent_scheduled()
@@ -377,84 +242,6 @@ class RelayScheduler(Scheduler):
         if was_scheduled and not self.is_scheduled:
             self._tables.demands.store_records(())
             self._router.request_beacon(now_s)
-
-    def _use_grants(self, mesh_time_s: float, now_s: float) -> float:
-        """Send in the slot that has begun, if any, and return the start of the next."""
-        if not self._tables.grants.count:
-            return math.inf
-        held = self._tables.grants.read_records()
-        slots = [grant for grant in held if not grant.next_hop]
-        begun = [slot for slot in slots if slot.start_s <= mesh_time_s]
-        for slot in begun:
-            if mesh_time_s - slot.start_s <= LATENESS_MAX_S:
-                self._use_slot(slot, held, now_s)
-            slots.remove(slot)
-        if begun or not slots:
-            batch_numbers = {slot.batch_number for slot in slots}
-            self._tables.grants.store_records(
-                grant for grant in held if grant.batch_number in batch_numbers and grant not in begun
-            )
-        return min((slot.start_s for slot in slots), default=math.inf)
-
-    def _use_slot(self, slot: _HeldGrant, held: list[_HeldGrant], now_s: float) -> None:
-        if slot.kind == SlotKind.UP:
-            self._send_upward(slot.size_bytes, False, now_s)
-            return
-        passed = [
-            grant
-            for grant in held
-            if grant.batch_number == slot.batch_number
-            and self._is_receiver(grant.next_hop, slot.kind, slot.address)
-        ]
-        entries = self._list_sendable(slot.kind, slot.address, now_s)
-        receivers = {
-            slot.address,
-            *(grant.next_hop for grant in passed),
-            *map(self._link.get_next_hop, entries),
-        }
-        body = self._create_timestamp(now_s) + items.encode_grants(Grant(*grant[:4]) for grant in passed)
-        has_beacon = slot.kind == SlotKind.BEACON and slot.size_bytes > EMPTY_SLOT_BYTES
-        timeout_s = None
-        if slot.kind == SlotKind.LOCAL and passed:
-            # The handhelds answer in the slots that this frame grants. One that is off costs ever less.
-            end_s = max(grant.start_s + self._cycle.get_slot_s(grant.size_bytes) for grant in passed)
-            backoff_cycles = max([0, *(entry.attempt_count - 2 for entry in entries)])
-            timeout_s = (
-                self._get_local_time_s(end_s, now_s)
-                + self._cycle.turnaround_s
-                - 0.02
-                + backoff_cycles * self._cycle.period_s
-            )
-        retained = self._link.list_entries(EntryState.RETAINED)
-        self._transmit_in_slot(
-            ControlType.DOWN_SLOT, body, receivers, entries, slot.size_bytes, now_s, has_beacon, timeout_s
-        )
-        self._is_proof_frame_latest = len(self._link.list_entries(EntryState.RETAINED)) > len(retained)
-        self._proof_frame_count = (
-            self._proof_frame_count + self._is_proof_frame_latest
-        ) % items.PROOF_FRAME_MODULUS
-
-    def _get_keepalive_due_s(self) -> float:
-        """A handheld notices a missed proof only from a later frame, so one follows soon."""
-        cycle_count = _PROOF_FOLLOW_UP_CYCLES if self._is_proof_frame_latest else _KEEPALIVE_CYCLES
-        return self._transmitted_s + cycle_count * self._cycle.period_s * (
-            not self._has_lease or not self._is_proof_frame_latest
-        )
-
-    def _create_timestamp(self, now_s: float) -> bytes:
-        self._transmitted_s = now_s
-        self._is_proof_frame_latest = False
-        return items.encode_timestamp(self._clock.get_mesh_time_s(now_s), self._proof_frame_count)
-
-    def _list_sendable(self, kind: int, address: int, now_s: float) -> list[QueueEntry]:
-        self._link.expire_entries(now_s)
-        return [
-            entry
-            for entry in self._link.queue.list_entries()
-            if entry.state == EntryState.WAITING
-            or (entry.state == EntryState.PLANNED and entry.due_s < now_s + 3 * LATENESS_MAX_S)
-            if self._is_for_slot(entry, kind, address)
-        ]
 
     def _use_report_slot(self, mesh_time_s: float, now_s: float) -> float:
         """Send a report if its slot has begun, and return the start of the next."""

@@ -6,9 +6,9 @@ from collections.abc import Callable, Iterable, Sequence
 from ridgemesh.core.arena import Arena
 from ridgemesh.radio.schedule.calendar import Calendar, ReportSlot, create_booking
 from ridgemesh.radio.schedule.cycle import Cycle
+from ridgemesh.radio.schedule.executor import LEASE_CYCLES
 from ridgemesh.radio.schedule.footprint import Footprint
 from ridgemesh.radio.schedule.items import Grant, SlotKind
-from ridgemesh.radio.schedule.relay import LEASE_CYCLES
 from ridgemesh.radio.schedule.survey import TREE_RELAY_COUNT
 from ridgemesh.radio.tables import AddressTable
 

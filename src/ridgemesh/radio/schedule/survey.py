@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.radio.beacon import DEPTH_MAX, encode_addresses, parse_addresses
+from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.tables import AddressTable
 
 HANDHELD_LINK_COUNT = 3
@@ -42,6 +43,10 @@ def parse_surveys(payload: bytes) -> Iterator[Survey]:
             address, parent, min(margin_db, MARGIN_DB_MAX), parse_addresses(payload[_HEADER.size : end])
         )
         payload = payload[end:]
+
+
+def create_survey_packet(sender: int, parent: int, payload: bytes) -> Packet:
+    return Packet(PacketKind.SURVEY, sender, parent, payload)
 
 
 class SignalLog:
