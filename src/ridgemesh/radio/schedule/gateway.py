@@ -233,7 +233,7 @@ class GatewayScheduler(RelayScheduler):
         """Decide whether to schedule, assign report slots, and tell the neighboring gateways."""
         self._cycle_count += 1
         self._load_share *= math.exp(-self._cycle.period_s / _RATE_TIME_CONSTANT_S)
-        parents = self._list_attached_parents()
+        parents = self._subtree.list_attached_parents()
         threshold = _IDLE_SHARE if self._is_busy else _BUSY_SHARE
         self._is_busy = now_s < self._resumed_until_s or (
             self._load_share > threshold and len(parents) >= _BUSY_HANDHELD_COUNT
