@@ -10,9 +10,9 @@ YOUNG_BEACON = Beacon(bytes(4), 10.0, 1, 0.0, 0, True, False, False, (), ())
 FRAME = Frame(1, 0, {}, [], [])
 
 
-def create_join_delay(beacon):
-    delay = JoinDelay(window_s=40, time_scale=1, random=Random(1), now_s=0)
-    delay.observe_beacon(beacon)
+def create_join_delay(beacon, own_address=1, best_relay=1):
+    delay = JoinDelay(own_address, window_s=40, time_scale=1, random=Random(1), now_s=0)
+    delay.observe_beacon(beacon, best_relay)
     return delay
 
 
@@ -39,9 +39,10 @@ def test_forged_frames_cannot_defer_a_join_without_bound():
     assert delay.due_s == 4 * initial_s
 
 
-def test_dense_beacons_extend_the_delay_once():
-    delay = create_join_delay(YOUNG_BEACON)
-    initial_s = delay.due_s
-    for _ in range(3):
-        delay.observe_beacon(YOUNG_BEACON._replace(is_dense=True))
-    assert delay.due_s == 8 * initial_s
+def test_dense_joins_form_ten_batches_per_relay_within_24_minutes():
+    beacon = YOUNG_BEACON._replace(is_dense=True)
+    due_times_s = {
+        create_join_delay(beacon, address, relay).due_s for address in range(50) for relay in (1, 2, 3)
+    }
+    assert len(due_times_s) == 30
+    assert min(due_times_s) >= 200 and max(due_times_s) <= 1440

@@ -20,6 +20,7 @@ _LOAD_PER_STEP = 2
 _UPLINK_FLAG = 0x80
 _SCHEDULED_FLAG = 0x40
 _DENSE_FLAG = 0x20
+_TURNS_FLAG = 0x10
 
 
 class Beacon(NamedTuple):
@@ -38,6 +39,7 @@ class Beacon(NamedTuple):
     is_dense: bool  # The sender hears more relays than its neighbor table holds.
     ancestors: tuple[int, ...]
     nonces: tuple[bytes, ...]
+    uses_turns: bool = False  # The sender and its children follow the `DenseCycle`.
 
 
 class Solicitation(NamedTuple):
@@ -63,6 +65,7 @@ def encode_beacon(beacon: Beacon) -> bytes:
         _UPLINK_FLAG * beacon.has_uplink
         | _SCHEDULED_FLAG * beacon.is_scheduled
         | _DENSE_FLAG * beacon.is_dense
+        | _TURNS_FLAG * beacon.uses_turns
         | len(beacon.ancestors),
     )
     return header + encode_addresses(beacon.ancestors) + b"".join(beacon.nonces)
@@ -87,6 +90,7 @@ def parse_beacon(body: bytes) -> Beacon:
         bool(flags & _DENSE_FLAG),
         parse_addresses(body[_BEACON.size : nonce_offset]),
         tuple(body[offset : offset + NONCE_BYTES] for offset in range(nonce_offset, len(body), NONCE_BYTES)),
+        bool(flags & _TURNS_FLAG),
     )
 
 

@@ -6,6 +6,7 @@ from random import Random
 from ridgemesh.core.ports import ModemPort, RadioParameters
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.clock import compute_time_scale
+from ridgemesh.radio.dense import DenseCycle
 from ridgemesh.radio.neighbors import NeighborTable
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import QueueEntry
@@ -13,8 +14,12 @@ from ridgemesh.radio.transceiver import Transceiver
 
 _FRAME_BYTES_MAX = 230  # Two forwarded joins.
 _PERSISTENCE = {Role.HANDHELD: 63, Role.RELAY: 127, Role.GATEWAY: 191}
-_DENSE_PERSISTENCE = 15  # Many relays wait for the end of the same frame.
+_DENSE_FRAME_BYTES_MAX = 400
+_DENSE_RELAY_BACKOFF_CYCLES_MAX = 1
+_DENSE_HANDHELD_PERSISTENCE = 191
+_DENSE_PERSISTENCE = 39  # Many relays wait for the end of the same frame.
 _IMMEDIATE_PERSISTENCE = 255  # Also skips carrier sense.
+_SHORT_FRAME_BYTES = 16
 _SLOT_S = 0.05
 # A gateway holds an acknowledgement for one backbone round trip, so that the proof shares its frame.
 _GATEWAY_ACK_DELAY_S = 0.45
@@ -45,6 +50,7 @@ class CsmaAccess:
         role: Role,
         transceiver: Transceiver,
         neighbors: NeighborTable,
+        dense_cycle: DenseCycle,
         modem: ModemPort,
         parameters: RadioParameters,
         random: Random,
@@ -52,6 +58,7 @@ class CsmaAccess:
         self._transceiver = transceiver
         self._link = transceiver.link
         self._neighbors = neighbors
+        self._dense_cycle = dense_cycle
         self._modem = modem
         self._parameters = parameters
         self._random = random
@@ -79,6 +86,9 @@ class CsmaAccess:
         if self._frame_timeout_s < math.inf:
             return self._frame_timeout_s
         due_s, ack_since_s = self._link.packet_due_s, self._link.acks.urgent_since_s
+        if self._neighbors.uses_turns:
+            due_s = min(due_s, ack_since_s, self._transceiver.control_due_s)
+            return min(max(due_s, self._dense_cycle.due_s), self._get_preemption_due_s())
         if ack_since_s < math.inf:
             return min(ack_since_s + self._ack_delay_s, max(due_s, ack_since_s))
         if (control_due_s := self._transceiver.control_due_s) < due_s:
@@ -91,11 +101,30 @@ class CsmaAccess:
             self._finish_frame(now_s)
         if now_s < self.get_timer():
             return
-        if self._defer_to_congestion(now_s):
-            return
-        is_contended = self._neighbors.is_dense and self._link.acks.urgent_since_s == math.inf
-        persistence = _DENSE_PERSISTENCE if is_contended else self._persistence
-        frame = self._transceiver.build_frame(min(_FRAME_BYTES_MAX, self._parameters.mtu_bytes), now_s)
+        if self._neighbors.uses_turns:
+            if now_s >= self._get_preemption_due_s() or self._claim_dense_turn(now_s):
+                persistence = _DENSE_HANDHELD_PERSISTENCE if self._is_handheld else _DENSE_PERSISTENCE
+                self._send_due_items(_DENSE_FRAME_BYTES_MAX, persistence, now_s)
+        elif not self._defer_to_congestion(now_s):
+            self._send_due_items(_FRAME_BYTES_MAX, self._persistence, now_s)
+
+    def _get_preemption_due_s(self) -> float:
+        """Return when an emergency is due for its first attempt, which does not wait for a dense turn."""
+        entries = self._link.queue.list_entries()
+        due_times_s = (entry.due_s for entry in entries if entry.is_emergency and not entry.attempt_count)
+        return max(min(due_times_s, default=math.inf), self._link.packet_due_s)
+
+    def _claim_dense_turn(self, now_s: float) -> bool:
+        entries = self._link.queue.list_entries()
+        size_bytes = _SHORT_FRAME_BYTES + sum(entry.payload_bytes for entry in entries)
+        if not self._dense_cycle.claim_turn(self._parameters.get_airtime_s(size_bytes), now_s):
+            return False
+        if self._link.acks.urgent_since_s < math.inf or any(entry.is_emergency for entry in entries):
+            self._dense_cycle.reset_backoff()
+        return True
+
+    def _send_due_items(self, limit_bytes: int, persistence: int, now_s: float) -> None:
+        frame = self._transceiver.build_frame(min(limit_bytes, self._parameters.mtu_bytes), now_s)
         if frame is not None:
             delay_s = _READY_TIMEOUT_S if self.modem_reports_ready else _ACCESS_DELAY_ESTIMATE_S
             self._frame_timeout_s = (
@@ -170,6 +199,10 @@ class CsmaAccess:
         backoff_share = self._random.uniform(0.3, 1)
 
         def get_due_s(entry: QueueEntry) -> float:
+            if self._neighbors.uses_turns:  # The acknowledgement precedes this node's next turn.
+                limit = 0 if entry.is_emergency or self._is_handheld else _DENSE_RELAY_BACKOFF_CYCLES_MAX
+                cycle_count = min(entry.attempt_count - 1, limit)
+                return now_s + (0.3 + backoff_share * cycle_count) * self._dense_cycle.period_s
             exponent = 0 if entry.is_emergency else min(entry.attempt_count - 1, self._backoff_exponent_max)
             backoff_s = backoff_share * _BACKOFF_WINDOW_S * _BACKOFF_GROWTH**exponent
             # Only an ATTACH is attempted this often; it slows down while no relay answers.

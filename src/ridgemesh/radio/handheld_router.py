@@ -39,7 +39,9 @@ class HandheldRouter(Router):
         self._refresh_due_s = math.inf
         self._silence_timeout_s = self._draw_delay_s(PARENT_SILENCE_TIMEOUT_S, PARENT_SILENCE_TIMEOUT_S + 90)
         self._move_suspected_s = -math.inf
-        self._join_delay = JoinDelay(self._window_s, context.time_scale, context.random, now_s)
+        self._join_delay = JoinDelay(
+            context.own_address, self._window_s, context.time_scale, context.random, now_s
+        )
         self._schedule_solicitation(ANY_RELAY, self._join_delay.due_s)
 
     def observe_unverified_frame(self, frame: Frame, now_s: float) -> None:
@@ -49,14 +51,18 @@ class HandheldRouter(Router):
 
     def receive_foreign_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
         if self.solicitation_due_s == self._join_delay.due_s:
-            self._join_delay.observe_beacon(beacon)
+            self._join_delay.observe_beacon(beacon, self._solicitation_target or sender.address)
             self.solicitation_due_s = self._join_delay.due_s
+        if beacon.uses_turns and not self.neighbors.parent:
+            self.neighbors.uses_turns = True
+            self.dense_cycle.observe_beacon(beacon, now_s)
         self._detect_move(sender, now_s)
         super().receive_foreign_beacon(beacon, sender, now_s)
 
     def receive_beacon(self, beacon: Beacon, sender: Neighbor, now_s: float) -> None:
         self._detect_move(sender, now_s)
         super().receive_beacon(beacon, sender, now_s)
+        self.dense_cycle.observe_beacon(beacon, now_s)
 
     def _detect_move(self, sender: Neighbor, now_s: float) -> None:
         neighbors = self.neighbors
@@ -85,6 +91,7 @@ class HandheldRouter(Router):
         return destination if self._peers.get_record(destination) else self.neighbors.parent
 
     def accept_hop(self, hop: Hop, sender: int, now_s: float) -> bool:
+        self.dense_cycle.reset_backoff()
         packet = hop.packet
         if packet.kind is PacketKind.ATTACH:
             if sender == self.neighbors.parent:
@@ -123,7 +130,7 @@ class HandheldRouter(Router):
             self.timer_s = self._attach_due_s = math.inf
             return
         silence_share = _MOVE_SILENCE_SHARE if self._move_suspected_s > parent.heard_s else 1
-        probe_due_s = parent.heard_s + silence_share * self._silence_timeout_s
+        probe_due_s = parent.heard_s + silence_share * self._silence_factor * self._silence_timeout_s
         if now_s >= min(self._attach_due_s, self._refresh_due_s, probe_due_s):
             self._send_attach(parent, now_s)
             probe_due_s = now_s + self._silence_timeout_s

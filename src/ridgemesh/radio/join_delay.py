@@ -12,8 +12,12 @@ _SOLITARY_DELAY_SHARE = 1 / 8
 _GROWTH_PER_NONCE = 3
 _POWER_ON_DURATION = 20
 _STRETCH_FACTOR_MAX = 4.0
-# Dense relays share their channel with joins that the handheld cannot hear.
-_DENSE_FACTOR = 8.0
+# Dense relays share their channel with joins that the handheld cannot hear, so the rate is fixed. A relay's
+# handhelds join in a few batches, each of which shares its beacon and its forwarding frame.
+_DENSE_DELAY_MIN = 5.0
+_DENSE_DELAY_MAX = 36.0
+_DENSE_BATCH_COUNT = 10
+_GOLDEN_RATIO = 0.618034  # Its multiples modulo 1 are evenly spread.
 _BUSY_S = 1.2
 _CONGESTED_BUSY_S = 4.0
 
@@ -25,25 +29,32 @@ class JoinDelay:
     join, so frames stretch the delay by at most `_STRETCH_FACTOR_MAX`.
     """
 
-    def __init__(self, window_s: float, time_scale: float, random: Random, now_s: float) -> None:
+    def __init__(
+        self, own_address: int, window_s: float, time_scale: float, random: Random, now_s: float
+    ) -> None:
         self._time_scale = time_scale
         self._power_on_duration_s = _POWER_ON_DURATION * window_s
+        self._window_s = window_s * time_scale
+        self._batch_index = own_address % _DENSE_BATCH_COUNT
         self._crowd_delay_s = random.uniform(_CROWD_DELAY_MIN, _CROWD_DELAY_MAX) * window_s * time_scale
         self._delay_s = _SOLITARY_DELAY_SHARE * self._crowd_delay_s
         self._booted_at_s = self._busy_until_s = now_s
         self._busy_total_s = 0.0
-        self._is_dense = False
+        self._dense_delay_s = 0.0
 
     @property
     def due_s(self) -> float:
+        if self._dense_delay_s:
+            return self._booted_at_s + self._dense_delay_s * self._delay_s / self._crowd_delay_s
         return self._booted_at_s + min(
             self._delay_s + self._busy_total_s, _STRETCH_FACTOR_MAX * self._delay_s
         )
 
-    def observe_beacon(self, beacon: Beacon) -> None:
-        if beacon.is_dense and not self._is_dense:
-            self._is_dense = True
-            self._crowd_delay_s *= _DENSE_FACTOR
+    def observe_beacon(self, beacon: Beacon, best_relay: int) -> None:
+        if beacon.is_dense:
+            share = (self._batch_index + best_relay * _GOLDEN_RATIO % 1) / _DENSE_BATCH_COUNT
+            delay = _DENSE_DELAY_MIN + share * (_DENSE_DELAY_MAX - _DENSE_DELAY_MIN)
+            self._dense_delay_s = delay * self._window_s
         if beacon.mesh_time_s < self._power_on_duration_s:
             self._delay_s = self._crowd_delay_s
         else:

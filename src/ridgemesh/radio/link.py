@@ -236,7 +236,7 @@ class LinkLayer:
         for neighbor, attempt_count in attempt_counts.items():
             self._forwarder.handle_ack_timeout(neighbor, attempt_count, now_s)
 
-    def take_contention_items(self, limit_bytes: int, now_s: float) -> bytes:
+    def take_contention_items(self, limit_bytes: int, now_s: float, uses_turns: bool = False) -> bytes:
         """Encode the due packets that fit `limit_bytes`. They are not due again until `start_ack_timers`."""
         if self.packet_due_s > now_s:
             return b""
@@ -260,9 +260,10 @@ class LinkLayer:
                 self.queue.set_state(entry, EntryState.WAITING, emergency_backoff_end_s[next_hop])
             else:
                 entries.append(entry)
-        # Two neighbors would answer at the same moment, and may be hidden from each other.
-        next_hop = self.get_next_hop(min(entries, key=_get_priority)) if entries else 0
-        entries = [entry for entry in entries if self.get_next_hop(entry) == next_hop]
+        if entries and not uses_turns:
+            # Two neighbors would answer at the same moment, and may be hidden from each other.
+            next_hop = self.get_next_hop(min(entries, key=_get_priority))
+            entries = [entry for entry in entries if self.get_next_hop(entry) == next_hop]
         return self.take_items(entries, limit_bytes, math.inf)
 
     def take_items(self, entries: Collection[QueueEntry], limit_bytes: int, timeout_s: float) -> bytes:

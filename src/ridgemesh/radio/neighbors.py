@@ -10,6 +10,7 @@ from ridgemesh.radio.tables import AddressTable
 
 _CAPACITY = 20
 _HEARD_MASK_BITS = 127
+_DENSE_NEIGHBOR_COUNT_MIN = 6
 # Costs are in units of one hop over a perfect link.
 _RELAY_SWITCH_COST = 0.5
 _HANDHELD_SWITCH_COST = 1.5  # Many handhelds see the same change, and each move costs frames.
@@ -18,6 +19,7 @@ _HELD_LOAD = 10
 _SILENT_COST = 8.0
 _FAILURE_COST = 0.5
 _FAILURE_COUNT_TOLERATED = 3
+_DENSE_FAILURE_COUNT_TOLERATED = 6  # An idle dense relay is silent, so its silence is no evidence.
 _FAILURE_COUNT_IF_HEARD = 12
 _SILENCE_TIMEOUT_S = 40.0
 # A relay that hears a parent soon after leaving it has left too early, and then waits longer.
@@ -80,13 +82,14 @@ class NeighborTable:
         self._silent_before_s = -math.inf
         self._hold_end_s = -math.inf
         self._is_held = False
-        self._heard_mask = 0
+        self._heard_mask = self._dense_mask = 0
         self._masked_s = 0.0
         self._suspect = 0  # The parent that was last considered lost.
         self._suspected_s = self._long_timeout_end_s = -math.inf
         self._can_be_root = can_be_root
         self.subtree_load = 0  # What this node and its handhelds would add to another tree's load.
         self.parent = 0
+        self.uses_turns = False  # Whether channel access follows the `DenseCycle`.
 
     def __len__(self) -> int:
         return len(self._table)
@@ -159,6 +162,15 @@ class NeighborTable:
             encode_addresses(beacon.ancestors),
         )
 
+    def update_access_mode(self, beacon: Beacon, sender: int) -> None:
+        """Set `uses_turns` from a current beacon: among many dense relays, or if the parent does."""
+        self._dense_mask |= beacon.is_dense << sender % _HEARD_MASK_BITS
+        # One summit relay that hears many others does not make them share a channel.
+        if self.is_dense and self._dense_mask.bit_count() >= _DENSE_NEIGHBOR_COUNT_MIN:
+            self.uses_turns = True
+        elif sender == self.parent:
+            self.uses_turns = beacon.uses_turns
+
     def put_neighbor(self, neighbor: Neighbor) -> None:
         """Store `neighbor`, and forget the neighbors that advertised an uplink which it has lost."""
         others = [other for other in self.list_neighbors() if other.address != neighbor.address]
@@ -195,7 +207,9 @@ class NeighborTable:
     def is_parent_lost(self, now_s: float) -> bool:
         """Return whether there is no parent, or it neither acknowledges nor is heard."""
         parent = self.get_parent()
-        is_long = self._can_be_root and (now_s < self._long_timeout_end_s or self.is_dense)
+        if parent and self.uses_turns and parent.failure_count <= _DENSE_FAILURE_COUNT_TOLERATED:
+            return False
+        is_long = self.is_dense or self.uses_turns or (self._can_be_root and now_s < self._long_timeout_end_s)
         timeout_s = _LONG_SILENCE_TIMEOUT_S if is_long else _SILENCE_TIMEOUT_S + self._masked_s
         return parent is None or (parent.is_failing and now_s - parent.heard_s > timeout_s)
 

@@ -82,7 +82,13 @@ class RadioNetwork:
         self._transceiver.updates = updates
         self.set_district_keys = authenticator.set_district_keys
         self._contention = CsmaAccess(
-            role, self._transceiver, self._router.neighbors, modem, parameters, random
+            role,
+            self._transceiver,
+            self._router.neighbors,
+            self._router.dense_cycle,
+            modem,
+            parameters,
+            random,
         )
         access_context = AccessContext(
             short_address, roster, clock, random, cycle, self._transceiver, self._contention
@@ -199,6 +205,7 @@ class RadioNetwork:
             ],
             "handheld_count": len(self.list_routes()),
             "is_scheduled": self._access.is_scheduled,
+            "uses_turns": self._router.neighbors.uses_turns,
             "queued_bytes": self.queued_bytes,
             "queue_capacity_bytes": self.queue_capacity_bytes,
             "airtime_s": round(self._contention.airtime_s, 2),

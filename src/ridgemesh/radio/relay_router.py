@@ -26,7 +26,7 @@ _BEACON_INTERVAL_MIN_S = 4.0
 _BEACON_INTERVAL_MAX_S = 120.0
 # Keeps the beacons of all relays in range near 3% of the channel.
 _BEACON_INTERVAL_PER_NEIGHBOR_S = 16.0
-_DENSE_BEACON_INTERVAL_MAX_S = 1800.0
+_DENSE_BEACON_INTERVAL_MAX_S = 900.0
 _ANSWER_WINDOW_S = 2.0
 _DENSE_RESPONDER_COUNT = 2
 _NONCE_COUNT = 8
@@ -160,6 +160,7 @@ class RelayRouter(Router):
         parent = self.neighbors.get_parent()
         if (
             parent
+            and not self.neighbors.uses_turns  # A solicitation would take the turn of the retransmission.
             and (parent.address, parent.failure_count) == (neighbor, _PARENT_PROBE_FAILURE_COUNT)
             and now_s - parent.heard_s > _PARENT_PROBE_SILENCE_S
         ):
@@ -172,7 +173,8 @@ class RelayRouter(Router):
         addresses = self.routes.list_unreported()[:_REPORT_ADDRESS_COUNT_MAX]
         self.timer_s = now_s + (_REPORT_DELAY_S if addresses else _PARENT_CHECK_INTERVAL_S)
         parent = self.neighbors.get_parent()
-        if not addresses and not (parent and now_s - parent.heard_s > PARENT_SILENCE_TIMEOUT_S):
+        timeout_s = self._silence_factor * PARENT_SILENCE_TIMEOUT_S
+        if not addresses and not (parent and now_s - parent.heard_s > timeout_s):
             return
         own_address = self._context.own_address
         report = Packet(PacketKind.ATTACH, own_address, UPLINK_ADDRESS, encode_addresses(addresses))
@@ -233,6 +235,7 @@ class RelayRouter(Router):
             self.neighbors.is_dense,
             parent.path if parent else (),
             nonces,
+            self.neighbors.uses_turns,
         )
 
     @property

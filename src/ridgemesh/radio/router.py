@@ -3,6 +3,7 @@
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from copy import copy
 from dataclasses import dataclass
 from random import Random
 
@@ -11,6 +12,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.beacon import ANY_RELAY, NONCE_BYTES, Beacon, Solicitation
 from ridgemesh.radio.clock import MeshClock
+from ridgemesh.radio.dense import DenseCycle
 from ridgemesh.radio.flap_damping import FlapDamper
 from ridgemesh.radio.fragments import Reassembler
 from ridgemesh.radio.frame import Frame, Hop
@@ -22,9 +24,11 @@ _NONCE_LIFETIME_S = 30.0
 _SOLICITATION_RETRY_COUNT = 2
 _SOLICITATION_INTERVAL_MIN_S = 8.0
 _SOLICITATION_INTERVAL_MAX_S = 120.0
+_DENSE_SOLICITATION_INTERVAL_MAX_S = 40.0  # The `DenseCycle` has its own backoff.
 _JOIN_TURN_S = 1.6
 _JOIN_TURN_HOP_COUNT_MAX = 3
 PARENT_SILENCE_TIMEOUT_S = 330.0  # After this, a node probes its parent with an ATTACH.
+_DENSE_SILENCE_FACTOR = 8  # Dense relays send fewer beacons.
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,6 +50,11 @@ class Router(ABC):
         self.neighbors = NeighborTable(context.own_address, can_be_root, context.arena)
         self._reassembler = Reassembler(context.arena)
         self.link = LinkLayer(context.own_address, self, context.arena)
+        # A handheld needs the phase of the cycle before it can verify a timebase, so it has a second clock.
+        clock = context.clock if can_be_root else copy(context.clock)
+        self.dense_cycle = DenseCycle(
+            context.own_address, context.roster, clock, context.random, context.time_scale
+        )
         self.timer_s = math.inf
         self.is_scheduled = False  # Set by channel access, and advertised in beacons.
         self.silent_until_s = -math.inf
@@ -63,6 +72,10 @@ class Router(ABC):
     def has_uplink(self) -> bool:
         parent = self.neighbors.get_parent()
         return parent is not None and parent.has_uplink
+
+    @property
+    def _silence_factor(self) -> int:
+        return _DENSE_SILENCE_FACTOR if self.neighbors.uses_turns else 1
 
     @abstractmethod
     def get_next_hop(self, destination: int, is_upward: bool) -> int: ...
@@ -109,11 +122,13 @@ class Router(ABC):
         if self._nonce in beacon.nonces or sender.address == self._solicitation_target:
             self.solicitation_due_s = math.inf
         self._update_parent(now_s)
+        self.neighbors.update_access_mode(beacon, sender.address)
 
     def _defer_to_joins(self, beacon: Beacon, now_s: float) -> None:
         """Leave the channel to the handhelds that `beacon` answers, which take turns in reverse order."""
         turn_count = 1
         if self._nonce in beacon.nonces:
+            self.dense_cycle.reset_backoff()
             hop_count = min(len(beacon.ancestors) + 1, _JOIN_TURN_HOP_COUNT_MAX)
             turn_count = hop_count * beacon.nonces[::-1].index(self._nonce)
         self.silent_until_s = now_s + turn_count * _JOIN_TURN_S * self._context.time_scale
@@ -141,7 +156,10 @@ class Router(ABC):
             self._nonce_expiry_s = now_s + lifetime_s
         interval_s = self._solicitation_interval_s
         self._solicitation_allowed_s = now_s + self._draw_delay_s(interval_s, 1.5 * interval_s)
-        self._solicitation_interval_s = min(1.5 * interval_s, _SOLICITATION_INTERVAL_MAX_S)
+        interval_max_s = (
+            _DENSE_SOLICITATION_INTERVAL_MAX_S if self.neighbors.uses_turns else _SOLICITATION_INTERVAL_MAX_S
+        )
+        self._solicitation_interval_s = min(1.5 * interval_s, interval_max_s)
         self._solicitation_retry_count -= 1
         has_retry = self._solicitation_retry_count >= 0
         self.solicitation_due_s = self._solicitation_allowed_s if has_retry else math.inf
@@ -149,6 +167,7 @@ class Router(ABC):
 
     def handle_ack(self, neighbor: int, now_s: float) -> None:
         self.neighbors.record_success(neighbor)
+        self.dense_cycle.reset_backoff()
         if neighbor == self.neighbors.parent:
             self._solicitation_interval_s = _SOLICITATION_INTERVAL_MIN_S
 

@@ -126,9 +126,10 @@ class Transceiver:
             body = self._encode_header() + encode_control(ControlType.SOLICITATION, solicitation)
             return self._authenticator.seal_untimed_frame(body)
         has_beacon = router.beacon_due_s <= now_s
-        items = self._take_items(
-            has_beacon, (), partial(self.link.take_contention_items, now_s=now_s), limit_bytes, now_s
+        take_packets = partial(
+            self.link.take_contention_items, now_s=now_s, uses_turns=router.neighbors.uses_turns
         )
+        items = self._take_items(has_beacon, (), take_packets, limit_bytes, now_s)
         if not items:
             return None
         congestion_item = self.congestion.create_item(now_s)

@@ -73,7 +73,7 @@ class Scheduler(ABC):
 
     @property
     def repair_time_s(self) -> float:
-        return _REPAIR_CYCLES * self._cycle.period_s * self.is_scheduled
+        return _REPAIR_CYCLES * self._cycle.period_s * (self.is_scheduled or self._neighbors.uses_turns)
 
     @abstractmethod
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
@@ -124,7 +124,9 @@ class Scheduler(ABC):
 
     def _set_scheduled(self, is_scheduled: bool) -> None:
         # Without READY, nothing shows that the modem sends a frame at once when told to.
-        is_scheduled = is_scheduled and self._contention.modem_reports_ready
+        is_scheduled = (
+            is_scheduled and self._contention.modem_reports_ready and not self._neighbors.uses_turns
+        )
         if is_scheduled != self.is_scheduled:
             self.is_scheduled = self._advertiser.is_scheduled = is_scheduled
             self._link.has_slots_for_acks = is_scheduled and not self._is_handheld(self._context.own_address)

@@ -109,7 +109,8 @@ class HandheldScheduler(Scheduler):
 
     def _run_schedule(self, now_s: float) -> None:
         self._set_scheduled(self._is_parent_scheduled())
-        self._queue_own_survey(now_s)
+        if not self._neighbors.uses_turns:
+            self._queue_own_survey(now_s)
         self._timer_s = math.inf
         if not self.is_scheduled:
             self._grants.clear()

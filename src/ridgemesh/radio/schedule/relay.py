@@ -202,7 +202,11 @@ class RelayScheduler(GrantExecutor):
         if (attachment, tree_id) != (self._attachment, self._tree_id):
             self._lease_end_s = now_s
         self._tree_id = tree_id
-        if not attachment[0] or (self._surveys.is_empty and not self.is_scheduled):
+        if (
+            not attachment[0]
+            or self._neighbors.uses_turns
+            or (self._surveys.is_empty and not self.is_scheduled)
+        ):
             self._attachment = (0, 0)
             return
         is_new_parent, self._attachment = attachment != self._attachment, attachment
