@@ -69,7 +69,7 @@ def test_scheduled_district_recovers_from_fault(name):
 
 
 @pytest.mark.parametrize(
-    "seed", [pytest.param(seed, marks=[pytest.mark.slow] * (seed > 2)) for seed in range(1, 61)]
+    "seed", [pytest.param(seed, marks=[pytest.mark.slow] * (seed > 1)) for seed in range(1, 61)]
 )
 def test_scheduled_district_recovers_from_random_faults(seed):
     random = Random(seed)

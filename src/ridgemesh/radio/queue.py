@@ -55,6 +55,11 @@ class QueueEntry(NamedTuple):
         return bool(self.flags & _UPWARD_FLAG)
 
     @property
+    def needs_slot(self) -> bool:
+        """An emergency does not wait to learn that its attempt by contention has failed."""
+        return self.state == EntryState.WAITING or (self.state == EntryState.SENT and self.is_emergency)
+
+    @property
     def is_emergency(self) -> bool:
         return bool(self.flags & _EMERGENCY_FLAG)
 

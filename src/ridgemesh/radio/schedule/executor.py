@@ -154,7 +154,7 @@ class GrantExecutor(Scheduler):
         return [
             entry
             for entry in self._link.queue.list_entries()
-            if entry.state == EntryState.WAITING
+            if entry.needs_slot
             or (entry.state == EntryState.PLANNED and entry.due_s < now_s + 3 * LATENESS_MAX_S)
             if self._is_for_slot(entry, kind, address)
         ]

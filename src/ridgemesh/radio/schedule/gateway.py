@@ -21,7 +21,8 @@ from ridgemesh.radio.schedule.exchange import ScheduleExchange
 from ridgemesh.radio.schedule.executor import EMPTY_SLOT_BYTES, HELD_GRANT_COUNT, RelayTables
 from ridgemesh.radio.schedule.footprint import Footprint, compute_footprint, compute_tree_footprint
 from ridgemesh.radio.schedule.items import MISSING_PROOF_DEPTH, Demand, Grant, SlotKind
-from ridgemesh.radio.schedule.relay import POLL_BYTES, RelayScheduler
+from ridgemesh.radio.schedule.polling import POLL_BYTES
+from ridgemesh.radio.schedule.relay import RelayScheduler
 from ridgemesh.radio.schedule.report_slots import ReportSlots
 from ridgemesh.radio.schedule.survey import TREE_RELAY_COUNT, SignalLog, Survey
 from ridgemesh.radio.tables import AddressTable, RecordList
@@ -321,7 +322,9 @@ class GatewayScheduler(RelayScheduler):
         bookings = []
         for branch, units in branches.items():
             record = self._tables.branches.get_record(branch)
-            if (record is None or record[1] <= now_s) and not self._is_demand_imminent(branch, now_s):
+            is_emergency = any(isinstance(item, QueueEntry) and item.is_emergency for _, item in units)
+            is_free = record is None or record[1] <= now_s
+            if is_emergency or (is_free and not self._is_demand_imminent(branch, now_s)):
                 if HELD_GRANT_COUNT - self._tables.grants.count < _FREE_GRANT_COUNT_MIN:
                     break  # Otherwise short branches, which need fewer grants, would starve long ones.
                 bookings += self._plan_branch(branch, units, jobs, [relay for relay, _ in renewals], now_s)

@@ -149,7 +149,7 @@ class HandheldScheduler(Scheduler):
                 self._surveyed_attachment = attachment
 
     def _list_waiting(self) -> list[QueueEntry]:
-        waiting = self._link.list_entries(EntryState.WAITING)
+        waiting = (entry for entry in self._link.queue.list_entries() if entry.needs_slot)
         return [entry for entry in waiting if self._link.get_next_hop(entry) == self._neighbors.parent]
 
     def _measure_ungranted_bytes(self) -> int:

@@ -18,18 +18,14 @@ from ridgemesh.radio.schedule.base import (
 )
 from ridgemesh.radio.schedule.executor import EMPTY_SLOT_BYTES, GrantExecutor, RelayTables
 from ridgemesh.radio.schedule.items import Demand, SlotKind
+from ridgemesh.radio.schedule.polling import POLL_BYTES, POLL_INTERVAL_CYCLES, PollPolicy
 from ridgemesh.radio.schedule.subtree import Subtree
 from ridgemesh.radio.schedule.survey import SignalLog, encode_survey
-
-POLL_BYTES = 24
 
 _BACKLOG_BYTES_MAX = 300
 _UNSURVEYED_WAIT_CYCLES = 3
 _UNSURVEYED_ATTEMPT_COUNT = 2
 _SURVEY_INTERVAL_S = 90.0
-_POLL_INTERVAL_CYCLES = 2
-_POLL_SILENCE_CYCLES = 4.5  # Two keepalives are missing.
-_POLL_SILENCE_CYCLES_MAX = 60
 
 
 class RelayScheduler(GrantExecutor):
@@ -47,7 +43,7 @@ class RelayScheduler(GrantExecutor):
         self._tree_id = 0
         self._survey_due_s = -math.inf
         self._poll_due_s = -math.inf
-        self._backlogged_child = 0  # The latest child relay that is known to wait for a slot.
+        self._poll_policy = PollPolicy(router, tables.surveys, self._cycle.period_s)
 
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
         if entry.digest == self._own_survey_digest and not self._has_lease:
@@ -88,10 +84,8 @@ class RelayScheduler(GrantExecutor):
                 self._reset_unacknowledged(frame.sender, size_bytes, now_s)
                 demands = items.parse_demands(controls[ControlType.UP_SLOT])
                 self._add_demands(demands, now_s)
-                if any(demand[:2] == (frame.sender, 0) for demand in demands):
-                    self._backlogged_child = frame.sender
-                elif self._backlogged_child == frame.sender:
-                    self._backlogged_child = 0
+                has_backlog = any(demand[:2] == (frame.sender, 0) for demand in demands)
+                self._poll_policy.record_backlog(frame.sender, has_backlog)
             else:
                 self._router.request_beacon(now_s)
 
@@ -121,16 +115,12 @@ class RelayScheduler(GrantExecutor):
         # Requests collide differently at each relay, so any relay of the tree passes one on.
         if not is_own and (request.tree_id != self._get_tree_id() or self._has_reported(now_s)):
             return
-        if self._router.routes.get_next_hop(frame.sender) == frame.sender and is_own:
+        next_hop = self._router.routes.get_next_hop(frame.sender)
+        is_route_lost = not (next_hop or self._neighbors.parent) and self._is_handheld(frame.sender)
+        if is_route_lost or (is_own and next_hop == frame.sender):
             self._subtree.assume_survey(frame.sender)
-        elif (
-            not self._neighbors.parent
-            and not self._router.routes.get_next_hop(frame.sender)
-            and self._is_handheld(frame.sender)
-        ):
-            self._subtree.assume_survey(frame.sender)  # A restart has erased the route.
         if not self._is_handheld(frame.sender) and self._is_child(frame.sender):
-            self._backlogged_child = frame.sender
+            self._poll_policy.record_backlog(frame.sender, True)
         if request.is_proof_missing and not self._resend_proofs(frame.sender, now_s) and not is_own:
             self._add_demands([Demand(frame.sender, items.MISSING_PROOF_DEPTH, 0)], now_s)
         if request.size_bytes:
@@ -172,29 +162,18 @@ class RelayScheduler(GrantExecutor):
         self._follow_parent(now_s)
         self._update_mode(now_s)
         if self.is_scheduled and now_s >= self._poll_due_s:
-            self._poll_due_s = now_s + _POLL_INTERVAL_CYCLES * self._cycle.period_s
+            self._poll_due_s = now_s + POLL_INTERVAL_CYCLES * self._cycle.period_s
             self._poll_children(now_s)
         mesh_time_s = self._clock.get_mesh_time_s(now_s)
         start_s = min(self._use_grants(mesh_time_s, now_s), self._use_report_slot(mesh_time_s, now_s))
         self._timer_s = min(self._get_local_time_s(start_s, now_s), now_s + self._cycle.period_s)
 
     def _poll_children(self, now_s: float) -> None:
-        """Demand a slot for each child relay that is silent or has sent no survey.
-
-        Such a relay lacks a lease, and handhelds, whose signals are stronger, can mask all its requests.
-        """
-        next_hops = {next_hop for _, next_hop in self._router.routes.list_attached()}
         for child in self._neighbors.list_neighbors():
-            if not self._is_child(child.address):
-                continue
-            self._subtree.assume_survey(child.address)
-            survey = self._surveys.get_survey(child.address)
-            is_assumed = survey is not None and not survey.parent_margin_db
-            silent_cycles = (now_s - child.heard_s) / self._cycle.period_s
-            is_silent = child.address in next_hops and silent_cycles > _POLL_SILENCE_CYCLES
-            is_silent |= child.address == self._backlogged_child and silent_cycles > _POLL_INTERVAL_CYCLES
-            if (is_assumed or is_silent) and silent_cycles < _POLL_SILENCE_CYCLES_MAX:
-                self._add_demands([Demand(child.address, 0, POLL_BYTES)], now_s)
+            if self._is_child(child.address):
+                self._subtree.assume_survey(child.address)
+                if self._poll_policy.needs_poll(child, now_s):
+                    self._add_demands([Demand(child.address, 0, POLL_BYTES)], now_s)
 
     def _follow_parent(self, now_s: float) -> None:
         attachment, tree_id = self._get_attachment(), self._get_tree_id()

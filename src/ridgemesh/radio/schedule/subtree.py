@@ -4,6 +4,7 @@ from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import EntryState
 from ridgemesh.radio.relay_router import RelayRouter
+from ridgemesh.radio.schedule.polling import ASSUMED_MARGIN_DB
 from ridgemesh.radio.schedule.survey import (
     Survey,
     SurveyTable,
@@ -34,9 +35,9 @@ class Subtree:
         self._has_unreported_surveys = True
 
     def assume_survey(self, child: int) -> None:
-        """Give `child` a path if it has none. The margin of 0 makes every signal conflict with its frames."""
+        """Give `child` a path if it has none. Its own survey then arrives in a slot."""
         if len(self._surveys.get_path(child)) != 2:
-            survey = Survey(child, self._own_address, 0, ())
+            survey = Survey(child, self._own_address, ASSUMED_MARGIN_DB, ())
             self._surveys.put_survey(survey, self._roster.get_role(child) is Role.HANDHELD, needs_report=True)
             self._has_unreported_surveys = True
 
