@@ -70,3 +70,44 @@ Ignoring such samples is not enough at a handheld: in one of four observed outag
 of the uplink. The gateway now keeps a message for a coordinator among its 30 s copies, and repeats it after the
 handheld's announce, which costs no state or airtime. In simulation, each of three such messages is now proven
 in 10-13 s. Other messages still wait for their timeout, but one that first waited for a route no longer lengthens it.
+
+## The tail of the fault schedules
+
+Five of the 1,000 schedules with 12 sends left a message pending for over 900 s with a path. The guess was a lost
+detach notice. All five were in fact long texts from an outsider, and the next slowest had other causes.
+
+| Cause | Seeds | Fix |
+| --- | --- | --- |
+| The limit on junk retransmissions removed a fragment as it was sent. That ended the wait for its acknowledgement, so the next fragment collided with the forwarded one, even on lossless links. | 132, 450; the limit also acted in 194, 642, 665, 796 | Mark the attempt as the last. A proof restores the allowance. |
+| A lost acknowledgement cost a whole retransmission, which collapsed lossy chains | 105, 141, 194 | Repeat it in the next frames |
+| A handheld discarded an outsider's message because the key took over 120 s | 1213 | Keep it until its room is needed |
+| A relay made ten attempts for each packet to a handheld that had left | 132, 1116 | Drop them all after three, once the route is detached |
+| Emergency retries had a timer each, so two hidden senders collided for a minute | Failover test | They share a frame |
+
+Each row below adds one change to the first fix. The sample is the 30 slowest seeds, with 358 messages.
+
+| Change | Mean time with a path | Over 450 s |
+| --- | --- | --- |
+| None | 129 s | 24 |
+| An overheard forwarding counts as an acknowledgement | 96 s | 12 |
+| **Acknowledgements are repeated** | 89 s | 7 |
+| Both | 87 s | 3 |
+| A sender's silence follows its frame's size | 114 s | 16 |
+
+With repeated acknowledgements, on 60 new seeds with 20% loss and long chains, the mean was 64 s. Overheard forwarding
+gave 63 s, a halved backoff cap 65 s and a wider backoff spread 62 s; none was kept. Detecting a move from any frame
+instead of a beacon left p99 at 211 s on seeds 1-200. A larger retry allowance (16 s) gave junk 5.5% of the airtime.
+Refusing admission while that allowance was exhausted restored the bound, but refused outsiders' real messages.
+
+## Lost detach notices
+
+A late packet on an old branch makes the new branch detach the handheld. If the notice was lost, an idle handheld was
+unreachable until its lease renewal, up to two hours later.
+
+| Option | Cost of each real move, whose notice nobody acknowledges |
+| --- | --- |
+| Retry the notice for ten minutes; not built | A frame for each attempt |
+| Search after a failed delivery; not built | None, but a flood for each message to a powered-off handheld |
+| **Repeat it with the next eight beacons** | At most 48 bytes, and no frame |
+
+All four cases of `test_false_report_is_corrected_when_the_detach_notice_is_lost` exceeded 600 s before the change.
