@@ -111,3 +111,12 @@ unreachable until its lease renewal, up to two hours later.
 | **Repeat it with the next eight beacons** | At most 48 bytes, and no frame |
 
 All four cases of `test_false_report_is_corrected_when_the_detach_notice_is_lost` exceeded 600 s before the change.
+
+## Two tests that were wrong
+
+- The checker reported a dropped reply in schedules 522 and 808. Every copy of the entry was lost, and the checker took
+  a frame received just after the restart as a new mention. The gateway had no timebase yet, and must treat such a frame
+  as a recording. A frame now confirms a route only after the gateway has sent or received a beacon with a nonce.
+- The gateway rig forbade removing the route of a handheld in range. In seeds 37 and 116 a handheld moved while its
+  announce was in transit to the old gateway, which no gateway can tell from a move back. The rig now allows that one
+  case and attaches the handheld again, as the radio does.

@@ -154,6 +154,7 @@ class Gateway(HubClient):
 
     def attach_handheld(self, handheld):
         self.rig.locations[handheld] = self
+        self.rig.late_announce_sources.discard(handheld)
         self.deliver_packet(
             Packet(PacketKind.ATTACH, self.short_address, UPLINK_ADDRESS, handheld.to_bytes(2))
         )
@@ -183,11 +184,19 @@ class Gateway(HubClient):
             and self.rig.locations.get(packet.destination) is self
         ):
             reply = self.rig.sign_announce(packet.destination)
-            self.rig.schedule_call(self.deliver_payload, packet.destination, reply)
+            self.rig.schedule_call(self._deliver_announce, packet.destination, reply)
         return True
 
+    def _deliver_announce(self, handheld, reply):
+        if self.rig.locations.get(handheld) is not self:
+            self.rig.late_announce_sources.add(handheld)
+        self.deliver_payload(handheld, reply)
+
     def remove_route(self, short_address, now_s):
-        assert self.rig.locations.get(short_address) is not self, "removed the route of a handheld in range"
+        """Only a late announce may detach a handheld in range. As on the radio, it then attaches again."""
+        if self.rig.locations.get(short_address) is self:
+            assert short_address in self.rig.late_announce_sources, "removed the route of a handheld in range"
+            self.rig.schedule_call(self.attach_handheld, short_address)
 
     def set_uplink_available(self, is_available, now_s):
         self.is_uplink_available = is_available
@@ -201,6 +210,7 @@ class Rig:
         self.identities, self.roster = create_members(gateway_count, handheld_count)
         self.handhelds = range(2 + gateway_count, len(self.identities))
         self.locations = {}
+        self.late_announce_sources = set()  # Handhelds that moved while their announce was in transit.
         self.clients = {}
         self.connection_ids = count(1)
         self.restart_hub()

@@ -1,12 +1,14 @@
 """Feeds the bytes on both sides of each gateway to its P4 and P5 checks."""
 
+import math
 from collections import Counter
 from contextlib import suppress
 
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.radio.frame import parse_frame
+from ridgemesh.radio.beacon import parse_beacon
+from ridgemesh.radio.frame import ControlType, Frame, parse_frame
 from ridgemesh.radio.payloads import PathAnnounce
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import (
@@ -30,6 +32,12 @@ class _GatewayObserver:
         self.received_payloads: set[bytes] = set()
         self.received_fragments = FragmentCollector()
         self.transmitted_fragments = FragmentCollector()
+        self.nonce_exchanged_at_s = -math.inf
+
+    def record_beacon(self, frame: Frame, now_s: float) -> None:
+        body = frame.controls.get(ControlType.BEACON)
+        if body and parse_beacon(body).nonces:
+            self.nonce_exchanged_at_s = now_s
 
 
 class BoundaryChecker:
@@ -73,11 +81,16 @@ class BoundaryChecker:
             return
         with suppress(MalformedPacketError):
             frame = parse_frame(frame_bytes)
+            gateway.record_beacon(frame, self._context.scheduler.now_s)
+            # After a restart, every frame may be a recording until a beacon has echoed a nonce.
+            is_verifiable = gateway.nonce_exchanged_at_s >= self._context.get_interruption_end_s(
+                name, "crash"
+            )
             gateway.leaks.mentioned_short_addresses.add(frame.sender)
             for hop in frame.hops:
                 local_addresses = list_local_addresses(hop.packet)
                 gateway.leaks.mentioned_short_addresses.update(local_addresses)
-                if hop.next_hop == self._context.district.short_addresses[name]:
+                if is_verifiable and hop.next_hop == self._context.district.short_addresses[name]:
                     route = Route(name, frame.sender, self._context.scheduler.now_s)
                     self._routes.update(dict.fromkeys(local_addresses, route))
                 if packet := gateway.received_fragments.add_packet(hop.packet):
@@ -97,7 +110,9 @@ class BoundaryChecker:
         gateway.replies.channel_airtime_s += airtime_s
         gateway.leaks.check_frame(frame, self._load_targets)
         try:
-            for item, next_hop, _ in parse_frame(frame).hops:
+            parsed_frame = parse_frame(frame)
+            gateway.record_beacon(parsed_frame, self._context.scheduler.now_s)
+            for item, next_hop, _ in parsed_frame.hops:
                 gateway.replies.record_hop(next_hop, item.payload)
                 if packet := gateway.transmitted_fragments.add_packet(item):
                     gateway.replies.record_transmitted_content(extract_content(packet))
