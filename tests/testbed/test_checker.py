@@ -211,6 +211,28 @@ def test_p5_unrelated_load_does_not_exempt_a_dropped_reply(cause):
     assert_violation(simulation, "P5", "gateway0", "dropped a reply for handheld0")
 
 
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_p5_reply_behind_an_unresponsive_next_hop_must_be_in_the_queue(is_dropped):
+    simulation = create_simulation()
+    send_texts(simulation)
+    handheld, coordinator = simulation.handhelds[0], simulation.coordinators[0]
+    radio, address = simulation.gateways[0].node.radio, handheld.address
+    handheld.node.receive_radio_frame = lambda frame, margin_db, now_s: None
+    intercept_uplink(simulation.gateways[0], lambda packet: is_dropped and packet.destination == address)
+    short_address = simulation.district.short_addresses[handheld.name]
+    # Unacknowledged emergency packets keep the next hop in backoff.
+    blocking_packet = create_inbound_packet(short_address, InboundData(bytes(200)), is_emergency=True)
+    for elapsed_s in range(200):
+        radio.send_packet(blocking_packet, simulation.hosts["gateway0"].now_s)
+        if elapsed_s == 20:
+            coordinator.send_text(address, bytes(range(60)).hex(), expiry_s=10)
+        simulation.advance_time(1)
+    assert simulation.create_report()["replies"].keys() == {
+        "forwarded",
+        "dropped" if is_dropped else "queued",
+    }
+
+
 def test_stalled_node_is_reset_by_watchdog():
     simulation = create_simulation(relay_count=1)
     relay = simulation.relays[0]

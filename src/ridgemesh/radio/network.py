@@ -207,6 +207,7 @@ class RadioNetwork:
             "is_scheduled": self._access.is_scheduled,
             "uses_turns": self._router.neighbors.uses_turns,
             "queued_bytes": self.queued_bytes,
+            "queued_payload_suffixes": [suffix.hex() for suffix in self._link.queue.list_payload_suffixes()],
             "queue_capacity_bytes": self.queue_capacity_bytes,
             "airtime_s": round(self._contention.airtime_s, 2),
             "duty_cycle": self._transceiver.limiter and self._transceiver.limiter.get_status(now_s),

@@ -11,6 +11,7 @@ from ridgemesh.radio.packet import Packet, PacketKind
 _HEADER = struct.Struct(">4sBdHBBHHB")
 _SCHEDULE = struct.Struct(">BdHB")
 _DIGEST_BYTES = 4
+_SUFFIX_BYTES = 8
 _UPWARD_FLAG = 0x10
 _EMERGENCY_FLAG = 0x20
 
@@ -111,6 +112,11 @@ class PacketQueue:
         start = entry.offset + _HEADER.size
         payload = bytes(self._buffer[start : start + entry.payload_bytes])
         return Packet(PacketKind(entry.kind), entry.source, entry.destination, payload, entry.is_emergency)
+
+    def list_payload_suffixes(self) -> list[bytes]:
+        """Return the end of each payload, by which an observer of the uplink can identify the packet."""
+        entries = (entry for entry in self.list_entries() if entry.payload_bytes >= _SUFFIX_BYTES)
+        return [self.read_packet(entry).payload[-_SUFFIX_BYTES:] for entry in entries]
 
     def set_state(self, entry: QueueEntry, state: EntryState, due_s: float) -> None:
         """Store `state` and `due_s`, and the next hop and attempt count of `entry`."""

@@ -158,6 +158,7 @@ class Recorder:
                     "P3", name, f"heap grew by over {HEAP_GROWTH_BYTES_MAX} bytes after boot"
                 )
         if "backbone" in status:
+            self.boundary.record_status(name, status)
             counts = {key: status["backbone"][key] for key in self.backbone_counts}
             self.backbone_counts.update(counts)
             self.backbone_counts.subtract(self._backbone_counts_since_boot.get(name, {}))

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from contextlib import suppress
+from typing import Any
 
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import MalformedPacketError
@@ -66,6 +67,9 @@ class BoundaryChecker:
         handheld = self._context.district.short_addresses[event.target]
         for gateway in self._gateways.values():
             gateway.replies.record_flood(handheld, event.at_s + event.duration_s)
+
+    def record_status(self, name: str, status: dict[str, Any]) -> None:
+        self._gateways[name].replies.record_status(status)
 
     def record_uplink_packet(self, name: str, packet: BackbonePacket, is_outbound: bool) -> None:
         gateway = self._gateways[name]

@@ -1,13 +1,14 @@
 """P5 at one gateway: a reply to a contact that it forwarded must leave it again.
 
 Admission itself is invisible from the outside, so the evidence is the reply's content on the radio, or on the
-uplink (handed to a peer, or returned in a replay challenge). A missing reply is a violation unless the
-observer saw a cause that can lose an admitted packet; such replies are counted by that cause.
+uplink (handed to a peer, or returned in a replay challenge), or in the queue that the gateway's status lists.
+A missing reply is a violation unless the observer saw a cause that can lose an admitted packet; such replies
+are counted by that cause.
 """
 
 import math
 from collections import Counter, deque
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from ridgemesh.backbone.member_packet import MemberPacketCodec
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
@@ -24,6 +25,7 @@ CONTACT_LIFETIME_S = 1800
 PATH_REQUEST_LIFETIME_S = 15
 REPLY_TIMEOUT_S = 120
 DUPLICATE_WINDOW_S = 30
+STATUS_AGE_MAX_S = 10  # A process's status may describe a time this long before it is recorded.
 # A queue refuses packets from 1,000 bytes on, of which each packet's header takes 22.
 QUEUE_ENTRY_BYTES = 22
 CONGESTED_BACKLOG_BYTES = 700
@@ -54,6 +56,7 @@ class _Reply(NamedTuple):
     exemption: str | None  # A cause of loss that was known on arrival.
     route: Route | None
     channel_airtime_s: float
+    is_path_response: bool
 
 
 class ReplyChecker:
@@ -79,6 +82,14 @@ class ReplyChecker:
         self._hop_times_s: dict[tuple[int, bytes], float] = {}  # By next hop and payload.
         self._retransmission_times_s: dict[int, float] = {}  # By next hop.
         self._replies: deque[_Reply] = deque()
+        self._queued_replies: set[_Reply] = set()
+        self._radio_refusal_counts: list[tuple[float, int]] = []  # With the time of each status.
+
+    def record_status(self, status: dict[str, Any]) -> None:
+        refusal_count = status["backbone"]["drops"]["radio_unavailable"]
+        self._radio_refusal_counts.append((self._context.scheduler.now_s, refusal_count))
+        for suffix in map(bytes.fromhex, status["radio"]["queued_payload_suffixes"]):
+            self._queued_replies.update(reply for reply in self._replies if suffix in reply.content)
 
     def record_reply_address(self, address: bytes, handheld: int) -> None:
         self._requesters[address] = handheld
@@ -177,7 +188,10 @@ class ReplyChecker:
         # A member's reply needs only the handheld's own entry, which any of its packets restores.
         if self._is_every_copy_lost(route.confirmed_at_s if is_tagged and route else contact_s):
             exemption = "no_replica"
-        self._replies.append(_Reply(now_s, name, content, exemption, route, self.channel_airtime_s))
+        is_path_response = lifetime_s == PATH_REQUEST_LIFETIME_S
+        self._replies.append(
+            _Reply(now_s, name, content, exemption, route, self.channel_airtime_s, is_path_response)
+        )
         self._context.scheduler.call_at(now_s + REPLY_TIMEOUT_S, self.check_deadlines)
 
     def _is_every_copy_lost(self, contact_s: float) -> bool:
@@ -214,10 +228,21 @@ class ReplyChecker:
             and all(content in backlog for _, _, content in later)
         )
 
+    def _is_radio_loss_excluded(self, reply: _Reply) -> bool:
+        """Return whether the statuses around the arrival of `reply` show that the radio refused no packet."""
+        if reply.is_path_response:  # Its payload need not end with its content, so no status lists it.
+            return False
+        counts, arrival_s = self._radio_refusal_counts, reply.received_at_s
+        earlier = [count for at_s, count in counts if at_s < arrival_s]
+        later = [count for at_s, count in counts if at_s > arrival_s + STATUS_AGE_MAX_S]
+        return bool(earlier and later) and earlier[-1] == later[0]
+
     def _classify_reply(self, reply: _Reply) -> str:
         context, route = self._context, reply.route
         if self._forward_times_s.get(reply.content, -math.inf) >= reply.received_at_s - DUPLICATE_WINDOW_S:
             return "forwarded"
+        if reply in self._queued_replies:
+            return "queued"
         # A restart before the reply's arrival is no exemption.
         if context.get_interruption_end_s(self._name, *_RADIO_INTERRUPTIONS) > reply.received_at_s:
             return "gateway_down"
@@ -230,6 +255,8 @@ class ReplyChecker:
             return "route_down"
         if reply.exemption:
             return reply.exemption
+        if self._is_radio_loss_excluded(reply):
+            return "dropped"
         if self._is_congested(reply):
             return "congested"
         midpoint_s = reply.received_at_s + REPLY_TIMEOUT_S / 2
