@@ -41,18 +41,24 @@ def test_timeout_does_not_run_while_the_packet_is_queued(network, sender, recipi
 
 
 @pytest.mark.parametrize(
-    ("condition", "expected_reason"), [("has_route", "no_route"), ("has_queue_room", "queued")]
+    ("condition", "expected_reason", "outage_s", "is_emergency", "timeout_s"),
+    [
+        ("has_queue_room", "queued", 1000, False, 30),
+        ("has_route", "no_route", 1000, True, 30),
+        ("has_route", "no_route", 100, False, 30),
+        ("has_route", "no_route", 1000, False, 30 + 150),  # The drain is spread over 15% of an outage.
+    ],
 )
-def test_message_waits_in_the_outbox_for_the_network(network, sender, recipient, condition, expected_reason):
+def test_message_waits_in_the_outbox_for_the_network(
+    network, sender, recipient, condition, expected_reason, outage_s, is_emergency, timeout_s
+):
     setattr(sender, condition, False)
-    message = sender.send_message(recipient, "text")
-    network.advance_time(1000)
+    message = sender.send_message(recipient, "text", is_emergency=is_emergency)
+    network.advance_time(outage_s)
     assert network.transmissions == []
     assert sender.messenger.get_pending_reason(message.message_id) == expected_reason
     setattr(sender, condition, True)
-    network.advance_time(
-        180 if condition == "has_route" else 30
-    )  # The drain is spread over 15% of an outage.
+    network.advance_time(timeout_s)
     assert sender.get_message_status(message) == "delivered"
 
 

@@ -18,7 +18,7 @@ from support.traffic import (
 )
 
 from ridgemesh.backbone.framing import FLAG, encode_frame
-from ridgemesh.backbone.packet import create_proof
+from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.testbed.scenario import FloodKind
 
@@ -90,6 +90,19 @@ def test_junk_stays_within_five_percent_after_a_contact_with_an_outsider():
     simulation.apply_event("backbone_flood", kind="data", rate_per_s=1, duration_s=900, target=target)
     simulation.advance_time(900)
     assert 0 < measure_junk_share(simulation, 300) <= JUNK_AIRTIME_SHARE_MAX
+
+
+def test_retransmissions_do_not_use_the_allowance_for_an_outsiders_reply():
+    simulation = create_simulation(outsider_count=1)
+    gateway, handheld = simulation.gateways[0], simulation.handhelds[0]
+    assert_delivered(simulation, handheld, simulation.outsiders[0])
+    simulation.crash_node(handheld)  # No transmission is acknowledged.
+    for index in range(5):
+        reply = BackbonePacket(PacketType.DATA, handheld.address, bytes([index]) * 224)
+        inject_packet(simulation, gateway, reply)
+        simulation.advance_time(30)
+    assert gateway.get_node_status()["radio"]["retransmissions"] > 0
+    assert gateway.get_node_status()["backbone"]["drops"]["rate_limited"] == 0
 
 
 @pytest.mark.parametrize("kind", get_args(FloodKind))
