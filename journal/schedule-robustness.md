@@ -33,10 +33,10 @@ Seeds 1 to 3 at 3,600/h, with five times the usual share of emergencies: 74 in a
 
 | Design | Within 45 s | Slowest |
 | --- | --- | --- |
-| Contend again after 0.2 cycles without a slot | 63 | 155 s |
+| Contend again after 0.2 cycles without a slot | 64 | 155 s |
 | The same, and downward packets contend at once | 67 | 228 s |
 | Also take a slot while an attempt is unacknowledged; relays wait 0.7 cycles | 65 | 100 s |
-| **The same; relays wait 0.2 cycles** | 68 | 94 s |
+| **The same; relays wait 0.2 cycles** | 69 | 94 s |
 
 The wrong guess was that more contention is faster. Between relays it fails more often than not, and its
 timeouts kept the packet out of every report and slot. With the chosen design, all traffic of seed 1 was 95.4%
@@ -54,7 +54,7 @@ on time, against 99.0% with the longer wait; seeds 2 and 3 were within 0.3 point
 | | P5 | **One reply was not sent within 120 s** |
 | | Emergencies | **20 of 23 within 120 s** |
 | `--text-burst` over 1,000/h, seed 1 | All in 20 minutes | **Missed:** 23.1 minutes; 99% took at most 825 s |
-| Emergencies, as above | 99% within 45 s | **Missed:** 92% |
+| Emergencies, as above | 99% within 45 s | **Missed:** 93% |
 
 Three slightly earlier versions finished the text burst in 17.4, 21.6 and 17.1 minutes. On earlier versions
 `--dense` at 1,000/h was 10% to 25% on time, even after 80 minutes of warm-up: joining collapsed before the
