@@ -18,6 +18,7 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from dataclasses import replace
 from functools import partial
 from http.client import HTTPConnection, HTTPException
 from itertools import count
@@ -48,13 +49,12 @@ from ridgemesh.testbed.district import create_district, create_random
 from ridgemesh.testbed.driver import Driver
 from ridgemesh.testbed.generator import DEFAULT_SETTINGS
 from ridgemesh.testbed.runner import ScenarioRunner
-from ridgemesh.testbed.scenario import FORMAT_VERSION, parse_scenario
+from ridgemesh.testbed.scenario import FORMAT_VERSION, Scenario, parse_scenario
 
 SEED = 1
 MODEM_BASE_PORT, UPLINK_BASE_PORT, API_BASE_PORT = 7000, 7100, 7200
 LISTEN_HOST = "0.0.0.0"
 POLL_INTERVAL_S = 0.2
-SEND_PROBABILITY = 0.1  # At each poll.
 POLL_PAGE_SIZE = 40
 EXPIRIES_S = (3, 90, 90, 90)
 CLOCK_TOLERANCE_S = 1
@@ -65,9 +65,6 @@ NAMES = ["gateway0", "gateway1", "coordinator0", "outsider0", *_HANDHELDS]
 SCENARIO = parse_scenario(
     {
         **DEFAULT_SETTINGS,
-        # A fast radio puts many commits next to each power loss.
-        "radio": DEFAULT_SETTINGS["radio"]
-        | {"bitrate_bps": 100_000, "preamble_s": 0.002, "sense_delay_s": 0.001},
         "format": FORMAT_VERSION,
         "seed": SEED,
         "warmup_s": 0,
@@ -78,6 +75,9 @@ SCENARIO = parse_scenario(
         "events": [],
     }
 )
+FAST_SCENARIO = replace(
+    SCENARIO, radio=replace(SCENARIO.radio, bitrate_bps=100_000, preamble_s=0.002, sense_delay_s=0.001)
+)
 DISTRICT = create_district(SCENARIO)
 API_TOKEN = create_random(SEED, "token").randbytes(32).hex()
 
@@ -85,9 +85,9 @@ API_TOKEN = create_random(SEED, "token").randbytes(32).hex()
 class RemoteDriver:
     """The part of `Driver` that a scenario without events uses. A modem connection reveals each boot."""
 
-    def __init__(self) -> None:
-        self.scheduler = RealTimeScheduler(SCENARIO.end_s)
-        self.runner = ScenarioRunner(SCENARIO, DISTRICT, self.scheduler, cast(Driver, self))
+    def __init__(self, scenario: Scenario) -> None:
+        self.scheduler = RealTimeScheduler(scenario.end_s)
+        self.runner = ScenarioRunner(scenario, DISTRICT, self.scheduler, cast(Driver, self))
         self.boot_counts: Counter[str] = Counter()
 
     def start_node(self, name: str) -> None:
@@ -105,8 +105,8 @@ class RemoteDriver:
         return server.create_connection()
 
 
-async def serve_district(duration_s: float) -> dict[str, Any]:
-    driver, loop = RemoteDriver(), asyncio.get_running_loop()
+async def serve_district(scenario: Scenario, duration_s: float) -> dict[str, Any]:
+    driver, loop = RemoteDriver(scenario), asyncio.get_running_loop()
     for index, name in enumerate(NAMES):
         if SCENARIO.roles[name] in RADIO_ROLES:
             server = ModemServer(driver.runner.medium.modems[name], driver.scheduler)
@@ -130,12 +130,13 @@ class RecordingClient:
         self._random = create_random(SEED, name)
         self._observations: set[tuple[str, int, str | None]] = set()
 
-    def send_messages(self, duration_s: float) -> None:
+    def send_messages(self, duration_s: float, messages_per_hour: float) -> None:
+        send_probability = messages_per_hour * POLL_INTERVAL_S / 3600
         end_s = time.monotonic() + duration_s
         indexes, request = count(), None
         while request or time.monotonic() < end_s + max(EXPIRIES_S) + 5:
             time.sleep(POLL_INTERVAL_S)
-            if not request and time.monotonic() < end_s and self._random.random() < SEND_PROBABILITY:
+            if not request and time.monotonic() < end_s and self._random.random() < send_probability:
                 request = self._create_request(next(indexes))
                 self._write_event("request", request)
             with suppress(OSError, HTTPException):  # The next iteration repeats `request` with its key.
@@ -258,25 +259,30 @@ def check_record(record: Path) -> dict[str, Any]:
 
 
 main = click.Group(help="Check the promises on machines that lose power.")
+fast_radio_option = click.option(
+    "--fast-radio", is_flag=True, help="Use 100 kbit/s, which puts many commits next to each power loss."
+)
 
 
 @main.command("serve")
 @click.argument("duration_s", type=float)
-def run_server(duration_s: float) -> None:
-    print_report(asyncio.run(serve_district(duration_s)))
+@fast_radio_option
+def run_server(duration_s: float, fast_radio: bool) -> None:
+    print_report(asyncio.run(serve_district(FAST_SCENARIO if fast_radio else SCENARIO, duration_s)))
 
 
 @main.command("provision")
 @click.argument("host")
 @click.argument("directory", type=Path)
 @click.argument("names", nargs=-1, type=click.Choice(NAMES))
-def provision_nodes(host: str, directory: Path, names: tuple[str, ...]) -> None:
+@fast_radio_option
+def provision_nodes(host: str, directory: Path, names: tuple[str, ...], fast_radio: bool) -> None:
     for name in names:
         role, index = SCENARIO.roles[name], NAMES.index(name)
         config = NodeConfig(
             role,
             ModemAddress("kiss+tcp", f"{host}:{MODEM_BASE_PORT + index}"),
-            SCENARIO.radio,
+            (FAST_SCENARIO if fast_radio else SCENARIO).radio,
             (TcpAddress(host, UPLINK_BASE_PORT + index),),
             listen=TcpAddress(LISTEN_HOST, API_BASE_PORT + index),
         )
@@ -288,11 +294,16 @@ def provision_nodes(host: str, directory: Path, names: tuple[str, ...]) -> None:
 @click.argument("record", type=Path)
 @click.argument("duration_s", type=float)
 @click.argument("endpoints", nargs=len(SCENARIO.get_names(*ENDPOINT_ROLES)))
-def run_load(record: Path, duration_s: float, endpoints: tuple[str, ...]) -> None:
+@click.option("--messages-per-hour", type=click.FloatRange(min=0), default=600, help="Over all endpoints.")
+def run_load(record: Path, duration_s: float, endpoints: tuple[str, ...], messages_per_hour: float) -> None:
     hosts = dict(endpoint.split("=") for endpoint in endpoints)
     with record.open("w") as record_file, ThreadPoolExecutor(len(hosts)) as executor:
         clients = [RecordingClient(name, host, record_file) for name, host in hosts.items()]
-        list(executor.map(lambda client: client.send_messages(duration_s), clients))
+        list(
+            executor.map(
+                lambda client: client.send_messages(duration_s, messages_per_hour / len(clients)), clients
+            )
+        )
     print_report(check_record(record))
 
 
