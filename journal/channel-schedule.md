@@ -41,7 +41,7 @@ Single changes, as the mean over the seeds:
 | Hold a batch for the requests that are about to arrive, 4 s | 5,200; 1, 2, 8, 10 | 88.6 | 91.5 | At 2.5 s |
 | Plan 20 s ahead, not 8 | 4,600; 1, 2, 3, 8, 10 | 98.1 | 97.6 | No |
 | Cycle of 20 s with 8 request slots, not 14 s with 6 | 3,600; 7, 9, 12, 14, 15 | 88.3 | 95.3 | With 7 slots |
-| No report slot for under 7 handhelds | 3,600; the same | 88.3 | 93.7 | Yes |
+| No report slot for under 7 handhelds | 3,600; the same | 88.3 | 93.7 | At 3; see below |
 | Batches of 460 bytes, one at a time | 3,600; the same | 88.3 | 87.1 | No |
 | 12 request slots in 20 s, not 8 | 3,800; the same | 94.6 | 92.0 | No |
 | Cycle of 26 s, not 20 | 3,800; the same | 94.9 | 92.6 | No |
@@ -52,6 +52,18 @@ Single changes, as the mean over the seeds:
 
 The long cycle is a trade: at 4,000/h on seed 3 the median time to proof was 18 s with an 11 s cycle and 21 s
 with a 17 s cycle. Capacity was given priority.
+
+Those rows were taken past capacity, which rewards throughput and hides the tail. On new seeds about 0.9% of
+messages were then late at any load. Four changes addressed that: a repeated grant carries the unacknowledged
+packet, repeated requests use two slots, an overheard report delays only the third request, and a proof is asked
+for once on a timer. At 2,700/h on seeds 14, 18, 21, 23 and 25, over 25 measured minutes:
+
+| Version | On time |
+| --- | --- |
+| Before | 99.2 |
+| With the four changes | 99.5 |
+| Report slots from 3 handhelds, not 7 (chosen) | 99.6 |
+| The same with a 17 s cycle | 99.3 |
 
 ## Wrong guesses
 

@@ -139,6 +139,18 @@ class GatewayScheduler(RelayScheduler):
             return []
         return path
 
+    def _assume_route(self, address: int) -> list[int]:
+        """Replace a lost survey if routing leaves only one possible parent, and return the path."""
+        parent = self._router.routes.get_next_hop(address)
+        relays = (survey for survey in self._surveys.list_surveys() if not self._is_handheld(survey.address))
+        if (
+            self._router.routes.is_attached(address)
+            and parent != address
+            and all(relay.parent != parent for relay in relays)
+        ):
+            self._surveys.put_survey(Survey(address, parent, 0, ()), is_handheld=True, needs_report=False)
+        return self._get_route(address)
+
     def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
         if self._is_root:
             for packet, next_hop, _ in frame.hops:
@@ -312,6 +324,8 @@ class GatewayScheduler(RelayScheduler):
         branches = defaultdict(list)
         for _, address, item in sorted(work, key=lambda unit: unit[0]):
             path = self._get_route(address)
+            if not path and item is not None and now_s - item.due_s > self._cycle.period_s:
+                path = self._assume_route(address)
             if path and isinstance(item, _Job) and item.holder_depth >= len(path) - 1:
                 del jobs[item[:2]]  # The holder is not on the path.
             elif path:

@@ -32,6 +32,9 @@ _BACKOFF_CYCLES_MAX = 24
 _BACKOFF_STEP_CYCLES = 3
 _JOIN_WAIT_CYCLES_MAX = 2
 _PROOF_QUERY_COUNT = 4
+_PROOF_WAIT_CYCLES = 1.6
+_UNCONFIRMED_REPORT_COUNT = 2
+_DOUBLED_ATTEMPTS = (2, 3)  # A weak request loses every collision, so these use two slots of their cycle.
 _REPORTED_WAIT_CYCLES = 1.0
 
 
@@ -44,6 +47,8 @@ class HandheldScheduler(Scheduler):
         self._request_start_s = math.inf  # In mesh time.
         self._request_allowed_s = -math.inf
         self._request_count = 0
+        self._is_request_heard = False
+        self._repeated_request: tuple[int, bool] | None = None
         self._awaited_proof_count = 0
         self._proof_frame_count = 0
         self._proof_expiry_s = -math.inf
@@ -87,7 +92,10 @@ class HandheldScheduler(Scheduler):
                     self._request_count, self._request_allowed_s = 0, now_s
         else:
             demands = parse_demands(frame.controls.get(ControlType.UP_SLOT, b""))
-            if any(demand[:2] == (own_address, 0) for demand in demands):
+            is_reported = any(demand[:2] == (own_address, 0) for demand in demands)
+            self._is_request_heard |= is_reported
+            # The first reports may have been lost. Later ones more probably wait at a busy gateway.
+            if is_reported and self._request_count > _UNCONFIRMED_REPORT_COUNT:
                 wait_s = _REPORTED_WAIT_CYCLES * self._cycle.period_s
                 self._request_allowed_s = max(self._request_allowed_s, now_s + wait_s)
                 self._request_start_s = math.inf
@@ -129,9 +137,12 @@ class HandheldScheduler(Scheduler):
             if mesh_time_s - grant.start_s <= LATENESS_MAX_S:
                 self._use_grant(grant, now_s)
         if self._request_start_s <= mesh_time_s:
-            if mesh_time_s - self._request_start_s <= LATENESS_MAX_S:
+            is_on_time = mesh_time_s - self._request_start_s <= LATENESS_MAX_S
+            repeated, self._repeated_request, self._request_start_s = self._repeated_request, None, math.inf
+            if is_on_time and repeated:
+                self._transmit_request(*repeated, now_s)
+            elif is_on_time:
                 self._send_request(now_s)
-            self._request_start_s = math.inf
         self._plan_request(mesh_time_s, now_s)
 
     def _queue_own_survey(self, now_s: float) -> None:
@@ -197,6 +208,22 @@ class HandheldScheduler(Scheduler):
             self._proof_query_due_s = math.inf if is_last else now_s + 0.5 * period_s
         if size_bytes or is_proof_missing:
             self._transmit_request(size_bytes, is_proof_missing, now_s)
+            attempt_count = self._request_count if size_bytes else self._proof_query_count
+            if attempt_count in _DOUBLED_ATTEMPTS and not self._is_request_heard:
+                self._plan_repetition((size_bytes, is_proof_missing), now_s)
+            self._is_request_heard = False
+
+    def _plan_repetition(self, request: tuple[int, bool], now_s: float) -> None:
+        cycle, mesh_time_s = self._cycle, self._clock.get_mesh_time_s(now_s)
+        later_slots = range(
+            round(mesh_time_s % cycle.period_s / cycle.request_slot_s) + 1, cycle.request_slot_count
+        )
+        if later_slots:
+            offset_s = self._context.random.choice(later_slots) * cycle.request_slot_s
+            self._repeated_request, self._request_start_s = (
+                request,
+                cycle.get_next_time_s(offset_s, mesh_time_s),
+            )
 
     def _use_grant(self, grant: Grant, now_s: float) -> None:
         """Send in the slot even with nothing to send, because an empty frame ends the gateway's attempts."""
@@ -205,6 +232,9 @@ class HandheldScheduler(Scheduler):
         if parent is None:
             return
         entries, excess = split_entries(entries, grant.size_bytes - _SLOT_OVERHEAD_BYTES)
+        if not entries:  # The gateway may be granting again because the previous frame was lost.
+            sent = self._link.list_entries(EntryState.SENT_IN_SLOT)
+            entries, _ = split_entries(sent, grant.size_bytes - _SLOT_OVERHEAD_BYTES)
         request_item = b""
         if excess and not self._grants:  # These 4 bytes fit in the slot's guard time.
             request_item = self._encode_request_item(
@@ -225,7 +255,11 @@ class HandheldScheduler(Scheduler):
             if now_s >= self._proof_expiry_s:
                 self._awaited_proof_count = 0
             self._proof_expiry_s = now_s + self.repair_time_s
-            self._count_proofs(sum(not entry.attempt_count for entry in sent), self._proof_query_due_s)
+            self._proof_query_count = _PROOF_QUERY_COUNT - 1  # One query, in case the gap is missed too.
+            query_due_s = now_s + (_PROOF_WAIT_CYCLES + parent.depth / 2) * self._cycle.period_s
+            self._count_proofs(
+                sum(not entry.attempt_count for entry in sent), min(query_due_s, self._proof_query_due_s)
+            )
 
     def _count_proofs(self, change: int, query_due_s: float) -> None:
         self._awaited_proof_count = max(0, self._awaited_proof_count + change)

@@ -14,7 +14,7 @@ from ridgemesh.radio.tables import AddressTable
 
 _REPORT_BYTES_MIN = 28  # Holds a beacon.
 _REPORT_STEP_BYTES = 6
-_LEASE_HANDHELD_COUNT_MIN = 7
+_LEASE_HANDHELD_COUNT_MIN = 3
 _HANDHELDS_PER_STEP = 25
 _FEW_HANDHELD_COUNT = 12  # Such a relay may report before the last request slot has reached it.
 _LATEST_OFFSET_CYCLES = 0.6
