@@ -97,7 +97,7 @@ def test_retransmissions_do_not_use_the_allowance_for_an_outsiders_reply():
     gateway, handheld = simulation.gateways[0], simulation.handhelds[0]
     assert_delivered(simulation, handheld, simulation.outsiders[0])
     simulation.crash_node(handheld)  # No transmission is acknowledged.
-    for index in range(5):
+    for index in range(8):
         reply = BackbonePacket(PacketType.DATA, handheld.address, bytes([index]) * 224)
         inject_packet(simulation, gateway, reply)
         simulation.advance_time(30)
