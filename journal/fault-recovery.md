@@ -99,6 +99,10 @@ gave 63 s, a halved backoff cap 65 s and a wider backoff spread 62 s; none was k
 instead of a beacon left p99 at 211 s on seeds 1-200. A larger retry allowance (16 s) gave junk 5.5% of the airtime.
 Refusing admission while that allowance was exhausted restored the bound, but refused outsiders' real messages.
 
+With all fixes, and the routing changes made meanwhile, p99 of the 1,000 schedules fell from 293 s to 227 s and the
+maximum from expiry at 1,000 s to 550 s. The default district with faults has little margin on seed 2: two nearby
+commits gave 93.9% and 95.4% on time, against the required 95%. The cause is not isolated.
+
 ## Lost detach notices
 
 A late packet on an old branch makes the new branch detach the handheld. If the notice was lost, an idle handheld was
