@@ -65,6 +65,19 @@ for once on a timer. At 2,700/h on seeds 14, 18, 21, 23 and 25, over 25 measured
 | Report slots from 3 handhelds, not 7 (chosen) | 99.6 |
 | The same with a 17 s cycle | 99.3 |
 
+## When to engage
+
+A comparison with the baseline on seeds 41 to 55, at `07e163b`, showed the schedule running at 1,000/h on many
+seeds, with a median time to proof of up to 17 s where contention took 4 s. Gateways were counting their
+neighbors' traffic, which is right only in a dense district. Seeds 41, 42, 45, 47 and 50 after that fix:
+
+| Engage and disengage at, messages an hour | On time and mean time to proof at 1,000/h | At 1,600/h |
+| --- | --- | --- |
+| 320, 180 | 99.9%, 7.4 s | 98.6%, 18 s |
+| 390, 270 (chosen) | 99.9%, 6.8 s | 99.2%, 14 s |
+
+Loads around the threshold remain the least reliable, probably because each switch costs late messages.
+
 ## Wrong guesses
 
 - **Falling back to contention is safe.** A relay that missed its parent for three cycles sent 2 s frames into

@@ -50,9 +50,9 @@ _DOWNWARD_PROOF_BYTES = 69
 _OUTSIDER_PROOF_ITEM_BYTES = 88
 _OUTSIDER_MESSAGE_BYTES = 250
 _RATE_TIME_CONSTANT_S = 120.0
-# Shares of the tree's time that exchanges of one hop would fill: about 320 and 180 messages an hour.
-_BUSY_SHARE = 0.09
-_IDLE_SHARE = 0.05
+# Shares of the tree's time that exchanges of one hop would fill: about 390 and 270 messages an hour.
+_BUSY_SHARE = 0.11
+_IDLE_SHARE = 0.075
 _EXCHANGE_BYTES = 106
 _BUSY_HANDHELD_COUNT = 12  # Fewer cannot cause enough collisions to be worth the latency of a schedule.
 _COMPLETED = 255
@@ -157,7 +157,7 @@ class GatewayScheduler(RelayScheduler):
                 if next_hop == self._context.own_address:
                     self._record_load(packet.source, packet.kind, now_s)
                     self._record_arrival(packet.source, frame, now_s)
-                elif self._context.roster.get_role(frame.sender) is Role.GATEWAY:
+                elif self._neighbors.is_full and self._context.roster.get_role(frame.sender) is Role.GATEWAY:
                     self._record_load(packet.destination, packet.kind, now_s)  # It shares this channel.
         if self._cycle_count < _STATE_CYCLES and not self._is_busy:
             self._resume_schedule(frame.sender, now_s)
