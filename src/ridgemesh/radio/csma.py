@@ -15,7 +15,8 @@ from ridgemesh.radio.transceiver import Transceiver
 _FRAME_BYTES_MAX = 230  # Two forwarded joins.
 _PERSISTENCE = {Role.HANDHELD: 63, Role.RELAY: 127, Role.GATEWAY: 191}
 _DENSE_FRAME_BYTES_MAX = 400
-_DENSE_RELAY_BACKOFF_CYCLES_MAX = 1
+_DENSE_RELAY_BACKOFF_CYCLES_MAX = 4
+_DENSE_LEVEL_TOLERATED = 1  # Packets that only await their turn also raise the congestion level.
 _DENSE_HANDHELD_PERSISTENCE = 191
 _DENSE_PERSISTENCE = 39  # Many relays wait for the end of the same frame.
 _IMMEDIATE_PERSISTENCE = 255  # Also skips carrier sense.
@@ -121,7 +122,7 @@ class CsmaAccess:
             return False
         if self._link.acks.urgent_since_s < math.inf or any(entry.is_emergency for entry in entries):
             self._dense_cycle.reset_backoff()
-        return True
+        return not self._defer_to_congestion(now_s)
 
     def _send_due_items(self, limit_bytes: int, persistence: int, now_s: float) -> None:
         frame = self._transceiver.build_frame(min(limit_bytes, self._parameters.mtu_bytes), now_s)
@@ -151,7 +152,8 @@ class CsmaAccess:
     def _defer_to_congestion(self, now_s: float) -> bool:
         """Let a handheld skip a turn, with a probability that rises with the congestion around it."""
         level = self._transceiver.congestion.get_level(now_s)
-        if not level or not self._is_handheld or self._link.acks.urgent_since_s < math.inf:
+        level -= _DENSE_LEVEL_TOLERATED * self._neighbors.uses_turns
+        if level <= 0 or not self._is_handheld or self._link.acks.urgent_since_s < math.inf:
             return False
         entries = self._link.queue.list_entries()
         if any(entry.is_emergency for entry in entries):
