@@ -245,7 +245,7 @@ class LinkLayer:
         sent = sorted(self.list_entries(EntryState.SENT), key=lambda entry: entry.due_s)
         backoff_end_s = {entry.next_hop: entry.due_s for entry in sent}
         emergency_backoff_end_s = {entry.next_hop: entry.due_s for entry in sent if entry.is_emergency}
-        entries = []
+        entries, unsent = [], []
         for entry in self.list_entries(EntryState.WAITING):
             if entry.due_s + self.get_contention_delay_s(entry) > now_s:
                 continue
@@ -253,6 +253,8 @@ class LinkLayer:
             if not next_hop:
                 entry = entry._replace(attempt_count=entry.attempt_count + 1)
                 self.queue.set_state(entry, EntryState.WAITING, now_s + _NO_ROUTE_DELAY_S)
+            elif uses_turns and not (entry.attempt_count or entry.is_upward):
+                unsent.append(entry)  # Behind retransmissions, a reply could wait for many cycles.
             elif next_hop in backoff_end_s and not entry.is_emergency:
                 self.queue.set_state(entry, EntryState.WAITING, backoff_end_s[next_hop])
             elif next_hop in emergency_backoff_end_s and entry.attempt_count:
@@ -260,7 +262,12 @@ class LinkLayer:
                 self.queue.set_state(entry, EntryState.WAITING, emergency_backoff_end_s[next_hop])
             else:
                 entries.append(entry)
-        if entries and not uses_turns:
+        if uses_turns:
+            emergencies = [entry for entry in entries if entry.is_emergency]
+            items = self.take_items(emergencies + unsent, limit_bytes, math.inf)
+            others = [entry for entry in entries if not entry.is_emergency]
+            return items + self.take_items(others, limit_bytes - len(items), math.inf)
+        if entries:
             # Two neighbors would answer at the same moment, and may be hidden from each other.
             next_hop = self.get_next_hop(min(entries, key=_get_priority))
             entries = [entry for entry in entries if self.get_next_hop(entry) == next_hop]
