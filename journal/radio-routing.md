@@ -78,7 +78,7 @@ A relay that gave up its only parent became a root, and its subtree lost the upl
 on seeds 3 and 6 made no change of parent in 1,925 s, against 5 and 11 in the first 900 s alone before. At 100 messages/h
 all member messages of a 600 s sample were on time. Only about 450 handhelds have announced by 900 s, and all by 1,925 s.
 
-## Dense districts: unsolved
+## Dense districts
 
 Relays spread their answers over more than a nonce's lifetime, and 8-13 timebases remained after 12 minutes. Answering
 a targeted solicitation at once, and soliciting only the best timebase, leaves 1-3. Joining still overloads the
@@ -92,4 +92,4 @@ channel, because any relay's frame destroys a weak handheld's at every relay, an
 | 6 | 536 and 417 by 4,925 s |
 | **8** | 588 and 290 by 4,925 s |
 
-No setting was stable. Joins in booked slots have not been tried.
+No setting was stable. [Separate windows](dense-turns.md) for handhelds and relays are.

@@ -39,10 +39,10 @@ def test_forged_frames_cannot_defer_a_join_without_bound():
     assert delay.due_s == 4 * initial_s
 
 
-def test_dense_joins_form_ten_batches_per_relay_within_24_minutes():
+def test_dense_joins_form_ten_batches_per_relay_within_23_minutes():
     beacon = YOUNG_BEACON._replace(is_dense=True)
     due_times_s = {
         create_join_delay(beacon, address, relay).due_s for address in range(50) for relay in (1, 2, 3)
     }
     assert len(due_times_s) == 30
-    assert min(due_times_s) >= 200 and max(due_times_s) <= 1440
+    assert min(due_times_s) >= 160 and max(due_times_s) <= 1360

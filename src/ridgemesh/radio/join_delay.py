@@ -14,8 +14,8 @@ _POWER_ON_DURATION = 20
 _STRETCH_FACTOR_MAX = 4.0
 # Dense relays share their channel with joins that the handheld cannot hear, so the rate is fixed. A relay's
 # handhelds join in a few batches, each of which shares its beacon and its forwarding frame.
-_DENSE_DELAY_MIN = 5.0
-_DENSE_DELAY_MAX = 36.0
+_DENSE_DELAY_MIN = 4.0
+_DENSE_DELAY_MAX = 34.0
 _DENSE_BATCH_COUNT = 10
 _GOLDEN_RATIO = 0.618034  # Its multiples modulo 1 are evenly spread.
 _BUSY_S = 1.2
