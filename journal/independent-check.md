@@ -1,7 +1,7 @@
 # Independent check
 
 A model that wrote none of the code read it against the promises below. The fixes are its own, so they have had no
-second review. The check predates the last changes to the radio layer.
+second review. That check predates the last changes to the radio layer; another model made the [second check](#second-check).
 
 | Promise | Evidence |
 | --- | --- |
@@ -48,7 +48,7 @@ because it knew the destinations. Slots would keep some of 600 handhelds unreach
 | `targeted_flood` | Outsiders' replies to every handheld, for 10 minutes | Removed; a flood uses only its target's `outsider_share` |
 | `outsider_share` | Ten minutes after a few retries, with no refill | A token bucket. Link requests are checked too. |
 | `no_replica` | Drops after the handheld had attached again, or after a peer's much earlier pause | Ends at that attachment; the peer must be down near the disk loss |
-| `link_backoff` | A drop behind a lossy next hop looks like a delay | Unchanged |
+| `link_backoff` | A drop behind a lossy next hop looks like a delay | Narrowed in the second check |
 
 Four broken gateways that the old checker accepted are now reported. The decoding of prefixes and broadcasts hid
 nothing. With scheduled access, 209 fault schedules showed no violation: 7,832 of 8,034 replies were forwarded, and
@@ -71,9 +71,63 @@ expiry of 3 s and the rest with 90 s.
 The P5 check saw 876 of 1,099 replies forwarded. Of the rest, 205 were exempt because their gateway lost power within
 120 s. The low proven share was not investigated; these runs show safety only.
 
+## Second check
+
+### P5 reports in overloaded districts
+
+Two kinds appeared at `cd9e16b`. Each was compared with the gateway's own verdict on the packet. All are simulated.
+
+| Case | Verdict | Cause |
+| --- | --- | --- |
+| Seed 4, 5,000/h | Admitted | The checker was wrong. The reply was still queued for one branch after 120 s. |
+| Seed 6, 1,000/h | `rate_limited`, with both admission limits unused | The gateway was wrong: admission also consulted the retransmission limit, which link losses had exhausted. Fixed by `6f597c2`; the new test fails without it. `link_backoff` hid a second such drop. |
+
+| Rule for the checker | Result |
+| --- | --- |
+| Judge congestion for each next hop | Not built: it would exempt real drops on a slow branch |
+| Content that leaves within 300 s, and has not arrived again, was admitted | Cleared 1 of 3 false reports. One reply had been retried, and one had not left after 220 s. |
+| **The status lists the queued payloads. `congested` and `link_backoff` need a counted radio refusal.** | Cleared all 3, and reports both real drops |
+
+The rule trusts the gateway's status, as the P3 check does. A gateway that discarded a packet cannot list its bytes,
+and one that counts no refusal loses both exemptions. Every deliberately broken gateway is still reported, and so is
+a new one that drops behind an unresponsive hop.
+
+In 1,000 fault schedules, 35,172 of 35,484 replies were forwarded, 152 queued and 160 exempt, with no violation. All 152
+had been admitted, and the radio had refused all 6 that were exempt as `congested` or `link_backoff`. Six full districts at
+1,000-8,000/h had no violation either.
+
+### Tests that were edited after a failure
+
+| Edit | Finding |
+| --- | --- |
+| Hub failover waits up to 10 s for a ready uplink | Kept. The assertion is unchanged, and a failback attempt is documented to take 7 s. |
+| Outbox drain: 180 s instead of 30 s | Weaker: no case bounded a short outage or an emergency. Both have 30 s again. |
+| Announce requests are no evidence of `link_backoff` | Kept; it is stricter |
+| A three-part text to a stock client: 240 s instead of 120 s | Kept, though looser. The timeout guards against a hang, and the AES-256 attempt alone takes up to 80 s. |
+| Replication packets are counted after the cold start | Kept. The counts must still be equal. |
+| A frame confirms a route only after a restarted gateway's nonce exchange | Kept. The gateway must reject earlier frames. |
+| The gateway rig allows a detach after a late announce | Kept. Any other detach of a handheld in range still fails. |
+
+### Power loss
+
+The same six machines' roles as above, with a restart 3 s after each loss. The last two runs are at `93542ce`, and
+include simultaneous losses of both gateways and of all endpoints. The first is a few commits older.
+
+| Radio, nominal load, duration | Machine power losses | Accepted | Proven, of those with a 90 s expiry | Replies forwarded | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Default, 600/h, 260 s | 6 | 31 | 23 of 24 | 29 of 29 | 0 |
+| Default, 900/h, 630 s | 18 | 143 | 61 of 106 | 132 of 135 | 0 |
+| `--fast-radio`, 3,600/h, 630 s | 18 | 589 | 434 of 437 | 712 of 715 | 0 |
+
+Every unproven message was reported as failed. The six other replies were exempt because their gateway or handheld
+lost power. The default radio did not carry 900/h under these faults; with no fault-free control, load and recovery
+time cannot be separated. Its gateways used contention in all 24 samples of their status, so these runs do not show the
+schedule under power loss. They have no relays and do not check P3.
+
 ## Open
 
 - Above its handheld's airtime share, a contacted outsider's reply is dropped. Stock retries now use that share.
+- While a gateway's queue overflows, the checker cannot tell another drop from that one.
 - A link flood at three handhelds blocks other incoming links at their gateway.
 - A restored sender that repeats a position in the same second, from 2026 to 2061, gets the first report's proof.
 - A clock that jumps ahead across a restart makes pending messages fail early. They are reported.
