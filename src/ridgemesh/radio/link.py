@@ -18,6 +18,7 @@ _DUPLICATE_LIFETIME_S = 25.0
 _ATTEMPT_COUNT_MAX = 10
 _NOTICE_ATTEMPT_COUNT = 4  # A detach notice often follows a link that no longer exists.
 _WAIT_MAX_S = 150.0  # By then the sender has tried again.
+_RENEWED_AGE_S = _WAIT_MAX_S / 2  # A retry must not expire with the queued copy that stands for it.
 _RETENTION_S = 70.0
 _NO_ROUTE_DELAY_S = 2.0
 LINK_STATE_KINDS = (PacketKind.ATTACH, PacketKind.SURVEY)
@@ -92,6 +93,10 @@ class LinkLayer:
                 if entry.attempt_count == _ATTEMPT_COUNT_MAX:  # `packet` would be dropped with it, unsent.
                     renewed = entry._replace(attempt_count=_ATTEMPT_COUNT_MAX - 1)
                     self.queue.set_state(renewed, EntryState(entry.state), entry.due_s)
+            for entry in self.find_packet(packet, is_upward) if entries else ():
+                if entry.state == EntryState.WAITING and entry.due_s < now_s - _RENEWED_AGE_S:
+                    self.queue.set_state(entry, EntryState.WAITING, now_s - _RENEWED_AGE_S)
+                    self.update_due_time()
             self.reset_entries([entry for entry in entries if entry.state == EntryState.RETAINED], now_s)
             if not entries:
                 missing.append(packet)

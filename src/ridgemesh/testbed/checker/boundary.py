@@ -9,8 +9,9 @@ from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.beacon import parse_beacon
-from ridgemesh.radio.frame import ControlType, Frame, parse_frame
+from ridgemesh.radio.frame import ACK_BYTES, ControlType, Frame, parse_frame
 from ridgemesh.radio.payloads import PathAnnounce
+from ridgemesh.radio.queue import compute_digest
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import (
     FragmentCollector,
@@ -34,6 +35,7 @@ class _GatewayObserver:
         self.received_fragments = FragmentCollector()
         self.transmitted_fragments = FragmentCollector()
         self.nonce_exchanged_at_s = -math.inf
+        self.unacknowledged_contents: dict[tuple[int, bytes], list[bytes]] = {}  # By next hop and ack.
 
     def record_beacon(self, frame: Frame, now_s: float) -> None:
         body = frame.controls.get(ControlType.BEACON)
@@ -91,6 +93,9 @@ class BoundaryChecker:
                 name, "crash"
             )
             gateway.leaks.mentioned_short_addresses.add(frame.sender)
+            for ack in frame.acks:  # A late one also covers a retry that arrived after the transmission.
+                for content in gateway.unacknowledged_contents.pop((frame.sender, ack), ()):
+                    gateway.replies.record_forwarded_content(content)
             for hop in frame.hops:
                 local_addresses = list_local_addresses(hop.packet)
                 gateway.leaks.mentioned_short_addresses.update(local_addresses)
@@ -116,10 +121,15 @@ class BoundaryChecker:
         try:
             parsed_frame = parse_frame(frame)
             gateway.record_beacon(parsed_frame, self._context.scheduler.now_s)
-            for item, next_hop, _ in parsed_frame.hops:
+            slot_contents: dict[int, list[bytes]] = {}  # By next hop, whose one ack covers them all.
+            for item, next_hop, is_upward in parsed_frame.hops:
                 gateway.replies.record_hop(next_hop, item.payload)
+                contents = slot_contents.setdefault(next_hop, []) if parsed_frame.is_in_slot else []
+                ack = compute_digest(item, is_upward)[:ACK_BYTES]
+                gateway.unacknowledged_contents[next_hop, ack] = contents
                 if packet := gateway.transmitted_fragments.add_packet(item):
-                    gateway.replies.record_transmitted_content(extract_content(packet))
+                    contents.append(extract_content(packet))
+                    gateway.replies.record_transmitted_content(contents[-1])
                     if isinstance(payload := decode_payload(packet), PathAnnounce):
                         gateway.replies.record_forwarded_content(payload.public_key)
                     if gateway.received_payloads.isdisjoint((item.payload, packet.payload)):
