@@ -78,6 +78,22 @@ neighbors' traffic, which is right only in a dense district. Seeds 41, 42, 45, 4
 
 Loads around the threshold remain the least reliable, probably because each switch costs late messages.
 
+## Measured commits
+
+| Figure in the manual | Commit |
+| --- | --- |
+| Seeds 61 to 65 | `163fcc0` |
+| Seeds 71 to 85, against the baseline `9cc69d4` | `309229f` |
+| Seeds 91 to 100, and the 10% duty cycle | `693f8c5` |
+| Real processes, 10 measured minutes: p99 of 94 s, against 107 s simulated | `21572d2` |
+
+Five seeds mislead: 61 to 65 gave a median of 4,252/h, and 21 to 25 gave 2,200/h at `07e163b`. Against the baseline,
+12 of seeds 71 to 85 improved and two stayed. Seed 77 passes at 1,000/h only on the baseline; the cause is unknown.
+
+That comparison showed three P5 violations in 120 trials. On seed 77 at 4,000/h and seed 78 at 5,000/h, a retry was
+merged with a copy that had waited for about two minutes, and expired with it, unsent. A retry now renews the entry. On
+seed 82 at 3,500/h the checker was wrong: the next hop already had the packet, and acknowledged it late.
+
 ## Wrong guesses
 
 - **Falling back to contention is safe.** A relay that missed its parent for three cycles sent 2 s frames into
