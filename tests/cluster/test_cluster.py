@@ -157,6 +157,8 @@ def is_alive(process_id):
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
 def test_no_process_or_file_outlives_the_orchestrator(tmp_path, signal_number):
     environment = os.environ | {"TMPDIR": str(tmp_path)}
+    # A shell starts background jobs with SIGINT ignored, which the orchestrator would inherit.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     with start_command("cluster", write_scenario(tmp_path, 999), env=environment) as orchestrator:
         wait_until(lambda: len(list(tmp_path.glob("ridgemesh-*/[!.]*/api.port"))) == len(ROLES))
         clients = map(NodeClient, tmp_path.glob("ridgemesh-*/*"))
