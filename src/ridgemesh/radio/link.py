@@ -18,7 +18,7 @@ _DUPLICATE_LIFETIME_S = 25.0
 _ATTEMPT_COUNT_MAX = 10
 _NOTICE_ATTEMPT_COUNT = 4  # A detach notice often follows a link that no longer exists.
 _WAIT_MAX_S = 150.0  # By then the sender has tried again.
-_RENEWED_AGE_S = _WAIT_MAX_S / 2  # A retry must not expire with the queued copy that stands for it.
+_RENEWED_AGE_S = _WAIT_MAX_S / 2
 _RETENTION_S = 70.0
 _NO_ROUTE_DELAY_S = 2.0
 LINK_STATE_KINDS = (PacketKind.ATTACH, PacketKind.SURVEY)
@@ -90,13 +90,7 @@ class LinkLayer:
         for packet in packets:
             entries = self.find_packet(packet, is_upward)
             for entry in entries:
-                if entry.attempt_count == _ATTEMPT_COUNT_MAX:  # `packet` would be dropped with it, unsent.
-                    renewed = entry._replace(attempt_count=_ATTEMPT_COUNT_MAX - 1)
-                    self.queue.set_state(renewed, EntryState(entry.state), entry.due_s)
-            for entry in self.find_packet(packet, is_upward) if entries else ():
-                if entry.state == EntryState.WAITING and entry.due_s < now_s - _RENEWED_AGE_S:
-                    self.queue.set_state(entry, EntryState.WAITING, now_s - _RENEWED_AGE_S)
-                    self.update_due_time()
+                self._renew_entry(entry, now_s)
             self.reset_entries([entry for entry in entries if entry.state == EntryState.RETAINED], now_s)
             if not entries:
                 missing.append(packet)
@@ -112,6 +106,16 @@ class LinkLayer:
         self.update_due_time()
         self.handle_new_packets(now_s)
         return True
+
+    def _renew_entry(self, entry: QueueEntry, now_s: float) -> None:
+        """Leave `entry` an attempt and time for it, so that a retry merged into it is not dropped unsent."""
+        is_stale = entry.state == EntryState.WAITING and entry.due_s < now_s - _RENEWED_AGE_S
+        due_s = now_s - _RENEWED_AGE_S if is_stale else entry.due_s
+        if entry.attempt_count == _ATTEMPT_COUNT_MAX:
+            entry = entry._replace(attempt_count=_ATTEMPT_COUNT_MAX - 1)
+        self.queue.set_state(entry, EntryState(entry.state), due_s)
+        if is_stale:
+            self.update_due_time()
 
     def find_packet(self, packet: Packet, is_upward: bool) -> list[QueueEntry]:
         return self.queue.find_entries(compute_digest(packet, is_upward))
