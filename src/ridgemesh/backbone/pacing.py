@@ -24,7 +24,7 @@ _ARBITER_COUNT = 3
 _REQUESTS_PER_ARBITER = 2
 _REQUEST_TIMEOUT_S = 1.5
 _ARBITER_RESET_INTERVAL_S = 60.0
-_GRANT = struct.Struct(">H")  # The delay until the slot. A request has no payload.
+_GRANT = struct.Struct(">I")  # The delay until the slot. A request has no payload.
 _GRANT_UNIT_S = 0.005
 
 
@@ -62,7 +62,7 @@ class AnnouncePacer:
     def receive_packet(self, packet: MemberPacket, now_s: float) -> None:
         """Handle a request or grant that has passed the replay check."""
         if not packet.payload:
-            delay_units = min(math.ceil((self._allocate_slot(now_s) - now_s) / _GRANT_UNIT_S), 0xFFFF)
+            delay_units = math.ceil((self._allocate_slot(now_s) - now_s) / _GRANT_UNIT_S)
             self._send_payload(packet.source, _GRANT.pack(delay_units), now_s)
         elif len(packet.payload) == _GRANT.size and packet.source in self._arbiters and not self._is_granted:
             self._accept_grant(packet.source, now_s + _GRANT.unpack(packet.payload)[0] * _GRANT_UNIT_S)

@@ -13,6 +13,7 @@ from ridgemesh.gateway.journal import CHECKSUM_BYTES, JOURNAL_END_OFFSET, append
 _SLOT = struct.Struct(">8sI?64s")  # address prefix, then a `StoredAnnounce`
 _SLOT_BYTES = _SLOT.size + CHECKSUM_BYTES
 _SLOT_COUNT = (FLASH_SIZE_BYTES - JOURNAL_END_OFFSET) // _SLOT_BYTES
+_WAY_COUNT = 3
 
 
 class StoredAnnounce(NamedTuple):
@@ -33,12 +34,14 @@ class StoredAnnounce(NamedTuple):
         )
 
 
-def _get_offset(member: Member) -> int:
-    return JOURNAL_END_OFFSET + member.short_address % _SLOT_COUNT * _SLOT_BYTES
+def _list_offsets(member: Member) -> list[int]:
+    """Return the slots that may hold the announce. Up to `_SLOT_COUNT` members, each gets its first."""
+    indexes = range(member.short_address, member.short_address + _WAY_COUNT)
+    return [JOURNAL_END_OFFSET + index % _SLOT_COUNT * _SLOT_BYTES for index in indexes]
 
 
 class AnnounceStore:
-    """A direct-mapped cache by short address. Writes become durable with the journal's next sync."""
+    """A cache by short address, with linear probing. Writes become durable with the journal's next sync."""
 
     def __init__(self, flash: Flash) -> None:
         self.written_bytes = 0
@@ -46,17 +49,25 @@ class AnnounceStore:
 
     def load_announce(self, member: Member) -> StoredAnnounce | None:
         with suppress(StorageError):
-            data = self._flash.read(_get_offset(member), _SLOT_BYTES)
-            prefix, *fields = _SLOT.unpack_from(data)
-            if member.address.startswith(prefix) and has_valid_checksum(data):
-                return StoredAnnounce(*fields)
+            return self._find_slot(member)[1]
         return None
 
     def save_announce(self, member: Member, announce: StoredAnnounce) -> None:
         """Store the verified `announce`, unless the stored one is at least as new."""
-        stored = self.load_announce(member)
-        if stored is None or stored < announce:
-            content = _SLOT.pack(member.address, *announce)
-            with suppress(StorageError):
-                self._flash.write(_get_offset(member), append_checksum(content))
+        with suppress(StorageError):
+            offset, stored = self._find_slot(member)
+            if stored is None or stored < announce:
+                self._flash.write(offset, append_checksum(_SLOT.pack(member.address, *announce)))
                 self.written_bytes += _SLOT_BYTES
+
+    def _find_slot(self, member: Member) -> tuple[int, StoredAnnounce | None]:
+        """Return the offset and announce of `member`, or else the offset at which to store one."""
+        offsets, free_offsets = _list_offsets(member), []
+        for offset in offsets:
+            data = self._flash.read(offset, _SLOT_BYTES)
+            prefix, *fields = _SLOT.unpack_from(data)
+            if not has_valid_checksum(data):
+                free_offsets.append(offset)
+            elif member.address.startswith(prefix):
+                return offset, StoredAnnounce(*fields)
+        return (free_offsets or offsets)[0], None

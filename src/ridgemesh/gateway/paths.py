@@ -4,7 +4,8 @@
 
 An answered probe leads from any state to CONFIRMED. Without one, the gateway replays the stored announce,
 probes again, and only then asks the handheld for a new announce, which leads back to ANNOUNCE_DUE.
-An announce that no gateway has sent yet waits in PUBLISH_DUE instead, for a slot of the `AnnouncePacer`.
+An announce that no gateway has sent yet waits in PUBLISH_DUE instead, for a slot of the `AnnouncePacer`,
+unless `DeferredPublication` is enabled.
 """
 
 import math
@@ -18,6 +19,7 @@ from ridgemesh.gateway.announce_store import AnnounceStore, StoredAnnounce
 from ridgemesh.gateway.attachments import Attachments
 from ridgemesh.gateway.entries import EntryKind, LocalEntry, PathState
 from ridgemesh.gateway.peers import PeerChannel, PeerMessage
+from ridgemesh.gateway.publication import DeferredPublication
 from ridgemesh.gateway.whitelist import Whitelist
 from ridgemesh.radio.payloads import AnnounceReply, AnnounceRequest, create_inbound_packet
 
@@ -61,6 +63,7 @@ class PathKeeper:
         self._attachments = attachments
         self._store = store
         self._pacer = pacer
+        self._publication = DeferredPublication(whitelist, channel.roster, attachments, store)
         pacer.use_slot = self._publish_next_announce
         self._reply_airtime_s = radio_parameters.get_airtime_s(_REPLY_FRAME_BYTES)
         self._is_running = False
@@ -73,11 +76,13 @@ class PathKeeper:
     def start_sweeps(self, now_s: float) -> None:
         """Probe every attached handheld at the next sweep. The handhelds' tunnel must be open."""
         self._is_running = self._is_full_check_due = True
+        self._publication.start_timer(now_s)
         self.schedule_sweep(now_s)
 
     def stop_sweeps(self) -> None:
         self._is_running = False
         self._sweep_time_s = self._announce_time_s = self._recheck_time_s = math.inf
+        self._publication.timer_s = math.inf
 
     def schedule_sweep(self, now_s: float) -> None:
         if self._is_running:
@@ -108,7 +113,10 @@ class PathKeeper:
             if not entry.request_count and self._store.load_announce(handheld) is None:
                 self._holdoff_end_s = now_s + _JOIN_HOLDOFF_S
             self._replicate_announce(handheld, announce, now_s)
-            self._set_state(handheld.address, entry, PathState.PUBLISH_DUE, now_s)
+            if not entry.request_count and self._publication.claim_announce(handheld):
+                self._pacer.request_slot()
+            else:
+                self._set_state(handheld.address, entry, self._select_due_state(announce), now_s)
 
     def receive_announce_copy(self, handheld: Member, content: bytes) -> None:
         announce = StoredAnnounce(*_ANNOUNCE.unpack(content))
@@ -121,7 +129,7 @@ class PathKeeper:
             self._send_announce_copy(peer, handheld, announce, now_s)
 
     def get_timer(self) -> float:
-        return min(self._sweep_time_s, self._announce_time_s, self._recheck_time_s)
+        return min(self._sweep_time_s, self._announce_time_s, self._recheck_time_s, self._publication.timer_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self._recheck_time_s:
@@ -133,6 +141,12 @@ class PathKeeper:
         if now_s >= self._announce_time_s:
             self._announce_time_s = math.inf
             self._send_next_announce(now_s)
+        if now_s >= self._publication.timer_s:
+            self._publication.handle_timer(now_s < self._holdoff_end_s, now_s)
+
+    def _select_due_state(self, announce: StoredAnnounce) -> PathState:
+        needs_slot = not (announce.is_published or self._publication.is_enabled)
+        return PathState.PUBLISH_DUE if needs_slot else PathState.ANNOUNCE_DUE
 
     def _sweep_entries(self, now_s: float) -> None:
         self._sweep_count += 1
@@ -165,7 +179,7 @@ class PathKeeper:
             case PathState.CONFIRMED | PathState.REQUEST_DUE if is_reprobe_due:
                 return PathState.PROBE_DUE
             case PathState.PROBE_SENT if announce := self._store.load_announce(handheld):
-                return PathState.ANNOUNCE_DUE if announce.is_published else PathState.PUBLISH_DUE
+                return self._select_due_state(announce)
             case PathState.PROBE_SENT | PathState.REPROBE_SENT:
                 return PathState.REQUEST_DUE
         return entry.path_state
@@ -214,13 +228,18 @@ class PathKeeper:
             is_due = entry.path_state == PathState.ANNOUNCE_DUE
             # A hub would ignore the publication of an announce that it first got as a path response.
             if handheld and announce and (is_due or announce.is_published or not entry.path_state):
-                self._send_announce(handheld, announce, not is_due, now_s)
+                is_deferred = self._publication.is_enabled and not announce.is_published
+                self._send_announce(handheld, announce, is_deferred or not is_due, now_s)
+                self._publication.record_sent_announce(handheld)
             entry.is_path_requested = False
             self._set_state(address, entry, PathState.REPROBE_DUE if is_due else entry.path_state, now_s)
         if candidates:
             self._schedule_announce(now_s)
 
     def _publish_next_announce(self, now_s: float) -> None:
+        if (deferred := self._publication.pop_handheld()) and self._is_running:
+            self._publish_announce(deferred, now_s)
+            return
         candidates = [
             (handheld, entry)
             for address, entry in self._whitelist.iterate_locals(_PENDING_WORK_MASK)
@@ -230,12 +249,15 @@ class PathKeeper:
         if not (candidates and self._is_running):
             return
         handheld, entry = max(candidates, key=lambda candidate: candidate[1].has_traffic)
-        if announce := self._store.load_announce(handheld):
-            self._send_announce(handheld, announce, False, now_s)
-            self._replicate_announce(handheld, announce._replace(is_published=True), now_s)
+        self._publish_announce(handheld, now_s)
         self._set_state(handheld.address, entry, PathState.REPROBE_DUE, now_s)
         if len(candidates) > 1:
             self._pacer.request_slot()
+
+    def _publish_announce(self, handheld: Member, now_s: float) -> None:
+        if announce := self._store.load_announce(handheld):
+            self._send_announce(handheld, announce, False, now_s)
+            self._replicate_announce(handheld, announce._replace(is_published=True), now_s)
 
     def _send_announce(
         self, handheld: Member, announce: StoredAnnounce, is_path_response: bool, now_s: float
