@@ -5,7 +5,7 @@ Capacity is defined on this generator's output, so the order of its random draws
 
 from copy import deepcopy
 from dataclasses import dataclass, field, fields
-from itertools import combinations
+from itertools import accumulate, combinations
 from random import Random
 from typing import Any
 
@@ -22,6 +22,7 @@ from ridgemesh.testbed.terrain import (
     create_link,
     generate_handheld_points,
     generate_relay_points,
+    iterate_nearby_pairs,
     list_valley_points,
     perturb_point,
     select_gateways,
@@ -190,8 +191,11 @@ class _Generator:
     def compute_links(self) -> list[list[Any]]:
         radios = [(name, point, RELAY_MAST_M) for name, point in self._relays.items()]
         radios += [(name, point, HANDHELD_MAST_M) for name, point in self._handhelds.items()]
+        points = [point for _, point, _ in radios]
+        pairs = combinations(range(len(radios)), 2) if self._options.dense else iterate_nearby_pairs(points)
         links = []
-        for (name_a, a, mast_a_m), (name_b, b, mast_b_m) in combinations(radios, 2):
+        for index_a, index_b in pairs:
+            (name_a, a, mast_a_m), (name_b, b, mast_b_m) = radios[index_a], radios[index_b]
             margin_db = self._terrain.get_margin_db(a, mast_a_m, b, mast_b_m)
             if self._options.dense and name_b in self._relays:
                 margin_db = max(margin_db, RELAY_LINK_MARGIN_DB_MIN)
@@ -264,7 +268,8 @@ class _Generator:
         random, coordinators, names = self._random, self._coordinators, list(self._handhelds)
         coordinator_weights = [1 / (rank + 1) for rank in range(len(coordinators))]
         team_coordinators = random.choices(coordinators, coordinator_weights, k=len(self._teams))
-        sender_weights = [1 / (rank + 20) for rank in random.sample(range(len(names)), len(names))]
+        sender_ranks = random.sample(range(len(names)), len(names))
+        sender_weight_sums = list(accumulate(1 / (rank + 20) for rank in sender_ranks))
         events: list[JsonObject] = []
 
         def add_send(at_s: float, sender: str, recipient: str, **content: Any) -> None:
@@ -273,7 +278,7 @@ class _Generator:
 
         at_s = self._options.warmup / 2
         while (at_s := at_s + random.expovariate(self._get_exchange_rate_per_s(at_s))) < self._end_s:
-            index = random.choices(range(len(names)), sender_weights)[0]
+            index = random.choices(range(len(names)), cum_weights=sender_weight_sums)[0]
             name, team_index, kind = names[index], index // self._options.team_size, random.random()
             peer = team_coordinators[team_index]
             if kind < _LOCATION_SHARE:

@@ -1,6 +1,9 @@
 """Random mountain terrain, its path loss, and the placement of radios on it."""
 
 import math
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import product
 from random import Random
 from typing import Any
 
@@ -12,6 +15,9 @@ HANDHELD_MAST_M = 1.5
 RELAY_LINK_MARGIN_DB_MIN = 8.0
 COVERAGE_MARGIN_DB_MIN = 6.0
 
+_MARGINS_AT_1_KM_DB = (14, 31, 38)  # By the number of relays among the two ends.
+_PATH_LOSS_DB_PER_DECADE = 35
+_RANGE_KM_MAX = 10 ** (max(_MARGINS_AT_1_KM_DB) / _PATH_LOSS_DB_PER_DECADE)
 _GRID_SIZE = 64
 _VALLEY_SPACING_KM = 6.5  # On level ground a relay hears the next at 9.5 dB, and not the one after it.
 _PROFILE_SEGMENT_COUNT = 16
@@ -32,7 +38,7 @@ class Terrain:
     def get_margin_db(self, a: Point, mast_a_m: float, b: Point, mast_b_m: float) -> float:
         distance_km = max(math.dist(a, b), 0.02)
         relay_count = (mast_a_m == RELAY_MAST_M) + (mast_b_m == RELAY_MAST_M)
-        margin_db = (14, 31, 38)[relay_count] - 35 * math.log10(distance_km)
+        margin_db = _MARGINS_AT_1_KM_DB[relay_count] - _PATH_LOSS_DB_PER_DECADE * math.log10(distance_km)
         if margin_db < 0:
             return margin_db
         top_a_m, top_b_m = self.get_elevation_m(a) + mast_a_m, self.get_elevation_m(b) + mast_b_m
@@ -44,7 +50,8 @@ class Terrain:
         return margin_db - 10 * math.log10(1 + (max(obstruction_m, 0) / 12) ** 2)
 
     def is_covered(self, point: Point, mast_m: float, relay_points: list[Point], margin_db: float) -> bool:
-        return any(self.get_margin_db(point, mast_m, p, RELAY_MAST_M) >= margin_db for p in relay_points)
+        nearby_points = (p for p in relay_points if math.dist(point, p) <= _RANGE_KM_MAX)
+        return any(self.get_margin_db(point, mast_m, p, RELAY_MAST_M) >= margin_db for p in nearby_points)
 
     def _get_noise(self, x: float, y: float) -> float:
         column, row = math.floor(x), math.floor(y)
@@ -67,6 +74,17 @@ def list_valley_points(relay_count: int, gateway_count: int, chain_length: int) 
     cells = [(valley_index, -1) for valley_index in range(gateway_count)]
     cells += [divmod(index, chain_length) for index in range(relay_count - gateway_count)]
     return [(column * _VALLEY_SPACING_KM, (row + 1) * _VALLEY_SPACING_KM) for column, row in cells]
+
+
+def iterate_nearby_pairs(points: list[Point]) -> Iterator[tuple[int, int]]:
+    """Yield pairs of indexes in ascending order, among them every pair that is within radio range."""
+    cells = [(int(x // _RANGE_KM_MAX), int(y // _RANGE_KM_MAX)) for x, y in points]
+    nearby_indexes = defaultdict(list)  # By cell: the points in it and in the eight adjacent cells.
+    for index, (column, row) in enumerate(cells):
+        for cell in product(range(column - 1, column + 2), range(row - 1, row + 2)):
+            nearby_indexes[cell].append(index)
+    for index, cell in enumerate(cells):
+        yield from ((index, other) for other in nearby_indexes[cell] if other > index)
 
 
 def create_link(name_a: str, name_b: str, margin_db: float) -> list[Any]:
@@ -100,10 +118,10 @@ def select_gateways(points: list[Point], gateway_count: int) -> set[int]:
     """Return the indices of the relays that minimize the total distance to a gateway, greedily."""
     indices: set[int] = set()
     nearest_km = [1e6] * len(points)
+    distances_km = [[math.dist(gateway, point) for point in points] for gateway in points]
     for _ in range(gateway_count):
         candidates = [
-            [min(km, math.dist(gateway, point)) for km, point in zip(nearest_km, points, strict=True)]
-            for gateway in points
+            [a if a < b else b for a, b in zip(nearest_km, row, strict=True)] for row in distances_km
         ]
         nearest_km = min(candidates, key=sum)
         indices.add(candidates.index(nearest_km))
