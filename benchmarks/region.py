@@ -1,0 +1,109 @@
+"""Simulates multiples of the default district and prints the figures that must not grow with its size.
+
+Run: uv run python benchmarks/region.py --scales 1,3,10
+"""
+
+import json
+import resource
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+
+import click
+
+from ridgemesh.backbone.member_packet import CONTROL_SOURCE, MemberPacketCodec, Service
+from ridgemesh.backbone.packet import PacketType
+from ridgemesh.crypto.roster import Role
+from ridgemesh.gateway.peers import PeerMessage
+from ridgemesh.testbed.district import create_random
+from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.testbed.simulator import Simulator
+
+
+class UplinkMeter:
+    """An `UplinkObserver` that counts the bytes which gateways write in the measured phase."""
+
+    def __init__(self, simulator):
+        self.bytes_by_class = Counter()
+        self.peer_bytes_by_gateway = Counter()  # Sent to and by other gateways.
+        self._simulator = simulator
+        self._observer = simulator.runner.backbone.observer
+        district = simulator.district
+        self._codec = MemberPacketCodec(district.district_key, 0, create_random(0, "meter"))
+        gateways = simulator.scenario.get_names(Role.GATEWAY)
+        self._gateway_names = {district.identities[name].address: name for name in gateways}
+
+    def record_uplink_packet(self, name, packet, is_outbound):
+        self._observer.record_uplink_packet(name, packet, is_outbound)
+        if is_outbound and self._simulator.scenario.is_measured(self._simulator.scheduler.now_s):
+            size_bytes = len(packet.encode())
+            peer = self._gateway_names.get(packet.destination, name)
+            self.bytes_by_class[self._classify_packet(packet, peer != name)] += size_bytes
+            if peer != name:
+                self.peer_bytes_by_gateway.update({name: size_bytes, peer: size_bytes})
+
+    def _classify_packet(self, packet, is_for_peer):
+        if packet.packet_type is PacketType.ANNOUNCE:
+            return "announce"
+        decoded = self._codec.decode_body(packet.destination, packet.body)
+        if decoded is None:
+            return "peer_challenge" if is_for_peer else "other"
+        content, stamp = decoded
+        if content.source == CONTROL_SOURCE:
+            return f"peer_{PeerMessage(content.payload[0]).name.lower()}" if is_for_peer else "probe"
+        if content.service != Service.DEFAULT:
+            return Service(content.service).name.lower()
+        return "peer_announce_slot" if content.source == stamp.origin else "member"
+
+
+def measure_region(seed, load, duration_s, scale):
+    district = GeneratorOptions()
+    counts = {
+        key: scale * getattr(district, key) for key in ("relays", "gateways", "handhelds", "coordinators")
+    }
+    options = GeneratorOptions(seed=seed, load=scale * load, duration=duration_s, drain=130, **counts)
+    scenario = parse_scenario(generate_scenario(options))
+    start_cpu_s = time.process_time()
+    simulator = Simulator(scenario)
+    meter = simulator.runner.backbone.observer = UplinkMeter(simulator)
+    report = simulator.run_scenario()
+    peer_rates = [size_bytes / duration_s for size_bytes in meter.peer_bytes_by_gateway.values()]
+    return {
+        "scale": scale,
+        "seed": seed,
+        "load": options.load,
+        "measured_messages": report["messages"]["measured"],
+        "on_time_share": round(report["on_time_share"], 4),
+        "time_to_proof_s": report["time_to_proof_s"],
+        "control_airtime_share_per_relay": round(
+            report["airtime_s"]["control"] / options.relays / duration_s, 4
+        ),
+        "peer_bytes_per_s_mean": round(sum(peer_rates) / options.gateways),
+        "peer_bytes_per_s_max": round(max(peer_rates)),
+        "written_bytes_per_s_per_gateway": {
+            name: round(size_bytes / options.gateways / duration_s, 1)
+            for name, size_bytes in meter.bytes_by_class.most_common()
+        },
+        "peak_state_bytes": report["peak_state_bytes"],
+        "violations": report["violations"],
+        "simulation_cpu_s": round(time.process_time() - start_cpu_s),
+        "simulation_memory_mib": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024,
+    }
+
+
+@click.command(help=__doc__, context_settings={"show_default": True})
+@click.option("--scales", default="1,3,10", help="Multiples of the default district, one process each.")
+@click.option("--seed", default=101)
+@click.option("--load", default=4000, help="Messages per hour and district.")
+@click.option("--duration", "duration_s", default=600, help="Measured seconds.")
+def run_benchmark(scales, seed, load, duration_s):
+    factors = [int(scale) for scale in scales.split(",")]
+    with ProcessPoolExecutor(len(factors)) as executor:
+        for result in executor.map(partial(measure_region, seed, load, duration_s), factors):
+            print(json.dumps(result), flush=True)
+
+
+if __name__ == "__main__":
+    run_benchmark()
