@@ -3,6 +3,7 @@
 from support.simulation import create_chain, create_simulation
 
 from ridgemesh.node.health import RELAY_INTERVAL_MAX_S
+from ridgemesh.node.health_exchange import REQUEST_INTERVAL_S
 
 
 def test_coordinator_sees_reports_a_lost_uplink_and_a_silent_relay():
@@ -52,3 +53,22 @@ def test_gateway_explains_an_address_before_a_mention_after_it_and_at_its_expiry
     assert explain_node(base)["is_admitted"]
     simulation.advance_time(4)
     assert not explain_node(base)["is_admitted"]
+
+
+def test_coordinator_beyond_the_collectors_gets_a_snapshot_from_a_running_one(monkeypatch):
+    monkeypatch.setattr("ridgemesh.node.health_exchange.COLLECTOR_COUNT", 2)
+    simulation = create_simulation(gateway_count=2, coordinator_count=3, backbone={"announces_per_s": 0.1})
+    *collectors, viewer = sorted(simulation.coordinators, key=lambda node: node.host.membership.short_address)
+
+    def read_states():
+        return {row["call_sign"]: row["state"] for row in viewer.node.list_health_records(viewer.host.now_s)}
+
+    simulation.crash_node(simulation.nodes["gateway1"])
+    for collector in collectors:
+        simulation.advance_time(300)
+        simulation.apply_event("pause", node=collector.name, duration_s=30)
+        assert set(read_states().values()) == {"unknown"}
+        simulation.advance_time(REQUEST_INTERVAL_S + 1)
+        read_states()
+        simulation.advance_time(1)
+        assert read_states() == {"gateway0": "up", "gateway1": "silent"}

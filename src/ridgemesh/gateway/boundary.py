@@ -103,7 +103,7 @@ class Boundary:
         channel = self._channel = PeerChannel(
             arena, identity, short_address, roster, codec, self._session, now_s
         )
-        self.send_to_role = channel.send_to_role
+        self.send_to_members = channel.send_to_members
         later_parts = BoundaryFilter, Replicator, HoldQueue, InboundForwarder
         reserved_bytes = RADIO_STATE_BYTES_MIN + sum(part.STATE_BYTES for part in later_parts)
         whitelist = Whitelist(

@@ -125,10 +125,10 @@ class PeerChannel:
     def send_tagged_packet(self, address: bytes, packet: MemberPacket, now_s: float) -> bool:
         return self.send_body(address, self.codec.encode_packet(address, packet, now_s))
 
-    def send_to_role(self, role: Role, service: Service, payload: bytes, now_s: float) -> None:
-        """Send `payload` to every other member that has `role`."""
+    def send_to_members(self, recipients: list[int], service: Service, payload: bytes, now_s: float) -> None:
+        """Send `payload` to each short address in `recipients` but this gateway's."""
         packet = MemberPacket(False, self.own_short_address, payload, service=service)
-        for member in map(self.roster.get_member, self.roster.list_short_addresses(role)):
+        for member in map(self.roster.get_member, recipients):
             if member and member.short_address != self.own_short_address:
                 self.send_tagged_packet(member.address, packet, now_s)
 

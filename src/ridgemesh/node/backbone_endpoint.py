@@ -27,7 +27,7 @@ from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
-from ridgemesh.node.health import HealthTable
+from ridgemesh.node.health_exchange import HealthExchange
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.packet import Packet, PacketKind
@@ -71,7 +71,11 @@ class BackboneEndpointNode(EndpointNode):
         self._highest_counters: dict[tuple[int, int], int] = {}
         self._link_ids: OrderedDict[bytes, bytes] = OrderedDict()  # By prefix.
         self._next_path_response_s = now_s
-        self._health = HealthTable(membership.roster, now_s) if membership else None
+        self._health = (
+            HealthExchange(membership.roster, membership.short_address, self._send_health_message, now_s)
+            if membership
+            else None
+        )
         self.messenger = create_messenger(context, self, BACKBONE_PROFILE, now_s)
         self._session = UplinkSession(
             identity=context.identity,
@@ -168,6 +172,12 @@ class BackboneEndpointNode(EndpointNode):
         packets = (self._create_tagged_packet(gateway, content, now_s) for gateway in gateways)
         return all(map(self._session.send_packet, filter(None, packets)))
 
+    def _send_health_message(self, coordinator: int, message: bytes, now_s: float) -> None:
+        assert self._context.membership is not None
+        content = MemberPacket(False, self._context.membership.short_address, message, service=Service.HEALTH)
+        if packet := self._create_tagged_packet(coordinator, content, now_s):
+            self._session.send_packet(packet)
+
     def _create_tagged_packet(
         self, destination: int, content: MemberPacket, now_s: float
     ) -> BackbonePacket | None:
@@ -226,12 +236,10 @@ class BackboneEndpointNode(EndpointNode):
             content, stamp = decoded
             if not self._accept_stamp(stamp):
                 return
-            source = membership.roster.get_member(content.source)
-            if self._pacer and source and source.role is Role.GATEWAY:
-                if self._health and content.service == Service.HEALTH:
-                    self._health.receive_message(content.source, content.payload, now_s)
-                else:
-                    self._pacer.receive_packet(content, now_s)
+            if self._health and content.service == Service.HEALTH:
+                self._health.receive_message(content.source, content.payload, now_s)
+            elif self._pacer and membership.roster.get_role(content.source) is Role.GATEWAY:
+                self._pacer.receive_packet(content, now_s)
             else:
                 kind = PacketKind.PROOF if content.is_proof else PacketKind.MESSAGE
                 packet = Packet(

@@ -10,6 +10,7 @@ from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.gateway.retransmissions import RetransmissionLimiter
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.health import GATEWAY_INTERVAL_S, REPORT, encode_health_message
+from ridgemesh.node.health_exchange import list_collectors
 from ridgemesh.node.relay import RouterNode
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
@@ -79,11 +80,12 @@ class GatewayNode(RouterNode):
             return super()._receive_packet(packet, now_s)
         match packet.kind, self._roster.get_role(packet.source):
             case PacketKind.GROUP, Role.HANDHELD:
-                self.boundary.send_to_role(Role.GATEWAY, Service.GROUP, packet.payload, now_s)
+                gateways = self._roster.list_short_addresses(Role.GATEWAY)
+                self.boundary.send_to_members(gateways, Service.GROUP, packet.payload, now_s)
                 self._start_broadcast(packet.payload, now_s)
             case PacketKind.HEALTH, Role.RELAY if len(packet.payload) == REPORT.size:
                 message = encode_health_message(packet.source, packet.payload, [])
-                self.boundary.send_to_role(Role.COORDINATOR, Service.HEALTH, message, now_s)
+                self.boundary.send_to_members(list_collectors(self._roster), Service.HEALTH, message, now_s)
         return True
 
     def _start_broadcast(self, payload: bytes, now_s: float) -> bool:
@@ -102,4 +104,4 @@ class GatewayNode(RouterNode):
         status = self.radio.get_status(now_s)
         report = self._health.create_report(status, now_s)
         message = encode_health_message(self.context.membership.short_address, report, status["neighbors"])
-        self.boundary.send_to_role(Role.COORDINATOR, Service.HEALTH, message, now_s)
+        self.boundary.send_to_members(list_collectors(self._roster), Service.HEALTH, message, now_s)

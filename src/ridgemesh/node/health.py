@@ -14,6 +14,10 @@ RELAY_INTERVAL_MAX_S = 900.0
 REPORT = struct.Struct(">HHBBBB")
 _ADDRESS = struct.Struct(">H")
 _NEIGHBOR = struct.Struct(">HH")  # short address, seconds since its last frame
+_UPTIME = struct.Struct(">I")
+# short address, seconds since its last frame, reporting gateway (0 without a report), report age, report
+_SNAPSHOT_ENTRY = struct.Struct(f">HIHI{REPORT.size}s")
+_ENTRIES_PER_PART = 20  # Keeps a packet within the backbone's MTU.
 _SILENCE_TIMEOUTS_S = {Role.GATEWAY: 3.2 * GATEWAY_INTERVAL_S, Role.RELAY: 2.2 * RELAY_INTERVAL_MAX_S}
 _AIRTIME_STEPS_PER_PERCENT = 4
 _CONGESTED_QUEUE_PERCENT = 40
@@ -79,6 +83,30 @@ class HealthTable:
             if self._roster.get_role(address) in _SILENCE_TIMEOUTS_S:
                 heard_at_s = now_s - silent_s
                 self._heard_at_s[address] = max(heard_at_s, self._heard_at_s.get(address, heard_at_s))
+
+    def encode_snapshot(self, now_s: float) -> list[bytes]:
+        """Return the table in parts that `merge_snapshot_part` accepts."""
+        entries = []
+        for address, heard_at_s in self._heard_at_s.items():
+            report, gateway, received_at_s = self._reports.get(address, (None, 0, now_s))
+            fields = gateway, round(now_s - received_at_s), REPORT.pack(*report) if report else b""
+            entries.append(_SNAPSHOT_ENTRY.pack(address, round(now_s - heard_at_s), *fields))
+        header = _UPTIME.pack(round(now_s - self._started_at_s))
+        offsets = range(0, max(len(entries), 1), _ENTRIES_PER_PART)
+        return [header + b"".join(entries[offset : offset + _ENTRIES_PER_PART]) for offset in offsets]
+
+    def merge_snapshot_part(self, part: bytes, now_s: float) -> None:
+        try:
+            (uptime_s,) = _UPTIME.unpack_from(part)
+            entries = list(_SNAPSHOT_ENTRY.iter_unpack(part[_UPTIME.size :]))
+        except struct.error as error:
+            raise MalformedPacketError(f"health snapshot part cannot have {len(part)} bytes") from error
+        self._started_at_s = now_s - uptime_s
+        for address, silent_s, gateway, age_s, report in entries:
+            if self._roster.get_role(address) in _SILENCE_TIMEOUTS_S:
+                self._heard_at_s[address] = now_s - silent_s
+                if gateway:
+                    self._reports[address] = HealthReport._make(REPORT.unpack(report)), gateway, now_s - age_s
 
     def list_records(self, now_s: float) -> list[dict[str, Any]]:
         """Return one record for each relay and gateway. docs/groups.md lists the fields."""
