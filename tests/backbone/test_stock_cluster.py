@@ -64,7 +64,7 @@ def run_district(hub, run_steps, **options):
     scenario = parse_scenario(create_scenario_document(**options))
 
     async def run_cluster():
-        async with open_cluster(scenario, hub_address=TcpAddress("127.0.0.1", hub.port)) as cluster:
+        async with open_cluster(scenario, hub_addresses=[TcpAddress("127.0.0.1", hub.port)]) as cluster:
             loop = asyncio.get_running_loop()
 
             def apply_event(**document):

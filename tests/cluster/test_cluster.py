@@ -6,6 +6,7 @@ import subprocess
 from collections import Counter
 
 import pytest
+from support.cluster_scenarios import ROLES, create_document, create_fault, create_send, write_scenario
 from support.processes import TIMEOUT_S, run_command, start_command, wait_until
 
 from ridgemesh.core.errors import InputError
@@ -14,36 +15,7 @@ from ridgemesh.daemon.hub_server import HubServer
 from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.run import open_cluster
-from ridgemesh.testbed.generator import DEFAULT_SETTINGS
 from ridgemesh.testbed.scenario import parse_scenario
-
-ROLES = {"team": "handheld", "gate": "gateway", "base": "coordinator", "desk": "coordinator"}
-ROLES |= {"../Press": "outsider", "../press": "outsider"}
-
-
-def create_document(duration_s, events=(), **settings):
-    return {
-        **DEFAULT_SETTINGS,
-        **{"format": 1, "seed": 1, "warmup_s": 0, "duration_s": duration_s, "drain_s": 0},
-        "nodes": [{"name": name, "role": role} for name, role in ROLES.items()],
-        "links": [["team", "gate", 20, 0]],
-        "events": sorted(events, key=lambda event: event["at_s"]),
-        **settings,
-    }
-
-
-def write_scenario(directory, *arguments, **settings):
-    path = directory / "scenario.json"
-    path.write_text(json.dumps(create_document(*arguments, **settings)))
-    return path
-
-
-def create_send(at_s, sender, recipient, **fields):
-    return {"type": "send", "at_s": at_s, "from": sender, "to": recipient, "text": f"at {at_s} s", **fields}
-
-
-def create_fault(fault_type, at_s, node, duration_s, **fields):
-    return {"type": fault_type, "at_s": at_s, "node": node, "duration_s": duration_s, **fields}
 
 
 def replay_scenario(directory, duration_s, events):
@@ -89,7 +61,7 @@ def test_events_are_recorded_once_across_kills_through_an_external_hub():
         address = await hub.start_listening(TcpAddress("127.0.0.1", 0))
         task = asyncio.create_task(hub.serve_forever())
         async with open_cluster(
-            parse_scenario(create_document(999, sends + kills)), hub_address=address
+            parse_scenario(create_document(999, sends + kills)), hub_addresses=[address]
         ) as cluster:
             await wait_for_deliveries(cluster, len(sends))
             assert len(hub.connections) >= 4

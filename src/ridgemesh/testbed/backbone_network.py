@@ -211,6 +211,7 @@ class BackboneNetwork:
         self.connections: dict[int, Connection] = {}
         self.announces: dict[bytes, BackbonePacket] = {}  # The latest of each address, for replay floods.
         self.paused_names: set[str] = set()
+        self.is_hub_reachable = True  # Load stops while it is not, as it would if the hub sent it.
         self._silent_names: set[str] = set()
         self._create_hub = partial(create_hub, self._send_to_client, self._close_connection)
         self.hub: HubLike = self._create_hub()
@@ -290,6 +291,6 @@ class BackboneNetwork:
                 self._load_sources.remove(source)
         if self._load_sources:
             self.scheduler.call_at(now_s + LOAD_INTERVAL_S, self._send_load)
-        if data := b"".join(frames):
+        if self.is_hub_reachable and (data := b"".join(frames)):
             for connection in list(self.connections.values()):
                 connection.send_load(data)

@@ -2,7 +2,24 @@
 
 from typing import Protocol
 
+from ridgemesh.testbed.medium import ModemHost
 from ridgemesh.testbed.scenario import CalloutEvent, Disk, SendEvent
+
+
+class ModemControl(Protocol):
+    """The host's side of a `Modem`, which may be on another machine."""
+
+    persistence: int
+    slot_s: float
+    full_duplex: bool
+
+    def power_on(self, host: ModemHost) -> None: ...
+
+    def power_off(self) -> None: ...
+
+    def configure_access(self, persistence: int, slot_s: float, full_duplex: bool) -> None: ...
+
+    def transmit_frame(self, frame: bytes) -> None: ...
 
 
 class Driver(Protocol):
@@ -13,7 +30,7 @@ class Driver(Protocol):
     """
 
     def start_node(self, name: str) -> None:
-        """Boot the node, and power its modem on with `runner.medium.modems[name].power_on(host)`."""
+        """Boot the node, and power its modem on with `runner.modems[name].power_on(host)`."""
 
     def stop_node(self, name: str) -> None:
         """Cut the node's power. The runner powers its modem off."""

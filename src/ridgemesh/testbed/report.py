@@ -99,10 +99,10 @@ def _summarize_groups(scenario: Scenario, records: Sequence[MessageRecord]) -> d
     groups = {name: [r for r in records if is_member(r.event)] for name, is_member in predicates.items()}
     for label in sorted({record.event.label for record in records if record.event.label}):
         groups[f"label:{label}"] = [record for record in records if record.event.label == label]
-    return {name: _summarize_group(group) for name, group in groups.items()}
+    return {name: summarize_group(group) for name, group in groups.items()}
 
 
-def _summarize_group(records: Sequence[MessageRecord]) -> dict[str, Any]:
+def summarize_group(records: Sequence[MessageRecord]) -> dict[str, Any]:
     proof_times_s = [record.delivered_at_s for record in records if record.delivered_at_s is not None]
     completion_s = None
     if records and len(proof_times_s) == len(records):
@@ -138,7 +138,7 @@ def _summarize_neighborhoods(scenario: Scenario, records: Sequence[MessageRecord
             routers[name] for name in (record.event.sender, record.event.recipient) if name in routers
         }:
             groups[router].append(record)
-    summaries = {router: _summarize_group(group) for router, group in groups.items()}
+    summaries = {router: summarize_group(group) for router, group in groups.items()}
     names = sorted(summaries, key=lambda name: (summaries[name]["on_time_share"], name))
     sampled_names = (name for name in names if len(groups[name]) >= NEIGHBORHOOD_SAMPLE_COUNT_MIN)
     return {
@@ -147,7 +147,7 @@ def _summarize_neighborhoods(scenario: Scenario, records: Sequence[MessageRecord
     }
 
 
-def _create_timeline(
+def create_timeline(
     scenario: Scenario, records: Sequence[MessageRecord], now_s: float
 ) -> list[dict[str, Any]]:
     """Summarize each interval after the warm-up. `records` includes the messages of the warm-up."""
@@ -198,7 +198,7 @@ def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s:
         "callouts": _summarize_callouts(scenario, recorder),
         **_summarize_neighborhoods(scenario, records),
         "late_messages": dict(Counter(name for e in late_events for name in (e.sender, e.recipient))),
-        "timeline": _create_timeline(scenario, all_records, now_s),
+        "timeline": create_timeline(scenario, all_records, now_s),
         "radio_time_s": recorder.airtime.summarize_radios(measured_s),
         "airtime_s": {name: round(airtime_s, 3) for name, airtime_s in recorder.class_airtimes_s.items()},
         "max_duty_cycle": round(busiest_airtime_s / measured_s, 5) if measured_s > 0 else 0,

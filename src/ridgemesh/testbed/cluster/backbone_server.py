@@ -5,10 +5,33 @@ import math
 from collections.abc import Callable
 
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
+from ridgemesh.backbone.session import CONNECT_TIMEOUT_S
+from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.connection import READ_SIZE_BYTES, BoundedConnection
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.backbone_network import SOCKET_BUFFER_BYTES, BackboneNetwork, Connection
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
+
+HUB_CHECK_INTERVAL_S = 2
+
+
+async def check_hub(address: TcpAddress, timeout_s: float = CONNECT_TIMEOUT_S) -> None:
+    try:
+        _, writer = await asyncio.wait_for(asyncio.open_connection(*address), timeout_s)
+    except OSError as error:
+        raise InputError(f"cannot connect to hub {address}: {error.strerror or 'timed out'}") from error
+    writer.close()
+
+
+async def monitor_hub(address: TcpAddress, backbone: BackboneNetwork) -> None:
+    """Keep the load of `backbone` from hiding that the hub at `address` has fallen silent."""
+    while True:
+        await asyncio.sleep(HUB_CHECK_INTERVAL_S)
+        try:
+            await check_hub(address, HUB_CHECK_INTERVAL_S)
+            backbone.is_hub_reachable = True
+        except InputError:
+            backbone.is_hub_reachable = False
 
 
 class UplinkConnection(BoundedConnection):
@@ -65,7 +88,7 @@ class ExternalHub:
         send_bytes: Callable[[int, bytes], None],
         close_connection: Callable[[int], None],
     ) -> None:
-        self._address = address
+        self.address = address
         self._send_bytes = send_bytes
         self._close_connection = close_connection
         self._scheduler = scheduler
@@ -101,7 +124,8 @@ class ExternalHub:
         # The model inserts load between deliveries, so each delivery must hold whole frames.
         splitter = FrameSplitter(SOCKET_BUFFER_BYTES)
         try:
-            reader, writer = await asyncio.open_connection(*self._address)
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                reader, writer = await asyncio.open_connection(*self.address)
             self._writers[connection_id] = writer
             writer.write(self._early_bytes.pop(connection_id))
             while data := await reader.read(READ_SIZE_BYTES):

@@ -39,9 +39,10 @@ class ChannelServer:
     def create_connection(self) -> asyncio.BaseProtocol:
         if not self._free_modems:
             return _RefusedConnection()
-        server = ModemServer(self._free_modems.pop(), self._scheduler)
-        server.modem.power_on(server)
-        return server.create_connection(partial(self._release_modem, server.modem))
+        modem = self._free_modems.pop()
+        server = ModemServer(modem, self._scheduler)
+        modem.power_on(server)
+        return server.create_connection(partial(self._release_modem, modem))
 
     def _release_modem(self, modem: Modem) -> None:
         self._scheduler.advance_clock()

@@ -12,7 +12,7 @@ from ridgemesh.daemon.kiss import (
     encode_kiss_frame,
 )
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
-from ridgemesh.testbed.medium import Modem
+from ridgemesh.testbed.driver import ModemControl
 
 BUFFER_BYTES_MAX = 65_536  # Above any MTU, so that the medium itself refuses and counts oversized frames.
 
@@ -20,7 +20,7 @@ BUFFER_BYTES_MAX = 65_536  # Above any MTU, so that the medium itself refuses an
 class ModemServer:
     """The `ModemHost` of `modem`. The newest connection replaces any older one."""
 
-    def __init__(self, modem: Modem, scheduler: RealTimeScheduler) -> None:
+    def __init__(self, modem: ModemControl, scheduler: RealTimeScheduler) -> None:
         self.modem = modem
         self._scheduler = scheduler
         self._connection: _HostConnection | None = None

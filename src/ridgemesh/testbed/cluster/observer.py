@@ -6,6 +6,7 @@ event. The observer finds those by listing the messages after every subscription
 
 import asyncio
 import shutil
+import sqlite3
 import tempfile
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -91,18 +92,19 @@ class EndpointObserver:
         if not self._stop_requested.is_set():
             self._loop.call_soon_threadsafe(callback, *arguments)
 
-    def merge_stored_events(self, audit_store: Callable[[MessageStore], None] | None = None) -> None:
-        """Record what the stopped node committed but did not emit, then pass its store to `audit_store`."""
-        with self._open_store_copy() as store:
+    def merge_stored_events(self, audit_database: Callable[[sqlite3.Connection], None] | None = None) -> None:
+        """Record what the stopped node committed but did not emit, then call `audit_database`."""
+        with self._open_database_copy() as database:
+            store = MessageStore(database)
             self._merger.merge_listing(
                 map(create_inbox_record, store.list_inbox(limit=_ROW_COUNT_MAX, after_row_id=0)),
                 map(create_outbox_record, store.list_outbox(limit=_ROW_COUNT_MAX, after_row_id=0)),
             )
-            if audit_store is not None:
-                audit_store(store)
+            if audit_database is not None:
+                audit_database(database)
 
     @contextmanager
-    def _open_store_copy(self) -> Iterator[MessageStore]:
+    def _open_database_copy(self) -> Iterator[sqlite3.Connection]:
         # Opening the original would perform the crash recovery that the node is meant to be tested on.
         with tempfile.TemporaryDirectory(dir=self._layout.directory.parent) as directory:
             copy = NodeLayout(Path(directory))
@@ -110,4 +112,4 @@ class EndpointObserver:
             for path in self._layout.state_directory.glob(f"{copy.database.name}*"):
                 shutil.copy(path, copy.state_directory)
             with closing(open_database(copy.database)) as database:
-                yield MessageStore(database)
+                yield database

@@ -1,309 +1,39 @@
-"""The real-time `Driver`: node processes around one radio medium, backbone and recorder."""
+"""A whole scenario on one machine: node processes around one radio medium, backbone and recorder."""
 
-import asyncio
-import resource
-import shutil
 import time
-from collections.abc import Awaitable, Callable
-from contextlib import ExitStack, suppress
-from functools import partial
-from pathlib import Path
-from typing import Any, TextIO, TypeVar
+from collections.abc import Sequence
+from typing import Any, TextIO
 
-from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.crypto.roster import Role
-from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
-from ridgemesh.daemon.connection import open_listener
-from ridgemesh.daemon.incident_schema import GroupRequest
-from ridgemesh.daemon.schema import EventRecord, SendRequest
-from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
-from ridgemesh.messaging.model import EventKind
-from ridgemesh.node.config import (
-    ENDPOINT_ROLES,
-    RADIO_ROLES,
-    UPLINK_ROLES,
-    ModemAddress,
-    NodeConfig,
-    TcpAddress,
-)
-from ridgemesh.node.directory import provision_node
-from ridgemesh.node.layout import NodeLayout
-from ridgemesh.testbed.cluster.backbone_server import ExternalHub, UplinkConnection
-from ridgemesh.testbed.cluster.modem_server import ModemServer
-from ridgemesh.testbed.cluster.observer import EndpointObserver
-from ridgemesh.testbed.cluster.processes import ERROR_EXIT_CODE, ForkClient, SupervisedProcess
-from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
-from ridgemesh.testbed.district import create_district
+from ridgemesh.node.config import TcpAddress
+from ridgemesh.testbed.cluster.process_driver import ProcessDriver
+from ridgemesh.testbed.cluster.processes import ForkClient
+from ridgemesh.testbed.cluster.tasks import TaskFactory
 from ridgemesh.testbed.runner import ScenarioRunner
-from ridgemesh.testbed.scenario import CalloutEvent, Disk, FaultEvent, Scenario, SendEvent
-
-OUTSIDERS_PER_PROCESS = 100
-DESCRIPTORS_PER_NODE = 4
-RETRY_INTERVAL_S = 0.05
-MEMORY_SAMPLE_INTERVAL_S = 20
-
-_LOOPBACK_HOST = "127.0.0.1"
-_ResultT = TypeVar("_ResultT")
+from ridgemesh.testbed.scenario import Scenario
 
 
-def group_nodes(scenario: Scenario) -> list[list[str]]:
-    """Return the node names of each process. Outsiders that never crash or pause share processes."""
-    faults = (event for event in scenario.events if isinstance(event, FaultEvent))
-    signalled_names = {event.node for event in faults if event.type != "uplink_outage"}
-    shared = [name for name in scenario.get_names(Role.OUTSIDER) if name not in signalled_names]
-    groups = [[name] for name in scenario.roles if name not in shared]
-    offsets = range(0, len(shared), OUTSIDERS_PER_PROCESS)
-    return groups + [shared[offset : offset + OUTSIDERS_PER_PROCESS] for offset in offsets]
-
-
-def raise_descriptor_limit(node_count: int) -> None:
-    required_count = DESCRIPTORS_PER_NODE * node_count + 1024
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if 0 <= hard_limit < required_count:
-        raise InputError(
-            f"{node_count} nodes need {required_count} open files, but ulimit -Hn is {hard_limit}"
-        )
-    if 0 <= soft_limit < required_count:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (required_count, hard_limit))
-
-
-class Cluster:
-    """Implements `Driver`. Its operations on one process run in the order in which they were requested."""
+class Cluster(ProcessDriver):
+    runner: ScenarioRunner
 
     def __init__(
         self,
         scenario: Scenario,
-        fork_client: ForkClient,
-        create_task: Callable[[Awaitable[None]], object],
         trace_file: TextIO | None,
         is_plain_tnc: bool,
-        hub_address: TcpAddress | None,
+        hub_addresses: Sequence[TcpAddress],
+        fork_client: ForkClient,
+        create_task: TaskFactory,
     ) -> None:
-        self.scenario = scenario
-        self.district = create_district(scenario)
-        self.scheduler = RealTimeScheduler(scenario.end_s)
-        create_hub = partial(ExternalHub, hub_address, self.scheduler) if hub_address else None
-        self.runner: ScenarioRunner = ScenarioRunner(
-            scenario, self.district, self.scheduler, self, trace_file, is_plain_tnc, create_hub
+        super().__init__(scenario, list(scenario.roles), hub_addresses, fork_client, create_task)
+        self.runner = ScenarioRunner(
+            scenario, self.district, self.scheduler, self, trace_file, is_plain_tnc, self.hub_factories
         )
-        self.directory = fork_client.directory
-        self.directories = {
-            name: self.directory / _create_directory_name(name, index)
-            for index, name in enumerate(scenario.roles)
-        }
-        self.clients: dict[str, NodeClient] = {}
-        self.processes: dict[str, SupervisedProcess] = {}  # By node name.
-        for names in group_nodes(scenario):
-            directories = {name: self.directories[name] for name in names}
-            process = SupervisedProcess(fork_client, directories, self._handle_unexpected_exit)
-            self.processes |= dict.fromkeys(names, process)
-        self._distinct_processes = list(dict.fromkeys(self.processes.values()))
-        self._create_task = create_task
-        self._modem_servers: dict[str, ModemServer] = {}
-        self._observers: dict[str, EndpointObserver] = {}
 
-    async def start_cluster(self, resources: ExitStack) -> None:
-        """Provision every node, then power all on at scenario time 0."""
-        if isinstance(hub := self.runner.backbone.hub, ExternalHub):
-            resources.callback(hub.close)
-        for name in self.scenario.roles:
-            await self._provision_node(name, resources)
-        for process in self._distinct_processes:
-            self._create_task(process.supervise_process())
-        for observer in self._observers.values():
-            self._create_task(observer.observe_events())
-        self._create_task(self._monitor_memory())
-        self.runner.start_run()
+    def start_nodes(self) -> None:
+        super().start_nodes()
         self.runner.recorder.utc_origin_s = time.time()
-        self.scheduler.start_clock()
 
     async def finish_cluster(self) -> dict[str, Any]:
         """Stop every node, audit its disk and return the report."""
-        self.runner.request_statuses()
-        await self._sample_memory()
-        await asyncio.gather(*(self._run_operation(p, p.kill_process) for p in self._distinct_processes))
-        for name, observer in self._observers.items():
-            observer.stop_observing()
-            observer.merge_stored_events(partial(self.runner.recorder.audit_store, name))
-        pss_bytes = {
-            name: process.peak_pss_bytes // len(process.directories)
-            for name, process in self.processes.items()
-            if process.peak_pss_bytes is not None
-        }
-        return self.runner.finish_run() | {
-            "process_count": len(self._distinct_processes),
-            "scheduler_lag_max_s": round(self.scheduler.lag_max_s, 3),
-            "peak_pss_bytes": max(pss_bytes.values(), default=None),
-            "peak_pss_bytes_by_node": pss_bytes,
-        }
-
-    async def _monitor_memory(self) -> None:
-        while True:
-            await asyncio.sleep(MEMORY_SAMPLE_INTERVAL_S)
-            await self._sample_memory()
-
-    async def _sample_memory(self) -> None:
-        for process in self._distinct_processes:
-            await asyncio.to_thread(process.sample_memory)
-
-    async def call_api(self, name: str, request: Callable[[NodeClient], _ResultT]) -> _ResultT:
-        """Repeat the idempotent `request` until node `name`, which may be booting, answers."""
-        client = self.clients[name]
-        while True:
-            if client.is_running():
-                with suppress(NodeUnavailableError):
-                    return await asyncio.to_thread(request, client)
-            await asyncio.sleep(RETRY_INTERVAL_S)
-
-    def start_node(self, name: str) -> None:
-        if server := self._modem_servers.get(name):
-            server.modem.power_on(server)
-        self._queue_operation(name, self.processes[name].start_process)
-
-    def stop_node(self, name: str) -> None:
-        async def kill_node() -> None:
-            await self.processes[name].kill_process()
-            if observer := self._observers.get(name):
-                observer.merge_stored_events()
-
-        self._queue_operation(name, kill_node)
-
-    def pause_node(self, name: str) -> None:
-        self._queue_operation(name, partial(self.processes[name].set_paused, True))
-
-    def resume_node(self, name: str) -> None:
-        self._queue_operation(name, partial(self.processes[name].set_paused, False))
-
-    def save_disk(self, name: str, snapshot_id: int) -> None:
-        state_directory = NodeLayout(self.directories[name]).state_directory
-        snapshot = self.directories[name] / f"snapshot-{snapshot_id}"
-        self._queue_operation(name, partial(_replace_directory, snapshot, state_directory))
-
-    def replace_disk(self, name: str, disk: Disk, snapshot_id: int) -> None:
-        state_directory = NodeLayout(self.directories[name]).state_directory
-        snapshot = self.directories[name] / f"snapshot-{snapshot_id}" if disk == "stale" else None
-        self._queue_operation(name, partial(_replace_directory, state_directory, snapshot))
-
-    def submit_message(self, event: SendEvent, recipient_address: bytes) -> None:
-        self._queue_operation(event.sender, partial(self._send_message, event, recipient_address))
-
-    def submit_callout(self, event: CalloutEvent) -> None:
-        self._queue_operation(event.sender, partial(self._send_callout, event))
-
-    def request_status(self, name: str) -> None:
-        async def record_status() -> None:
-            self.runner.recorder.record_status(name, await self.call_api(name, NodeClient.get_status))
-
-        self._queue_operation(name, record_status)
-
-    async def _provision_node(self, name: str, resources: ExitStack) -> None:
-        scenario, district = self.scenario, self.district
-        role, directory = scenario.roles[name], self.directories[name]
-        modem, hubs = None, []
-        if role in RADIO_ROLES:
-            server = self._modem_servers[name] = ModemServer(self.runner.medium.modems[name], self.scheduler)
-            modem = ModemAddress("kiss+tcp", str(await _open_listener(server.create_connection, resources)))
-        if role in UPLINK_ROLES:
-            create_connection = partial(UplinkConnection, name, self.runner.backbone, self.scheduler)
-            hubs.append(await _open_listener(create_connection, resources))
-        config = NodeConfig(
-            role, modem, scenario.radio, tuple(hubs), state_budget_bytes=scenario.state_budget_bytes
-        )
-        credentials = district.get_credentials(name)
-        provision_node(directory, config, district.identities[name], credentials, is_durable=False)
-        self.clients[name] = NodeClient(directory)
-        if role in ENDPOINT_ROLES:
-            self._observers[name] = EndpointObserver(directory, partial(self._record_event, name))
-            resources.callback(self._observers[name].stop_observing)
-
-    def _queue_operation(self, name: str, operation: Callable[[], Awaitable[None] | None]) -> None:
-        self._create_task(self._run_operation(self.processes[name], operation))
-
-    async def _run_operation(
-        self, process: SupervisedProcess, operation: Callable[[], Awaitable[None] | None]
-    ) -> None:
-        async with process.operation_lock:
-            if (awaitable := operation()) is not None:
-                await awaitable
-
-    async def _send_message(self, event: SendEvent, recipient_address: bytes) -> None:
-        request = SendRequest(
-            to=recipient_address.hex(),
-            expiry_s=event.expiry_s,
-            is_emergency=event.is_emergency,
-            idempotency_key=f"scenario event {event.index}",
-        )
-        if isinstance(event.content, str):
-            request["text"] = event.content
-        else:
-            request["location"] = event.content
-        try:
-            message = await self.call_api(event.sender, lambda client: client.send_message(request))
-        except (InputError, StorageError) as error:
-            self.runner.recorder.record_skip(event, str(error))
-        else:
-            self.scheduler.advance_clock()
-            self.runner.recorder.record_submission(event, bytes.fromhex(message["message_id"]))
-
-    async def _send_callout(self, event: CalloutEvent) -> None:
-        request = GroupRequest(text=event.text, is_to_everyone=True, is_callout=True, expiry_s=event.expiry_s)
-        request["idempotency_key"] = f"scenario event {event.index}"
-        try:
-            callout = await self.call_api(event.sender, lambda client: client.send_group_message(request))
-        except (InputError, StorageError) as error:
-            self.runner.recorder.record_skip(event, str(error))
-        else:
-            self.scheduler.advance_clock()
-            message_ids = {
-                bytes.fromhex(copy["address"]): bytes.fromhex(copy["message_id"])
-                for copy in callout["deliveries"]
-            }
-            self.runner.recorder.record_callout(event, message_ids)
-
-    def _record_event(self, name: str, event: EventRecord) -> None:
-        self.scheduler.advance_clock()
-        recorder, message = self.runner.recorder, event["message"]
-        message_id = bytes.fromhex(message["message_id"])
-        if event["kind"] == EventKind.SHOWN:
-            content = message["text"] if "text" in message else message["location"]
-            sender = bytes.fromhex(message["sender"])
-            recorder.record_shown(name, message_id, sender, content, message["created_at_s"])
-        elif event["kind"] == EventKind.FAILED:
-            recorder.record_failure(name, message_id)
-        else:
-            proof = (message["proof"][key] for key in ("signature", "signed_bytes", "public_key"))
-            recorder.record_delivery(name, message_id, *map(bytes.fromhex, proof))
-
-    def _handle_unexpected_exit(self, process: SupervisedProcess, exit_code: int) -> None:
-        self.scheduler.advance_clock()
-        name = next(iter(process.directories))
-        if exit_code == -WATCHDOG_SIGNAL:
-            self.runner.recorder.record_watchdog_reset(name)
-        elif exit_code == ERROR_EXIT_CODE:
-            raise InputError(f"node {name!r} cannot run: {process.read_log_tail(1)}")
-        else:
-            detail = (
-                f"process exited unexpectedly with {exit_code=}; its log ends:\n{process.read_log_tail()}"
-            )
-            self.runner.recorder.record_violation("process", name, detail)
-
-
-async def _open_listener(
-    create_protocol: Callable[[], asyncio.BaseProtocol], resources: ExitStack
-) -> TcpAddress:
-    listener, address = await open_listener(create_protocol, TcpAddress(_LOOPBACK_HOST, 0))
-    resources.callback(listener.close)
-    return address
-
-
-def _create_directory_name(name: str, index: int) -> str:
-    """Return `name` if it is safe as a file name on every file system, and otherwise a name from `index`."""
-    is_safe = len(name) <= 64 and name.isascii() and name.islower() and name.replace("-", "").isalnum()
-    return name if is_safe else f"node.{index}"
-
-
-def _replace_directory(destination: Path, source: Path | None) -> None:
-    if destination.exists():
-        shutil.rmtree(destination)
-    if source is not None and source.exists():
-        shutil.copytree(source, destination)
+        figures = await self.finish_nodes()
+        return self.runner.finish_run() | figures.format_report_fields()

@@ -1,106 +1,95 @@
-"""Starting, monitoring and stopping a cluster."""
+"""Starting, monitoring and stopping a cluster, or one shard of it."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import ExitStack, asynccontextmanager, suppress
-from typing import Any, TextIO
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, suppress
+from functools import partial
+from typing import Any, TextIO, TypeVar
 
-from ridgemesh.core.errors import InputError
 from ridgemesh.node.config import TcpAddress
-from ridgemesh.testbed.cluster.orchestrator import Cluster, raise_descriptor_limit
-from ridgemesh.testbed.cluster.processes import open_fork_server
+from ridgemesh.testbed.cluster.backbone_server import check_hub
+from ridgemesh.testbed.cluster.controller import Controller
+from ridgemesh.testbed.cluster.orchestrator import Cluster
+from ridgemesh.testbed.cluster.process_driver import ProcessDriver, raise_descriptor_limit
+from ridgemesh.testbed.cluster.processes import ForkClient, open_fork_server
+from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
+from ridgemesh.testbed.cluster.shard import Shard
+from ridgemesh.testbed.cluster.shard_protocol import ShardPlan
+from ridgemesh.testbed.cluster.tasks import TaskFactory, open_background_tasks
+from ridgemesh.testbed.monitor import RunMonitor
 from ridgemesh.testbed.scenario import Scenario
 
 PROGRESS_INTERVAL_S = 10
-HUB_CONNECT_TIMEOUT_S = 5
 
-
-class _BackgroundTasks:
-    """Cancels the task that created it when a background task or a loop callback raises."""
-
-    def __init__(self) -> None:
-        self.error: BaseException | None = None
-        self._owner = asyncio.current_task()
-        self._tasks: set[asyncio.Future[None]] = set()
-
-    def create_task(self, awaitable: Awaitable[None]) -> None:
-        task = asyncio.ensure_future(awaitable)
-        self._tasks.add(task)
-        task.add_done_callback(self._handle_task_end)
-
-    def handle_loop_error(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        self._abort_owner(context.get("exception") or RuntimeError(context["message"]))
-
-    async def cancel_tasks(self) -> None:
-        self._owner = None
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
-
-    def _handle_task_end(self, task: asyncio.Future[None]) -> None:
-        self._tasks.remove(task)
-        if not task.cancelled() and (error := task.exception()):
-            self._abort_owner(error)
-
-    def _abort_owner(self, error: BaseException) -> None:
-        if self._owner is not None and self.error is None:
-            self.error = error
-            self._owner.cancel()
-
-
-async def _check_hub(address: TcpAddress) -> None:
-    try:
-        _, writer = await asyncio.wait_for(asyncio.open_connection(*address), HUB_CONNECT_TIMEOUT_S)
-    except OSError as error:
-        raise InputError(f"cannot connect to hub {address}: {error.strerror or 'timed out'}") from error
-    writer.close()
+_DriverT = TypeVar("_DriverT", bound=ProcessDriver)
 
 
 @asynccontextmanager
-async def open_cluster(
-    scenario: Scenario,
-    trace_file: TextIO | None = None,
-    is_plain_tnc: bool = False,
-    hub_address: TcpAddress | None = None,
-) -> AsyncIterator[Cluster]:
-    """Yield the cluster at scenario time 0. On exit, its processes and directory are gone."""
-    raise_descriptor_limit(len(scenario.roles))
-    if hub_address is not None:
-        await _check_hub(hub_address)
-    loop = asyncio.get_running_loop()
-    tasks = _BackgroundTasks()
+async def _open_driver(
+    create_driver: Callable[[Sequence[TcpAddress], ForkClient, TaskFactory], _DriverT],
+    hub_addresses: Sequence[TcpAddress],
+) -> AsyncIterator[_DriverT]:
+    for address in hub_addresses:
+        await check_hub(address)
     with ExitStack() as resources:
-        resources.callback(loop.set_exception_handler, loop.get_exception_handler())
-        loop.set_exception_handler(tasks.handle_loop_error)
-        async with open_fork_server() as fork_client:
-            cluster = Cluster(scenario, fork_client, tasks.create_task, trace_file, is_plain_tnc, hub_address)
+        async with open_fork_server() as fork_client, open_background_tasks() as create_task:
+            driver = create_driver(hub_addresses, fork_client, create_task)
             try:
-                tasks.create_task(fork_client.receive_reports())
-                await cluster.start_cluster(resources)
-                yield cluster
+                raise_descriptor_limit(len(driver.directories))
+                create_task(fork_client.receive_reports())
+                await driver.prepare_nodes(resources)
+                driver.start_nodes()
+                yield driver
             finally:
-                cluster.scheduler.finished.set()
-                await tasks.cancel_tasks()
-                if tasks.error is not None:
-                    raise tasks.error
+                driver.scheduler.finished.set()
 
 
-def run_cluster(
+async def _wait_for_end(scheduler: RealTimeScheduler, report_progress: Callable[[], None]) -> None:
+    while not scheduler.finished.is_set():
+        report_progress()
+        with suppress(TimeoutError):
+            await asyncio.wait_for(scheduler.finished.wait(), PROGRESS_INTERVAL_S)
+
+
+def open_cluster(
     scenario: Scenario,
     trace_file: TextIO | None = None,
     is_plain_tnc: bool = False,
-    hub_address: TcpAddress | None = None,
-    report_progress: Callable[[Cluster], None] = lambda cluster: None,
+    hub_addresses: Sequence[TcpAddress] = (),
+) -> AbstractAsyncContextManager[Cluster]:
+    """Yield the cluster at scenario time 0. On exit, its processes and directory are gone."""
+    return _open_driver(partial(Cluster, scenario, trace_file, is_plain_tnc), hub_addresses)
+
+
+async def run_cluster(
+    scenario: Scenario,
+    trace_file: TextIO | None,
+    is_plain_tnc: bool,
+    hub_addresses: Sequence[TcpAddress],
+    report_progress: Callable[[RunMonitor], None],
 ) -> dict[str, Any]:
-    """Replay `scenario` to its end and return the report."""
+    """Replay `scenario` on this machine and return the report."""
+    async with open_cluster(scenario, trace_file, is_plain_tnc, hub_addresses) as cluster:
+        await _wait_for_end(cluster.scheduler, partial(report_progress, cluster.runner.monitor))
+        return await cluster.finish_cluster()
 
-    async def replay_scenario() -> dict[str, Any]:
-        async with open_cluster(scenario, trace_file, is_plain_tnc, hub_address) as cluster:
-            while True:
-                report_progress(cluster)
-                with suppress(TimeoutError):
-                    await asyncio.wait_for(cluster.scheduler.finished.wait(), PROGRESS_INTERVAL_S)
-                    break
-            return await cluster.finish_cluster()
 
-    return asyncio.run(replay_scenario())
+async def run_controller(
+    plan: ShardPlan,
+    trace_file: TextIO | None,
+    is_plain_tnc: bool,
+    report_progress: Callable[[RunMonitor], None],
+) -> dict[str, Any]:
+    """Run shard 0 of `plan` and return the report."""
+    with ExitStack() as resources:
+        async with open_background_tasks() as create_task:
+            controller = Controller(plan, trace_file, is_plain_tnc)
+            await controller.start_run(resources, create_task)
+            await _wait_for_end(controller.scheduler, partial(report_progress, controller.monitor))
+            return await controller.finish_run()
+
+
+async def run_shard(plan: ShardPlan, shard_index: int, hub_addresses: Sequence[TcpAddress]) -> None:
+    async with _open_driver(partial(Shard, plan, shard_index), hub_addresses) as shard:
+        await shard.scheduler.finished.wait()
+        await shard.finish_shard()

@@ -1,0 +1,198 @@
+"""Shard 0 of a cluster: the radio medium and the promise checker for the nodes of all other shards."""
+
+import asyncio
+import gc
+import logging
+import time
+import zlib
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, closing
+from dataclasses import dataclass, field
+from typing import Any, TextIO
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.daemon.connection import open_listener
+from ridgemesh.messaging.database import open_database
+from ridgemesh.messaging.store import MessageStore
+from ridgemesh.testbed.cluster.process_driver import ProcessFigures
+from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
+from ridgemesh.testbed.cluster.shard_protocol import JOIN_TIMEOUT_S, MessageType, ShardConnection, ShardPlan
+from ridgemesh.testbed.cluster.tasks import TaskFactory
+from ridgemesh.testbed.district import create_district
+from ridgemesh.testbed.monitor import RunMonitor
+from ridgemesh.testbed.replayer import get_subject
+from ridgemesh.testbed.report import create_timeline, summarize_group
+from ridgemesh.testbed.scenario import CalloutEvent, SendEvent
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _JoinedShard:
+    index: int
+    names: list[str]
+    connection: ShardConnection
+    figures: ProcessFigures | None = None  # None until it has finished.
+    lost_at_s: float | None = None
+    disconnected: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+@dataclass(slots=True)
+class _RemoteHost:
+    """A `ModemHost`."""
+
+    name: str
+    connection: ShardConnection
+
+    def receive_frame(self, frame: bytes, margin_db: float | None) -> None:
+        self.connection.send_message(MessageType.RECEIVE_FRAME, self.name, frame, margin_db)
+
+    def handle_ready(self) -> None:
+        self.connection.send_message(MessageType.MODEM_READY, self.name)
+
+
+class Controller:
+    """A shard that disconnects or falls silent is lost: its nodes count as crashed from then on."""
+
+    def __init__(self, plan: ShardPlan, trace_file: TextIO | None, is_plain_tnc: bool) -> None:
+        scenario = plan.scenario
+        self.scheduler = RealTimeScheduler(scenario.end_s)
+        self.monitor = RunMonitor(
+            scenario, create_district(scenario), self.scheduler, trace_file, is_plain_tnc
+        )
+        self._plan = plan
+        self._shards: dict[int, _JoinedShard] = {}
+        self._all_joined = asyncio.Event()
+
+    async def start_run(self, resources: ExitStack, create_task: TaskFactory) -> None:
+        """Wait for every shard, then start scenario time."""
+
+        def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            connection = ShardConnection(self._plan.scenario, reader, writer)
+            create_task(connection.send_heartbeats())
+            create_task(self._serve_connection(connection))
+
+        listener, address = await open_listener(
+            lambda: asyncio.StreamReaderProtocol(asyncio.StreamReader(), accept_connection),
+            self._plan.controller_address,
+        )
+        resources.callback(listener.close)
+        _logger.info("waiting on %s for shards 1 to %d", address, self._plan.shard_count - 1)
+        try:
+            await asyncio.wait_for(self._all_joined.wait(), JOIN_TIMEOUT_S)
+        except TimeoutError:
+            missing = [index for index in range(1, self._plan.shard_count) if index not in self._shards]
+            raise InputError(f"shards {missing} did not connect within {JOIN_TIMEOUT_S} s") from None
+        for event in self._plan.scenario.events:
+            if get_subject(event) is None:
+                self.scheduler.call_at(event.at_s, self.monitor.apply_event, event)
+        gc.freeze()  # A collection that scans the medium would delay frames.
+        self.monitor.recorder.utc_origin_s = time.time()
+        self.scheduler.start_clock()
+        for shard in self._shards.values():
+            shard.connection.send_message(MessageType.START)
+
+    async def finish_run(self) -> dict[str, Any]:
+        """Wait for the shards' databases and return the report."""
+        shards = [shard for _, shard in sorted(self._shards.items())]
+        for shard in shards:
+            await shard.disconnected.wait()
+        figures = [shard.figures for shard in shards if shard.figures]
+        if not figures:
+            raise InputError("every shard was lost")
+        total = ProcessFigures(
+            sum(item.process_count for item in figures),
+            self.scheduler.lag_max_s,
+            {name: size for item in figures for name, size in item.peak_pss_bytes_by_node.items()},
+        )
+        report = self.monitor.finish_run() | total.format_report_fields()
+        report["groups"]["surviving_shards"] = self._summarize_survivors()
+        report["shards"] = [
+            {
+                "shard": shard.index,
+                "node_count": len(shard.names),
+                "lost_at_s": shard.lost_at_s,
+                "scheduler_lag_max_s": shard.figures and round(shard.figures.scheduler_lag_max_s, 3),
+            }
+            for shard in shards
+        ]
+        return report
+
+    def _summarize_survivors(self) -> dict[str, Any]:
+        scenario = self._plan.scenario
+        names = {name for shard in self._shards.values() if shard.figures for name in shard.names}
+        records = [
+            record
+            for record in self.monitor.recorder.messages.records.values()
+            if {record.event.sender, record.event.recipient} <= names and not record.event.is_callout
+        ]
+        summary = summarize_group([record for record in records if scenario.is_measured(record.event.at_s)])
+        return summary | {"timeline": create_timeline(scenario, records, self.scheduler.now_s)}
+
+    async def _serve_connection(self, connection: ShardConnection) -> None:
+        with closing(connection):
+            messages = connection.receive_messages()
+            match await anext(messages, None):
+                case [MessageType.JOIN, _, digest] if digest != self._plan.digest:
+                    connection.send_message(MessageType.REFUSE, "its scenario or --shards differs")
+                case [MessageType.JOIN, index, _] if index in self._shards:
+                    connection.send_message(MessageType.REFUSE, "that shard has already joined")
+                case [MessageType.JOIN, index, _]:
+                    await self._serve_shard(
+                        _JoinedShard(index, self._plan.list_names(index), connection), messages
+                    )
+
+    async def _serve_shard(self, shard: _JoinedShard, messages: AsyncIterator[list[Any]]) -> None:
+        self._shards[shard.index] = shard
+        _logger.info("shard %d joined with %d nodes", shard.index, len(shard.names))
+        if len(self._shards) == self._plan.shard_count - 1:
+            self._all_joined.set()
+        async for message in messages:
+            self.scheduler.advance_clock()
+            self._handle_message(shard, message)
+        if not self._all_joined.is_set():
+            del self._shards[shard.index]
+        elif shard.figures is None:
+            self._record_loss(shard)
+        shard.disconnected.set()
+
+    def _handle_message(self, shard: _JoinedShard, message: list[Any]) -> None:
+        recorder, modems = self.monitor.recorder, self.monitor.medium.modems
+        match message:
+            case [MessageType.UPLINK_PACKET, *arguments]:
+                recorder.boundary.record_uplink_packet(*arguments)
+            case [MessageType.TRANSMIT_FRAME, name, frame]:
+                modems[name].transmit_frame(frame)
+            case [MessageType.CONFIGURE_ACCESS, name, *settings]:
+                modems[name].configure_access(*settings)
+            case [MessageType.RECORD, method_name, *arguments] if method_name.startswith("record_"):
+                getattr(recorder, method_name)(*arguments)
+            case [MessageType.POWER_ON, name]:
+                modems[name].power_on(_RemoteHost(name, shard.connection))
+            case [MessageType.POWER_OFF, name]:
+                modems[name].power_off()
+            case [MessageType.DATABASE, name, data]:
+                with closing(open_database(":memory:")) as database:
+                    database.deserialize(zlib.decompress(data))
+                    recorder.audit_store(name, MessageStore(database))
+            case [MessageType.FINISH, *fields]:
+                shard.figures = ProcessFigures(*fields)
+                shard.connection.close()
+            case _:
+                raise InputError(f"shard {shard.index} sent the unknown message {message!r:.80}")
+
+    def _record_loss(self, shard: _JoinedShard) -> None:
+        self.scheduler.advance_clock()
+        shard.lost_at_s = round(self.scheduler.now_s, 3)
+        _logger.warning("shard %d was lost at %.0f s", shard.index, shard.lost_at_s)
+        recorder, names = self.monitor.recorder, set(shard.names)
+        for name in shard.names:
+            if modem := self.monitor.medium.modems.get(name):
+                modem.power_off()
+            recorder.record_fault(name, "crash", is_active=True)
+        reported_indexes = {record.event.index for record in recorder.messages.records.values()}
+        reported_indexes.update(event.index for event in recorder.skipped_events)
+        for event in self._plan.scenario.events:
+            is_pending = event.index not in reported_indexes
+            if isinstance(event, SendEvent | CalloutEvent) and event.sender in names and is_pending:
+                self.scheduler.call_at(event.at_s, recorder.record_skip, event, "sender's machine is lost")

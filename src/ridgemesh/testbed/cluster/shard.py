@@ -1,0 +1,159 @@
+"""A machine that hosts some of a cluster's nodes. The medium and the recorder are at the controller."""
+
+import asyncio
+import gc
+import sqlite3
+import zlib
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from functools import partial
+from typing import Protocol, cast
+
+from ridgemesh.backbone.packet import BackbonePacket
+from ridgemesh.core.errors import InputError
+from ridgemesh.node.config import RADIO_ROLES, TcpAddress
+from ridgemesh.testbed.backbone_network import BackboneNetwork
+from ridgemesh.testbed.cluster.process_driver import ProcessDriver
+from ridgemesh.testbed.cluster.processes import ForkClient
+from ridgemesh.testbed.cluster.shard_protocol import JOIN_TIMEOUT_S, MessageType, ShardConnection, ShardPlan
+from ridgemesh.testbed.cluster.tasks import TaskFactory
+from ridgemesh.testbed.medium import DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, ModemHost
+from ridgemesh.testbed.recorder import Recorder
+from ridgemesh.testbed.replayer import EventReplayer
+
+_CONNECT_INTERVAL_S = 0.5
+
+
+class _MessageSender(Protocol):
+    def __call__(self, message_type: MessageType, *arguments: object) -> None: ...
+
+
+class _RemoteModem:
+    """A `ModemControl`."""
+
+    def __init__(self, name: str, send_message: _MessageSender) -> None:
+        self._name = name
+        self._send_to_controller = send_message
+        self._reset_state()
+
+    def power_on(self, host: ModemHost) -> None:
+        self.host: ModemHost | None = host
+        self._send_to_controller(MessageType.POWER_ON, self._name)
+
+    def power_off(self) -> None:
+        self._reset_state()
+        self._send_to_controller(MessageType.POWER_OFF, self._name)
+
+    def configure_access(self, persistence: int, slot_s: float, full_duplex: bool) -> None:
+        self.persistence, self.slot_s, self.full_duplex = persistence, slot_s, full_duplex
+        self._send_to_controller(MessageType.CONFIGURE_ACCESS, self._name, persistence, slot_s, full_duplex)
+
+    def transmit_frame(self, frame: bytes) -> None:
+        self._send_to_controller(MessageType.TRANSMIT_FRAME, self._name, frame)
+
+    def _reset_state(self) -> None:
+        self.host = None
+        self.persistence, self.slot_s, self.full_duplex = DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, False
+
+
+class _RemoteRecorder:
+    """A proxy of the controller's `Recorder`, whose `record_` methods return nothing. An `UplinkObserver`."""
+
+    def __init__(self, send_message: _MessageSender) -> None:
+        self._send_to_controller = send_message
+
+    def __getattr__(self, method_name: str) -> Callable[..., None]:
+        return partial(self._send_to_controller, MessageType.RECORD, method_name)
+
+    def record_uplink_packet(self, name: str, packet: BackbonePacket, is_outbound: bool) -> None:
+        self._send_to_controller(MessageType.UPLINK_PACKET, name, packet, is_outbound)
+
+
+class Shard(ProcessDriver):
+    def __init__(
+        self,
+        plan: ShardPlan,
+        shard_index: int,
+        hub_addresses: Sequence[TcpAddress],
+        fork_client: ForkClient,
+        create_task: TaskFactory,
+    ) -> None:
+        scenario, names = plan.scenario, plan.list_names(shard_index)
+        super().__init__(scenario, names, hub_addresses, fork_client, create_task)
+        self._plan = plan
+        self._index = shard_index
+        self._started = asyncio.Event()
+        self._disconnected = asyncio.Event()
+        self._is_finished = False
+        self._modems = {
+            name: _RemoteModem(name, self._send_to_controller)
+            for name in names
+            if scenario.roles[name] in RADIO_ROLES
+        }
+        recorder = _RemoteRecorder(self._send_to_controller)
+        backbones = [
+            BackboneNetwork(scenario, self.scheduler, factory, recorder) for factory in self.hub_factories
+        ]
+        self.runner = EventReplayer(
+            scenario,
+            self.district,
+            self.scheduler,
+            self,
+            names,
+            cast(Recorder, recorder),
+            self._modems,
+            backbones,
+        )
+
+    async def prepare_nodes(self, resources: ExitStack) -> None:
+        await super().prepare_nodes(resources)
+        digest = self._plan.digest
+        self._connection = await self._connect_to_controller()
+        resources.callback(self._connection.close)
+        gc.freeze()  # A collection that scans the scenario would delay frames.
+        self._send_to_controller(MessageType.JOIN, self._index, digest)
+        self._create_task(self._connection.send_heartbeats())
+        self._create_task(self._receive_messages())
+        await self._started.wait()
+
+    async def finish_shard(self) -> None:
+        """Stop the nodes, and return when the controller has their databases."""
+        self._send_to_controller(MessageType.FINISH, *await self.finish_nodes())
+        self._is_finished = True
+        await self._disconnected.wait()
+
+    def _audit_database(self, name: str, database: sqlite3.Connection) -> None:
+        database.execute("PRAGMA journal_mode = OFF")  # SQLite cannot deserialize a WAL database.
+        self._send_to_controller(MessageType.DATABASE, name, zlib.compress(database.serialize(), level=1))
+
+    def _send_to_controller(self, message_type: MessageType, *arguments: object) -> None:
+        self._connection.send_message(message_type, *arguments)
+
+    async def _connect_to_controller(self) -> ShardConnection:
+        address = self._plan.controller_address
+        try:
+            async with asyncio.timeout(JOIN_TIMEOUT_S):
+                while True:
+                    try:
+                        return ShardConnection(self.scenario, *await asyncio.open_connection(*address))
+                    except ConnectionRefusedError:
+                        await asyncio.sleep(_CONNECT_INTERVAL_S)
+        except OSError as error:
+            raise InputError(
+                f"cannot connect to shard 0 at {address}: {error.strerror or 'timed out'}"
+            ) from error
+
+    async def _receive_messages(self) -> None:
+        async for message in self._connection.receive_messages():
+            match message:
+                case [MessageType.RECEIVE_FRAME, name, frame, margin_db] if host := self._modems[name].host:
+                    host.receive_frame(frame, margin_db)
+                case [MessageType.MODEM_READY, name] if host := self._modems[name].host:
+                    host.handle_ready()
+                case [MessageType.START]:
+                    self._started.set()
+                case [MessageType.REFUSE, reason]:
+                    raise InputError(f"shard 0 refused shard {self._index}: {reason}")
+        if not self._is_finished:
+            raise InputError(f"lost the connection to shard 0 at {self._plan.controller_address}")
+        self._disconnected.set()

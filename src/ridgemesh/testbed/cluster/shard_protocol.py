@@ -1,0 +1,120 @@
+"""What the machines of a cluster agree on: the assignment of nodes, and the messages between them.
+
+Shard 0 is the controller. Every other shard has one TCP connection to it, which carries msgpack arrays of a
+`MessageType` and its arguments. Each shard reads the scenario itself, so the controller sends only the start
+signal and what the modems receive.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from enum import IntEnum, auto
+from functools import cached_property
+from hashlib import sha256
+from typing import Any
+
+import msgpack
+
+from ridgemesh.backbone.packet import BackbonePacket, parse_packet
+from ridgemesh.node.config import TcpAddress
+from ridgemesh.testbed.scenario import Event, Scenario
+
+HEARTBEAT_INTERVAL_S = 1
+SILENCE_TIMEOUT_S = 15
+JOIN_TIMEOUT_S = 600
+
+_READ_SIZE_BYTES = 2**16
+_EVENT_CODE, _PACKET_CODE = range(2)
+
+
+class MessageType(IntEnum):
+    HEARTBEAT = auto()
+    # To the controller:
+    JOIN = auto()  # shard index, `ShardPlan.digest`
+    POWER_ON = auto()  # node name
+    POWER_OFF = auto()  # node name
+    CONFIGURE_ACCESS = auto()  # node name, then as `Modem.configure_access`
+    TRANSMIT_FRAME = auto()  # node name, frame
+    RECORD = auto()  # name of a `Recorder` method, its arguments
+    UPLINK_PACKET = auto()  # as `UplinkObserver.record_uplink_packet`
+    DATABASE = auto()  # node name, its compressed SQLite database
+    FINISH = auto()  # the fields of `ProcessFigures`
+    # From the controller:
+    REFUSE = auto()  # reason
+    START = auto()
+    RECEIVE_FRAME = auto()  # node name, frame, margin
+    MODEM_READY = auto()  # node name
+
+
+@dataclass(frozen=True)
+class ShardPlan:
+    scenario: Scenario
+    shard_count: int  # Includes the controller.
+    controller_address: TcpAddress
+
+    @cached_property
+    def digest(self) -> bytes:
+        return sha256(repr((self.scenario, self.shard_count)).encode()).digest()
+
+    def list_names(self, shard_index: int) -> list[str]:
+        """Return the nodes of a shard other than 0. Each gets an equal share of each role, from all areas."""
+        roles = self.scenario.roles
+        return sorted(roles, key=roles.__getitem__)[shard_index - 1 :: self.shard_count - 1]
+
+
+def _encode_object(value: object) -> object:
+    if isinstance(value, Event):
+        return msgpack.ExtType(_EVENT_CODE, value.index.to_bytes(4))
+    assert isinstance(value, BackbonePacket), f"cannot encode {value!r}"
+    return msgpack.ExtType(_PACKET_CODE, value.encode())
+
+
+class ShardConnection:
+    """Either end of a connection. Messages of one event loop turn share a write."""
+
+    def __init__(
+        self, scenario: Scenario, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        self._events = {event.index: event for event in scenario.events}
+        self._reader = reader
+        self._writer = writer
+        self._packer = msgpack.Packer(default=_encode_object, strict_types=True)
+        self._unsent_messages: list[bytes] = []
+
+    def send_message(self, message_type: MessageType, *arguments: object) -> None:
+        if not self._unsent_messages:
+            asyncio.get_running_loop().call_soon(self._flush_messages)
+        self._unsent_messages.append(self._packer.pack([message_type.value, *arguments]))
+
+    async def receive_messages(self) -> AsyncIterator[list[Any]]:
+        """Yield messages until the connection ends, is silent for `SILENCE_TIMEOUT_S`, or is no msgpack."""
+        unpacker = msgpack.Unpacker(ext_hook=self._decode_object)
+        try:
+            while True:
+                async with asyncio.timeout(SILENCE_TIMEOUT_S):
+                    data = await self._reader.read(_READ_SIZE_BYTES)
+                if not data:
+                    return
+                unpacker.feed(data)
+                for message in unpacker:
+                    if message != [MessageType.HEARTBEAT]:
+                        yield message
+        except (OSError, ValueError, msgpack.UnpackException):
+            return
+
+    async def send_heartbeats(self) -> None:
+        while not self._writer.is_closing():
+            self.send_message(MessageType.HEARTBEAT)
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    def close(self) -> None:
+        self._flush_messages()
+        self._writer.close()
+
+    def _flush_messages(self) -> None:
+        if not self._writer.is_closing():
+            self._writer.write(b"".join(self._unsent_messages))
+        self._unsent_messages.clear()
+
+    def _decode_object(self, code: int, data: bytes) -> Event | BackbonePacket | None:
+        return self._events.get(int.from_bytes(data)) if code == _EVENT_CODE else parse_packet(data)

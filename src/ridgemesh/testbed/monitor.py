@@ -1,0 +1,50 @@
+"""The parts of a run that exist once, however many machines host its nodes."""
+
+from typing import Any, TextIO
+
+from ridgemesh.node.config import RADIO_ROLES
+from ridgemesh.testbed.district import District, create_random
+from ridgemesh.testbed.medium import Medium
+from ridgemesh.testbed.recorder import Recorder
+from ridgemesh.testbed.report import create_report
+from ridgemesh.testbed.scenario import Event, FloodEvent, Scenario, SetLinksEvent
+from ridgemesh.testbed.scheduler import Scheduler
+
+
+class RunMonitor:
+    """The radio `medium`, and the `recorder` that observes it."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        district: District,
+        scheduler: Scheduler,
+        trace_file: TextIO | None,
+        is_plain_tnc: bool,
+    ) -> None:
+        self.scenario = scenario
+        self.scheduler = scheduler
+        self.recorder = Recorder(scenario, district, scheduler, trace_file)
+        self.medium = Medium(
+            scenario.radio,
+            scenario.get_names(*RADIO_ROLES),
+            scenario.links,
+            scheduler,
+            create_random(scenario.seed, "medium"),
+            is_plain_tnc=is_plain_tnc,
+            record_transmission=self.recorder.record_transmission,
+            record_reception=self.recorder.boundary.record_reception,
+            record_outcomes=self.recorder.airtime.record_frame,
+        )
+
+    def apply_event(self, event: Event) -> None:
+        if isinstance(event, SetLinksEvent):
+            self.recorder.record_link_change(event.node, event.links)
+            self.medium.set_links(event.node, event.links)
+        elif isinstance(event, FloodEvent):
+            self.recorder.boundary.record_flood(event)
+
+    def finish_run(self) -> dict[str, Any]:
+        """Run the checks that are due and return the report."""
+        self.recorder.check_deadlines()
+        return create_report(self.scenario, self.recorder, self.medium, self.scheduler.now_s)
