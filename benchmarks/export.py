@@ -1,4 +1,7 @@
-"""Time and peak memory of `ridgemesh export` with 500,000 positions from 600 senders."""
+"""Time and peak memory of `ridgemesh export` with 500,000 positions from 600 senders.
+
+Run: uv run python benchmarks/export.py [SCALE]
+"""
 
 import os
 import sys
@@ -15,8 +18,9 @@ from ridgemesh.node.config import NodeConfig, TcpAddress
 from ridgemesh.node.directory import provision_node
 from ridgemesh.node.layout import NodeLayout
 
-POSITION_COUNT = 500_000
-SENDER_COUNT = 600
+SCALE = int(sys.argv[1]) if sys.argv[1:] else 1
+POSITION_COUNT = 500_000 * SCALE
+SENDER_COUNT = 600 * SCALE
 
 
 def create_inbox(directory: Path) -> None:
