@@ -13,7 +13,13 @@ from mmap import mmap
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
-from ridgemesh.crypto.identity import SIGNATURE_BYTES, Identity, compute_address, verify_signature
+from ridgemesh.crypto.identity import (
+    ADDRESS_BYTES,
+    SIGNATURE_BYTES,
+    Identity,
+    compute_address,
+    verify_signature,
+)
 from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
 
 FORMAT_VERSION = 1
@@ -247,7 +253,8 @@ class Roster:
         return bytes(body) + _LOG_ENTRY.pack(change[0], short_address, self._data[-SIGNATURE_BYTES:])
 
     def _search_index(self, address: bytes) -> int:
-        return bisect_left(range(self._member_count), (address, 0), key=self._read_index_entry)
+        data, offsets = self._data, range(self._index_offset, self._log_offset, _INDEX_ENTRY.size)
+        return bisect_left(offsets, address, key=lambda offset: data[offset : offset + ADDRESS_BYTES])
 
     def _find_short_address(self, address: bytes) -> int:
         """Return 0 if `address` is unlisted."""
@@ -259,9 +266,9 @@ class Roster:
 
     def _read_record(self, short_address: int) -> Member:
         offset = _get_record_offset(short_address)
-        address, public_key, role, is_revoked, *names = _RECORD.unpack_from(self._data, offset)
-        call_sign, team = (name.rstrip(b"\0").decode() for name in names)
-        return Member(short_address, address, public_key, Role(role), is_revoked, call_sign, team)
+        address, public_key, role, is_revoked, call_sign, team = _RECORD.unpack_from(self._data, offset)
+        call_sign, team = call_sign.rstrip(b"\0").decode(), team.rstrip(b"\0").decode()
+        return Member(short_address, address, public_key, _ROLES[role], is_revoked, call_sign, team)
 
     def _read_index_entry(self, index: int) -> tuple[bytes, int]:
         offset = self._index_offset + index * _INDEX_ENTRY.size

@@ -35,6 +35,13 @@ _CIPHER_CACHE_SIZE = 1024
 _LATE_PROOF_CANDIDATE_COUNT_MAX = 8
 
 
+@lru_cache(1)  # The copies of a group message share their record.
+def _encode_and_decode(record: MessageRecord) -> tuple[bytes, Content]:
+    """Return the plaintext of `record`, and its content as a recipient will decode it."""
+    plaintext = encode_record(record)
+    return plaintext, parse_message_record(plaintext).content
+
+
 class MemberTransfer:
     """The attempts for one message. `recipient` is None if it was revoked after the submission."""
 
@@ -94,10 +101,8 @@ class MemberExchange:
                 context.identity.address, recipient, encode_canonical_message(record)
             )
             if context.store.get_outbox_message(message_id) is None:
-                plaintext = encode_record(record)
-                return EncodedMessage(
-                    message_id, parse_message_record(plaintext).content, utc_s, False, plaintext
-                )
+                plaintext, content = _encode_and_decode(record)
+                return EncodedMessage(message_id, content, utc_s, False, plaintext)
         raise InputError(f"more than {SEQUENCE_COUNT} identical messages to {recipient.hex()} in one second")
 
     def create_transfer(self, message: OutboxMessage, plaintext: bytes) -> MemberTransfer:
