@@ -5,7 +5,7 @@ from typing import Any
 
 import click
 
-from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError, StorageError
 
 # Each name is a module of this package that defines a click command named `command`.
 SUBCOMMAND_NAMES = (
@@ -37,7 +37,7 @@ SUBCOMMAND_NAMES = (
 
 
 class _CommandError(click.ClickException):
-    exit_code = 2  # Exit status 1 is reserved for a failed message or a broken promise.
+    exit_code = ERROR_EXIT_CODE
 
 
 class _LazyGroup(click.Group):

@@ -4,6 +4,8 @@ from pathlib import Path
 
 import click
 
+from ridgemesh.daemon.main import run_daemon
+
 
 @click.command("run")
 @click.argument("directory", type=click.Path(path_type=Path))
@@ -12,8 +14,4 @@ def command(directory: Path) -> None:
 
     The node logs to standard error and stops on SIGINT or SIGTERM.
     """
-    import asyncio
-
-    from ridgemesh.daemon.service import serve_nodes
-
-    asyncio.run(serve_nodes([directory]))
+    run_daemon(directory)

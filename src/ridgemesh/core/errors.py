@@ -1,5 +1,8 @@
 """Error types, distinguished by who erred."""
 
+# After an `InputError` or a `StorageError`. Status 1 is reserved for a failed message or a broken promise.
+ERROR_EXIT_CODE = 2
+
 
 class InputError(ValueError):
     """A user's argument, file or configuration is invalid. The message names the value and the limit."""

@@ -121,7 +121,10 @@ def format_node_files(
 
 def load_roster(path: Path, authority_public_key: bytes) -> Roster:
     try:
-        return Roster(_map_file(path), authority_public_key)
+        mapping = _map_file(path)
+        roster = Roster(mapping, authority_public_key)
+        mapping.madvise(mmap.MADV_DONTNEED)  # Verification has read every page, of which a node uses few.
+        return roster
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
     except ValueError as error:

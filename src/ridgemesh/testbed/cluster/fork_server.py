@@ -19,10 +19,9 @@ from importlib import import_module
 from pathlib import Path
 from typing import Any, NoReturn
 
-from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError, StorageError
 from ridgemesh.crypto.identity import PRIVATE_KEY_BYTES, Identity
 from ridgemesh.daemon.service import serve_nodes
-from ridgemesh.testbed.cluster.processes import ERROR_EXIT_CODE
 
 # The daemon imports these lazily.
 _PRELOADED_MODULES = (

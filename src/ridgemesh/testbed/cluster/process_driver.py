@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
-from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError, StorageError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
 from ridgemesh.daemon.connection import open_listener
@@ -33,7 +33,7 @@ from ridgemesh.testbed.backbone_network import HubFactory
 from ridgemesh.testbed.cluster.backbone_server import ExternalHub, UplinkConnection, monitor_hub
 from ridgemesh.testbed.cluster.modem_server import ModemServer
 from ridgemesh.testbed.cluster.observer import EndpointObserver
-from ridgemesh.testbed.cluster.processes import ERROR_EXIT_CODE, ForkClient, SupervisedProcess
+from ridgemesh.testbed.cluster.processes import ForkClient, SupervisedProcess
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.cluster.tasks import TaskFactory
 from ridgemesh.testbed.district import create_district

@@ -19,7 +19,6 @@ RESTART_DELAY_S = 1
 # Requests wait for a restarting node, so one that can never boot must end the run.
 RESTART_COUNT_MAX = 5
 RESTART_WINDOW_S = 300
-ERROR_EXIT_CODE = 2  # A child's configuration or storage is unusable, so a restart would not help.
 
 
 @dataclass(slots=True)
