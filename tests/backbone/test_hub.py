@@ -5,7 +5,7 @@ from collections import OrderedDict
 import pytest
 from support.hubs import RawPeer, VirtualHarness
 
-from ridgemesh.backbone.hub_tables import PATH_LIFETIME_S, DuplicateFilter, insert_bounded
+from ridgemesh.backbone.hub_tables import PATH_LIFETIME_S, DuplicateFilter
 from ridgemesh.backbone.ingress import IngressLimiter
 from ridgemesh.backbone.packet import (
     PATH_REQUEST_ADDRESS,
@@ -17,6 +17,7 @@ from ridgemesh.backbone.packet import (
     compute_link_id,
     create_tunnel_synthesis,
 )
+from ridgemesh.core.bounded import insert_bounded
 
 
 def test_hub_still_routes_after_arbitrary_packets():

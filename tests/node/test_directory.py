@@ -5,7 +5,8 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ModemAddress, NodeConfig, TcpAddress, format_config, parse_config
-from ridgemesh.node.directory import format_key, load_node, lock_directory
+from ridgemesh.node.directory import load_node, lock_directory
+from ridgemesh.node.key_files import format_key
 
 GATEWAY_CONFIG = NodeConfig(
     Role.GATEWAY,

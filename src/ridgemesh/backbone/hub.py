@@ -13,14 +13,7 @@ from typing import Any
 
 from ridgemesh.backbone.announce import parse_announce
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
-from ridgemesh.backbone.hub_tables import (
-    PATH_LIFETIME_S,
-    AnnounceSchedule,
-    DuplicateFilter,
-    Path,
-    PathTable,
-    insert_bounded,
-)
+from ridgemesh.backbone.hub_tables import PATH_LIFETIME_S, AnnounceSchedule, DuplicateFilter, Path, PathTable
 from ridgemesh.backbone.ingress import IngressLimiter
 from ridgemesh.backbone.link import SIGNALLING_BYTES, verify_link_proof
 from ridgemesh.backbone.packet import (
@@ -37,6 +30,7 @@ from ridgemesh.backbone.packet import (
     parse_path_request,
     parse_tunnel_synthesis,
 )
+from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import ADDRESS_BYTES, PUBLIC_KEY_BYTES
 

@@ -3,24 +3,13 @@
 from collections import OrderedDict
 from collections.abc import Container
 from dataclasses import dataclass
-from typing import TypeVar
 
 from ridgemesh.backbone.announce import Announce
+from ridgemesh.core.bounded import insert_bounded
 
 PATH_LIFETIME_S = 7 * 86400.0
 PATH_COUNT_MAX = 200_000
 REBROADCAST_INTERVAL_S = 5.5
-
-_Key = TypeVar("_Key")
-_Value = TypeVar("_Value")
-
-
-def insert_bounded(table: OrderedDict[_Key, _Value], key: _Key, value: _Value, count_max: int) -> None:
-    """Insert `key` as the newest entry, evicting the oldest one beyond `count_max`."""
-    table[key] = value
-    table.move_to_end(key)
-    if len(table) > count_max:
-        table.popitem(last=False)
 
 
 class DuplicateFilter:

@@ -26,8 +26,8 @@ def command(key_path: Path, call_sign: str, role: str, team: str, qr_path: Path 
     import segno
 
     from ridgemesh.crypto.identity import Identity, generate_identity
-    from ridgemesh.node.directory import format_key, read_key_file
     from ridgemesh.node.files import convert_storage_errors, write_private_file
+    from ridgemesh.node.key_files import format_key, read_key_file
     from ridgemesh.provisioning.cards import create_card
     from ridgemesh.provisioning.spreadsheet import create_row
 

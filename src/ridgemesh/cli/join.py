@@ -27,7 +27,8 @@ def command(
     """Create a node directory after its contact card was accepted."""
     from ridgemesh.crypto.identity import Identity
     from ridgemesh.node.config import parse_shared_config
-    from ridgemesh.node.directory import provision_node, read_key_file
+    from ridgemesh.node.directory import provision_node
+    from ridgemesh.node.key_files import read_key_file
     from ridgemesh.provisioning.update_file import compute_district_id, read_update_file
 
     identity, update_file = Identity(read_key_file(key_path, "identity")), read_update_file(update_path)

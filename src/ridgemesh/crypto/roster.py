@@ -54,6 +54,7 @@ class Role(IntEnum):
     OUTSIDER = 5  # Never listed in a roster.
 
 
+MEMBER_ENDPOINT_ROLES = (Role.HANDHELD, Role.COORDINATOR)
 _ROLES = {role.value: role for role in Role}
 
 

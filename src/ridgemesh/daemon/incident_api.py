@@ -7,6 +7,7 @@ from urllib.parse import unquote
 from microdot import Request
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES
 from ridgemesh.daemon.http_server import HttpServer
 from ridgemesh.daemon.incident_schema import (
     ConversationRecord,
@@ -29,7 +30,6 @@ from ridgemesh.daemon.validation import (
 )
 from ridgemesh.messaging import conversations, positions
 from ridgemesh.messaging.groups import GroupMessage, GroupService
-from ridgemesh.messaging.members import ENDPOINT_ROLES
 from ridgemesh.messaging.model import Location, NoticeKind, OutboxMessage
 from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_message
 from ridgemesh.messaging.positions import Position
@@ -95,7 +95,7 @@ class IncidentApi:
                 heard_at_s=heard_times_s.get(member.address),
             )
             for member in self._context.list_other_members()
-            if member.role in ENDPOINT_ROLES
+            if member.role in MEMBER_ENDPOINT_ROLES
         ]
         return {"members": records}
 

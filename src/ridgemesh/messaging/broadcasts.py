@@ -14,8 +14,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.envelope import decrypt_group_envelope, encrypt_group_envelope
 from ridgemesh.crypto.identity import SIGNATURE_BYTES, verify_signature
 from ridgemesh.crypto.proof import compute_message_id, create_proof
-from ridgemesh.crypto.roster import Role
-from ridgemesh.messaging.members import ENDPOINT_ROLES
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
 from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice
 from ridgemesh.messaging.network import MessagingContext
 from ridgemesh.messaging.records import (
@@ -111,7 +110,7 @@ class BroadcastExchange:
         sender = context.roster.get_member(source)
         if (
             sender is None
-            or sender.role not in ENDPOINT_ROLES
+            or sender.role not in MEMBER_ENDPOINT_ROLES
             or not verify_signature(sender.public_key, signature, _SIGNATURE_DOMAIN + body)
         ):
             raise MalformedPacketError(f"broadcast lacks the signature of an endpoint at {source=}")

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
-from ridgemesh.messaging.members import ENDPOINT_ROLES
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import DEFAULT_EXPIRY_S, MessageStatus, Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_notice, submit_notice
@@ -41,7 +41,7 @@ class GroupService:
         recipients = [
             member.address
             for member in context.list_other_members()
-            if member.role in ENDPOINT_ROLES and team in (None, member.team)
+            if member.role in MEMBER_ENDPOINT_ROLES and team in (None, member.team)
         ]
         if not recipients:
             raise InputError(f"{'the roster' if team is None else f'team {team!r}'} has no other member")

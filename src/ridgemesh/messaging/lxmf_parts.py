@@ -6,7 +6,7 @@ from random import Random
 from typing import NamedTuple
 
 from ridgemesh.backbone import lxmf
-from ridgemesh.backbone.hub_tables import insert_bounded
+from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.crypto.identity import Identity
 
 # The recipient's stamp cost may be unknown at submission, so every message leaves room for a stamp.

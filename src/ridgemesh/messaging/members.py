@@ -6,7 +6,7 @@ from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.envelope import EnvelopeCipher
 from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
 from ridgemesh.crypto.proof import compute_message_id, create_proof, get_signed_bytes, parse_proof
-from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
 from ridgemesh.messaging.fragments import AttemptPlanner, ReassemblyTable
 from ridgemesh.messaging.model import Content, Location, OutboxMessage, PendingReason
 from ridgemesh.messaging.network import MessagingContext
@@ -28,8 +28,6 @@ from ridgemesh.messaging.records import (
 )
 from ridgemesh.messaging.store import EncodedMessage, VerifiedProof
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
-
-ENDPOINT_ROLES = (Role.HANDHELD, Role.COORDINATOR)
 
 _CIPHER_CACHE_SIZE = 1024
 _LATE_PROOF_CANDIDATE_COUNT_MAX = 8
@@ -129,7 +127,7 @@ class MemberExchange:
         """Handle a MESSAGE packet and return the reply, if it has one."""
         roster = self._context.roster
         sender = roster.get_member(packet.source) if roster else None
-        if sender is None or sender.role not in ENDPOINT_ROLES:
+        if sender is None or sender.role not in MEMBER_ENDPOINT_ROLES:
             raise MalformedPacketError(f"source {packet.source} is not a handheld or coordinator")
         record = parse_record(self._get_cipher(sender.public_key).decrypt_envelope(packet.payload))
         if isinstance(record, ReportRecord):

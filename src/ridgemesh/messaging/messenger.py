@@ -7,8 +7,9 @@ from typing import Any
 
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES
 from ridgemesh.messaging.broadcasts import BroadcastExchange
-from ridgemesh.messaging.members import ENDPOINT_ROLES, MemberExchange
+from ridgemesh.messaging.members import MemberExchange
 from ridgemesh.messaging.model import (
     DEFAULT_EXPIRY_S,
     EXPIRY_S_MAX,
@@ -207,7 +208,7 @@ class Messenger:
         if recipient == self.context.identity.address:
             raise InputError(f"recipient {recipient.hex()} is this node's own address")
         member = self.context.find_member(recipient)
-        if member and member.role not in ENDPOINT_ROLES:
+        if member and member.role not in MEMBER_ENDPOINT_ROLES:
             raise InputError(
                 f"recipient {member.call_sign!r} is a {member.role.name.lower()} and has no inbox"
             )

@@ -6,7 +6,6 @@ from typing import Any
 
 from ridgemesh.backbone.announce import encode_app_data
 from ridgemesh.backbone.framing import FrameSplitter
-from ridgemesh.backbone.hub_tables import insert_bounded
 from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec, Service, Stamp
 from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.backbone.packet import (
@@ -20,6 +19,7 @@ from ridgemesh.backbone.packet import (
 )
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.arena import Arena
+from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import SIGNATURE_BYTES
 from ridgemesh.crypto.roster import Role
@@ -68,7 +68,7 @@ class BackboneEndpointNode(EndpointNode):
             if membership
             else None
         )
-        self._highest_counters: dict[tuple[int, int], int] = {}
+        self._highest_counters: OrderedDict[tuple[int, int], int] = OrderedDict()
         self._link_ids: OrderedDict[bytes, bytes] = OrderedDict()  # By prefix.
         self._next_path_response_s = now_s
         self._health = (
@@ -258,7 +258,5 @@ class BackboneEndpointNode(EndpointNode):
         counters, key = self._highest_counters, (stamp.origin, stamp.session_id)
         if stamp.counter <= counters.get(key, -1):
             return False
-        if counters.pop(key, None) is None and len(counters) >= _ORIGIN_SESSION_COUNT_MAX:
-            del counters[next(iter(counters))]
-        counters[key] = stamp.counter
+        insert_bounded(counters, key, stamp.counter, _ORIGIN_SESSION_COUNT_MAX)
         return True

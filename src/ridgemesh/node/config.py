@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
 from ridgemesh.node.modem_settings import OPTIONS_BY_SCHEME, parse_modem_settings
 
 FORMAT_VERSION = 1
@@ -24,7 +24,6 @@ RADIO_ROLES = (Role.HANDHELD, Role.RELAY, Role.GATEWAY)
 UPLINK_ROLES = (Role.GATEWAY, Role.COORDINATOR, Role.OUTSIDER)
 ENDPOINT_ROLES = (Role.HANDHELD, Role.COORDINATOR, Role.OUTSIDER)
 ROUTER_ROLES = (Role.RELAY, Role.GATEWAY)
-_ENDPOINT_MEMBER_ROLES = (Role.HANDHELD, Role.COORDINATOR)
 
 
 class TcpAddress(NamedTuple):
@@ -186,7 +185,7 @@ _SETTINGS = (
         "backbone.is_call_sign_public",
         _parse_boolean,
         "Announce the call sign to every backbone host, as the LXMF display name.",
-        _ENDPOINT_MEMBER_ROLES,
+        MEMBER_ENDPOINT_ROLES,
     ),
     _Setting(
         "console.listen", parse_tcp_address, 'Also serve the console on this "HOST:PORT".', ENDPOINT_ROLES
@@ -208,9 +207,9 @@ _SETTINGS = (
         "position.report_to", _parse_text, "Call sign or address that gets position reports.", ENDPOINT_ROLES
     ),
     _Setting("position.report_interval_s", _Range(1.0, 86400.0), "Time between reports.", ENDPOINT_ROLES),
-    _Setting("feeds.cot", _parse_cot_url, "TAK: tcp://HOST:PORT or udp://HOST:PORT.", _ENDPOINT_MEMBER_ROLES),
-    _Setting("feeds.caltopo_url", _parse_server_url, "The CalTopo server.", _ENDPOINT_MEMBER_ROLES),
-    _Setting("feeds.caltopo_connect_key", _parse_text, "Its key for live tracks.", _ENDPOINT_MEMBER_ROLES),
+    _Setting("feeds.cot", _parse_cot_url, "TAK: tcp://HOST:PORT or udp://HOST:PORT.", MEMBER_ENDPOINT_ROLES),
+    _Setting("feeds.caltopo_url", _parse_server_url, "The CalTopo server.", MEMBER_ENDPOINT_ROLES),
+    _Setting("feeds.caltopo_connect_key", _parse_text, "Its key for live tracks.", MEMBER_ENDPOINT_ROLES),
 )
 _PREREQUISITE_KEYS = {
     "position.report_to": "position.gpsd",

@@ -26,15 +26,9 @@ from ridgemesh.crypto.roster import (
     sign_roster,
 )
 from ridgemesh.node.config import NodeConfig, parse_shared_config
-from ridgemesh.node.directory import (
-    DistrictCredentials,
-    format_key,
-    format_node_files,
-    load_roster,
-    lock_directory,
-    read_key_file,
-)
+from ridgemesh.node.directory import DistrictCredentials, format_node_files, load_roster, lock_directory
 from ridgemesh.node.files import convert_storage_errors, read_text_file, stage_directory, write_private_file
+from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.provisioning.spreadsheet import RosterRow
 from ridgemesh.provisioning.update_file import encode_update_file

@@ -27,6 +27,7 @@ from ridgemesh.testbed.terrain import (
     perturb_point,
     select_gateways,
 )
+from ridgemesh.testbed.texts import BASE_TEXTS, FIELD_TEXTS, generate_text
 
 JsonObject = dict[str, Any]
 
@@ -48,34 +49,6 @@ DEFAULT_SETTINGS: JsonObject = {
 _LOCATION_SHARE = 0.58  # Of exchanges.
 _MESSAGES_PER_EXCHANGE = 1.12  # 12% of exchanges draw a reply, and `load` counts every message.
 _TEXT_BURST_S = 30
-
-_LANDMARKS = (
-    "north ridge", "the saddle", "upper basin", "creek crossing", "old mine road", "trailhead",
-    "scree slope", "hut", "east gully", "tree line", "lower falls", "helispot",
-)  # fmt: skip
-_ITEMS = (
-    "blue jacket", "boot print", "water bottle", "fire ring", "torn glove", "candy wrapper",
-    "trekking pole", "headlamp",
-)  # fmt: skip
-_FIELD_TEXTS = (
-    "Team {number} at {landmark}, all ok",
-    "Segment {number}{letter} done, POD {small}%, nothing found",
-    "Copy",
-    "Moving to {landmark}, ETA {small} min",
-    "Found {item} {large} m below {landmark}, flagged and photographed",
-    "Visibility down to {small} m at {landmark}, wind picking up. Request instructions",
-    "One member with a twisted ankle, walking out via {landmark}. No medic needed",
-    "Need water and batteries at {landmark} by {time}",
-    "Heard a whistle, bearing {large} from {landmark}. Holding position and calling",
-)
-_BASE_TEXTS = (
-    "Copy, continue",
-    "Team {number} proceed to {landmark} and search segment {number}{letter}",
-    "Return to {landmark} by {time}, storm expected",
-    "Family confirms the {item}. Concentrate within {large} m of {landmark}",
-    "Helicopter at {landmark} {time}, keep the area clear",
-    "Status?",
-)
 
 
 def _define_option(default: float | str, description: str, minimum: int | None = None) -> Any:
@@ -136,18 +109,6 @@ class GeneratorOptions:
         if not prose.keys() >= set(languages):
             raise InputError(f"prose={self.prose!r} is not 'all' or a list of {', '.join(prose)}")
         return [text for language in languages for text in prose[language]]
-
-
-def _generate_text(random: Random, templates: tuple[str, ...]) -> str:
-    return random.choice(templates).format(
-        number=random.randint(1, 99),
-        letter=random.choice("ABCDEF"),
-        small=random.randrange(10, 95, 5),
-        large=random.randrange(20, 360, 5),
-        time=f"{random.randint(6, 21):02}:{random.randrange(0, 60, 5):02}",
-        landmark=random.choice(_LANDMARKS),
-        item=random.choice(_ITEMS),
-    )
 
 
 def _create_send(at_s: float, sender: str, recipient: str, **content: Any) -> JsonObject:
@@ -230,8 +191,8 @@ class _Generator:
             at_s = self._options.warmup + _TEXT_BURST_S * index / len(self._handhelds)
             reply_at_s = at_s + random.uniform(60, 300)
             events += [
-                _create_send(at_s, coordinator, name, text=_generate_text(random, _BASE_TEXTS)),
-                _create_send(reply_at_s, name, coordinator, text=_generate_text(random, _FIELD_TEXTS)),
+                _create_send(at_s, coordinator, name, text=generate_text(random, BASE_TEXTS)),
+                _create_send(reply_at_s, name, coordinator, text=generate_text(random, FIELD_TEXTS)),
             ]
         return [event | {"label": "text_burst"} for event in events]
 
@@ -288,16 +249,16 @@ class _Generator:
                     peer = random.choice(self._outsiders)
                 elif kind >= 0.72:
                     peer = random.choices(coordinators, coordinator_weights)[0]
-                add_send(at_s, name, peer, text=_generate_text(random, _FIELD_TEXTS))
+                add_send(at_s, name, peer, text=generate_text(random, FIELD_TEXTS))
                 if random.random() < 0.5:
                     delay_s = min(20 + random.expovariate(1 / 150), 1700)
-                    add_send(at_s + delay_s, peer, name, text=_generate_text(random, _BASE_TEXTS))
+                    add_send(at_s + delay_s, peer, name, text=generate_text(random, BASE_TEXTS))
             elif kind < 0.90:
-                add_send(at_s, peer, name, text=_generate_text(random, _BASE_TEXTS))
+                add_send(at_s, peer, name, text=generate_text(random, BASE_TEXTS))
             else:
                 pool = self._teams[team_index] if kind < 0.96 else names
                 peers = [n for n in pool if n != name] or [n for n in names if n != name]
-                add_send(at_s, name, random.choice(peers), text=_generate_text(random, _FIELD_TEXTS))
+                add_send(at_s, name, random.choice(peers), text=generate_text(random, FIELD_TEXTS))
         if self._options.trackers:
             return [event for event in events if "text" in event] + self._generate_tracker_sends(
                 team_coordinators

@@ -11,8 +11,9 @@ from typing import Any, Literal, NamedTuple, cast, get_args
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
 from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, ROUTER_ROLES, UPLINK_ROLES
+from ridgemesh.testbed.json_reader import ObjectReader
 from ridgemesh.testbed.medium import Link
 
 FORMAT_VERSION = 1
@@ -20,7 +21,6 @@ FILE_BYTES_MAX = 256 * 2**20
 PACKET_RATE_MAX = 1_000_000
 DESTINATION_COUNT_MAX = 1_000_000
 
-_MEMBER_ENDPOINT_ROLES = (Role.HANDHELD, Role.COORDINATOR)
 
 Disk = Literal["keep", "empty", "stale"]
 FaultType = Literal["crash", "pause", "uplink_outage"]
@@ -63,7 +63,7 @@ class CalloutEvent(Event):
                 self.index, self.at_s, self.sender, name, self.text, self.expiry_s, False, is_callout=True
             )
             for name, role in roles.items()
-            if role in _MEMBER_ENDPOINT_ROLES and name != self.sender
+            if role in MEMBER_ENDPOINT_ROLES and name != self.sender
         ]
 
 
@@ -121,73 +121,24 @@ class Scenario:
         return [name for name, role in self.roles.items() if role in roles]
 
 
-class _ObjectReader:
-    """Reads the fields of the JSON object at `path`, which every error names."""
-
-    def __init__(self, value: object, path: str) -> None:
-        if not isinstance(value, dict):
-            raise InputError(f"{path} is {value!r:.60}, expected an object")
-        self.values: dict[str, Any] = value
-        self.path = path
-
-    def create_error(self, key: str, expected: str) -> InputError:
-        found = f"{self.values[key]!r:.60}" if key in self.values else "missing"
-        return InputError(f"{self.path}.{key} is {found}, expected {expected}")
-
-    def has_value(self, key: str) -> bool:
-        return self.values.get(key) is not None
-
-    def read_object(self, key: str) -> "_ObjectReader":
-        if not isinstance(self.values.get(key), dict):
-            raise self.create_error(key, "an object")
-        return _ObjectReader(self.values[key], f"{self.path}.{key}")
-
-    def read_items(self, key: str) -> list[tuple[Any, str]]:
-        """Return each element of the list at `key` with its path."""
-        if not isinstance(self.values.get(key), list):
-            raise self.create_error(key, "a list")
-        return [(item, f"{self.path}.{key}[{index}]") for index, item in enumerate(self.values[key])]
-
-    def read_number(self, key: str, minimum: float = 0, maximum: float = 1e9) -> float:
-        value = self.values.get(key)
-        if isinstance(value, bool) or not isinstance(value, int | float) or not minimum <= value <= maximum:
-            raise self.create_error(key, f"a number from {minimum:g} to {maximum:g}")
-        return value
-
-    def read_integer(self, key: str, minimum: float = 0, maximum: float = 1e9) -> int:
-        value = self.read_number(key, minimum, maximum)
-        if value % 1:
-            raise self.create_error(key, "an integer")
-        return int(value)
-
-    def read_string(self, key: str) -> str:
-        value = self.values.get(key)
-        if not isinstance(value, str) or value.encode(errors="replace").decode() != value:
-            raise self.create_error(key, "a string of valid Unicode")
-        return value
-
-    def read_choice(self, key: str, choices: Collection[str], default: str | None = None) -> str:
-        value = str(self.values[key] if self.has_value(key) else default).lower()
-        if value not in choices:
-            raise self.create_error(key, f"one of {', '.join(choices)}")
-        return value
-
-    def read_node(self, key: str, roles: Mapping[str, Role], allowed_roles: Collection[Role]) -> str:
-        name = self.read_string(key)
-        if roles.get(name) not in allowed_roles:
-            role_names = " or ".join(role.name.lower() for role in allowed_roles)
-            raise self.create_error(key, f"the name of a {role_names} in nodes")
-        return name
+def _read_node(
+    reader: ObjectReader, key: str, roles: Mapping[str, Role], allowed_roles: Collection[Role]
+) -> str:
+    name = reader.read_string(key)
+    if roles.get(name) not in allowed_roles:
+        role_names = " or ".join(role.name.lower() for role in allowed_roles)
+        raise reader.create_error(key, f"the name of a {role_names} in nodes")
+    return name
 
 
-def _parse_links(reader: _ObjectReader, roles: Mapping[str, Role], node: str | None = None) -> list[Link]:
+def _parse_links(reader: ObjectReader, roles: Mapping[str, Role], node: str | None = None) -> list[Link]:
     """Read `links`, each of which must include `node` if that is given."""
     links: dict[frozenset[str], Link] = {}
     for item, path in reader.read_items("links"):
         if not isinstance(item, list | tuple) or len(item) != len(Link._fields):
             raise InputError(f"{path} is {item!r:.60}, expected [a, b, margin_db, loss]")
-        entry = _ObjectReader(dict(zip(Link._fields, item, strict=True)), path)
-        a, b = (entry.read_node(key, roles, RADIO_ROLES) for key in "ab")
+        entry = ObjectReader(dict(zip(Link._fields, item, strict=True)), path)
+        a, b = (_read_node(entry, key, roles, RADIO_ROLES) for key in "ab")
         link = Link(a, b, entry.read_number("margin_db", -32, 1000), entry.read_number("loss", 0, 1))
         if a == b:
             raise InputError(f"{path} links {a!r} to itself")
@@ -198,7 +149,7 @@ def _parse_links(reader: _ObjectReader, roles: Mapping[str, Role], node: str | N
     return list(links.values())
 
 
-def _parse_content(reader: _ObjectReader) -> str | dict[str, float]:
+def _parse_content(reader: ObjectReader) -> str | dict[str, float]:
     if reader.has_value("text") == reader.has_value("location"):
         raise InputError(f"{reader.path} must have exactly one of text and location")
     if reader.has_value("text"):
@@ -209,42 +160,42 @@ def _parse_content(reader: _ObjectReader) -> str | dict[str, float]:
 
 
 def parse_event(value: object, index: int, roles: Mapping[str, Role], default_expiry_s: float) -> Event:
-    reader = _ObjectReader(value, f"scenario.events[{index}]")
+    reader = ObjectReader(value, f"scenario.events[{index}]")
     at_s = reader.read_number("at_s")
     event_types = ("send", "callout", *get_args(FaultType), "set_links", "announce_burst", "backbone_flood")
     event_type = reader.read_choice("type", event_types)
     expiry_s = reader.read_number("expiry_s") if reader.has_value("expiry_s") else default_expiry_s
     if event_type == "callout":
-        sender = reader.read_node("from", roles, _MEMBER_ENDPOINT_ROLES)
+        sender = _read_node(reader, "from", roles, MEMBER_ENDPOINT_ROLES)
         return CalloutEvent(index, at_s, sender, reader.read_string("text"), expiry_s)
     if event_type == "send":
-        sender, recipient = (reader.read_node(key, roles, ENDPOINT_ROLES) for key in ("from", "to"))
+        sender, recipient = (_read_node(reader, key, roles, ENDPOINT_ROLES) for key in ("from", "to"))
         is_emergency = reader.read_choice("priority", ("normal", "emergency"), "normal") == "emergency"
         label = reader.read_string("label") if reader.has_value("label") else None
         return SendEvent(
             index, at_s, sender, recipient, _parse_content(reader), expiry_s, is_emergency, label
         )
     if event_type == "set_links":
-        node = reader.read_node("node", roles, RADIO_ROLES)
+        node = _read_node(reader, "node", roles, RADIO_ROLES)
         return SetLinksEvent(index, at_s, node, _parse_links(reader, roles, node))
     duration_s = reader.read_number("duration_s")
     if event_type == "announce_burst":
         return BurstEvent(index, at_s, reader.read_integer("count", 0, DESTINATION_COUNT_MAX), duration_s)
     if event_type == "backbone_flood":
         kind = cast(FloodKind, reader.read_choice("kind", get_args(FloodKind)))
-        target = reader.read_node("target", roles, tuple(Role)) if reader.has_value("target") else None
+        target = _read_node(reader, "target", roles, tuple(Role)) if reader.has_value("target") else None
         rate_per_s = reader.read_number("rate_per_s", 0, PACKET_RATE_MAX)
         return FloodEvent(index, at_s, kind, rate_per_s, duration_s, target)
-    node = reader.read_node("node", roles, UPLINK_ROLES if event_type == "uplink_outage" else tuple(Role))
+    node = _read_node(reader, "node", roles, UPLINK_ROLES if event_type == "uplink_outage" else tuple(Role))
     disks = get_args(Disk) if event_type == "crash" and roles[node] in ROUTER_ROLES else ("keep",)
     disk = cast(Disk, reader.read_choice("disk", disks, "keep"))
     return FaultEvent(index, at_s, cast(FaultType, event_type), node, duration_s, disk)
 
 
-def _parse_roles(reader: _ObjectReader) -> dict[str, Role]:
+def _parse_roles(reader: ObjectReader) -> dict[str, Role]:
     roles: dict[str, Role] = {}
     for item, path in reader.read_items("nodes"):
-        node = _ObjectReader(item, path)
+        node = ObjectReader(item, path)
         name = node.read_string("name")
         if not name or name in roles:
             raise node.create_error("name", "a unique, non-empty name")
@@ -252,8 +203,8 @@ def _parse_roles(reader: _ObjectReader) -> dict[str, Role]:
     return roles
 
 
-def _parse_coordinates(reader: _ObjectReader) -> dict[str, tuple[float, float]]:
-    nodes = [_ObjectReader(item, path) for item, path in reader.read_items("nodes")]
+def _parse_coordinates(reader: ObjectReader) -> dict[str, tuple[float, float]]:
+    nodes = [ObjectReader(item, path) for item, path in reader.read_items("nodes")]
     return {
         node.read_string("name"): (node.read_number("lat", -90, 90), node.read_number("lon", -180, 180))
         for node in nodes
@@ -261,7 +212,7 @@ def _parse_coordinates(reader: _ObjectReader) -> dict[str, tuple[float, float]]:
     }
 
 
-def _parse_radio(reader: _ObjectReader) -> RadioParameters:
+def _parse_radio(reader: ObjectReader) -> RadioParameters:
     required_names = [item.name for item in fields(RadioParameters) if item.name != "duty_cycle_percent"]
     values: dict[str, Any] = {name: reader.read_number(name) for name in required_names}
     if "duty_cycle_percent" in reader.values:
@@ -273,7 +224,7 @@ def _parse_radio(reader: _ObjectReader) -> RadioParameters:
 
 def parse_scenario(document: object) -> Scenario:
     """Validate a decoded scenario file. An `InputError` names the first invalid field."""
-    reader = _ObjectReader(document, "scenario")
+    reader = ObjectReader(document, "scenario")
     if reader.values.get("format") != FORMAT_VERSION:
         raise reader.create_error("format", str(FORMAT_VERSION))
     roles = _parse_roles(reader)

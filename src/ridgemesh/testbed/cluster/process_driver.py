@@ -255,28 +255,30 @@ class ProcessDriver:
             request["text"] = event.content
         else:
             request["location"] = event.content
-        try:
-            message = await self.call_api(event.sender, lambda client: client.send_message(request))
-        except (InputError, StorageError) as error:
-            self.runner.recorder.record_skip(event, str(error))
-        else:
-            self.scheduler.advance_clock()
+        if message := await self._submit_request(event, lambda client: client.send_message(request)):
             self.runner.recorder.record_submission(event, bytes.fromhex(message["message_id"]))
 
     async def _send_callout(self, event: CalloutEvent) -> None:
         request = GroupRequest(text=event.text, is_to_everyone=True, is_callout=True, expiry_s=event.expiry_s)
         request["idempotency_key"] = f"scenario event {event.index}"
-        try:
-            callout = await self.call_api(event.sender, lambda client: client.send_group_message(request))
-        except (InputError, StorageError) as error:
-            self.runner.recorder.record_skip(event, str(error))
-        else:
-            self.scheduler.advance_clock()
+        if callout := await self._submit_request(event, lambda client: client.send_group_message(request)):
             message_ids = {
                 bytes.fromhex(copy["address"]): bytes.fromhex(copy["message_id"])
                 for copy in callout["deliveries"]
             }
             self.runner.recorder.record_callout(event, message_ids)
+
+    async def _submit_request(
+        self, event: SendEvent | CalloutEvent, request: Callable[[NodeClient], _ResultT]
+    ) -> _ResultT | None:
+        """Return the sender's answer, or None after recording its refusal."""
+        try:
+            result = await self.call_api(event.sender, request)
+        except (InputError, StorageError) as error:
+            self.runner.recorder.record_skip(event, str(error))
+            return None
+        self.scheduler.advance_clock()
+        return result
 
     def _record_event(self, name: str, event: EventRecord) -> None:
         self.scheduler.advance_clock()
