@@ -11,6 +11,7 @@ from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.crypto.identity import Identity, exchange_keys
 from ridgemesh.crypto.roster import Member, Role, Roster
 from ridgemesh.gateway.filter import Verdict
@@ -65,6 +66,12 @@ def parse_radio_packet(data: bytes) -> Packet:
 def split_message(packet: MemberPacket) -> tuple[int, bytes]:
     """Return the type and content of a peer message that `check_replay` has admitted."""
     return packet.payload[0], packet.payload[1:-_MAC_BYTES]
+
+
+@cache_in_simulation(16_384)
+def _derive_pairwise_key(identity: Identity, peer_public_key: bytes) -> bytes:
+    secret = exchange_keys(identity.exchange_key, peer_public_key)
+    return hmac.digest(b"ridgemesh gateway peer", secret, "sha256")[:_KEY_BYTES]
 
 
 class PeerChannel:
@@ -177,8 +184,7 @@ class PeerChannel:
         cached_keys: dict[int, bytes] = dict(_CACHED_KEY.iter_unpack(self._key_cache))
         key = cached_keys.pop(peer.short_address, None)
         if key is None:
-            secret = exchange_keys(self._identity.exchange_key, peer.public_key)
-            key = hmac.digest(b"ridgemesh gateway peer", secret, "sha256")[:_KEY_BYTES]
+            key = _derive_pairwise_key(self._identity, peer.public_key)
         for index, item in enumerate([(peer.short_address, key), *cached_keys.items()][:_CACHED_KEY_COUNT]):
             _CACHED_KEY.pack_into(self._key_cache, index * _CACHED_KEY.size, *item)
         return key

@@ -1,8 +1,9 @@
 """The testbed's time source, and its virtual-time implementation."""
 
 import gc
+import math
 from collections.abc import Callable
-from heapq import heappop, heappush
+from heapq import heapify, heappop, heappush
 from itertools import count
 from typing import Any, Protocol
 
@@ -10,6 +11,10 @@ from ridgemesh.core.result_cache import enable_result_caches
 
 # A district is millions of long-lived objects and few cycles; the default threshold of 700 rescans them.
 _GC_ALLOCATION_THRESHOLD = 100_000
+_BUCKET_S = 0.25  # A power of two, so that bucket limits are exact.
+
+
+_Entry = tuple[float, int, Callable[..., object], tuple[Any, ...]]
 
 
 class Scheduler(Protocol):
@@ -23,17 +28,41 @@ class Scheduler(Protocol):
 
 
 class VirtualScheduler:
-    """A discrete-event queue. Callbacks with equal times run in the order in which they were added."""
+    """A discrete-event queue. Callbacks with equal times run in the order in which they were added.
+
+    Only the earliest bucket of time is a heap, so that an event's cost does not grow with the node count.
+    """
 
     def __init__(self) -> None:
         self.now_s = 0.0
-        self._queue: list[tuple[float, int, Callable[..., object], tuple[Any, ...]]] = []
+        self._queue: list[_Entry] = []  # A heap of all entries before `_horizon_s`.
+        self._horizon_s = 0.0
+        self._buckets: dict[float, list[_Entry]] = {}  # Later entries, by the end of their bucket.
+        self._bucket_ends_s: list[float] = []  # A heap.
         self._sequence = count()
 
     def call_at(self, time_s: float, callback: Callable[..., object], *args: Any) -> None:
         if time_s < self.now_s:
             time_s = self.now_s
-        heappush(self._queue, (time_s, next(self._sequence), callback, args))
+        entry = time_s, next(self._sequence), callback, args
+        if time_s < self._horizon_s:
+            heappush(self._queue, entry)
+        elif time_s < math.inf:
+            end_s = (time_s // _BUCKET_S + 1) * _BUCKET_S
+            if end_s not in self._buckets:
+                self._buckets[end_s] = []
+                heappush(self._bucket_ends_s, end_s)
+            self._buckets[end_s].append(entry)
+
+    def find_next_time_s(self) -> float:
+        """Return when the next callback is due, or infinity."""
+        if not self._queue:
+            if not self._buckets:
+                return math.inf
+            self._horizon_s = heappop(self._bucket_ends_s)
+            self._queue += self._buckets.pop(self._horizon_s)
+            heapify(self._queue)
+        return self._queue[0][0]
 
     def run_until(self, end_s: float) -> None:
         """Run every callback that is due up to and including `end_s`."""
@@ -42,7 +71,7 @@ class VirtualScheduler:
         gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
         try:
             with enable_result_caches():
-                while queue and queue[0][0] <= end_s:
+                while (queue[0][0] if queue else self.find_next_time_s()) <= end_s:
                     self.now_s, _, callback, args = heappop(queue)
                     callback(*args)
         finally:

@@ -38,11 +38,11 @@ class RealTimeScheduler(VirtualScheduler):
         if self._origin_s is None or self.finished.is_set():
             return
         elapsed_s = self._loop.time() - self._origin_s
-        self.lag_max_s = max(self.lag_max_s, elapsed_s - self._queue[0][0])
+        self.lag_max_s = max(self.lag_max_s, elapsed_s - self.find_next_time_s())
         self._deadline_s = -math.inf
         self.run_until(min(elapsed_s, self._end_s))
         if not self.finished.is_set():
-            self._set_timer(self._queue[0][0])
+            self._set_timer(self.find_next_time_s())
 
     def _set_timer(self, deadline_s: float) -> None:
         assert self._origin_s is not None
