@@ -44,7 +44,11 @@ def machines():
 
 
 def wait_for_line(process, text):
-    assert any(text in line for line in process.stderr), f"the process ended without printing {text!r}"
+    output = ""
+    while text not in output:
+        line = process.stderr.readline()
+        assert line, f"the process ended without printing {text!r}:\n{output}"
+        output += line
 
 
 def read_report(controller, duration_s):
@@ -61,6 +65,7 @@ def test_each_node_belongs_to_one_shard():
 
 def test_nodes_of_a_lost_shard_count_as_crashed(tmp_path, machines):
     events = [create_send(at_s, *pair) for at_s in (1, 25) for pair in (("base", "desk"), ("desk", "base"))]
+    events.append(create_fault("crash", 3, "team", 1))
     controller, survivor, victim = machines.start_shards(write_scenario(tmp_path, 27, events))
     wait_for_line(controller, "2 delivered")
     victim.kill()

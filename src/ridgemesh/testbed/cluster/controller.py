@@ -98,8 +98,6 @@ class Controller:
         for shard in shards:
             await shard.disconnected.wait()
         figures = [shard.figures for shard in shards if shard.figures]
-        if not figures:
-            raise InputError("every shard was lost")
         total = ProcessFigures(
             sum(item.process_count for item in figures),
             self.scheduler.lag_max_s,
@@ -165,8 +163,8 @@ class Controller:
                 modems[name].transmit_frame(frame)
             case [MessageType.CONFIGURE_ACCESS, name, *settings]:
                 modems[name].configure_access(*settings)
-            case [MessageType.RECORD, method_name, *arguments] if method_name.startswith("record_"):
-                getattr(recorder, method_name)(*arguments)
+            case [MessageType.RECORD, method_name, arguments, keywords] if method_name.startswith("record_"):
+                getattr(recorder, method_name)(*arguments, **keywords)
             case [MessageType.POWER_ON, name]:
                 modems[name].power_on(_RemoteHost(name, shard.connection))
             case [MessageType.POWER_OFF, name]:
@@ -185,6 +183,8 @@ class Controller:
         self.scheduler.advance_clock()
         shard.lost_at_s = round(self.scheduler.now_s, 3)
         _logger.warning("shard %d was lost at %.0f s", shard.index, shard.lost_at_s)
+        if all(other.lost_at_s is not None for other in self._shards.values()):
+            raise InputError("every shard was lost")
         recorder, names = self.monitor.recorder, set(shard.names)
         for name in shard.names:
             if modem := self.monitor.medium.modems.get(name):

@@ -46,6 +46,7 @@ async def _open_driver(
 
 async def _wait_for_end(scheduler: RealTimeScheduler, report_progress: Callable[[], None]) -> None:
     while not scheduler.finished.is_set():
+        scheduler.advance_clock()
         report_progress()
         with suppress(TimeoutError):
             await asyncio.wait_for(scheduler.finished.wait(), PROGRESS_INTERVAL_S)

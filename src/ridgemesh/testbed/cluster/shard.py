@@ -6,7 +6,6 @@ import sqlite3
 import zlib
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
-from functools import partial
 from typing import Protocol, cast
 
 from ridgemesh.backbone.packet import BackbonePacket
@@ -63,7 +62,10 @@ class _RemoteRecorder:
         self._send_to_controller = send_message
 
     def __getattr__(self, method_name: str) -> Callable[..., None]:
-        return partial(self._send_to_controller, MessageType.RECORD, method_name)
+        def call_method(*arguments: object, **keywords: object) -> None:
+            self._send_to_controller(MessageType.RECORD, method_name, list(arguments), keywords)
+
+        return call_method
 
     def record_uplink_packet(self, name: str, packet: BackbonePacket, is_outbound: bool) -> None:
         self._send_to_controller(MessageType.UPLINK_PACKET, name, packet, is_outbound)

@@ -35,7 +35,7 @@ class MessageType(IntEnum):
     POWER_OFF = auto()  # node name
     CONFIGURE_ACCESS = auto()  # node name, then as `Modem.configure_access`
     TRANSMIT_FRAME = auto()  # node name, frame
-    RECORD = auto()  # name of a `Recorder` method, its arguments
+    RECORD = auto()  # name of a `Recorder` method, its positional and its keyword arguments
     UPLINK_PACKET = auto()  # as `UplinkObserver.record_uplink_packet`
     DATABASE = auto()  # node name, its compressed SQLite database
     FINISH = auto()  # the fields of `ProcessFigures`
