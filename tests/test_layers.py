@@ -2,6 +2,8 @@
 
 import ast
 import re
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -40,3 +42,12 @@ def test_package_imports_no_later_package_and_no_test_peer(package):
 @pytest.mark.parametrize("package", PACKAGES[: PACKAGES.index("feeds")])
 def test_protocol_package_imports_no_clock_or_io_module(package):
     assert [(path, parts) for path, parts in list_imports(package) if parts[0] in IO_MODULES] == []
+
+
+def test_node_process_loads_no_optional_module():
+    """They would take an idle node past 20 MB."""
+    command = [sys.executable, "-X", "importtime", "-m", "ridgemesh", "run", "missing-directory"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    modules = {line.rpartition("|")[2].strip() for line in result.stderr.splitlines()}
+    assert result.returncode == 2 and "ridgemesh.daemon.service" in modules
+    assert modules.isdisjoint({"_ssl", "click", "difflib", "sqlite3", "tempfile"})

@@ -2,7 +2,6 @@
 
 import asyncio
 import hmac
-import sqlite3
 from collections.abc import Callable
 from http import HTTPStatus
 from typing import Any, cast
@@ -58,7 +57,6 @@ class HttpServer(Microdot):
         self._register_error(InputError, HTTPStatus.BAD_REQUEST)
         self._register_error(NotFoundError, HTTPStatus.NOT_FOUND)
         self._register_error(StorageError, HTTPStatus.INSUFFICIENT_STORAGE)
-        self._register_error(sqlite3.Error, HTTPStatus.INSUFFICIENT_STORAGE)
         for status, message in (
             (
                 HTTPStatus.BAD_REQUEST,

@@ -25,10 +25,8 @@ from ridgemesh.daemon.membership_api import register_membership_routes
 from ridgemesh.daemon.modem import KissModem
 from ridgemesh.daemon.operations_api import register_operations_routes
 from ridgemesh.daemon.port_file import publish_port
-from ridgemesh.daemon.rnode import RNodeModem
 from ridgemesh.daemon.schema import API_HOST
 from ridgemesh.daemon.tasks import wait_for_first, wait_for_stop_signal
-from ridgemesh.daemon.tracker import PositionTracker
 from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
 from ridgemesh.node.base import EndpointPorts, NodeContext
@@ -38,7 +36,9 @@ from ridgemesh.node.factory import create_node
 from ridgemesh.node.files import convert_storage_errors, sync_directory, write_private_file
 from ridgemesh.node.layout import read_api_token
 
+# Modules that only some nodes use are imported where they are needed, to keep an idle node small.
 if TYPE_CHECKING:
+    from ridgemesh.daemon.tracker import PositionTracker
     from ridgemesh.node.endpoint import EndpointNode
 
 # Thread stacks count against the memory limit. Threads serve only the watchdog and blocking I/O.
@@ -66,9 +66,12 @@ class NodeService:
         self._boot_time_s = self._driver.get_time_s()
         self._broker = EventBroker()
         self._modem: KissModem | None = None
-        if config.modem:
-            modem_class = RNodeModem if config.modem.scheme == "rnode" else KissModem
-            self._modem = modem_class(config.modem, config.radio, self._driver)
+        if config.modem and config.modem.scheme == "rnode":
+            from ridgemesh.daemon.rnode import RNodeModem
+
+            self._modem = RNodeModem(config.modem, config.radio, self._driver)
+        elif config.modem:
+            self._modem = KissModem(config.modem, config.radio, self._driver)
         self._integrations: dict[str, Integration] = {}
         self._uplink = TcpUplink(config.hubs, self._driver) if config.hubs else None
 
@@ -147,6 +150,8 @@ class NodeService:
     def _create_integrations(self, mailbox: Mailbox) -> None:
         config = self._provisioned.config
         if config.gpsd:
+            from ridgemesh.daemon.tracker import PositionTracker
+
             self._integrations["gpsd"] = PositionTracker(
                 config.gpsd, config.report_to, config.report_interval_s, mailbox.send_message
             )

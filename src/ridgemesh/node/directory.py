@@ -3,7 +3,6 @@
 import fcntl
 import mmap
 import os
-import secrets
 import struct
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -48,7 +47,7 @@ class ProvisionedNode:
 
 
 def generate_api_token() -> bytes:
-    return f"{secrets.token_hex(32)}\n".encode()
+    return f"{os.urandom(32).hex()}\n".encode()
 
 
 def _format_district_key(key: bytes, epoch: int, base_epoch: int) -> bytes:

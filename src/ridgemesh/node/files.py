@@ -1,7 +1,6 @@
 """Bounded reads and atomic writes, with errors that name the file."""
 
 import os
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -28,6 +27,8 @@ def sync_directory(directory: Path) -> None:
 
 def write_private_file(path: Path, data: bytes, is_durable: bool = True) -> None:
     """Atomically replace `path` with a file that only its owner can read."""
+    import tempfile  # It loads three compression libraries, and a running node rarely writes a file.
+
     descriptor, temporary_path = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
     try:
         with open(descriptor, "wb") as file:
@@ -45,6 +46,8 @@ def write_private_file(path: Path, data: bytes, is_durable: bool = True) -> None
 @contextmanager
 def stage_directory(directory: Path, is_durable: bool = True) -> Iterator[Path]:
     """Yield a private directory that, on success, becomes `directory`, which must be absent or empty."""
+    import tempfile
+
     action = f"provision {directory}"
     with convert_storage_errors(action):
         if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):

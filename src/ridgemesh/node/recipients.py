@@ -1,10 +1,9 @@
 """Resolves the call signs, addresses and team names that users type."""
 
 import re
-from difflib import get_close_matches
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.crypto.call_signs import find_call_sign, normalize_call_sign
+from ridgemesh.crypto.call_signs import find_call_sign, list_similar_names, normalize_call_sign
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.node.config import ENDPOINT_ROLES
 
@@ -41,7 +40,7 @@ def resolve_team(name: str, roster: Roster | None) -> str:
         else [team for team in teams if normalize_call_sign(team) == normalize_call_sign(name)]
     )
     if len(matches) != 1:
-        similar = matches or get_close_matches(name[:80], teams)
+        similar = matches or list_similar_names(name, teams)
         hint = f"; similar teams: {', '.join(similar)}" if similar else ""
         raise InputError(f"team {name!r:.80} is {'ambiguous' if matches else 'not in the roster'}{hint}")
     return matches[0]
