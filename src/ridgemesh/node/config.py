@@ -6,7 +6,6 @@ import tomllib
 import unicodedata
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field, fields
-from difflib import get_close_matches
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
@@ -255,6 +254,8 @@ def _create_config(document: dict[str, Any]) -> NodeConfig:
     values = {}
     for key, value in document.items():
         if key not in settings:
+            from difflib import get_close_matches  # Only error messages need it.
+
             (closest_key,) = get_close_matches(key, settings, n=1, cutoff=0)
             raise InputError(f"unknown setting {key!r}; the closest valid setting is {closest_key!r}")
         try:
