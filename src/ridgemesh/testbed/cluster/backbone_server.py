@@ -10,16 +10,14 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.connection import READ_SIZE_BYTES, BoundedConnection
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.backbone_network import SOCKET_BUFFER_BYTES, BackboneNetwork, Connection
+from ridgemesh.testbed.cluster.connect import connect_with_retries
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 
 HUB_CHECK_INTERVAL_S = 2
 
 
 async def check_hub(address: TcpAddress, timeout_s: float = CONNECT_TIMEOUT_S) -> None:
-    try:
-        _, writer = await asyncio.wait_for(asyncio.open_connection(*address), timeout_s)
-    except OSError as error:
-        raise InputError(f"cannot connect to hub {address}: {error.strerror or 'timed out'}") from error
+    _, writer = await connect_with_retries("hub", address, timeout_s)
     writer.close()
 
 

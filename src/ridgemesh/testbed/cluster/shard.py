@@ -12,6 +12,7 @@ from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import InputError
 from ridgemesh.node.config import RADIO_ROLES, TcpAddress
 from ridgemesh.testbed.backbone_network import BackboneNetwork
+from ridgemesh.testbed.cluster.connect import connect_with_retries
 from ridgemesh.testbed.cluster.process_driver import ProcessDriver
 from ridgemesh.testbed.cluster.processes import ForkClient
 from ridgemesh.testbed.cluster.shard_protocol import JOIN_TIMEOUT_S, MessageType, ShardConnection, ShardPlan
@@ -19,8 +20,6 @@ from ridgemesh.testbed.cluster.tasks import TaskFactory
 from ridgemesh.testbed.medium import DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, ModemHost
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.replayer import EventReplayer
-
-_CONNECT_INTERVAL_S = 0.5
 
 
 class _MessageSender(Protocol):
@@ -110,7 +109,8 @@ class Shard(ProcessDriver):
     async def prepare_nodes(self, resources: ExitStack) -> None:
         await super().prepare_nodes(resources)
         digest = self._plan.digest
-        self._connection = await self._connect_to_controller()
+        streams = await connect_with_retries("shard 0", self._plan.controller_address, JOIN_TIMEOUT_S)
+        self._connection = ShardConnection(self.scenario, *streams)
         resources.callback(self._connection.close)
         gc.freeze()  # A collection that scans the scenario would delay frames.
         self._send_to_controller(MessageType.JOIN, self._index, digest)
@@ -130,20 +130,6 @@ class Shard(ProcessDriver):
 
     def _send_to_controller(self, message_type: MessageType, *arguments: object) -> None:
         self._connection.send_message(message_type, *arguments)
-
-    async def _connect_to_controller(self) -> ShardConnection:
-        address = self._plan.controller_address
-        try:
-            async with asyncio.timeout(JOIN_TIMEOUT_S):
-                while True:
-                    try:
-                        return ShardConnection(self.scenario, *await asyncio.open_connection(*address))
-                    except ConnectionRefusedError:
-                        await asyncio.sleep(_CONNECT_INTERVAL_S)
-        except OSError as error:
-            raise InputError(
-                f"cannot connect to shard 0 at {address}: {error.strerror or 'timed out'}"
-            ) from error
 
     async def _receive_messages(self) -> None:
         async for message in self._connection.receive_messages():
