@@ -36,6 +36,9 @@ Gateways sometimes hold a reply for more than 120 s. The cause is not isolated.
 | **Unsent downward packets first** | 3 of 18: two at 1,500/h, one with faults at 300/h |
 | Also no stop and wait for downward retransmissions | 4 of 18 |
 
+The two reports that remained in the documented runs were [errors of the checker](independent-check.md#the-dense-reports).
+The counts above may include more of those, so they are weak evidence for the chosen row.
+
 ## Join window
 
 The rows above spread joins over 200-1,440 s. With the last change, seed 1 then had a handheld without a parent at

@@ -124,9 +124,52 @@ lost power. The default radio did not carry 900/h under these faults; with no fa
 time cannot be separated. Its gateways used contention in all 24 samples of their status, so these runs do not show the
 schedule under power loss. They have no relays and do not check P3.
 
+## Third check
+
+A third model reviewed the checker's late-acknowledgement rule and the paths between admission and the air. Its own
+changes have had no second review. All figures are simulated, except those for power loss.
+
+### The dense reports
+
+Both P5 reports of the documented dense runs reproduce at `c254c41`: seed 1, `--duration 900 --drain 300`, 0.1
+announces/s and no burst. In each, a retry was merged into a copy that had been transmitted, and the next hop then
+acknowledged that copy. Nothing was lost: the checker was wrong.
+
+| Run | Last transmission | Retry arrives | Acknowledgement |
+| --- | --- | --- | --- |
+| 1,500/h from 1,800 s, `--warmup 2100` | 2,369 s | 2,409 s | 2,418 s |
+| 300/h with `--faults` | 2,349 s | 2,382 s | 2,384 s |
+
+### The late-acknowledgement rule
+
+The rule is sound in principle, as the next hop then holds the reply's bytes. As written, it was looser than that.
+`tests/testbed/test_checker_evidence.py` has a case for each row, which fails with the earlier checker.
+
+| Finding | Now |
+| --- | --- |
+| An acknowledgement also cleared retries that arrived up to 30 s after it | It clears only earlier arrivals |
+| Two matching bytes counted as an acknowledgement at any later time | Within 55 s and two frames, the longest that a node holds one |
+| One status that listed a reply cleared it for good | It must still be listed. It is `expired` after 75 s, and `dropped` sooner. |
+| A reply that came through the owner of a moved handheld's path was never checked | The serving gateway is checked |
+| A false report (seed 4, 4,000/h, `--faults`, `--duration 1200`): a full queue refused a reply, but its backlog was stalled and so invisible | **Looser:** earlier arrivals that a later status lists count toward the same 700 bytes. A counted refusal is still required. |
+
+In 2,000 fault schedules (seeds 1-1,000 with 12 and 40 sends), this checker found no violation. Of 48,569 replies,
+48,230 were forwarded, 108 queued, 1 expired and 230 otherwise exempt.
+
+### Admitted and never transmitted
+
+| Path | Finding |
+| --- | --- |
+| No route uses up ten attempts in 20 s | Wrong guess: a downward packet always has a next hop, if only its destination |
+| The queue's lifetime of 150 s ends | Real, and kept as the bound in overload: 10 messages in four dense runs at 1,500/h with faults, and 5 messages or proofs of about 10,000 packets in four default runs at 4,000/h with faults |
+| Packets for a detached handheld are removed | By design; none was removed untransmitted in those runs |
+| The limit on retransmissions, a false acknowledgement, eviction of retained proofs | They affect only packets that have been transmitted |
+| A retry is merged into a retained proof that has had ten attempts, or into a packet that has stopped contending for an unsurveyed destination | Real: the link layer gave it no attempt. Found by reading and shown on the link layer alone. |
+
 ## Open
 
 - Above its handheld's airtime share, a contacted outsider's reply is dropped. Stock retries now use that share.
+- The checker does not require the owner of a moved handheld's path to forward its replies.
 - While a gateway's queue overflows, the checker cannot tell another drop from that one.
 - A link flood at three handhelds blocks other incoming links at their gateway.
 - A restored sender that repeats a position in the same second, from 2026 to 2061, gets the first report's proof.

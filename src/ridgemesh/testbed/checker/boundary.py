@@ -1,7 +1,7 @@
 """Feeds the bytes on both sides of each gateway to its P4 and P5 checks."""
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from contextlib import suppress
 from typing import Any
 
@@ -21,21 +21,24 @@ from ridgemesh.testbed.checker.decoding import (
     list_local_addresses,
 )
 from ridgemesh.testbed.checker.leaks import LeakChecker
-from ridgemesh.testbed.checker.replies import ReplyChecker, Route
+from ridgemesh.testbed.checker.replies import Arrival, ReplyChecker, Route
 from ridgemesh.testbed.load import compute_marker
 from ridgemesh.testbed.scenario import FloodEvent
 
 
 class _GatewayObserver:
-    def __init__(self, context: CheckContext, name: str, routes: dict[int, Route]) -> None:
+    def __init__(
+        self, context: CheckContext, name: str, routes: dict[int, Route], arrivals: deque[Arrival]
+    ) -> None:
         self.leaks = LeakChecker(context, name)
-        self.replies = ReplyChecker(context, name, routes)
+        self.replies = ReplyChecker(context, name, routes, arrivals)
         self.mentions = MentionDecoder()
         self.received_payloads: set[bytes] = set()
         self.received_fragments = FragmentCollector()
         self.transmitted_fragments = FragmentCollector()
         self.nonce_exchanged_at_s = -math.inf
-        self.unacknowledged_contents: dict[tuple[int, bytes], list[bytes]] = {}  # By next hop and ack.
+        # By next hop and ack: the time of the latest transmission, and the contents that the ack covers.
+        self.unacknowledged_contents: dict[tuple[int, bytes], tuple[float, list[bytes]]] = {}
 
     def record_beacon(self, frame: Frame, now_s: float) -> None:
         body = frame.controls.get(ControlType.BEACON)
@@ -49,8 +52,9 @@ class BoundaryChecker:
     def __init__(self, context: CheckContext) -> None:
         self._context = context
         self._routes: dict[int, Route] = {}  # By the handheld's short address.
+        arrivals: deque[Arrival] = deque()
         self._gateways = {
-            name: _GatewayObserver(context, name, self._routes)
+            name: _GatewayObserver(context, name, self._routes, arrivals)
             for name in context.scenario.get_names(Role.GATEWAY)
         }
         self._load_targets: dict[bytes, str | None] = {compute_marker(None): None}  # By marker.
@@ -93,9 +97,9 @@ class BoundaryChecker:
                 name, "crash"
             )
             gateway.leaks.mentioned_short_addresses.add(frame.sender)
-            for ack in frame.acks:  # A late one also covers a retry that arrived after the transmission.
-                for content in gateway.unacknowledged_contents.pop((frame.sender, ack), ()):
-                    gateway.replies.record_forwarded_content(content)
+            for ack in frame.acks:
+                if transmission := gateway.unacknowledged_contents.pop((frame.sender, ack), None):
+                    gateway.replies.record_ack(*transmission)
             for hop in frame.hops:
                 local_addresses = list_local_addresses(hop.packet)
                 gateway.leaks.mentioned_short_addresses.update(local_addresses)
@@ -126,7 +130,7 @@ class BoundaryChecker:
                 gateway.replies.record_hop(next_hop, item.payload)
                 contents = slot_contents.setdefault(next_hop, []) if parsed_frame.is_in_slot else []
                 ack = compute_digest(item, is_upward)[:ACK_BYTES]
-                gateway.unacknowledged_contents[next_hop, ack] = contents
+                gateway.unacknowledged_contents[next_hop, ack] = self._context.scheduler.now_s, contents
                 if packet := gateway.transmitted_fragments.add_packet(item):
                     contents.append(extract_content(packet))
                     gateway.replies.record_transmitted_content(contents[-1])

@@ -10,7 +10,7 @@ import math
 from collections import Counter, deque
 from typing import Any, NamedTuple
 
-from ridgemesh.backbone.member_packet import MemberPacketCodec
+from ridgemesh.backbone.member_packet import CONTROL_SOURCE, MemberPacketCodec
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
 from ridgemesh.crypto.identity import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.key_chain import derive_district_key
@@ -25,6 +25,9 @@ CONTACT_LIFETIME_S = 1800
 PATH_REQUEST_LIFETIME_S = 15
 REPLY_TIMEOUT_S = 120
 DUPLICATE_WINDOW_S = 30
+ACK_DELAY_MAX_S = 55  # A node keeps an acknowledgement for 40 s, and its frame can wait 15 s in the modem.
+FORWARDING_DELAY_MAX_S = 10
+QUEUE_LIFETIME_MIN_S = 75  # From the arrival of a packet's latest copy.
 STATUS_AGE_MAX_S = 10  # A process's status may describe a time this long before it is recorded.
 # A queue refuses packets from 1,000 bytes on, of which each packet's header takes 22.
 QUEUE_ENTRY_BYTES = 22
@@ -36,7 +39,7 @@ UNTAGGED_BURST_S = 12
 LINK_ACCEPT_BYTES = 132
 PEER_RECOVERY_S = 60  # After an interruption, a peer reconnects and refreshes its replicas within this time.
 
-_ANNOUNCE_REQUEST = create_inbound_packet(0, AnnounceRequest(0)).payload
+_ANNOUNCE_REQUESTS = {create_inbound_packet(0, AnnounceRequest(value)).payload for value in range(256)}
 _ANY_OUTSIDER = -1  # An outsider's packet does not name its sender.
 _RADIO_INTERRUPTIONS = ("crash", "pause", "set_links")
 
@@ -47,6 +50,16 @@ class Route(NamedTuple):
     gateway: str
     next_hop: int
     confirmed_at_s: float
+
+
+class Arrival(NamedTuple):
+    """A recent packet for a handheld at any gateway, which may forward it to the serving gateway."""
+
+    gateway: str
+    received_at_s: float
+    handheld: int
+    peer: int
+    content: bytes
 
 
 class _Reply(NamedTuple):
@@ -60,12 +73,15 @@ class _Reply(NamedTuple):
 
 
 class ReplyChecker:
-    def __init__(self, context: CheckContext, name: str, routes: dict[int, Route]) -> None:
+    def __init__(
+        self, context: CheckContext, name: str, routes: dict[int, Route], arrivals: deque[Arrival]
+    ) -> None:
         self.outcomes: Counter[str] = Counter()
         self.channel_airtime_s = 0.0
         self._context = context
         self._name = name
         self._routes = routes
+        self._arrivals = arrivals
         district = context.district
         self._names = {short_address: name for name, short_address in district.short_addresses.items()}
         self._short_addresses = {member.address: member.short_address for member in district.roster}
@@ -82,20 +98,37 @@ class ReplyChecker:
         self._hop_times_s: dict[tuple[int, bytes], float] = {}  # By next hop and payload.
         self._retransmission_times_s: dict[int, float] = {}  # By next hop.
         self._replies: deque[_Reply] = deque()
-        self._queued_replies: set[_Reply] = set()
+        self._acknowledged_replies: set[_Reply] = set()
+        # For each reply that a status has listed: the time of the first one that no longer did.
+        self._dequeue_times_s: dict[_Reply, float] = {}
+        self._listing_times_s: dict[bytes, float] = {}  # By content: the latest status that listed it.
         self._radio_refusal_counts: list[tuple[float, int]] = []  # With the time of each status.
 
     def record_status(self, status: dict[str, Any]) -> None:
-        refusal_count = status["backbone"]["drops"]["radio_unavailable"]
-        self._radio_refusal_counts.append((self._context.scheduler.now_s, refusal_count))
+        now_s = self._context.scheduler.now_s
+        self._radio_refusal_counts.append((now_s, status["backbone"]["drops"]["radio_unavailable"]))
         for suffix in map(bytes.fromhex, status["radio"]["queued_payload_suffixes"]):
-            self._queued_replies.update(reply for reply in self._replies if suffix in reply.content)
+            self._listing_times_s |= {
+                content: now_s for content in self._arrival_times_s if suffix in content
+            }
+        for reply in self._replies:
+            if self._listing_times_s.get(reply.content) == now_s:
+                self._dequeue_times_s[reply] = math.inf
+            elif reply in self._dequeue_times_s:
+                self._dequeue_times_s[reply] = min(self._dequeue_times_s[reply], now_s)
+
+    def record_ack(self, transmitted_at_s: float, contents: list[bytes]) -> None:
+        """Cover earlier arrivals only: a gateway merges a retry into its unacknowledged copy."""
+        radio = self._context.scenario.radio
+        deadline_s = transmitted_at_s + ACK_DELAY_MAX_S + 2 * radio.get_airtime_s(radio.mtu_bytes)
+        if self._context.scheduler.now_s <= deadline_s:
+            self._acknowledged_replies.update(reply for reply in self._replies if reply.content in contents)
 
     def record_reply_address(self, address: bytes, handheld: int) -> None:
         self._requesters[address] = handheld
 
     def record_hop(self, next_hop: int, payload: bytes) -> None:
-        if payload == _ANNOUNCE_REQUEST:
+        if payload in _ANNOUNCE_REQUESTS:
             return  # A gateway repeats these although they are acknowledged.
         now_s = self._context.scheduler.now_s
         if self._hop_times_s.get((next_hop, payload), -math.inf) >= now_s - REPLY_TIMEOUT_S:
@@ -133,7 +166,12 @@ class ReplyChecker:
 
     def record_inbound_packet(self, packet: BackbonePacket) -> None:
         handheld = self._short_addresses.get(packet.destination)
-        if handheld and packet.packet_type in (PacketType.DATA, PacketType.LINK_REQUEST):
+        now_s = self._context.scheduler.now_s
+        while self._arrivals and self._arrivals[0].received_at_s < now_s - FORWARDING_DELAY_MAX_S:
+            self._arrivals.popleft()
+        if handheld == self._context.district.short_addresses[self._name]:
+            self._expect_forwarded_reply(packet)
+        elif handheld and packet.packet_type in (PacketType.DATA, PacketType.LINK_REQUEST):
             decoded = self._codec.decode_body(packet.destination, packet.body)
             peer, content = (
                 (decoded[0].source, decoded[0].payload)
@@ -146,6 +184,8 @@ class ReplyChecker:
             contact_s = self._contact_times_s.get((handheld, peer), -math.inf)
             exemption = None if decoded else self._charge_untagged_packet(handheld, packet)
             self._expect_reply(handheld, content, contact_s, exemption=exemption, is_tagged=bool(decoded))
+            if peer != CONTROL_SOURCE:
+                self._arrivals.append(Arrival(self._name, now_s, handheld, peer, content))
         elif packet.destination in self._awaited and packet.context != Context.KEEPALIVE:
             handheld, contact_s = self._awaited[packet.destination]
             if packet.destination_type is DestinationType.LINK:
@@ -170,6 +210,14 @@ class ReplyChecker:
             if outcome == "dropped":
                 detail = f"dropped a reply for {reply.handheld} that arrived at {reply.received_at_s:.2f} s"
                 self._context.record_violation("P5", self._name, detail)
+
+    def _expect_forwarded_reply(self, packet: BackbonePacket) -> None:
+        """Find a reply in `packet`, which is for the gateway's own address."""
+        for gateway, _, handheld, peer, content in reversed(self._arrivals):
+            contact_s = self._contact_times_s.get((handheld, peer))
+            if gateway != self._name and contact_s is not None and content in packet.body:
+                self._expect_reply(handheld, content, contact_s, is_tagged=True)
+                return
 
     def _expect_reply(
         self,
@@ -223,6 +271,11 @@ class ReplyChecker:
         """Return whether `reply` met a long queue, or a busy channel on which no later arrival passed it."""
         later = [item for item in self._transmissions if item[0] > reply.received_at_s]
         backlog = {content for _, arrival_s, content in later if arrival_s <= reply.received_at_s}
+        backlog.update(
+            content
+            for content, listed_at_s in self._listing_times_s.items()
+            if self._arrival_times_s[content] <= reply.received_at_s < listed_at_s
+        )
         return sum(QUEUE_ENTRY_BYTES + len(content) for content in backlog) >= CONGESTED_BACKLOG_BYTES or (
             self.channel_airtime_s - reply.channel_airtime_s >= CONGESTED_CHANNEL_SHARE * REPLY_TIMEOUT_S
             and all(content in backlog for _, _, content in later)
@@ -241,7 +294,10 @@ class ReplyChecker:
         context, route = self._context, reply.route
         if self._forward_times_s.get(reply.content, -math.inf) >= reply.received_at_s - DUPLICATE_WINDOW_S:
             return "forwarded"
-        if reply in self._queued_replies:
+        if reply in self._acknowledged_replies:
+            return "forwarded"
+        dequeued_at_s = self._dequeue_times_s.get(reply, -math.inf)
+        if dequeued_at_s == math.inf:
             return "queued"
         # A restart before the reply's arrival is no exemption.
         if context.get_interruption_end_s(self._name, *_RADIO_INTERRUPTIONS) > reply.received_at_s:
@@ -253,6 +309,8 @@ class ReplyChecker:
             for name in (reply.handheld, self._names[route.next_hop])
         ):
             return "route_down"
+        if dequeued_at_s >= reply.received_at_s + QUEUE_LIFETIME_MIN_S:
+            return "expired"
         if reply.exemption:
             return reply.exemption
         if self._is_radio_loss_excluded(reply):
