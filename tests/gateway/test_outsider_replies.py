@@ -4,7 +4,7 @@ from itertools import product
 
 import pytest
 from support.gateway_rig import create_attached_rig
-from support.mentions import open_link, send_data
+from support.mentions import open_link, request_path, send_data
 
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
 from ridgemesh.core.arena import Arena
@@ -16,8 +16,10 @@ from ridgemesh.radio import payloads
 STOCK_ATTEMPT_TIMES_S = (0, 11, 17, 27, 39)
 
 
-def is_data_admitted(rig, handheld):
-    packet = BackbonePacket(PacketType.DATA, rig.identities[handheld].address, rig.random.randbytes(96))
+def is_data_admitted(rig, handheld, body_bytes=96):
+    packet = BackbonePacket(
+        PacketType.DATA, rig.identities[handheld].address, rig.random.randbytes(body_bytes)
+    )
     return bool(rig.gateways[0].inject_packet(packet))
 
 
@@ -42,6 +44,16 @@ def test_replies_of_equal_size_are_admitted_at_minute_29(mention, is_link_closed
         assert is_data_admitted(rig, handheld)
         rig.advance_time(11)
     assert gateway.inject_packet(accept_link(gateway, handheld))
+
+
+@pytest.mark.parametrize(("mention", "expected_count"), [(send_data, 5), (open_link, 5), (request_path, 3)])
+def test_replies_have_the_airtime_share_that_the_promises_state(mention, expected_count):
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    mention(gateway, handheld, generate_identity(rig.random))
+    assert sum(is_data_admitted(rig, handheld, 240) for _ in range(10)) == expected_count
+    for _ in range(3):
+        rig.advance_time(101)
+        assert sum(is_data_admitted(rig, handheld, 240) for _ in range(10)) == 1
 
 
 def test_retries_of_a_stranger_are_dropped_until_the_proof():
