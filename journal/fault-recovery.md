@@ -116,6 +116,28 @@ unreachable until its lease renewal, up to two hours later.
 
 All four cases of `test_false_report_is_corrected_when_the_detach_notice_is_lost` exceeded 600 s before the change.
 
+A proof is no claim, but the radio relearns a route from it and cancels the pending notice. The gateway's entry and its
+route then disagreed until the lease renewal. After a real move, the route captured messages from the old valley; after
+a false one, the handheld was never told. The gateway now removes that route at its next sweep. Removing it at once
+would discard an ATTACH in the same frame. Both tests timed out before the change.
+
+## Slow emergency failover
+
+Over 150 seeds each, two-way contact exceeded 120 s once after a crash (seed 3, 144 s) and once after an uplink outage
+(seed 92, 128 s).
+
+- In seed 92, a relay took the new gateway's announce request for a duplicate of the old one's, which cost 26 s.
+  Requests now carry the gateway's index, and the maximum after an outage is 113 s.
+- In both, two relays that are hidden from each other collided for up to a minute. An emergency's backoff varies by
+  2.1 s and does not grow, while their frames take 1.5-2 s each.
+
+| Backoff window of emergencies | Median, maximum after a crash | After an outage |
+| --- | --- | --- |
+| Constant | 57 s, 144 s | 59 s, 113 s |
+| Doubled after the second attempt | 58 s, 102 s | 60 s, 98 s |
+| Doubled after the third | 58 s, 83 s | 59 s, 97 s |
+| Doubled after the second and the fourth | 58 s, 110 s | 60 s, 98 s |
+
 ## Two tests that were wrong
 
 - The checker reported a dropped reply in schedules 522 and 808. Every copy of the entry was lost, and the checker took

@@ -159,3 +159,13 @@ def test_random_moves_and_crashes_converge(seed):
     rig.advance_time(90)
     for handheld in rig.locations:
         rig.assert_reachable(handheld)
+
+
+def test_announce_requests_of_two_gateways_differ():
+    """A relay's duplicate filter would drop the second of two equal requests."""
+    rig, first, _ = create_attached_rig()
+    second = rig.gateways[1]
+    second.attach_handheld(rig.handhelds[1])
+    rig.advance_time(12)
+    (first_request,), (second_request,) = (g.list_payloads(payloads.AnnounceRequest) for g in (first, second))
+    assert first_request != second_request

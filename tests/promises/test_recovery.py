@@ -121,6 +121,37 @@ def test_late_packet_through_the_old_gateway_does_not_undo_a_move(delay_s, is_no
     simulation.assert_promises_kept()
 
 
+def deliver_proof(simulation, node):
+    """Make `node` send toward its gateway a proof by handheld0 for the coordinator."""
+    short_addresses = simulation.district.short_addresses
+    proof = Packet(PacketKind.PROOF, short_addresses["handheld0"], short_addresses["coordinator0"], bytes(66))
+    node.node.radio._link.enqueue_packets([proof], True, node.host.now_s)
+    node.host.schedule_timer()
+    simulation.advance_time(60)
+
+
+def test_late_proof_through_the_old_gateway_does_not_restore_its_route():
+    simulation = create_simulation(gateway_count=2, relay_count=1, handheld_count=3)
+    handheld = simulation.handhelds[0]
+    simulation.apply_event("set_links", node=handheld, links=create_chain("handheld0", "gateway1"))
+    assert_delivered(simulation, handheld, simulation.coordinators[0])
+    simulation.advance_time(400)
+    deliver_proof(simulation, simulation.relays[0])
+    assert_delivered(simulation, simulation.handhelds[2], handheld)
+
+
+def test_proof_from_a_falsely_detached_handheld_does_not_cancel_its_notice():
+    links = create_chain("gateway0", "handheld0") + create_chain("gateway1", "relay0")
+    simulation = create_simulation(links=links, startup_s=600)
+    handheld = simulation.handhelds[0]
+    simulation.apply_event("set_links", node=handheld, links=[])
+    send_false_report(simulation)
+    simulation.advance_time(90)
+    simulation.apply_event("set_links", node=handheld, links=links[:1])
+    deliver_proof(simulation, handheld)
+    assert_delivered(simulation, simulation.coordinators[0], handheld, IDLE_RECOVERY_TIMEOUT_S)
+
+
 def send_false_report(simulation):
     """Make relay0 report handheld0 as its own."""
     relay, short_addresses = simulation.relays[0], simulation.district.short_addresses

@@ -160,6 +160,7 @@ class Attachments:
             entry.peer, entry.path_state = 0, PathState.PROBE_DUE
         else:
             entry.peer, entry.path_state = server, PathState.CONFIRMED
+            entry.has_traffic = False
             self.radio.remove_route(handheld.short_address, now_s)
         self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
 

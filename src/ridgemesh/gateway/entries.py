@@ -100,7 +100,7 @@ class LocalEntry(_BitFields):
     has_outsider_contact: bool = False
     # The remaining fields are volatile.
     is_heard: bool = False  # Since this boot and the last uplink reconnection.
-    has_traffic: bool = False  # Since the path was last confirmed.
+    has_traffic: bool = False  # Since the path was last confirmed or, after a move, the route removed.
     is_path_requested: bool = False
     path_state: int = PathState.CONFIRMED
     request_count: int = 0

@@ -122,6 +122,8 @@ class OutboundForwarder:
             # A proof can arrive late by the old route, and no retry would follow to undo a false move.
             if not is_from_peer and (entry is None or entry.is_attached or packet.kind != PacketKind.PROOF):
                 entry = self._record_source(handheld, Activity.TRAFFIC, packet, now_s)
+            elif entry is not None and not is_from_peer:
+                self._paths.schedule_route_removal(handheld.address, entry, now_s)
             if entry is None:
                 return True
             if not self.is_online:

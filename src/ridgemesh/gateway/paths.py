@@ -97,6 +97,15 @@ class PathKeeper:
         if entry.is_attached and entry.path_state == PathState.CONFIRMED:
             self._set_state(address, entry, PathState.PROBE_DUE, now_s)
 
+    def schedule_route_removal(self, address: bytes, entry: LocalEntry, now_s: float) -> None:
+        """Remove at the next sweep the route that the radio has just relearned to a handheld that moved.
+
+        It would capture local traffic, and has ended the detach notices. An ATTACH may still confirm it.
+        """
+        entry.has_traffic = True
+        self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
+        self.schedule_sweep(now_s)
+
     def receive_path_request(self, address: bytes, entry: LocalEntry, now_s: float) -> None:
         """Have the stored announce sent when no other is due. Repeated requests share one answer."""
         if not entry.is_path_requested:
@@ -156,6 +165,8 @@ class PathKeeper:
         for address, entry in self._whitelist.iterate_locals(-1 if is_full_check else _PENDING_WORK_MASK):
             if entry.is_path_requested:
                 self._schedule_announce(now_s)
+            if entry.has_traffic and not entry.is_attached:
+                self._remove_route(address, entry, now_s)
             if not entry.is_attached or not (entry.path_state or entry.peer or is_full_check):
                 continue
             handheld = self._channel.roster.find_member(address)
@@ -172,6 +183,12 @@ class PathKeeper:
                 candidates.append((handheld, entry))
         candidates.sort(key=lambda item: (not item[1].has_traffic, item[1].request_count))
         self._request_announces(candidates, now_s)
+
+    def _remove_route(self, address: bytes, entry: LocalEntry, now_s: float) -> None:
+        entry.has_traffic = False
+        self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
+        if handheld := self._channel.roster.find_member(address):
+            self._attachments.radio.remove_route(handheld.short_address, now_s)
 
     def _get_next_state(self, handheld: Member, entry: LocalEntry, is_full_check: bool) -> int:
         is_reprobe_due = is_full_check or (self._sweep_count + handheld.short_address) % _REPROBE_SWEEPS == 0
@@ -203,7 +220,9 @@ class PathKeeper:
             is_busy = is_holdoff or self._attachments.is_radio_congested()
             if now_s < due_s or (is_busy and not entry.has_traffic):
                 return
-            request = create_inbound_packet(handheld.short_address, AnnounceRequest(0))
+            # A relay that has just failed over would take an identical request for a duplicate.
+            index = self._channel.roster.get_gateway_index(self._channel.own_short_address)
+            request = create_inbound_packet(handheld.short_address, AnnounceRequest(index % 256))
             if self._attachments.radio.send_packet(request, now_s):
                 self.request_count += 1
                 self._unanswered_count = min(self._unanswered_count + 1, _UNANSWERED_COUNT_MAX)
