@@ -9,7 +9,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.schedule.batch import Batch
 from ridgemesh.radio.schedule.calendar import Calendar, create_booking
 from ridgemesh.radio.schedule.cycle import Cycle
-from ridgemesh.radio.schedule.footprint import compute_footprint, compute_tree_footprint
+from ridgemesh.radio.schedule.footprint import IdTranslator, RelayDirectory, compute_footprint
 from ridgemesh.radio.schedule.items import SlotKind
 from ridgemesh.radio.schedule.survey import Survey
 
@@ -32,11 +32,15 @@ def create_survey(address, parent, margins_db):
     return Survey(address, parent, margins_db.get(parent, 0), links)
 
 
-def create_footprint(sender, receiver):
-    return compute_footprint(sender, [receiver], FakeRoster(), CAPTURE_DB)
+def create_directory():
+    return RelayDirectory(Arena(200), FakeRoster())
 
 
-UPLINK = create_footprint(create_survey(2, 1, {1: 20}), create_survey(1, 0, {2: 20}))
+def create_footprint(directory, sender, receiver):
+    return compute_footprint(sender, [receiver], directory, CAPTURE_DB)
+
+
+UPLINK = create_footprint(create_directory(), create_survey(2, 1, {1: 20}), create_survey(1, 0, {2: 20}))
 
 
 def test_footprints_predict_every_collision_at_a_relay():
@@ -60,17 +64,28 @@ def test_footprints_predict_every_collision_at_a_relay():
             margins_db[receiver][sender] - margins_db[receiver].get(interferer, -99) < CAPTURE_DB
             for (sender, receiver), (interferer, _) in ((first, second), (second, first))
         )
-        footprints = [create_footprint(*map(surveys.get, frame)) for frame in (first, second)]
-        is_conflict = footprints[0].conflicts_with(footprints[1])
+        own_directory, other_directory = create_directory(), create_directory()
+        own_directory.update_tree(list(map(surveys.get, first)))
+        other = create_footprint(other_directory, *map(surveys.get, second))
+        other = IdTranslator(other_directory.list_indexes(), own_directory).translate_footprint(other)
+        is_conflict = create_footprint(own_directory, *map(surveys.get, first)).conflicts_with(other)
         if is_collision:
             assert is_conflict
-            assert compute_tree_footprint(list(map(surveys.get, first)), FakeRoster()).may_conflict_with(
-                footprints[1]
-            )
+            assert own_directory.tree.may_conflict_with(other)
         collision_count += is_collision
         reuse_count += not is_conflict
     assert reuse_count > 0.8 * (1000 - collision_count)
     assert collision_count > 100
+
+
+def test_relay_ids_are_distinct_in_a_region_and_are_reused():
+    directory = create_directory()
+    for first_index in range(0, 1900, 64):
+        indexes = [first_index + step for step in range(1, 11)]
+        survey = Survey(1, 0, 0, tuple(index * 32 + 10 for index in indexes))
+        directory.update_tree([survey])
+        relay_ids = [relay_id for relay_id, _ in directory.list_margins(survey)]
+        assert [directory.list_indexes()[relay_id] for relay_id in relay_ids] == indexes
 
 
 @pytest.mark.parametrize("booking_count", [20, 150])

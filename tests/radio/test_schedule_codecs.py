@@ -18,13 +18,21 @@ from ridgemesh.radio.schedule.survey import MARGIN_DB_MAX, Survey, SurveyTable, 
 
 seeded = settings(derandomize=True, deadline=None, max_examples=60)
 addresses = st.integers(1, 8191)
-sizes = st.integers(0, 250).map(lambda size: 2 * size)
+sizes = st.integers(0, 500).map(items.round_size_bytes)
 mesh_times = st.floats(0, 1e7)
 links = st.lists(st.integers(0, 0xFFFF), max_size=18).map(tuple)
 
 
 @seeded
-@given(st.builds(Request, sizes, st.integers(0, items.TREE_ID_MODULUS - 1), st.booleans()))
+@given(
+    st.builds(
+        Request,
+        sizes,
+        st.integers(0, items.TREE_ID_MODULUS - 1),
+        st.integers(0, items.ALL_PROOF_FRAMES),
+        st.integers(0, 8191),
+    )
+)
 def test_request_round_trips(slot_request):
     assert items.parse_request(items.encode_request(slot_request)) == slot_request
 
@@ -67,7 +75,7 @@ def test_surveys_round_trip(surveys):
 @seeded
 @given(st.binary(max_size=80))
 def test_parsers_accept_arbitrary_bytes(data):
-    assert (items.parse_request(data) is None) == (len(data) != items.REQUEST_BYTES)
+    assert (items.parse_request(data) is None) == (len(data) not in (2, 4))
     assert len(items.parse_demands(data)) <= len(data) // items.DEMAND_BYTES
     assert len(items.parse_grants(data, 0)) <= len(data) // items.GRANT_BYTES
     table = SurveyTable(1, Arena(8000))
@@ -80,10 +88,10 @@ def test_parsers_accept_arbitrary_bytes(data):
 @given(st.integers(0, 2), st.integers(0, 80).flatmap(lambda size: st.binary(min_size=size, max_size=size)))
 def test_gateway_exchange_accepts_or_rejects_arbitrary_bytes(message_type, body):
     clock = MeshClock(Random(1), False, 0)
-    tables = GatewayTables(1, Arena(16000), Cycle(RadioParameters()), clock)
-    tables.schedule_exchange.tree_footprint = TreeFootprint(2**64 - 1, 2**64 - 1)
+    tables = GatewayTables(1, None, Arena(16000), Cycle(RadioParameters()), clock)
+    tables.relays.tree = TreeFootprint(2**64 - 1, 2**64 - 1)
     with suppress(MalformedPacketError):
-        tables.schedule_exchange.receive_message(2, clock.timebase_id + bytes([message_type]) + body, 0)
+        tables.schedule_exchange.receive_message(2, clock.timebase_id + bytes([message_type, 0]) + body, 0)
     assert {slot.gateway for slot in tables.calendar.report_slots.read_records()} <= {2}
 
 

@@ -37,6 +37,7 @@ _CHALLENGE_HEADER = struct.Struct(
 _NONCE = struct.Struct(">QI")  # challenger's boot id and clock
 _FLAG_PROOF = 1
 _FLAG_EMERGENCY = 2
+_FLAG_SCHEDULED = 0x80
 _SERVICE_SHIFT = 2
 _UINT32_RANGE = 1 << 32
 
@@ -57,6 +58,7 @@ class MemberPacket(NamedTuple):
     payload: bytes
     is_emergency: bool = False
     service: int = Service.DEFAULT
+    is_scheduled: bool = False  # It left a radio network that is slow, and repairs its own losses.
 
 
 class Stamp(NamedTuple):
@@ -115,7 +117,12 @@ class MemberPacketCodec:
         _, flags, source, *stamp = _HEADER.unpack_from(body)
         payload = body[_HEADER.size : -TAG_BYTES]
         packet = MemberPacket(
-            bool(flags & _FLAG_PROOF), source, payload, bool(flags & _FLAG_EMERGENCY), flags >> _SERVICE_SHIFT
+            bool(flags & _FLAG_PROOF),
+            source,
+            payload,
+            bool(flags & _FLAG_EMERGENCY),
+            (flags & ~_FLAG_SCHEDULED) >> _SERVICE_SHIFT,
+            bool(flags & _FLAG_SCHEDULED),
         )
         return packet, Stamp(*stamp)
 
@@ -146,7 +153,7 @@ class MemberPacketCodec:
 
     def encode_body(self, destination: bytes, packet: MemberPacket, stamp: Stamp) -> bytes:
         flags = packet.is_proof * _FLAG_PROOF | packet.is_emergency * _FLAG_EMERGENCY
-        flags |= packet.service << _SERVICE_SHIFT
+        flags |= packet.service << _SERVICE_SHIFT | _FLAG_SCHEDULED * packet.is_scheduled
         body_format = _CONTROL_FORMAT if packet.source == CONTROL_SOURCE else _MEMBER_FORMAT
         header = _HEADER.pack(body_format, flags, packet.source, *stamp)
         return self._append_tag(destination, header + packet.payload)

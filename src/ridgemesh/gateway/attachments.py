@@ -34,6 +34,9 @@ class RadioPort(Protocol):
     """What a gateway uses of its radio network."""
 
     @property
+    def is_scheduled(self) -> bool: ...
+
+    @property
     def queued_bytes(self) -> int: ...
 
     @property

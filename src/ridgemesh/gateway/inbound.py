@@ -182,7 +182,7 @@ class InboundForwarder:
         verdict = self._channel.check_replay(packet, member_packet, stamp, now_s)
         if verdict is not Verdict.ADMITTED:
             return verdict
-        is_proof, source, payload, is_emergency, _ = member_packet
+        is_proof, source, payload, is_emergency, *_ = member_packet
         kind = PacketKind.PROOF if is_proof else PacketKind.MESSAGE
         radio_packet = Packet(kind, source, handheld.short_address, payload, is_emergency)
         if is_proof:

@@ -245,7 +245,13 @@ class OutboundForwarder:
                 is_proof = packet.kind == PacketKind.PROOF
                 if _is_repeatable(packet, payload):
                     self.hold_queue.append_copy(packet, now_s)
-                member_packet = MemberPacket(is_proof, packet.source, packet.payload, packet.is_emergency)
+                member_packet = MemberPacket(
+                    is_proof,
+                    packet.source,
+                    packet.payload,
+                    packet.is_emergency,
+                    is_scheduled=self._attachments.radio.is_scheduled,
+                )
                 body = self._channel.codec.encode_packet(address, member_packet, now_s)
                 backbone_packet = BackbonePacket(PacketType.DATA, address, body)
             case payloads.LinkData() | payloads.LinkProof():

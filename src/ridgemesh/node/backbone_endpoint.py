@@ -51,6 +51,8 @@ from ridgemesh.radio.translation import (
 PATH_RESPONSE_INTERVAL_S = 5.0
 
 _ORIGIN_SESSION_COUNT_MAX = 4096
+_SCHEDULED_TIMEOUT_S = 85.0
+_SCHEDULED_SHARE_GAIN = 0.3
 _LINK_ID_COUNT_MAX = 16_384
 
 
@@ -71,6 +73,7 @@ class BackboneEndpointNode(EndpointNode):
         self._highest_counters: OrderedDict[tuple[int, int], int] = OrderedDict()
         self._link_ids: OrderedDict[bytes, bytes] = OrderedDict()  # By prefix.
         self._next_path_response_s = now_s
+        self._scheduled_share = 0.0  # Of recent members' packets.
         self._health = (
             HealthExchange(membership.roster, membership.short_address, self._send_health_message, now_s)
             if membership
@@ -147,7 +150,7 @@ class BackboneEndpointNode(EndpointNode):
 
     @property
     def retry_timeout_min_s(self) -> float:
-        return 0.0
+        return _SCHEDULED_TIMEOUT_S * self._scheduled_share
 
     def can_reach(self, destination: int, now_s: float) -> bool:
         return self._session.is_ready
@@ -241,6 +244,9 @@ class BackboneEndpointNode(EndpointNode):
             elif self._pacer and membership.roster.get_role(content.source) is Role.GATEWAY:
                 self._pacer.receive_packet(content, now_s)
             else:
+                self._scheduled_share += _SCHEDULED_SHARE_GAIN * (
+                    content.is_scheduled - self._scheduled_share
+                )
                 kind = PacketKind.PROOF if content.is_proof else PacketKind.MESSAGE
                 packet = Packet(
                     kind, content.source, membership.short_address, content.payload, content.is_emergency

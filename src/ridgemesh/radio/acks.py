@@ -10,22 +10,28 @@ from ridgemesh.radio.tables import RecordList
 
 _CAPACITY = 20
 _SPARE_COPY_COUNT = 2
-_LIFETIME_S = 40.0
+_CONTENTION_SPARE_COUNT = 3  # Outside a slot, spare copies lengthen the frame.
+_LIFETIME_S = 90.0  # After it has become due.
+_BROADCAST_COPY_COUNT = 1  # After more copies than this, the neighbor has probably overheard one.
 
 
 class _Ack(NamedTuple):
     neighbor: int
     digest: bytes
-    received_s: float
+    due_s: float  # From then on it is worth a frame of its own.
     is_urgent: bool
     copy_count: int
     is_sent: bool = False  # It has been in a frame to its neighbor.
 
 
+def _get_order(ack: _Ack) -> tuple[bool, int]:
+    return ack.is_sent, ack.copy_count
+
+
 class PendingAcks:
     """An urgent acknowledgement causes a frame. Any other waits for a frame to its neighbor.
 
-    Each also fills spare room in the next frame to that neighbor, and in others, which it may overhear.
+    Each is repeated in the next frame to that neighbor, and in spare room of others, which it may overhear.
     """
 
     def __init__(self, arena: Arena) -> None:
@@ -33,19 +39,31 @@ class PendingAcks:
         self.urgent_since_s = math.inf
 
     def add_ack(
-        self, neighbor: int, digest: bytes, is_urgent: bool, now_s: float, is_repeatable: bool = True
+        self, neighbor: int, digest: bytes, is_urgent: bool, due_s: float, is_repeatable: bool = True
     ) -> None:
         copy_count = _SPARE_COPY_COUNT if is_urgent and not is_repeatable else 0
-        ack = _Ack(neighbor, digest[:ACK_BYTES], now_s, is_urgent, copy_count)
+        ack = _Ack(neighbor, digest[:ACK_BYTES], due_s, is_urgent, copy_count)
         others = [other for other in self._acks.read_records() if other[:2] != ack[:2]]
-        self._store_acks([ack, *others][:_CAPACITY])
+        if len(others) == _CAPACITY:
+            others.remove(max(reversed(others[_CAPACITY // 2 :]), key=_get_order))
+        self._store_acks([ack, *others])
 
-    def list_neighbors(self, received_before_s: float, copy_count_max: int = _SPARE_COPY_COUNT) -> list[int]:
+    def list_overdue_neighbors(self, now_s: float) -> list[int]:
         return [
             ack.neighbor
             for ack in self._acks.read_records()
-            if not ack.is_sent and ack.received_s <= received_before_s and ack.copy_count <= copy_count_max
+            if not ack.is_sent
+            and 0 <= now_s - ack.due_s < _LIFETIME_S
+            and ack.copy_count <= _BROADCAST_COPY_COUNT
         ]
+
+    def has_unsent_ack(self, neighbor: int) -> bool:
+        return any(ack.neighbor == neighbor and not ack.is_sent for ack in self._acks.read_records())
+
+    def mark_sent(self, neighbor: int) -> None:
+        """Let the acknowledgements for `neighbor` cause no frame."""
+        acks = self._acks.read_records()
+        self._store_acks([ack._replace(is_sent=ack.is_sent or ack.neighbor == neighbor) for ack in acks])
 
     def measure_item_bytes(self, receivers: Collection[int]) -> int:
         """Return the size of the item for a frame to `receivers`."""
@@ -55,8 +73,9 @@ class PendingAcks:
     def take_item(self, receivers: Collection[int], limit_bytes: int, now_s: float) -> bytes:
         if not self._acks.count:
             return b""
-        self._store_acks([ack for ack in self._acks.read_records() if ack.received_s > now_s - _LIFETIME_S])
+        self._store_acks([ack for ack in self._acks.read_records() if ack.due_s > now_s - _LIFETIME_S])
         required, optional = self._split_acks(receivers)
+        optional = optional if receivers else optional[:_CONTENTION_SPARE_COUNT]
         taken = (required + optional)[: max(0, min(ACK_COUNT_MAX, (limit_bytes - 1) // ACK_BYTES))]
         remaining = []
         for ack in self._acks.read_records():
@@ -75,16 +94,10 @@ class PendingAcks:
 
     def _split_acks(self, receivers: Collection[int]) -> tuple[list[_Ack], list[_Ack]]:
         acks = self._acks.read_records()
-        required = [ack for ack in acks if ack.is_urgent or (ack.neighbor in receivers and not ack.is_sent)]
-        optional = [
-            ack
-            for ack in acks
-            if ack not in required and (ack.copy_count < _SPARE_COPY_COUNT or ack.neighbor in receivers)
-        ]
-        return required, sorted(
-            optional, key=lambda ack: (ack.neighbor not in receivers, ack.is_sent, ack.copy_count)
-        )
+        required = [ack for ack in acks if ack.is_urgent or ack.neighbor in receivers]
+        optional = [ack for ack in acks if ack not in required and ack.copy_count < _SPARE_COPY_COUNT]
+        return sorted(required, key=_get_order), sorted(optional, key=_get_order)
 
     def _store_acks(self, acks: list[_Ack]) -> None:
         self._acks.store_records(acks)
-        self.urgent_since_s = min((ack.received_s for ack in acks if ack.is_urgent), default=math.inf)
+        self.urgent_since_s = min((ack.due_s for ack in acks if ack.is_urgent), default=math.inf)

@@ -14,7 +14,10 @@ TAG_BYTES = 4
 FRAME_OVERHEAD_BYTES = HEADER_BYTES + TAG_BYTES
 SEQUENCE_MODULUS = 8
 CONTROL_HEADER_BYTES = 2
+SHORT_CONTROL_HEADER_BYTES = 1
+SHORT_CONTROL_BYTES_MAX = 15
 ACK_BYTES = 2
+ACK_ITEM_BYTES = 1 + ACK_BYTES  # With one acknowledgement.
 ACK_COUNT_MAX = 16
 ITEM_PAYLOAD_BYTES_MAX = 127
 ITEM_HEADER_BYTES_MAX = 8
@@ -49,6 +52,11 @@ class ControlType(IntEnum):
     UPDATE = 5  # Alone in its frame, which has its own tag.
 
 
+# These have item types of their own, in which the length of a short body shares the first byte.
+_SHORT_ITEMS = {ControlType.REQUEST: 0xB, ControlType.DOWN_SLOT: 0xC, ControlType.UP_SLOT: 0xD}
+_SHORT_CONTROL_TYPES = {item_type: control_type.value for control_type, item_type in _SHORT_ITEMS.items()}
+
+
 class Hop(NamedTuple):
     """A packet on one link. Upward is toward the root of the routing tree."""
 
@@ -74,6 +82,8 @@ def encode_header(sender: int, sequence: int) -> bytes:
 
 
 def encode_control(control_type: ControlType, body: bytes) -> bytes:
+    if control_type in _SHORT_ITEMS and len(body) <= SHORT_CONTROL_BYTES_MAX:
+        return bytes((_SHORT_ITEMS[control_type] << 4 | len(body),)) + body
     return bytes((_CONTROL_ITEM << 4 | control_type, len(body))) + body
 
 
@@ -120,6 +130,9 @@ def parse_frame(data: bytes) -> Frame:
         elif item_type == _CONTROL_ITEM:
             start, offset = offset + 2, offset + 2 + data[offset + 1]
             frame.controls[argument] = data[start:offset]
+        elif item_type in _SHORT_CONTROL_TYPES:
+            start, offset = offset + 1, offset + 1 + argument
+            frame.controls[_SHORT_CONTROL_TYPES[item_type]] = data[start:offset]
         else:
             offset = _parse_hop(data, offset, frame)
     if offset != end:

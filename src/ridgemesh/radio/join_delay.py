@@ -7,7 +7,7 @@ from ridgemesh.radio.frame import ControlType, Frame
 
 # Delays are in units of the window over which the handhelds of a district spread their reactions.
 _CROWD_DELAY_MIN = 1.5
-_CROWD_DELAY_MAX = 12.0
+_CROWD_DELAY_MAX = 8.0
 _SOLITARY_DELAY_SHARE = 1 / 8
 _GROWTH_PER_NONCE = 3
 _POWER_ON_DURATION = 20

@@ -19,10 +19,11 @@ _ATTEMPT_COUNT_MAX = 10
 _NOTICE_ATTEMPT_COUNT = 4  # A detach notice often follows a link that no longer exists.
 _WAIT_MAX_S = 150.0  # By then the sender has tried again.
 _RENEWED_AGE_S = _WAIT_MAX_S / 2
-_RETENTION_S = 70.0
 _NO_ROUTE_DELAY_S = 2.0
+_ACK_DELAY_S = 4.0  # Under a schedule, the wait for a slot that is booked anyway.
+_KEPT_STATES = (EntryState.RETAINED, EntryState.SENT_WITH_GRANT)
 LINK_STATE_KINDS = (PacketKind.ATTACH, PacketKind.SURVEY)
-_PROOF_KINDS = (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF)
+PROOF_KINDS = (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF)
 
 
 class Forwarder(Protocol):
@@ -39,11 +40,11 @@ class Forwarder(Protocol):
     def handle_ack_timeout(self, neighbor: int, attempt_count: int, now_s: float) -> None: ...
 
 
-def _get_priority(entry: QueueEntry) -> tuple[bool, ...]:
+def get_priority(entry: QueueEntry) -> tuple[bool, ...]:
     return (
         entry.state != EntryState.PLANNED,
         not entry.is_emergency,
-        entry.kind not in _PROOF_KINDS + LINK_STATE_KINDS,
+        entry.kind not in PROOF_KINDS + LINK_STATE_KINDS,
     )
 
 
@@ -51,13 +52,13 @@ def _get_capacity_share(packet: Packet, is_upward: bool) -> float:
     """Reserve room for the packets that finish work, so that new work cannot deadlock two full queues."""
     if packet.is_emergency:
         return 1.0
-    if packet.kind in _PROOF_KINDS + LINK_STATE_KINDS:
+    if packet.kind in PROOF_KINDS + LINK_STATE_KINDS:
         return 0.93
     return 0.5 if is_upward else 0.75
 
 
 def needs_ack_in_slot(packet: Packet, next_hop: int) -> bool:
-    """A slot for an acknowledgement costs 40% of a proof, so a handheld asks for a missing proof instead."""
+    """A proof's last hop has no acknowledgement: the handheld uses a slot, or asks for the proof."""
     return packet.kind is not PacketKind.PROOF or next_hop != packet.destination
 
 
@@ -79,6 +80,7 @@ class LinkLayer:
         self.handle_new_packets: Callable[[float], None] = lambda now_s: None
         self.handle_lost_notice: Callable[[Packet], None] = lambda notice: None
         self.has_slots_for_acks = False
+        self.slot_ack_delay_s = 0.0
         self.packet_due_s = math.inf
         self.retransmission_count = 0
         self.drop_count = 0
@@ -148,7 +150,7 @@ class LinkLayer:
     def update_due_time(self) -> None:
         due_s = math.inf
         for entry in self.queue.list_entries():
-            if entry.due_s < due_s and entry.state != EntryState.RETAINED:
+            if entry.due_s < due_s and entry.state not in _KEPT_STATES:
                 due_s = min(due_s, entry.due_s + self.get_contention_delay_s(entry))
         self.packet_due_s = due_s
 
@@ -191,11 +193,15 @@ class LinkLayer:
             is_whole = len(accepted) == len(hops)
             accepted = [hop for hop in hops if is_whole and needs_ack_in_slot(hop.packet, hop.next_hop)][:1]
         is_urgent = not (frame.is_in_slot or self.has_slots_for_acks)
+        due_s = now_s + (self.slot_ack_delay_s if frame.is_in_slot else _ACK_DELAY_S * (not is_urgent))
         for packet, _, is_upward in accepted:
             is_repeatable = packet.kind is not PacketKind.ATTACH  # A late copy would match the next ATTACH.
             self.acks.add_ack(
-                frame.sender, compute_digest(packet, is_upward), is_urgent, now_s, is_repeatable
+                frame.sender, compute_digest(packet, is_upward), is_urgent, due_s, is_repeatable
             )
+        # A handheld repeats its proof only in a slot that is granted again, so it needs no timely answer.
+        if frame.is_in_slot and all(hop.packet[:2] == (PacketKind.PROOF, frame.sender) for hop in hops):
+            self.acks.mark_sent(frame.sender)
 
     def _accept_hop(self, hop: Hop, sender: int, now_s: float) -> bool:
         if hop.packet.kind is PacketKind.SURVEY:
@@ -230,7 +236,7 @@ class LinkLayer:
             )
             if entry.state == EntryState.SENT:
                 attempt_counts.setdefault(entry.next_hop, entry.attempt_count)
-            if entry.state == EntryState.RETAINED:
+            if entry.state in _KEPT_STATES:
                 finished.append(entry)
             elif not is_persistent and (
                 entry.attempt_count >= attempt_count_max or now_s - entry.due_s > _WAIT_MAX_S
@@ -278,7 +284,7 @@ class LinkLayer:
             return items + self.take_items(others, limit_bytes - len(items), math.inf)
         if entries:
             # Two neighbors would answer at the same moment, and may be hidden from each other.
-            next_hop = self.get_next_hop(min(entries, key=_get_priority))
+            next_hop = self.get_next_hop(min(entries, key=get_priority))
             entries = [entry for entry in entries if self.get_next_hop(entry) == next_hop]
         return self.take_items(entries, limit_bytes, math.inf)
 
@@ -286,7 +292,7 @@ class LinkLayer:
         """Encode those of `entries` that fit `limit_bytes`, and keep them until `timeout_s`."""
         items = b""
         previous_next_hop = None
-        for entry in sorted(entries, key=_get_priority):
+        for entry in sorted(entries, key=get_priority):
             hop = Hop(self.queue.read_packet(entry), self.get_next_hop(entry), entry.is_upward)
             item = encode_hop(hop, self._own_address, previous_next_hop)
             if len(items) + len(item) > limit_bytes:
@@ -300,8 +306,10 @@ class LinkLayer:
                 state = EntryState.SENT_IN_SLOT
             else:
                 state = EntryState.RETAINED
+                if not hop.is_upward:
+                    self.acks.mark_sent(hop.next_hop)
             entry = entry._replace(next_hop=hop.next_hop, attempt_count=entry.attempt_count + 1)
-            self.queue.set_state(entry, state, timeout_s + _RETENTION_S * (state is EntryState.RETAINED))
+            self.queue.set_state(entry, state, timeout_s)
         self.update_due_time()
         return items
 

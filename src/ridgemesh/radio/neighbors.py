@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.radio.beacon import DEPTH_MAX, Beacon, encode_addresses, parse_addresses
-from ridgemesh.radio.frame import SEQUENCE_MODULUS, Frame
+from ridgemesh.radio.frame import SEQUENCE_MODULUS, ControlType, Frame
 from ridgemesh.radio.tables import AddressTable
 
 _CAPACITY = 20
@@ -15,6 +15,8 @@ _DENSE_NEIGHBOR_COUNT_MIN = 6
 _RELAY_SWITCH_COST = 0.5
 _HANDHELD_SWITCH_COST = 1.5  # Many handhelds see the same change, and each move costs frames.
 _LOAD_PER_COST = 64
+_HANDHELD_LOAD_WEIGHT = 1.6  # Most handhelds choose while the trees are still filling.
+_LOAD_GAIN_MAX = 2.0  # A much longer or weaker path would use more of the shared channel than it frees.
 _HELD_LOAD = 10
 _SILENT_COST = 8.0
 _FAILURE_COST = 0.5
@@ -28,6 +30,8 @@ _LONG_SILENCE_TIMEOUT_S = 130.0
 _LONG_TIMEOUT_DURATION_S = 1800.0
 _MASKED_S_PER_FRAME = 1.5
 _MASKED_MAX_S = 40.0
+_MASKED_S_PER_SLOT = 6.0
+_SCHEDULE_MASKED_MAX_S = 140.0
 _HOLD_DURATION_S = 600.0
 _INITIAL_RECEPTION_PERCENT = 70
 _UNKNOWN_MARGIN_DB = -128
@@ -60,7 +64,8 @@ class Neighbor(NamedTuple):
         if not self.has_signal_reports:
             return self.advertised_cost + (100 / max(self.reception_percent, 25)) ** 2
         # A weak link loses frames both to noise and to interferers that a strong one would capture over.
-        return self.advertised_cost + 1 + 5 * math.exp(-max(self.margin_db, -5) / 5)
+        margin_db = max(self.margin_db, 0)
+        return self.advertised_cost + 1 + 5 * math.exp(-margin_db / 5) + 12 * math.exp(-margin_db / 1.5)
 
     @property
     def has_signal_reports(self) -> bool:
@@ -129,7 +134,10 @@ class NeighborTable:
             self._suspect, self._long_timeout_end_s = 0, now_s + _LONG_TIMEOUT_DURATION_S
         elif frame.hops and not frame.is_in_slot:
             # Contention nearby destroys the parent's frames here, so its silence is weaker evidence.
-            self._masked_s = min(self._masked_s + _MASKED_S_PER_FRAME, _MASKED_MAX_S)
+            self._masked_s += _MASKED_S_PER_FRAME * (self._masked_s < _MASKED_MAX_S)
+        elif frame.hops or ControlType.DOWN_SLOT in frame.controls:
+            # A busy schedule delays the parent's frames to this node, and does not protect its others here.
+            self._masked_s += _MASKED_S_PER_SLOT * (self._masked_s < _SCHEDULE_MASKED_MAX_S)
         record = self._table.get_record(frame.sender)
         if record is None:
             return False
@@ -240,7 +248,7 @@ class NeighborTable:
             return 0.0  # The load would use the same channel.
         cost = (neighbor.tree_load + self.subtree_load - (parent.tree_load if parent else 0)) / _LOAD_PER_COST
         # Load never attracts an attached handheld, because all that hear the same beacon would move.
-        return cost if self._can_be_root else max(cost, 0.0)
+        return max(cost, -_LOAD_GAIN_MAX) if self._can_be_root else max(cost, 0.0) * _HANDHELD_LOAD_WEIGHT
 
     def select_parent(self, now_s: float) -> None:
         """Take the best parent. After a failure has forced a change, only another failure undoes it soon."""

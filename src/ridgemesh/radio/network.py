@@ -23,8 +23,9 @@ from ridgemesh.radio.schedule.base import AccessContext, Scheduler
 from ridgemesh.radio.schedule.cycle import Cycle
 from ridgemesh.radio.schedule.exchange import ScheduleExchange
 from ridgemesh.radio.schedule.executor import RelayTables
-from ridgemesh.radio.schedule.gateway import GatewayScheduler, GatewayTables
+from ridgemesh.radio.schedule.gateway import GatewayScheduler
 from ridgemesh.radio.schedule.handheld import HandheldScheduler
+from ridgemesh.radio.schedule.planner import GatewayTables
 from ridgemesh.radio.schedule.relay import RelayScheduler
 from ridgemesh.radio.schedule.survey import HANDHELD_LINK_COUNT, RELAY_LINK_COUNT, SignalLog
 from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
@@ -66,11 +67,16 @@ class RadioNetwork:
         authenticator = FrameAuthenticator(district_key, clock, arena, time_scale)
         context = RouterContext(short_address, roster, clock, arena, random, time_scale, deliver_packet)
         cycle = Cycle(parameters)
-        signals = SignalLog(arena, roster, HANDHELD_LINK_COUNT if self._is_handheld else RELAY_LINK_COUNT)
+        signals = SignalLog(
+            arena,
+            roster,
+            HANDHELD_LINK_COUNT if self._is_handheld else RELAY_LINK_COUNT,
+            parameters.capture_db,
+        )
         create_scheduler: Callable[..., Scheduler] = HandheldScheduler
         if role is Role.GATEWAY:
             create_scheduler = partial(
-                GatewayScheduler, tables=GatewayTables(short_address, arena, cycle, clock)
+                GatewayScheduler, tables=GatewayTables(short_address, roster, arena, cycle, clock)
             )
         elif role is Role.RELAY:
             create_scheduler = partial(RelayScheduler, tables=RelayTables(short_address, arena))
@@ -104,6 +110,10 @@ class RadioNetwork:
     def retry_timeout_min_s(self) -> float:
         """How long a sender should leave a lost packet to the network's own repair."""
         return self._access.repair_time_s
+
+    @property
+    def is_scheduled(self) -> bool:
+        return self._access.is_scheduled
 
     @property
     def has_uplink(self) -> bool:

@@ -8,7 +8,7 @@ PAYLOAD_BYTES_MAX = 560  # Holds the largest packet of an outsider; the network 
 
 
 class PacketKind(IntEnum):
-    """Selects the payload format. Values have 4 bits."""
+    """Selects the payload format. Values have 4 bits, and frames use those above 10 for other items."""
 
     ATTACH = 0  # Routing: short addresses that are reachable through the source.
     FRAGMENT = 1  # Part of a longer packet; never passed to the layer above.

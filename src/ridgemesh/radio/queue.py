@@ -9,11 +9,12 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.radio.packet import Packet, PacketKind
 
 _HEADER = struct.Struct(">4sBdHBBHHB")
-_SCHEDULE = struct.Struct(">BdHB")
+_SCHEDULE = struct.Struct(">BdHBB")
 _DIGEST_BYTES = 4
 _SUFFIX_BYTES = 8
 _UPWARD_FLAG = 0x10
 _EMERGENCY_FLAG = 0x20
+_FRAME_NUMBER_SHIFT = 6
 
 
 def compute_digest(packet: Packet, is_upward: bool) -> bytes:
@@ -31,6 +32,7 @@ class EntryState(IntEnum):
     SENT_IN_SLOT = 3  # Awaits the acknowledgement of its frame.
     RETAINED = 4  # Sent unacknowledged, and kept in case the handheld asks for it.
     PLANNED = 5  # Has a slot.
+    SENT_WITH_GRANT = 6  # A proof that its handheld acknowledges by using the granted slot.
 
 
 class QueueEntry(NamedTuple):
@@ -54,6 +56,14 @@ class QueueEntry(NamedTuple):
     @property
     def is_upward(self) -> bool:
         return bool(self.flags & _UPWARD_FLAG)
+
+    @property
+    def frame_number(self) -> int:
+        """For a retained proof, 2 bits that number the frame in which it was sent."""
+        return self.flags >> _FRAME_NUMBER_SHIFT
+
+    def replace_frame_number(self, frame_number: int) -> "QueueEntry":
+        return self._replace(flags=self.flags ^ (self.frame_number ^ frame_number) << _FRAME_NUMBER_SHIFT)
 
     @property
     def needs_slot(self) -> bool:
@@ -119,8 +129,8 @@ class PacketQueue:
         return [self.read_packet(entry).payload[-_SUFFIX_BYTES:] for entry in entries]
 
     def set_state(self, entry: QueueEntry, state: EntryState, due_s: float) -> None:
-        """Store `state` and `due_s`, and the next hop and attempt count of `entry`."""
-        values = (state, due_s, entry.next_hop, min(entry.attempt_count, 255))
+        """Store `state` and `due_s`, and the next hop, attempt count and flags of `entry`."""
+        values = (state, due_s, entry.next_hop, min(entry.attempt_count, 255), entry.flags)
         _SCHEDULE.pack_into(self._buffer, entry.offset + _DIGEST_BYTES, *values)
 
     def remove_entries(self, entries: list[QueueEntry]) -> None:

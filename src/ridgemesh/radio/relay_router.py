@@ -111,6 +111,12 @@ class RelayRouter(Router):
         self._learn_routes([packet.source], sender, False, now_s)
         return self._forward_upward(packet, now_s)
 
+    def attach_child(self, child: int, now_s: float) -> None:
+        """Act on the ATTACH of `child` before it arrives, because its slot depends on the route."""
+        if not self.routes.is_confirmed_child(child):
+            self._learn_routes([child], child, True, now_s)
+            self.timer_s = min(self.timer_s, now_s)
+
     def _learn_routes(self, addresses: Sequence[int], child: int, needs_report: bool, now_s: float) -> None:
         handhelds = list(filter(self._is_handheld, addresses))
         self.detach_handhelds(

@@ -13,6 +13,7 @@ from ridgemesh.radio.beacon import encode_beacon, encode_solicitation, parse_bea
 from ridgemesh.radio.congestion import CongestionMonitor
 from ridgemesh.radio.duty_cycle import DutyCycleLimiter
 from ridgemesh.radio.frame import (
+    ACK_ITEM_BYTES,
     FRAME_OVERHEAD_BYTES,
     SEQUENCE_MODULUS,
     ControlType,
@@ -159,8 +160,9 @@ class Transceiver:
                 encode_control(ControlType.BEACON, encode_beacon(self._router.take_beacon(now_s))) + notices
             )
         room_bytes = limit_bytes - FRAME_OVERHEAD_BYTES
-        # A slot is sized for its packets, so acknowledgements that were not foreseen must not displace them.
-        ack_bytes = 0 if receivers else self.link.acks.measure_item_bytes(receivers)
+        # A slot is sized for its packets and one acknowledgement, so further ones must not displace them.
+        ack_bytes = self.link.acks.measure_item_bytes(receivers)
+        ack_bytes = min(ack_bytes, ACK_ITEM_BYTES) if receivers else ack_bytes
         items += take_packets(room_bytes - len(items) - ack_bytes)
         if not (items or receivers or ack_bytes):
             return b""  # Spare copies of acknowledgements never cause a frame.

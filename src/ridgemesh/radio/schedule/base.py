@@ -2,6 +2,7 @@
 
 import math
 from abc import ABC, abstractmethod
+from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass
 from random import Random
@@ -10,6 +11,7 @@ from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.csma import CsmaAccess
 from ridgemesh.radio.frame import ControlType, Frame, encode_control
+from ridgemesh.radio.link import LINK_STATE_KINDS, get_priority
 from ridgemesh.radio.packet import Packet
 from ridgemesh.radio.queue import EntryState, QueueEntry
 from ridgemesh.radio.router import Router
@@ -18,12 +20,15 @@ from ridgemesh.radio.schedule.items import TREE_ID_MODULUS, Request, compute_clo
 from ridgemesh.radio.schedule.survey import create_survey_packet
 from ridgemesh.radio.transceiver import SlotContent, Transceiver
 
-# A report slot passes within this many cycles, so an acknowledgement that takes longer is lost.
-_ACK_TIMEOUT_CYCLES = 1.4
-_REPAIR_CYCLES = 4.2
+# A lost frame shows in the neighbor's next frame, so these timeouts matter only if several are lost.
+_DOWNWARD_TIMEOUT_CYCLES = 3.2
+_UPWARD_TIMEOUT_CYCLES = 6  # A busy parent may not address a child for several cycles.
+_ACK_DELAY_CYCLES = 2.2
+_REPAIR_CYCLES = 6
 _SILENT_CYCLE_COUNT = 2
 _PREEMPTION_COUNT = 2
-_EMERGENCY_WAIT_CYCLES = 0.2
+_CONTROL_BYTES = 60  # Most frames have less besides their packets.
+_EMERGENCY_WAIT_CYCLES = 0.8
 LATENESS_MAX_S = 0.12  # A frame that would start later than this breaks the next slot, and is not sent.
 
 
@@ -33,9 +38,9 @@ def measure_item_bytes(entry: QueueEntry) -> int:
 
 
 def split_entries(entries: list[QueueEntry], room_bytes: int) -> tuple[list[QueueEntry], list[QueueEntry]]:
-    """Return the entries that fit `room_bytes`, emergencies first, and the others."""
+    """Return the entries that fit `room_bytes`, in order of priority, and the others."""
     fitting: list[QueueEntry] = []
-    for entry in sorted(entries, key=lambda entry: not entry.is_emergency):
+    for entry in sorted(entries, key=get_priority):
         if measure_item_bytes(entry) <= room_bytes:
             room_bytes -= measure_item_bytes(entry)
             fitting.append(entry)
@@ -67,7 +72,9 @@ class Scheduler(ABC):
         self._link.get_contention_delay_s = self._get_contention_delay_s
         self._link.handle_new_packets = self._request_run
         self._contention.slot_wait_s = 0.7 * self._cycle.period_s
+        self._link.slot_ack_delay_s = _ACK_DELAY_CYCLES * self._cycle.period_s
         self._unanswered_count = 0
+        self._root = self._root_index = 0
         self._timer_s = -math.inf
         self.is_scheduled = False
 
@@ -119,10 +126,11 @@ class Scheduler(ABC):
         if not entry.is_emergency:
             return self._get_slot_wait_s(entry)
         # Contention may break a booked frame, but does not depend on request slots, which overload jams.
-        is_immediate = entry.is_upward and entry.attempt_count < _PREEMPTION_COUNT
-        return 0.0 if is_immediate else _EMERGENCY_WAIT_CYCLES * self._cycle.period_s
+        if entry.is_upward and entry.attempt_count < _PREEMPTION_COUNT:
+            return 0.0
+        return min(self._get_slot_wait_s(entry), _EMERGENCY_WAIT_CYCLES * self._cycle.period_s)
 
-    def _set_scheduled(self, is_scheduled: bool) -> None:
+    def _set_scheduled(self, is_scheduled: bool, now_s: float) -> None:
         # Without READY, nothing shows that the modem sends a frame at once when told to.
         is_scheduled = (
             is_scheduled and self._contention.modem_reports_ready and not self._neighbors.uses_turns
@@ -130,6 +138,7 @@ class Scheduler(ABC):
         if is_scheduled != self.is_scheduled:
             self.is_scheduled = self._advertiser.is_scheduled = is_scheduled
             self._link.has_slots_for_acks = is_scheduled and not self._is_handheld(self._context.own_address)
+            self._link.reset_entries(self._link.list_entries(EntryState.SENT_IN_SLOT), now_s)
             self._link.update_due_time()
         self._contention.scheduled_parent = self._neighbors.parent * is_scheduled
 
@@ -160,7 +169,10 @@ class Scheduler(ABC):
 
     def _get_tree_id(self) -> int:
         parent = self._neighbors.get_parent()
-        return (parent.path[-1] if parent else self._context.own_address) % TREE_ID_MODULUS
+        root = parent.path[-1] if parent else self._context.own_address
+        if root != self._root:
+            self._root, self._root_index = root, self._context.roster.get_gateway_index(root)
+        return self._root_index % TREE_ID_MODULUS
 
     def _get_attachment(self) -> tuple[int, int]:
         """Return a value that changes when the parent may lack this node's surveys."""
@@ -173,14 +185,19 @@ class Scheduler(ABC):
     def _draw_request_offset_s(self) -> float:
         return self._context.random.randrange(self._cycle.request_slot_count) * self._cycle.request_slot_s
 
-    def _encode_request_item(self, size_bytes: int) -> bytes:
-        return encode_control(
-            ControlType.REQUEST, encode_request(Request(size_bytes, self._get_tree_id(), False))
+    def _encode_request(self, size_bytes: int, missed_frame_mask: int, is_in_slot: bool = False) -> bytes:
+        new_parent = self._neighbors.parent * (not is_in_slot and self._is_joining())
+        return encode_request(Request(size_bytes, self._get_tree_id(), missed_frame_mask, new_parent))
+
+    def _is_joining(self) -> bool:
+        """Return whether the parent may not know this node."""
+        return any(
+            entry.kind in LINK_STATE_KINDS and entry.is_upward for entry in self._link.queue.list_entries()
         )
 
-    def _transmit_request(self, size_bytes: int, is_proof_missing: bool, now_s: float) -> None:
-        request = Request(size_bytes, self._get_tree_id(), is_proof_missing)
-        self._transmit_in_slot(ControlType.REQUEST, encode_request(request), (), (), 0, now_s)
+    def _transmit_request(self, size_bytes: int, missed_frame_mask: int, now_s: float) -> None:
+        body = self._encode_request(size_bytes, missed_frame_mask)
+        self._transmit_in_slot(ControlType.REQUEST, body, (), (), 0, now_s)
 
     def _transmit_in_slot(
         self,
@@ -197,7 +214,7 @@ class Scheduler(ABC):
         if self._contention.is_modem_occupied:
             return False
         if timeout_s is None:
-            timeout_s = now_s + _ACK_TIMEOUT_CYCLES * self._cycle.period_s
+            timeout_s = now_s + self._get_ack_timeout_s(control_type == ControlType.UP_SLOT)
         content = SlotContent(
             encode_control(control_type, body) + extra_item, receivers, entries, has_beacon, timeout_s
         )
@@ -210,13 +227,23 @@ class Scheduler(ABC):
     def _reset_unacknowledged(self, neighbor: int, frame_bytes: int, now_s: float) -> None:
         """Treat as lost what was sent to `neighbor` in time for the frame that it has just addressed here."""
         frame_start_s = now_s - self._cycle.turnaround_s - self._cycle.get_slot_s(frame_bytes)
-        latest_timeout_s = (
-            frame_start_s - self._cycle.turnaround_s + _ACK_TIMEOUT_CYCLES * self._cycle.period_s
-        )
         sent = [
             entry for entry in self._link.list_entries(EntryState.SENT_IN_SLOT) if entry.next_hop == neighbor
         ]
-        airtime_s = self._cycle.get_slot_s(40 + sum(map(measure_item_bytes, sent)))
-        self._link.reset_entries(
-            [entry for entry in sent if entry.due_s + airtime_s < latest_timeout_s], now_s
-        )
+        frame_sizes: Counter[float] = Counter()
+        for entry in sent:
+            frame_sizes[entry.due_s] += measure_item_bytes(entry)
+        latest_end_s = frame_start_s - self._cycle.parameters.latency_s
+        lost = [
+            entry
+            for entry in sent
+            if self._get_sent_s(entry) + self._cycle.get_slot_s(_CONTROL_BYTES + frame_sizes[entry.due_s])
+            < latest_end_s
+        ]
+        self._link.reset_entries(lost, now_s)
+
+    def _get_ack_timeout_s(self, is_upward: bool) -> float:
+        return (_UPWARD_TIMEOUT_CYCLES if is_upward else _DOWNWARD_TIMEOUT_CYCLES) * self._cycle.period_s
+
+    def _get_sent_s(self, entry: QueueEntry) -> float:
+        return entry.due_s - self._get_ack_timeout_s(entry.is_upward)

@@ -4,22 +4,29 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from ridgemesh.radio.frame import ACK_BYTES
+from ridgemesh.radio.frame import ACK_BYTES, ACK_ITEM_BYTES, SHORT_CONTROL_BYTES_MAX
 from ridgemesh.radio.schedule.calendar import Booking, Calendar, create_booking
 from ridgemesh.radio.schedule.cycle import Cycle
-from ridgemesh.radio.schedule.executor import EMPTY_SLOT_BYTES
+from ridgemesh.radio.schedule.executor import (
+    EMPTY_SLOT_BYTES,
+    HANDHELD_SLOT_BYTES,
+    NEXT_HOP_BYTES,
+    RELAY_SLOT_BYTES,
+)
 from ridgemesh.radio.schedule.footprint import Footprint
-from ridgemesh.radio.schedule.items import GRANT_BYTES, Grant, SlotKind
+from ridgemesh.radio.schedule.items import GRANT_BYTES, TIMESTAMP_BYTES, Grant, SlotKind, round_size_bytes
 
-_NEXT_HOP_BYTES = 2
+_SHORT_GRANT_COUNT_MAX = (SHORT_CONTROL_BYTES_MAX - TIMESTAMP_BYTES) // GRANT_BYTES
 
 
 @dataclass(slots=True)
 class _FramePlan:
     sender_path: Sequence[int]
+    size_bytes: int
     receivers: list[int] = field(default_factory=list)
-    size_bytes: int = EMPTY_SLOT_BYTES + 1
+    grant_count: int = 0
     has_packets: bool = False
+    has_ack_item: bool = False
 
 
 class Batch:
@@ -44,21 +51,22 @@ class Batch:
             frame = self._get_downward_frame(path[: depth + 2])
             # On the last hop, the next hop takes the bytes of the destination.
             needs_next_hop = item_bytes and not frame.has_packets and depth < len(path) - 2
-            frame.size_bytes += item_bytes + _NEXT_HOP_BYTES * needs_next_hop
+            frame.size_bytes += item_bytes + NEXT_HOP_BYTES * needs_next_hop
             frame.has_packets |= item_bytes > 0
 
     def add_upward(self, path: Sequence[int], item_bytes: int) -> None:
         """Carry `item_bytes` from the end of `path` to the gateway."""
         for depth, (parent, child) in enumerate(pairwise(path), 1):
             frame = self._get_frame(SlotKind.UP, child, path[: depth + 1], parent)
-            if self._is_handheld(child):
-                frame.size_bytes += item_bytes - 3 * (
-                    not frame.has_packets and item_bytes > 0
-                )  # No timestamp or source.
-            else:
-                # The extra acknowledgement is for the child, which overhears this frame.
-                frame.size_bytes += item_bytes + ACK_BYTES + _NEXT_HOP_BYTES * (not frame.has_packets)
-            frame.has_packets = True
+            # The handheld overhears its acknowledgement in its parent's frame.
+            is_parent = depth == len(path) - 2 and self._is_handheld(path[-1])
+            frame.size_bytes += item_bytes + ACK_BYTES * is_parent
+
+    def add_ack_slot(self, path: Sequence[int], needs_ack_item: bool) -> None:
+        """Let the handheld at the end of `path` show its parent that it received the granting frame."""
+        frame = self._get_frame(SlotKind.UP, path[-1], path, path[-2])
+        frame.size_bytes += ACK_ITEM_BYTES * (needs_ack_item and not frame.has_ack_item)
+        frame.has_ack_item |= needs_ack_item
 
     def add_report_grant(self, path: Sequence[int], grant: Grant) -> None:
         self._report_grants.append(grant)
@@ -74,16 +82,28 @@ class Batch:
     ) -> _FramePlan:
         frame = self._frames.get((kind, address))
         if frame is None:
-            frame = self._frames[kind, address] = _FramePlan(sender_path)
+            frame = self._frames[kind, address] = _FramePlan(sender_path, EMPTY_SLOT_BYTES + ACK_ITEM_BYTES)
+            if kind == SlotKind.UP:
+                frame.size_bytes = HANDHELD_SLOT_BYTES if self._is_handheld(address) else RELAY_SLOT_BYTES
             self._carry_grant(sender_path)
         if receiver not in frame.receivers:
             frame.receivers.append(receiver)
-            frame.size_bytes += ACK_BYTES
         return frame
 
     def _carry_grant(self, path: Sequence[int]) -> None:
         for length in range(2, len(path) + 1):
-            self._get_downward_frame(path[:length]).size_bytes += GRANT_BYTES
+            frame = self._get_downward_frame(path[:length])
+            frame.size_bytes += GRANT_BYTES + (frame.grant_count == _SHORT_GRANT_COUNT_MAX)
+            frame.grant_count += 1
+
+    def find_start_s(
+        self, calendar: Calendar, get_footprint: Callable[[int, Sequence[int]], Footprint], earliest_s: float
+    ) -> float:
+        """Return the start that `book_frames` would give the gateway's own frame."""
+        frame = min(self._frames.values(), key=lambda frame: len(frame.sender_path))
+        return calendar.find_start_s(
+            get_footprint(frame.sender_path[-1], frame.receivers), frame.size_bytes, earliest_s
+        )
 
     def book_frames(
         self,
@@ -102,7 +122,7 @@ class Batch:
 
         for kind, address in sorted(self._frames, key=get_order):
             frame = self._frames[kind, address]
-            size_bytes = min(frame.size_bytes + frame.size_bytes % 2, cycle.parameters.mtu_bytes)
+            size_bytes = min(round_size_bytes(frame.size_bytes), cycle.parameters.mtu_bytes)
             footprint = get_footprint(frame.sender_path[-1], frame.receivers)
             start_s = calendar.find_start_s(
                 footprint, size_bytes, ready_s.get(frame.sender_path[-1], earliest_s)

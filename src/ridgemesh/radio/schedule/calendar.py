@@ -8,23 +8,23 @@ from typing import NamedTuple
 from ridgemesh.core.arena import Arena
 from ridgemesh.radio.schedule.cycle import Cycle
 from ridgemesh.radio.schedule.footprint import FOOTPRINT_FORMAT, Footprint
-from ridgemesh.radio.schedule.items import decode_time_s, encode_time
+from ridgemesh.radio.schedule.items import TICK_S, decode_size, decode_time_s, encode_size, encode_time
 from ridgemesh.radio.tables import RecordList
 
 _FOOTPRINT = struct.Struct(">" + FOOTPRINT_FORMAT)
-_BOOKING_FORMAT = f"HH{_FOOTPRINT.size}s"
+_BOOKING_FORMAT = f"HB{_FOOTPRINT.size}s"
 _REPORT_SLOT_FORMAT = "HH" + _BOOKING_FORMAT
 BOOKING = struct.Struct(">" + _BOOKING_FORMAT)
 REPORT_SLOT = struct.Struct(">" + _REPORT_SLOT_FORMAT)
 _BOOKING_COUNT = 68
 _REPORT_SLOT_COUNT = 20
 _SEARCH_CYCLE_COUNT = 6
-_TOLERANCE_S = 0.011  # Start times are rounded to 10 ms.
+_TOLERANCE_S = 0.6 * TICK_S  # For rounding.
 
 
 class Booking(NamedTuple):
     start_ticks: int
-    size_bytes: int
+    size_code: int
     encoded_footprint: bytes
 
 
@@ -34,8 +34,12 @@ class ReportSlot(NamedTuple):
     gateway: int
     relay: int
     start_ticks: int
-    size_bytes: int
+    size_code: int
     encoded_footprint: bytes
+
+    @property
+    def size_bytes(self) -> int:
+        return decode_size(self.size_code)
 
     @property
     def offset_s(self) -> float:
@@ -43,7 +47,11 @@ class ReportSlot(NamedTuple):
 
 
 def create_booking(start_s: float, size_bytes: int, footprint: Footprint) -> Booking:
-    return Booking(encode_time(start_s), size_bytes, _FOOTPRINT.pack(*footprint))
+    return Booking(encode_time(start_s), encode_size(size_bytes), encode_footprint(footprint))
+
+
+def encode_footprint(footprint: Footprint) -> bytes:
+    return _FOOTPRINT.pack(*footprint)
 
 
 def parse_footprint(booking: Booking | ReportSlot) -> Footprint:
@@ -60,10 +68,17 @@ class Calendar:
         )
 
     def add_bookings(self, added: Iterable[Booking], mesh_time_s: float) -> None:
-        """Store `added`. On overflow, those that end first are evicted, and all time until then is busy."""
+        """Store `added`. On overflow, the short frames of other trees' handhelds are left unprotected.
+
+        If that is not enough, the bookings that end first are evicted, and all time until then is busy.
+        """
         bookings = [*self._bookings.read_records(), *added]
         ends = [(self._get_interval(booking, mesh_time_s)[1], booking) for booking in bookings]
         ends = sorted((pair for pair in ends if pair[0] > mesh_time_s), reverse=True)
+        if len(ends) > _BOOKING_COUNT:
+            foreign = (pair for pair in ends if parse_footprint(pair[1]).is_from_foreign_handheld)
+            for pair in sorted(foreign, key=lambda pair: pair[1].size_code)[: len(ends) - _BOOKING_COUNT]:
+                ends.remove(pair)
         self._bookings.store_records(booking for _, booking in ends)
         if len(ends) > _BOOKING_COUNT:
             self._evicted_until_s = max(self._evicted_until_s, ends[_BOOKING_COUNT][0])
@@ -77,7 +92,7 @@ class Calendar:
     def find_start_s(self, footprint: Footprint, size_bytes: int, earliest_s: float) -> float:
         """Return the first time from `earliest_s` at which the frame conflicts with nothing."""
         cycle = self._cycle
-        earliest_s = max(earliest_s, self._evicted_until_s)
+        earliest_s = math.ceil(max(earliest_s, self._evicted_until_s) / TICK_S - 0.01) * TICK_S
         periodic = [
             (0.0, cycle.request_window_s),
             *self._list_conflicts(footprint, self.report_slots.read_records(), 0),
@@ -107,7 +122,7 @@ class Calendar:
 
     def _get_interval(self, booking: Booking | ReportSlot, reference_s: float) -> tuple[float, float]:
         start_s = decode_time_s(booking.start_ticks, reference_s)
-        return start_s, start_s + self._cycle.get_slot_s(booking.size_bytes)
+        return start_s, start_s + self._cycle.get_slot_s(decode_size(booking.size_code))
 
 
 def _find_gap_s(busy: list[tuple[float, float]], duration_s: float, start_s: float) -> float:

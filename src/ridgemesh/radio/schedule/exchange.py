@@ -1,11 +1,12 @@
 """What gateways whose trees can disturb each other exchange over the backbone. None of them is a master."""
 
 import struct
-from collections.abc import Sequence
-from typing import NamedTuple, Protocol
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple, Protocol, TypeVar
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.radio.beacon import encode_addresses, parse_addresses
 from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.schedule.calendar import (
     BOOKING,
@@ -13,20 +14,26 @@ from ridgemesh.radio.schedule.calendar import (
     Booking,
     Calendar,
     ReportSlot,
+    encode_footprint,
     parse_footprint,
 )
-from ridgemesh.radio.schedule.footprint import TreeFootprint
+from ridgemesh.radio.schedule.footprint import IdTranslator, RelayDirectory, TreeFootprint
 from ridgemesh.radio.tables import RecordList
 
-_HEADER = struct.Struct(">4sB")  # timebase id, message type
-_STATE = struct.Struct(">BQQ")  # pressure, the tree's footprint
+_HEADER = struct.Struct(">4sBB")  # timebase id, message type, length of the relay directory that follows
+_STATE = struct.Struct(">BBQQB")  # pressure, load, the tree's footprint, count of the neighbors that follow
 _STATE_MESSAGE, _BOOKINGS_MESSAGE = range(2)
-_RECORD_COUNT_MAX = 16
-_NEIGHBOR_COUNT = 12
-_DISCOVERY_COUNT = 4
+_RECORD_COUNT_MAX = 12
+_NEIGHBOR_COUNT = 14
 _NEIGHBOR_LIFETIME_S = 150
+_LOAD_STEPS = 200
+# Neighbors are found by radio or through other neighbors. A slow scan of all gateways finds any that remain.
+_SCAN_COUNT = 1
+_CANDIDATE_COUNT = 2
 # A busy tree makes those within this many steps schedule too, because their contention would break its slots.
 _PRESSURE_MAX = 6
+
+_RecordT = TypeVar("_RecordT", Booking, ReportSlot)
 
 
 class PeerPort(Protocol):
@@ -40,37 +47,52 @@ class PeerPort(Protocol):
 class _Neighbor(NamedTuple):
     gateway: int
     pressure: int
-    heard_s: int
+    load_steps: int
+    heard_s: int  # Modulo 2**16.
+    candidate: int  # One of its own neighbors that is none of this gateway, or 0.
 
 
 class ScheduleExchange:
-    def __init__(self, arena: Arena, clock: MeshClock, calendar: Calendar) -> None:
+    def __init__(
+        self, own_address: int, arena: Arena, clock: MeshClock, calendar: Calendar, relays: RelayDirectory
+    ) -> None:
         self._neighbors = RecordList(
-            arena, "radio_neighbor_gateways", _NEIGHBOR_COUNT, "HBI", _Neighbor._make
+            arena, "radio_neighbor_gateways", _NEIGHBOR_COUNT, "HBBHH", _Neighbor._make
         )
+        self._own_address = own_address
         self._clock = clock
         self._calendar = calendar
-        self._discovery_index = 0
+        self._relays = relays
+        self._state_count = 0
         self.port: PeerPort | None = None
-        self.tree_footprint = TreeFootprint(0, 0)
+
+    @property
+    def neighbor_load(self) -> float:
+        return sum(neighbor.load_steps for neighbor in self._neighbors.read_records()) / _LOAD_STEPS
 
     def get_pressure(self, own_pressure: int) -> int:
         """Return a value above 0 if this tree or one nearby is too busy for contention."""
         return max([own_pressure, *(neighbor.pressure - 1 for neighbor in self._neighbors.read_records())])
 
-    def send_state(self, pressure: int, slots: Sequence[ReportSlot], now_s: float) -> None:
-        """Tell the neighbors, and a few other gateways in turn, so that new neighbors find each other."""
+    def send_state(
+        self, pressure: int, load: float, slots: Sequence[ReportSlot], heard_roots: set[int], now_s: float
+    ) -> None:
+        """Tell the neighbors, and some gateways that may be neighbors."""
         if self.port is None:
             return
         for neighbor in self._neighbors.read_records():
-            if (int(now_s) - neighbor.heard_s) % 2**32 > _NEIGHBOR_LIFETIME_S:
+            if (int(now_s) - neighbor.heard_s) % 2**16 > _NEIGHBOR_LIFETIME_S:
                 self._replace_neighbor(neighbor.gateway, None, ())
-        peers = self.port.list_peers()
-        self._discovery_index += _DISCOVERY_COUNT
+        self._state_count += 1
+        neighbors = self._list_neighbors()
+        candidates = {neighbor.candidate for neighbor in self._neighbors.read_records()} - {0, *neighbors}
         others = [
-            peers[(self._discovery_index + step) % len(peers)] for step in range(_DISCOVERY_COUNT) if peers
+            *heard_roots,
+            *self._select_in_turn(sorted(candidates), _CANDIDATE_COUNT),
+            *self._select_in_turn(self.port.list_peers(), _SCAN_COUNT),
         ]
-        body = _STATE.pack(pressure, *self.tree_footprint)
+        body = _STATE.pack(pressure, min(round(load * _LOAD_STEPS), 255), *self._relays.tree, len(neighbors))
+        body += encode_addresses(neighbors)
         body += b"".join(REPORT_SLOT.pack(*slot) for slot in slots[:_RECORD_COUNT_MAX])
         self._send_message(_STATE_MESSAGE, body, others, now_s)
 
@@ -79,32 +101,52 @@ class ScheduleExchange:
             body = b"".join(BOOKING.pack(*booking) for booking in bookings[index : index + _RECORD_COUNT_MAX])
             self._send_message(_BOOKINGS_MESSAGE, body, (), now_s)
 
+    def _list_neighbors(self) -> list[int]:
+        return [neighbor.gateway for neighbor in self._neighbors.read_records()]
+
+    def _select_in_turn(self, gateways: Sequence[int], count: int) -> list[int]:
+        return [
+            gateways[(self._state_count * count + step) % len(gateways)] for step in range(count) if gateways
+        ]
+
     def _send_message(self, message_type: int, body: bytes, others: Sequence[int], now_s: float) -> None:
         if self.port is not None:
-            content = _HEADER.pack(self._clock.timebase_id, message_type) + body
-            for peer in sorted({*(neighbor.gateway for neighbor in self._neighbors.read_records()), *others}):
-                self.port.send_schedule_message(peer, content, now_s)
+            indexes = self._relays.list_indexes()
+            header = _HEADER.pack(self._clock.timebase_id, message_type, len(indexes))
+            for peer in sorted({*self._list_neighbors(), *others} - {self._own_address}):
+                self.port.send_schedule_message(peer, header + encode_addresses(indexes) + body, now_s)
 
     def receive_message(self, peer: int, content: bytes, now_s: float) -> None:
         try:
-            timebase_id, message_type = _HEADER.unpack_from(content)
+            timebase_id, message_type, index_count = _HEADER.unpack_from(content)
             if timebase_id != self._clock.timebase_id:
                 return  # No relay links the two trees, and their times cannot be compared.
+            end = _HEADER.size + 2 * index_count
+            translator = IdTranslator(parse_addresses(content[_HEADER.size : end]), self._relays)
             if message_type == _STATE_MESSAGE:
-                self._receive_state(peer, content[_HEADER.size :], now_s)
+                self._receive_state(peer, content[end:], translator, now_s)
             elif message_type == _BOOKINGS_MESSAGE:
-                bookings = map(Booking._make, BOOKING.iter_unpack(content[_HEADER.size :]))
-                if relevant := list(filter(self._is_relevant, bookings)):
+                bookings = map(Booking._make, BOOKING.iter_unpack(content[end:]))
+                if relevant := self._translate_relevant(bookings, translator):
                     self._calendar.add_bookings(relevant, self._clock.get_mesh_time_s(now_s))
         except struct.error as error:
             raise MalformedPacketError(f"invalid schedule message of {len(content)} bytes") from error
 
-    def _receive_state(self, peer: int, body: bytes, now_s: float) -> None:
-        pressure, *masks = _STATE.unpack_from(body)
-        is_neighbor = self.tree_footprint.overlaps(TreeFootprint(*masks))
-        slots = [ReportSlot(peer, *record[1:]) for record in REPORT_SLOT.iter_unpack(body[_STATE.size :])]
-        neighbor = _Neighbor(peer, min(pressure, _PRESSURE_MAX), int(now_s) % 2**32) if is_neighbor else None
-        self._replace_neighbor(peer, neighbor, list(filter(self._is_relevant, slots)))
+    def _receive_state(self, peer: int, body: bytes, translator: IdTranslator, now_s: float) -> None:
+        pressure, load_steps, *masks, neighbor_count = _STATE.unpack_from(body)
+        end = _STATE.size + 2 * neighbor_count
+        slots = [ReportSlot(peer, *record[1:]) for record in REPORT_SLOT.iter_unpack(body[end:])]
+        neighbor = None
+        if self._relays.tree.overlaps(TreeFootprint(*map(translator.translate_mask, masks))):
+            unknown = {*parse_addresses(body[_STATE.size : end])} - {
+                self._own_address,
+                *self._list_neighbors(),
+            }
+            candidate = sum(self._select_in_turn(sorted(unknown), 1))
+            neighbor = _Neighbor(
+                peer, min(pressure, _PRESSURE_MAX), load_steps, int(now_s) % 2**16, candidate
+            )
+        self._replace_neighbor(peer, neighbor, self._translate_relevant(slots, translator))
 
     def _replace_neighbor(self, peer: int, neighbor: _Neighbor | None, slots: Sequence[ReportSlot]) -> None:
         others = [other for other in self._neighbors.read_records() if other.gateway != peer]
@@ -112,5 +154,10 @@ class ScheduleExchange:
         self._neighbors.store_records([*others, neighbor] if neighbor else others)
         self._calendar.replace_report_slots(peer, slots if is_stored else (), is_own=False)
 
-    def _is_relevant(self, booking: Booking | ReportSlot) -> bool:
-        return self.tree_footprint.may_conflict_with(parse_footprint(booking))
+    def _translate_relevant(self, records: Iterable[_RecordT], translator: IdTranslator) -> list[_RecordT]:
+        pairs = ((record, translator.translate_footprint(parse_footprint(record))) for record in records)
+        return [
+            record._replace(encoded_footprint=encode_footprint(footprint))
+            for record, footprint in pairs
+            if self._relays.tree.may_conflict_with(footprint)
+        ]

@@ -2,7 +2,7 @@
 
 import math
 
-from ridgemesh.radio.frame import ControlType, Frame
+from ridgemesh.radio.frame import ControlType, Frame, encode_control
 from ridgemesh.radio.link import LINK_STATE_KINDS, needs_ack_in_slot
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import EntryState, QueueEntry
@@ -14,7 +14,9 @@ from ridgemesh.radio.schedule.base import (
     measure_item_bytes,
     split_entries,
 )
+from ridgemesh.radio.schedule.executor import ACK_SLOT_BYTES, HANDHELD_SLOT_BYTES
 from ridgemesh.radio.schedule.items import (
+    ALL_PROOF_FRAMES,
     PROOF_FRAME_MODULUS,
     Grant,
     SlotKind,
@@ -24,33 +26,32 @@ from ridgemesh.radio.schedule.items import (
 )
 from ridgemesh.radio.schedule.survey import SignalLog, encode_survey
 
-_REQUEST_BYTES_MAX = 300
+_REQUEST_BYTES_MAX = 380
 _GRANT_COUNT_MAX = 8
-_SLOT_OVERHEAD_BYTES = 8
 _PROMPT_REQUEST_COUNT = 4  # Later requests back off, because the gateway is overloaded.
-_BACKOFF_CYCLES_MAX = 24
-_BACKOFF_STEP_CYCLES = 3
-_JOIN_WAIT_CYCLES_MAX = 2
+_BACKOFF_CYCLES_MAX = 16
+_BACKOFF_STEP_CYCLES = 2
+_JOIN_WAIT_CYCLES = 4
 _PROOF_QUERY_COUNT = 4
-_PROOF_WAIT_CYCLES = 1.6
-_UNCONFIRMED_REPORT_COUNT = 2
+_PROOF_REPAIR_CYCLES = 2.5
+_PROOF_WAIT_CYCLES = 2.6
 _DOUBLED_ATTEMPTS = (2, 3)  # A weak request loses every collision, so these use two slots of their cycle.
-_REPORTED_WAIT_CYCLES = 1.0
+_REPORTED_WAIT_CYCLES = 2.0
 
 
 class HandheldScheduler(Scheduler):
     def __init__(self, context: AccessContext, router: Router, signals: SignalLog) -> None:
         super().__init__(context, router)
         self._signals = signals
-        self._surveyed_attachment = (0, 0)
+        self._attachment = self._surveyed_attachment = (0, 0)
         self._grants: list[Grant] = []
         self._request_start_s = math.inf  # In mesh time.
         self._request_allowed_s = -math.inf
         self._request_count = 0
-        self._is_request_heard = False
-        self._repeated_request: tuple[int, bool] | None = None
+        self._repeated_request: tuple[int, int] | None = None
         self._awaited_proof_count = 0
         self._proof_frame_count = 0
+        self._missed_frame_mask = 0
         self._proof_expiry_s = -math.inf
         self._proof_query_count = 0
         self._proof_query_due_s = math.inf
@@ -59,7 +60,7 @@ class HandheldScheduler(Scheduler):
         # Until its ATTACH and survey arrive, the gateway may have no path along which to grant a slot.
         if entry.kind in LINK_STATE_KINDS:
             is_joining = any(other.kind == PacketKind.ATTACH for other in self._link.queue.list_entries())
-            cycle_count = min(max(0, entry.attempt_count - 1), _JOIN_WAIT_CYCLES_MAX)
+            cycle_count = _JOIN_WAIT_CYCLES * (entry.attempt_count > 0)
             return cycle_count * self._cycle.period_s if is_joining else math.inf
         is_direct = self._link.get_next_hop(entry) != self._neighbors.parent
         return 0.0 if is_direct else math.inf
@@ -69,7 +70,7 @@ class HandheldScheduler(Scheduler):
             return
         self._observe_parent(frame)
         if not self.is_scheduled or ControlType.BEACON in frame.controls:
-            self._set_scheduled(self._is_parent_scheduled())
+            self._set_scheduled(self._is_parent_scheduled(), now_s)
         own_address = self._context.own_address
         is_addressed = False
         for packet, next_hop, _ in frame.hops:
@@ -87,21 +88,22 @@ class HandheldScheduler(Scheduler):
         if body := frame.controls.get(ControlType.DOWN_SLOT):
             for grant in parse_grants(body, self._clock.get_mesh_time_s(now_s)):
                 if (grant.address, grant.kind) == (own_address, SlotKind.UP):
-                    is_addressed = True
                     self._grants = sorted([*self._grants, grant])[:_GRANT_COUNT_MAX]
                     self._request_count, self._request_allowed_s = 0, now_s
-        else:
-            demands = parse_demands(frame.controls.get(ControlType.UP_SLOT, b""))
-            is_reported = any(demand[:2] == (own_address, 0) for demand in demands)
-            self._is_request_heard |= is_reported
-            # The first reports may have been lost. Later ones more probably wait at a busy gateway.
-            if is_reported and self._request_count > _UNCONFIRMED_REPORT_COUNT:
-                wait_s = _REPORTED_WAIT_CYCLES * self._cycle.period_s
-                self._request_allowed_s = max(self._request_allowed_s, now_s + wait_s)
-                self._request_start_s = math.inf
-        if is_addressed and frame.is_in_slot:
-            self._reset_unacknowledged(frame.sender, size_bytes, now_s)
+                    if grant.size_bytes > ACK_SLOT_BYTES:
+                        self._remove_old_proofs(now_s)
+                        self._reset_unacknowledged(frame.sender, size_bytes, now_s)
+        elif any(
+            demand[:2] == (own_address, 0)
+            for demand in parse_demands(frame.controls.get(ControlType.UP_SLOT, b""))
+        ):
+            self._await_grant(now_s)
         self._timer_s = now_s
+
+    def _await_grant(self, now_s: float) -> None:
+        """Stop asking, because the parent holds the demand until it is served."""
+        self._request_allowed_s = now_s + _REPORTED_WAIT_CYCLES * self._cycle.period_s
+        self._request_count = 0
 
     def _check_proof_frames(self, frame: Frame, now_s: float) -> None:
         """Ask for an awaited proof if the parent has sent a frame of proofs that this handheld missed."""
@@ -110,13 +112,15 @@ class HandheldScheduler(Scheduler):
             return
         count = parse_proof_frame_count(body[0])
         if count != self._proof_frame_count and self._awaited_proof_count and now_s < self._proof_expiry_s:
+            for step in range((count - self._proof_frame_count) % PROOF_FRAME_MODULUS):
+                self._missed_frame_mask |= 1 << (self._proof_frame_count + step) % PROOF_FRAME_MODULUS
             self._proof_query_count = 0
             self._timer_s = self._proof_query_due_s = now_s
         has_proofs = any(not needs_ack_in_slot(hop.packet, hop.next_hop) for hop in frame.hops)
         self._proof_frame_count = (count + has_proofs) % PROOF_FRAME_MODULUS
 
     def _run_schedule(self, now_s: float) -> None:
-        self._set_scheduled(self._is_parent_scheduled())
+        self._set_scheduled(self._is_parent_scheduled(), now_s)
         if not self._neighbors.uses_turns:
             self._queue_own_survey(now_s)
         self._timer_s = math.inf
@@ -125,11 +129,7 @@ class HandheldScheduler(Scheduler):
             self._request_start_s = math.inf
             self._count_proofs(-self._awaited_proof_count, math.inf)
             return
-        # If a proof was lost, its message or its grant is repeated, so a missed acknowledgement is no cause.
-        sent = self._link.list_entries(EntryState.SENT_IN_SLOT)
-        self._link.queue.remove_entries(
-            [entry for entry in sent if entry.kind == PacketKind.PROOF and entry.due_s <= now_s]
-        )
+        self._remove_old_proofs(now_s)
         self._link.expire_entries(now_s)
         mesh_time_s = self._clock.get_mesh_time_s(now_s)
         while self._grants and self._grants[0].start_s <= mesh_time_s:
@@ -145,9 +145,20 @@ class HandheldScheduler(Scheduler):
                 self._send_request(now_s)
         self._plan_request(mesh_time_s, now_s)
 
+    def _remove_old_proofs(self, now_s: float) -> None:
+        """A lost proof's slot is soon granted again, so a much later grant must not repeat the proof."""
+        sent = self._link.list_entries(EntryState.SENT_IN_SLOT)
+        latest_s = now_s - _PROOF_REPAIR_CYCLES * self._cycle.period_s
+        self._link.queue.remove_entries(
+            [entry for entry in sent if entry.kind == PacketKind.PROOF and self._get_sent_s(entry) < latest_s]
+        )
+
     def _queue_own_survey(self, now_s: float) -> None:
         """Add a changed survey to other traffic for the parent. It never causes a frame by itself."""
         attachment = self._get_attachment()
+        if attachment != self._attachment:  # A restarted parent repairs nothing that was sent before.
+            self._attachment = attachment
+            self._link.reset_entries(self._link.list_entries(EntryState.SENT_IN_SLOT), now_s)
         if (self._signals.has_changed or attachment != self._surveyed_attachment) and self._list_waiting():
             survey = self._signals.take_survey(self._context.own_address, attachment[0], now_s)
             if (
@@ -165,14 +176,14 @@ class HandheldScheduler(Scheduler):
 
     def _measure_ungranted_bytes(self) -> int:
         if any(
-            entry.kind == PacketKind.ATTACH and entry.attempt_count < 2
+            entry.kind == PacketKind.ATTACH and not entry.attempt_count
             for entry in self._link.queue.list_entries()
         ):
             return 0
         waiting_bytes = sum(map(measure_item_bytes, self._list_waiting()))
         is_covered = waiting_bytes <= sum(
             grant.size_bytes for grant in self._grants
-        ) - _SLOT_OVERHEAD_BYTES * len(self._grants)
+        ) - HANDHELD_SLOT_BYTES * len(self._grants)
         if is_covered or not self._grants:
             return 0 if is_covered else min(waiting_bytes, _REQUEST_BYTES_MAX)
         return measure_item_bytes(self._list_waiting()[-1])
@@ -194,7 +205,7 @@ class HandheldScheduler(Scheduler):
 
     def _send_request(self, now_s: float) -> None:
         size_bytes = self._measure_ungranted_bytes() if now_s >= self._request_allowed_s else 0
-        is_proof_missing = now_s >= self._proof_query_due_s
+        missed_frame_mask = self._take_proof_query(now_s)
         period_s = self._cycle.period_s
         if size_bytes:
             self._count_unanswered_cycle(now_s)
@@ -202,18 +213,24 @@ class HandheldScheduler(Scheduler):
             step_count = max(0, self._request_count - _PROMPT_REQUEST_COUNT)
             cycle_count = min(step_count * _BACKOFF_STEP_CYCLES, _BACKOFF_CYCLES_MAX)
             self._request_allowed_s = now_s + (0.5 + self._context.random.uniform(0, cycle_count)) * period_s
-        if is_proof_missing:
-            self._proof_query_count += 1
-            is_last = self._proof_query_count >= _PROOF_QUERY_COUNT
-            self._proof_query_due_s = math.inf if is_last else now_s + 0.5 * period_s
-        if size_bytes or is_proof_missing:
-            self._transmit_request(size_bytes, is_proof_missing, now_s)
+        if size_bytes or missed_frame_mask:
+            self._transmit_request(size_bytes, missed_frame_mask, now_s)
             attempt_count = self._request_count if size_bytes else self._proof_query_count
-            if attempt_count in _DOUBLED_ATTEMPTS and not self._is_request_heard:
-                self._plan_repetition((size_bytes, is_proof_missing), now_s)
-            self._is_request_heard = False
+            if attempt_count in _DOUBLED_ATTEMPTS:
+                self._plan_repetition((size_bytes, missed_frame_mask), now_s)
 
-    def _plan_repetition(self, request: tuple[int, bool], now_s: float) -> None:
+    def _take_proof_query(self, now_s: float) -> int:
+        """Return the frames whose proofs to ask for now, as a mask."""
+        if now_s < self._proof_query_due_s:
+            return 0
+        mask = self._missed_frame_mask or ALL_PROOF_FRAMES
+        self._proof_query_count += 1
+        self._proof_query_due_s = now_s + 0.7 * self._cycle.period_s
+        if self._proof_query_count >= _PROOF_QUERY_COUNT:
+            self._missed_frame_mask, self._proof_query_due_s = 0, math.inf
+        return mask
+
+    def _plan_repetition(self, request: tuple[int, int], now_s: float) -> None:
         cycle, mesh_time_s = self._cycle, self._clock.get_mesh_time_s(now_s)
         later_slots = range(
             round(mesh_time_s % cycle.period_s / cycle.request_slot_s) + 1, cycle.request_slot_count
@@ -231,21 +248,24 @@ class HandheldScheduler(Scheduler):
         parent = self._neighbors.get_parent()
         if parent is None:
             return
-        entries, excess = split_entries(entries, grant.size_bytes - _SLOT_OVERHEAD_BYTES)
-        if not entries:  # The gateway may be granting again because the previous frame was lost.
-            sent = self._link.list_entries(EntryState.SENT_IN_SLOT)
-            entries, _ = split_entries(sent, grant.size_bytes - _SLOT_OVERHEAD_BYTES)
+        room_bytes = grant.size_bytes - HANDHELD_SLOT_BYTES
+        has_ack = self._link.acks.has_unsent_ack(parent.address)
+        entries, excess = split_entries(entries, room_bytes)
+        held_bytes = sum(held.size_bytes - HANDHELD_SLOT_BYTES for held in self._grants)
+        excess_bytes = min(max(0, sum(map(measure_item_bytes, excess)) - held_bytes), _REQUEST_BYTES_MAX)
+        missed_frame_mask = self._take_proof_query(now_s)
         request_item = b""
-        if excess and not self._grants:  # These 4 bytes fit in the slot's guard time.
-            request_item = self._encode_request_item(
-                min(sum(map(measure_item_bytes, excess)), _REQUEST_BYTES_MAX)
+        if excess_bytes or missed_frame_mask:  # The item fits the slot's guard time.
+            request_item = encode_control(
+                ControlType.REQUEST, self._encode_request(excess_bytes, missed_frame_mask, is_in_slot=True)
             )
+            self._request_allowed_s = now_s + self._cycle.period_s * bool(excess_bytes)
         self._transmit_in_slot(
             ControlType.UP_SLOT,
             b"",
             [parent.address],
             entries,
-            grant.size_bytes,
+            max(grant.size_bytes, (ACK_SLOT_BYTES + sum(map(measure_item_bytes, entries))) * has_ack),
             now_s,
             extra_item=request_item,
         )
@@ -255,7 +275,8 @@ class HandheldScheduler(Scheduler):
             if now_s >= self._proof_expiry_s:
                 self._awaited_proof_count = 0
             self._proof_expiry_s = now_s + self.repair_time_s
-            self._proof_query_count = _PROOF_QUERY_COUNT - 1  # One query, in case the gap is missed too.
+            if not self._missed_frame_mask:
+                self._proof_query_count = _PROOF_QUERY_COUNT - 1  # One query, in case the gap is missed too.
             query_due_s = now_s + (_PROOF_WAIT_CYCLES + parent.depth / 2) * self._cycle.period_s
             self._count_proofs(
                 sum(not entry.attempt_count for entry in sent), min(query_due_s, self._proof_query_due_s)
@@ -264,3 +285,4 @@ class HandheldScheduler(Scheduler):
     def _count_proofs(self, change: int, query_due_s: float) -> None:
         self._awaited_proof_count = max(0, self._awaited_proof_count + change)
         self._proof_query_due_s = query_due_s if self._awaited_proof_count else math.inf
+        self._missed_frame_mask *= self._awaited_proof_count > 0

@@ -8,12 +8,10 @@ from ridgemesh.radio.neighbors import Neighbor
 from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.schedule.survey import SurveyTable
 
-POLL_BYTES = 24
-POLL_INTERVAL_CYCLES = 2
-ASSUMED_MARGIN_DB = 0  # Marks a survey that the parent made up for a child that has sent none.
+POLL_INTERVAL_CYCLES = 1.5
 
-_SILENCE_CYCLES = 4.5  # Two keepalives are missing.
-_SILENCE_CYCLES_MAX = 60
+_SILENCE_CYCLES = 2.2  # Two reports are missing.
+_SILENCE_CYCLES_MAX = 15
 
 
 class PollPolicy:
@@ -27,12 +25,16 @@ class PollPolicy:
         if has_backlog or child == self._backlogged_child:
             self._backlogged_child = child * has_backlog
 
+    def needs_survey(self, child: Neighbor, now_s: float) -> bool:
+        survey = self._surveys.get_survey(child.address)
+        is_assumed = survey is not None and survey.is_assumed
+        return is_assumed and now_s - child.heard_s < _SILENCE_CYCLES_MAX * self._period_s
+
     def needs_poll(self, child: Neighbor, now_s: float) -> bool:
         silent_cycles = (now_s - child.heard_s) / self._period_s
         if silent_cycles >= _SILENCE_CYCLES_MAX:
             return False
-        survey = self._surveys.get_survey(child.address)
-        if survey and survey.parent_margin_db == ASSUMED_MARGIN_DB:
+        if self.needs_survey(child, now_s):
             return True
         if child.address == self._backlogged_child:
             return silent_cycles > POLL_INTERVAL_CYCLES

@@ -2,11 +2,10 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
 
 from ridgemesh.radio.beacon import parse_beacon
-from ridgemesh.radio.frame import ControlType, Frame
-from ridgemesh.radio.packet import PacketKind
+from ridgemesh.radio.frame import ACK_ITEM_BYTES, ControlType, Frame
+from ridgemesh.radio.packet import UPLINK_ADDRESS, PacketKind
 from ridgemesh.radio.queue import EntryState, QueueEntry, compute_digest
 from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.schedule import items
@@ -16,16 +15,25 @@ from ridgemesh.radio.schedule.base import (
     measure_item_bytes,
     split_entries,
 )
-from ridgemesh.radio.schedule.executor import EMPTY_SLOT_BYTES, GrantExecutor, RelayTables
+from ridgemesh.radio.schedule.cycle import OVERRUN_BYTES
+from ridgemesh.radio.schedule.demands import estimate_reply_bytes
+from ridgemesh.radio.schedule.executor import (
+    ACK_SLOT_BYTES,
+    EMPTY_SLOT_BYTES,
+    NEXT_HOP_BYTES,
+    GrantExecutor,
+    RelayTables,
+)
 from ridgemesh.radio.schedule.items import Demand, SlotKind
-from ridgemesh.radio.schedule.polling import POLL_BYTES, POLL_INTERVAL_CYCLES, PollPolicy
+from ridgemesh.radio.schedule.polling import POLL_INTERVAL_CYCLES, PollPolicy
 from ridgemesh.radio.schedule.subtree import Subtree
-from ridgemesh.radio.schedule.survey import SignalLog, encode_survey
+from ridgemesh.radio.schedule.survey import SignalLog, create_survey_packet, encode_survey
 
-_BACKLOG_BYTES_MAX = 300
+_BACKLOG_BYTES_MAX = 400
 _UNSURVEYED_WAIT_CYCLES = 3
 _UNSURVEYED_ATTEMPT_COUNT = 2
-_SURVEY_INTERVAL_S = 90.0
+_SURVEY_INTERVAL_S = 60.0
+_SURVEY_REFRESH_ROUNDS = 30
 
 
 class RelayScheduler(GrantExecutor):
@@ -36,18 +44,18 @@ class RelayScheduler(GrantExecutor):
     ) -> None:
         super().__init__(context, router, tables)
         self._subtree = Subtree(context.own_address, context.roster, router, tables.surveys)
-        self._router = router
         self._signals = signals
         self._own_survey_digest = bytes(4)
         self._attachment = (0, 0)
         self._tree_id = 0
         self._survey_due_s = -math.inf
+        self._survey_round = 0
         self._poll_due_s = -math.inf
         self._poll_policy = PollPolicy(router, tables.surveys, self._cycle.period_s)
 
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
         if entry.digest == self._own_survey_digest and not self._has_lease:
-            return 0.0
+            return min(entry.attempt_count, _UNSURVEYED_WAIT_CYCLES) * self._cycle.period_s
         if entry.is_upward or (entry.kind != PacketKind.ATTACH and self._surveys.get_path(entry.destination)):
             return math.inf
         return self._get_unsurveyed_wait_s(entry)
@@ -55,6 +63,7 @@ class RelayScheduler(GrantExecutor):
     def _get_unsurveyed_wait_s(self, entry: QueueEntry) -> float:
         """A destination that stays silent has probably left, and each further attempt breaks slots."""
         is_exhausted = entry.attempt_count >= _UNSURVEYED_ATTEMPT_COUNT
+        is_exhausted |= self._router.routes.is_detached(entry.destination)
         return math.inf if is_exhausted else _UNSURVEYED_WAIT_CYCLES * self._cycle.period_s
 
     def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
@@ -66,28 +75,35 @@ class RelayScheduler(GrantExecutor):
                 if packet.kind is PacketKind.SURVEY and is_upward:
                     self._subtree.store_surveys(packet.payload)
                     self._timer_s = now_s
+                elif packet.kind is PacketKind.SURVEY:
+                    self._signals.has_changed = True  # The parent asks for it.
         if ControlType.BEACON in controls:
             self._read_beacon(frame, now_s)
         if frame.sender == self._neighbors.parent:
             self._observe_parent(frame)
             if ControlType.DOWN_SLOT in controls and (self._read_grants(frame, now_s) or is_addressed):
                 self._reset_unacknowledged(frame.sender, size_bytes, now_s)
-        elif ControlType.REQUEST in controls:
+            return
+        if ControlType.UP_SLOT in controls and (is_addressed or self._is_child(frame.sender)):
+            self._read_upward_frame(frame, size_bytes, now_s)
+        if ControlType.REQUEST in controls and (
+            is_addressed or not frame.is_in_slot or self._is_child(frame.sender)
+        ):
             self._read_request(frame, now_s)
-        elif ControlType.UP_SLOT in controls and (is_addressed or self._is_child(frame.sender)):
-            if self._is_handheld(frame.sender):
-                if not any(
-                    entry.source == frame.sender for entry in self._link.list_entries(EntryState.WAITING)
-                ):
-                    self._add_demands([Demand(frame.sender, 0, 0)], now_s)  # Ends the gateway's attempts.
-            elif self.is_scheduled:
-                self._reset_unacknowledged(frame.sender, size_bytes, now_s)
-                demands = items.parse_demands(controls[ControlType.UP_SLOT])
-                self._add_demands(demands, now_s)
-                has_backlog = any(demand[:2] == (frame.sender, 0) for demand in demands)
-                self._poll_policy.record_backlog(frame.sender, has_backlog)
-            else:
-                self._router.request_beacon(now_s)
+
+    def _read_upward_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
+        self._record_child_frame(frame.sender, now_s)
+        if self._is_handheld(frame.sender):
+            return
+        if self.is_scheduled:
+            self._reset_unacknowledged(frame.sender, size_bytes, now_s)
+            demands = items.parse_demands(frame.controls[ControlType.UP_SLOT])
+            for demand in demands:
+                self._add_demand(demand, now_s)
+            has_backlog = any(demand[:2] == (frame.sender, 0) for demand in demands)
+            self._poll_policy.record_backlog(frame.sender, has_backlog)
+        else:
+            self._router.request_beacon(now_s)
 
     def _is_child(self, address: int) -> bool:
         neighbor = self._neighbors.get_neighbor(address)
@@ -107,6 +123,12 @@ class RelayScheduler(GrantExecutor):
         request = items.parse_request(frame.controls[ControlType.REQUEST])
         if request is None:
             return
+        if request.new_parent == self._context.own_address:
+            self._router.attach_child(frame.sender, now_s)
+            self._subtree.assume_survey(frame.sender)
+            self._timer_s = now_s
+        elif request.new_parent and not self._router.routes.is_attached(frame.sender):
+            return
         is_own = self._router.routes.is_attached(frame.sender)
         if not self.is_scheduled:
             if is_own:
@@ -121,26 +143,30 @@ class RelayScheduler(GrantExecutor):
             self._subtree.assume_survey(frame.sender)
         if not self._is_handheld(frame.sender) and self._is_child(frame.sender):
             self._poll_policy.record_backlog(frame.sender, True)
-        if request.is_proof_missing and not self._resend_proofs(frame.sender, now_s) and not is_own:
-            self._add_demands([Demand(frame.sender, items.MISSING_PROOF_DEPTH, 0)], now_s)
+        if request.missed_frame_mask:
+            self._add_demand(
+                Demand(frame.sender, items.MISSING_PROOF_DEPTH, request.missed_frame_mask), now_s
+            )
         if request.size_bytes:
-            self._add_demands([Demand(frame.sender, 0, request.size_bytes)], now_s)
+            self._add_demand(Demand(frame.sender, 0, request.size_bytes), now_s, frame.is_in_slot)
 
     def _has_reported(self, now_s: float) -> bool:
         """Return whether the next report is a cycle away, by when the request has probably been served."""
         wait_s = self._report_start_s - self._clock.get_mesh_time_s(now_s)
         return self._cycle.period_s / 2 < wait_s < math.inf
 
-    def _resend_proofs(self, handheld: int, now_s: float) -> bool:
-        entries = [
-            entry for entry in self._link.list_entries(EntryState.RETAINED) if entry.destination == handheld
-        ]
-        self._link.reset_entries(entries, now_s)
-        return bool(entries)
-
-    def _add_demands(self, added: Iterable[Demand], now_s: float) -> None:
-        demands = {demand[:2]: demand for demand in (*self._tables.demands.read_records(), *added)}
-        self._tables.demands.store_records(demands.values())
+    def _add_demand(self, demand: Demand, now_s: float, is_remainder: bool = False) -> None:
+        self._repair_unused_slots(now_s)
+        if demand.holder_depth == items.MISSING_PROOF_DEPTH and self._is_child(demand.address):
+            self._resend_proofs(demand.address, demand.size_bytes, now_s)
+        elif demand.holder_depth or not (
+            self._is_handheld(demand.address)
+            and any(
+                grant.size_bytes >= demand.size_bytes for grant in self._demands.list_grants(demand.address)
+            )
+            and not is_remainder
+        ):
+            self._demands.add_demand(demand, now_s, is_remainder)
 
     def _read_grants(self, frame: Frame, now_s: float) -> bool:
         """Take the parent's grants if they are for this relay's subtree, and return whether they are."""
@@ -152,10 +178,12 @@ class RelayScheduler(GrantExecutor):
             return False
         hops = (hop for hop in frame.hops if hop.next_hop == own_address)
         entries = [entry for hop in hops for entry in self._link.find_packet(hop.packet, hop.is_upward)]
-        self._accept_batch(grants, entries, now_s)
-        served = {(grant.address, 0) for grant in grants if grant.kind == SlotKind.UP}
-        demands = self._tables.demands.read_records()
-        self._tables.demands.store_records(demand for demand in demands if demand[:2] not in served)
+        waiting = [entry for entry in self._link.list_entries(EntryState.WAITING) if entry not in entries]
+        self.accept_batch(grants, entries + waiting, now_s)
+        served = {(g.address, 0) for g in grants if g.kind == SlotKind.UP and g.size_bytes > ACK_SLOT_BYTES}
+        self._demands.remove_records(
+            [record for record in self._demands.list_waiting() if record[:2] in served]
+        )
         return True
 
     def _run_schedule(self, now_s: float) -> None:
@@ -172,8 +200,11 @@ class RelayScheduler(GrantExecutor):
         for child in self._neighbors.list_neighbors():
             if self._is_child(child.address):
                 self._subtree.assume_survey(child.address)
+                if self._poll_policy.needs_survey(child, now_s):
+                    query = create_survey_packet(UPLINK_ADDRESS, child.address, b"")
+                    self._link.enqueue_packets([query], False, now_s)
                 if self._poll_policy.needs_poll(child, now_s):
-                    self._add_demands([Demand(child.address, 0, POLL_BYTES)], now_s)
+                    self._add_demand(Demand(child.address, 0, 0), now_s)
 
     def _follow_parent(self, now_s: float) -> None:
         attachment, tree_id = self._get_attachment(), self._get_tree_id()
@@ -200,10 +231,12 @@ class RelayScheduler(GrantExecutor):
                 and parent.is_scheduled
                 and now_s >= max(self._lease_end_s, self._granted_s + _SURVEY_INTERVAL_S)
             )
+            self._survey_round += 1
             if (
                 is_new_parent
+                or (self.is_scheduled and self._survey_round % _SURVEY_REFRESH_ROUNDS == 0)
                 or self._signals.has_changed
-                or (is_unknown and self._link.queue.used_bytes + self._tables.demands.count)
+                or (is_unknown and (self._link.queue.used_bytes or self._demands.list_waiting()))
             ):
                 survey = self._signals.take_survey(self._context.own_address, attachment[0], now_s)
                 if survey:
@@ -221,9 +254,9 @@ class RelayScheduler(GrantExecutor):
         if self._has_lease != (now_s < self._lease_end_s):
             self._has_lease, self._report_start_s = not self._has_lease, math.inf
             self._link.update_due_time()
-        self._set_scheduled(self._has_schedule(now_s))
+        self._set_scheduled(self._has_schedule(now_s), now_s)
         if was_scheduled and not self.is_scheduled:
-            self._tables.demands.store_records(())
+            self._demands.clear()
             self._router.request_beacon(now_s)
 
     def _use_report_slot(self, mesh_time_s: float, now_s: float) -> float:
@@ -246,83 +279,80 @@ class RelayScheduler(GrantExecutor):
         return self._report_start_s
 
     def _request_slot(self, now_s: float) -> None:
-        demands = [demand for demand in self._tables.demands.read_records() if not self._is_overheard(demand)]
-        self._tables.demands.store_records(demands)
+        self._repair_unused_slots(now_s)
+        waiting = self._demands.list_waiting()
+        self._demands.remove_records([record for record in waiting if self._is_overheard(record.address)])
         size_bytes = sum(map(measure_item_bytes, self._list_sendable(SlotKind.UP, 0, now_s)))
-        size_bytes = min(size_bytes, _BACKLOG_BYTES_MAX) + items.DEMAND_BYTES * len(
-            demands + self._list_own_demands([], 1)
-        )
-        size_bytes += self._link.acks.measure_item_bytes([self._neighbors.parent])
-        if size_bytes:
+        size_bytes = min(size_bytes, _BACKLOG_BYTES_MAX) + items.DEMAND_BYTES * len(self._list_demands([], 1))
+        if size_bytes or self._link.acks.has_unsent_ack(self._neighbors.parent):
             self._count_unanswered_cycle(now_s)
-            self._transmit_request(size_bytes, False, now_s)
+            self._transmit_request(max(size_bytes, 1), 0, now_s)
 
     def _send_upward(self, size_bytes: int, is_report: bool, now_s: float) -> None:
         """Send demands and packets. Demands go first in a report, and fill spare room otherwise."""
         parent = self._neighbors.get_parent()
         if parent is None:
             return
+        self._repair_unused_slots(now_s)
         entries = self._list_sendable(SlotKind.UP, 0, now_s)
         ack_bytes = self._link.acks.measure_item_bytes([parent.address])
-        room_bytes = size_bytes - EMPTY_SLOT_BYTES - ack_bytes
-        relayed = self._tables.demands.read_records()
-        # Overheard requests have another path, and are worthless a cycle later.
-        overheard = [demand for demand in relayed if self._is_overheard(demand)]
-        relayed = [demand for demand in relayed if demand not in overheard]
-        packet_bytes = sum(map(measure_item_bytes, entries)) + 2 * bool(entries)
-        is_covered = packet_bytes + is_report * len(relayed + overheard) * items.DEMAND_BYTES <= room_bytes
-        # A held slot carries the oldest packets, and its frame reports what it leaves behind.
-        is_covered |= is_report and any(
-            grant[:2] == (self._context.own_address, SlotKind.UP)
-            for grant in self._tables.grants.read_records()
+        demands = self._list_demands([], parent.depth + 1)
+        reserved_bytes = ack_bytes + len(demands) * items.DEMAND_BYTES if is_report else ACK_ITEM_BYTES
+        entries, excess = split_entries(
+            entries, size_bytes - EMPTY_SLOT_BYTES - NEXT_HOP_BYTES - reserved_bytes
         )
-        if is_report:
-            demands = (
-                self._list_own_demands([] if is_covered else entries, parent.depth + 1) + relayed + overheard
-            )
-        else:
-            demands = self._list_own_demands([], parent.depth + 1) + relayed
-            if not is_covered:
-                room_bytes -= items.DEMAND_BYTES
-                entries, excess = split_entries(entries, room_bytes + ack_bytes - 2)
-                demands = self._list_own_demands(excess, parent.depth + 1)
-                room_bytes = items.DEMAND_BYTES
-            elif self._has_lease:
-                room_bytes -= packet_bytes
-        demands = demands[: max(0, room_bytes // items.DEMAND_BYTES)]
-        has_beacon = is_report and not demands and not entries and self._router.beacon_due_s <= now_s
-        is_keepalive = now_s >= self._get_keepalive_due_s()
-        if not (
-            demands
-            or entries
-            or ack_bytes
-            or self._link.acks.list_neighbors(now_s, 0)
-            or has_beacon
-            or is_keepalive
-        ):
-            return
+        # A held slot carries the oldest packets, and its frame reports what it leaves behind.
+        own_slot = (self._context.own_address, SlotKind.UP)
+        if sum(grant[:2] == own_slot for grant in self._tables.grants.read_records()) <= (not is_report):
+            demands = self._list_demands(excess, parent.depth + 1)
+        used_bytes = (
+            EMPTY_SLOT_BYTES
+            + ack_bytes
+            + sum(map(measure_item_bytes, entries))
+            + NEXT_HOP_BYTES * bool(entries)
+        )
+        demands = demands[: max(1, (size_bytes - used_bytes) // items.DEMAND_BYTES)]
+        used_bytes += len(demands) * items.DEMAND_BYTES
+        size_bytes = min(max(size_bytes, used_bytes + 1), size_bytes + OVERRUN_BYTES)
+        is_idle = not (demands or entries or self._link.acks.has_unsent_ack(parent.address))
+        has_beacon = is_report and is_idle and self._router.beacon_due_s <= now_s
         body = self._create_timestamp(now_s) + items.encode_demands(demands)
-        if self._transmit_in_slot(
+        if not self._transmit_in_slot(
             ControlType.UP_SLOT, body, [parent.address], entries, size_bytes, now_s, has_beacon
         ):
-            self._tables.demands.store_records(demand for demand in relayed if demand not in demands)
-            if is_report and (self._unanswered_count or any(demand not in overheard for demand in demands)):
-                self._count_unanswered_cycle(now_s)
+            return
+        self._demands.mark_reported(demands, now_s)
+        # Only a child's own demand is kept. The relay that holds any other repeats it.
+        self._demands.remove_records(
+            [
+                record
+                for record in self._demands.list_waiting()
+                if (is_report or record.demand in demands)
+                and (record.holder_depth or not record.size_bytes or not self._is_child(record.address))
+            ]
+        )
+        if is_report and (self._unanswered_count or any(not self._is_overheard(d.address) for d in demands)):
+            self._count_unanswered_cycle(now_s)
 
-    def _is_overheard(self, demand: Demand) -> bool:
-        return self._is_handheld(demand.address) and not self._router.routes.is_attached(demand.address)
+    def _is_overheard(self, address: int) -> bool:
+        return self._is_handheld(address) and not self._router.routes.is_attached(address)
 
-    def _list_own_demands(self, upward_entries: list[QueueEntry], depth: int) -> list[Demand]:
-        """Return demands for `upward_entries`, and for the packets that wait to go down."""
+    def _list_demands(self, upward_entries: list[QueueEntry], depth: int) -> list[Demand]:
+        """Return demands for `upward_entries`, for the packets that wait to go down, and those of others.
+
+        Of the others, the unreported ones are first, and overheard requests, which have another path, last.
+        """
         sizes: Counter[tuple[int, int]] = Counter()
-        downward_entries = [
-            entry for entry in self._link.list_entries(EntryState.WAITING) if not entry.is_upward
-        ]
-        for entry in upward_entries + downward_entries:
-            key = (
-                (self._context.own_address, 0)
-                if entry.is_upward
-                else (entry.destination, min(depth, items.HOLDER_DEPTH_MAX))
-            )
-            sizes[key] += measure_item_bytes(entry)
+        for entry in upward_entries:
+            sizes[self._context.own_address, 0] += measure_item_bytes(entry)
+        for entry in self._link.list_entries(EntryState.WAITING):
+            if not entry.is_upward and self._subtree.find_path(entry.destination):
+                sizes[entry.destination, min(depth, items.HOLDER_DEPTH_MAX)] += measure_item_bytes(entry)
+                if self._is_handheld(entry.destination) and (
+                    reply_bytes := estimate_reply_bytes(self._link.queue.read_packet(entry))
+                ):
+                    sizes[entry.destination, 0] += reply_bytes
+        records = self._demands.list_waiting()
+        for record in sorted(records, key=lambda r: (self._is_overheard(r.address), r.state, r.due_s)):
+            sizes[record[:2]] = max(sizes[record[:2]], record.size_bytes)
         return [Demand(*key, min(size, _BACKLOG_BYTES_MAX)) for key, size in sizes.items()]

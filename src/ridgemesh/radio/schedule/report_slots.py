@@ -12,9 +12,8 @@ from ridgemesh.radio.schedule.items import Grant, SlotKind
 from ridgemesh.radio.schedule.survey import TREE_RELAY_COUNT
 from ridgemesh.radio.tables import AddressTable
 
-_REPORT_BYTES_MIN = 28  # Holds a beacon.
+_REPORT_BYTES_MIN = 24  # With 2 for each ancestor, it holds a beacon.
 _REPORT_STEP_BYTES = 6
-_LEASE_HANDHELD_COUNT_MIN = 3
 _HANDHELDS_PER_STEP = 25
 _FEW_HANDHELD_COUNT = 12  # Such a relay may report before the last request slot has reached it.
 _LATEST_OFFSET_CYCLES = 0.6
@@ -47,9 +46,6 @@ class ReportSlots:
         handheld_counts = Counter(
             tuple(path[:end]) for path in parent_paths for end in range(2, len(path) + 1)
         )
-        handheld_counts = Counter(
-            {path: count for path, count in handheld_counts.items() if count >= _LEASE_HANDHELD_COUNT_MIN}
-        )
         previous = {slot.relay: slot for slot in self.list_own_slots()}
         foreign = [slot for slot in calendar.report_slots.read_records() if slot.gateway != self._own_address]
         senior = [slot for slot in foreign if slot.gateway < self._own_address]
@@ -60,8 +56,10 @@ class ReportSlots:
         ]:
             *_, parent, relay = path
             footprint = get_footprint(relay, [parent])
-            size_bytes = _REPORT_BYTES_MIN + _REPORT_STEP_BYTES * (
-                handheld_counts[path] // _HANDHELDS_PER_STEP
+            size_bytes = (
+                _REPORT_BYTES_MIN
+                + 2 * (len(path) - 1)
+                + _REPORT_STEP_BYTES * (handheld_counts[path] // _HANDHELDS_PER_STEP)
             )
             earliest_s = ready_s.get(
                 relay,

@@ -4,10 +4,9 @@ from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import EntryState
 from ridgemesh.radio.relay_router import RelayRouter
-from ridgemesh.radio.schedule.polling import ASSUMED_MARGIN_DB
 from ridgemesh.radio.schedule.survey import (
-    Survey,
     SurveyTable,
+    create_assumed_survey,
     create_survey_packet,
     encode_survey,
     parse_surveys,
@@ -37,19 +36,28 @@ class Subtree:
     def assume_survey(self, child: int) -> None:
         """Give `child` a path if it has none. Its own survey then arrives in a slot."""
         if len(self._surveys.get_path(child)) != 2:
-            survey = Survey(child, self._own_address, ASSUMED_MARGIN_DB, ())
+            survey = create_assumed_survey(child, self._own_address)
             self._surveys.put_survey(survey, self._roster.get_role(child) is Role.HANDHELD, needs_report=True)
             self._has_unreported_surveys = True
 
+    def find_path(self, address: int) -> list[int]:
+        """Return the path to `address`, with an assumed survey if it is an own handheld that has none."""
+        if self._router.routes.is_confirmed_child(address):
+            self.assume_survey(address)
+        return self._surveys.get_path(address)
+
     def list_attached_parents(self) -> list[int]:
-        """Return the parent of each surveyed handheld that is still in the subtree, and forget the others."""
-        parents = []
+        """Return the parent, or else the next hop, of each handheld in the subtree, and forget the others."""
+        parents = {
+            handheld: self._own_address if next_hop == handheld else next_hop
+            for handheld, next_hop in self._router.routes.list_attached()
+        }
         for handheld, parent in self._surveys.list_handheld_parents():
-            if self._router.routes.is_attached(handheld):
-                parents.append(parent)
+            if handheld in parents:
+                parents[handheld] = parent
             elif self._router.routes.get_next_hop(handheld):
                 self._surveys.remove_survey(handheld)
-        return parents
+        return list(parents.values())
 
     def mark_surveys_unreported(self) -> None:
         self.list_attached_parents()

@@ -1,5 +1,6 @@
 """Surveys: which relays a node hears and how well. Links are symmetric, so they also hear the node."""
 
+import math
 import struct
 from collections.abc import Iterator
 from typing import Any, NamedTuple
@@ -11,11 +12,13 @@ from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.tables import AddressTable
 
 HANDHELD_LINK_COUNT = 3
+HANDHELD_LINK_COUNT_MAX = 8  # Those after the first 3 are listed only if they can break the parent's frames.
 RELAY_LINK_COUNT = 18
 MARGIN_DB_MAX = 31
 TREE_RELAY_COUNT = 12
 
-_TREE_HANDHELD_COUNT = 176
+_TREE_HANDHELD_COUNT = 164
+_EXTENSION_COUNT = 20
 _HEADER = struct.Struct(">HHBB")  # node, parent, parent's margin, link count
 _LINK_LIFETIME_S = 3600  # A link of under 3 dB loses most frames but still interferes.
 _MARGIN_CHANGE_DB = 3
@@ -29,6 +32,15 @@ class Survey(NamedTuple):
     parent: int
     parent_margin_db: int
     links: tuple[int, ...]
+
+    @property
+    def is_assumed(self) -> bool:
+        """Whether another node made it up, for lack of the real one."""
+        return self.parent != 0 and not (self.parent_margin_db or self.links)
+
+
+def create_assumed_survey(address: int, parent: int) -> Survey:
+    return Survey(address, parent, 0, ())
 
 
 def encode_survey(survey: Survey) -> bytes:
@@ -52,10 +64,11 @@ def create_survey_packet(sender: int, parent: int, payload: bytes) -> Packet:
 class SignalLog:
     """The margins of the relays that this node has heard."""
 
-    def __init__(self, arena: Arena, roster: Roster, link_count: int) -> None:
+    def __init__(self, arena: Arena, roster: Roster, link_count: int, capture_db: float) -> None:
         self._table = AddressTable(arena, "radio_signals", RELAY_LINK_COUNT + 2, "Bf")
         self._roster = roster
         self._link_count = link_count
+        self._capture_db = capture_db
         self._listed_margin_db = 0  # A weaker relay would not have entered the latest survey.
         self.has_changed = False
 
@@ -76,16 +89,17 @@ class SignalLog:
         if parent and parent not in margins:
             return None
         parent_margin_db = margins.pop(parent, 0)
-        relays = sorted(margins, key=margins.__getitem__, reverse=True)[: self._link_count]
+        harmful_db = math.ceil(parent_margin_db - self._capture_db)
+        harmful_count = min(sum(margin >= harmful_db for margin in margins.values()), HANDHELD_LINK_COUNT_MAX)
+        relays = sorted(margins, key=margins.__getitem__, reverse=True)[
+            : max(self._link_count, harmful_count)
+        ]
         self.has_changed = False
-        self._listed_margin_db = margins[relays[-1]] + 1 if len(relays) == self._link_count else 0
+        self._listed_margin_db = margins[relays[-1]] + 1 if len(relays) >= self._link_count else 0
+        if len(relays) < HANDHELD_LINK_COUNT_MAX:
+            self._listed_margin_db = min(self._listed_margin_db, harmful_db)
         links = tuple(self._roster.get_relay_index(relay) % 2048 * 32 + margins[relay] for relay in relays)
         return Survey(own_address, parent, parent_margin_db, links)
-
-
-def _decode_record(record: tuple[Any, ...]) -> Survey:
-    address, parent, flags, links = record
-    return Survey(address, parent, flags & ~_UNREPORTED_FLAG, tuple(filter(None, parse_addresses(links))))
 
 
 class SurveyTable:
@@ -99,6 +113,8 @@ class SurveyTable:
         self._handhelds = AddressTable(
             arena, "radio_handheld_surveys", _TREE_HANDHELD_COUNT, f"HB{2 * HANDHELD_LINK_COUNT}s"
         )
+        extension_format = f"{2 * (HANDHELD_LINK_COUNT_MAX - HANDHELD_LINK_COUNT)}s"
+        self._extensions = AddressTable(arena, "radio_survey_extensions", _EXTENSION_COUNT, extension_format)
 
     @property
     def is_empty(self) -> bool:
@@ -106,7 +122,7 @@ class SurveyTable:
 
     def get_survey(self, address: int) -> Survey | None:
         record = self._get_record(address)
-        return None if record is None else _decode_record(record)
+        return None if record is None else self._decode_record(record)
 
     def put_survey(self, survey: Survey, is_handheld: bool, needs_report: bool) -> None:
         self.remove_survey(survey.address)
@@ -118,10 +134,13 @@ class SurveyTable:
         table = self._handhelds if is_handheld or self._relays.is_full else self._relays
         flags = survey.parent_margin_db | _UNREPORTED_FLAG * needs_report
         table.put_record((survey.address, survey.parent, flags, encode_addresses(survey.links)))
+        if table is self._handhelds and (extension := survey.links[HANDHELD_LINK_COUNT:]):
+            self._extensions.put_record((survey.address, encode_addresses(extension)))
 
     def remove_survey(self, address: int) -> None:
         self._relays.remove_record(address)
         self._handhelds.remove_record(address)
+        self._extensions.remove_record(address)
 
     def list_handheld_parents(self) -> list[tuple[int, int]]:
         return [(record[0], record[1]) for record in self._handhelds]
@@ -129,7 +148,9 @@ class SurveyTable:
     def list_surveys(self, is_unreported: bool = False) -> list[Survey]:
         records = (record for table in (self._relays, self._handhelds) for record in table)
         return [
-            _decode_record(record) for record in records if not is_unreported or record[2] & _UNREPORTED_FLAG
+            self._decode_record(record)
+            for record in records
+            if not is_unreported or record[2] & _UNREPORTED_FLAG
         ]
 
     def get_path(self, address: int) -> list[int]:
@@ -141,6 +162,12 @@ class SurveyTable:
                 return []
             path.insert(0, record[1])
         return path
+
+    def _decode_record(self, record: tuple[Any, ...]) -> Survey:
+        address, parent, flags, links = record
+        if extension := self._extensions.get_record(address):
+            links += extension[1]
+        return Survey(address, parent, flags & ~_UNREPORTED_FLAG, tuple(filter(None, parse_addresses(links))))
 
     def _get_record(self, address: int) -> tuple[Any, ...] | None:
         return self._relays.get_record(address) or self._handhelds.get_record(address)
