@@ -166,8 +166,31 @@ In 2,000 fault schedules (seeds 1-1,000 with 12 and 40 sends), this checker foun
 | The limit on retransmissions, a false acknowledgement, eviction of retained proofs | They affect only packets that have been transmitted |
 | A retry is merged into a retained proof that has had ten attempts, or into a packet that has stopped contending for an unsurveyed destination | Real: the link layer gave it no attempt. Found by reading and shown on the link layer alone. |
 
+### Power loss with relays
+
+The benchmark now has three relays and 24 handhelds, enough for the schedule. Nine in ten messages have an expiry of
+1,800 s and must be proven. Each router's status and private resident size are checked every 5 s. Each run used eight
+virtual machines and the nodes of `6dcc2f2`. Random losses of one machine for 560 s were followed by losses of all
+gateways, all relays and all endpoints. [The promises](../docs/promises.md#measurements) have the message counts.
+
+| Run | Losses of gateway, relay, endpoint machines | Gateway statuses under the schedule | Replies forwarded | Resident growth | Longest time to proof |
+| --- | --- | --- | --- | --- | --- |
+| Control | 0, 0, 0 | 266 of 364 | 74 of 77 | 651 KB | 759 s |
+| Default radio | 5, 5, 7 | 518 of 968 | 172 of 187 | 676 KB | 1,785 s; 8 expired |
+| `--fast-radio` | 10, 9, 7 | 0 of 563 | 491 of 494 | 590 KB | 458 s |
+
+The other replies were queued (10), `congested` (10) or `route_down` (1). The arena stayed at 65,536 bytes.
+
+The workload is heavy: a sixth of the messages have 400 hexadecimal digits, and a tenth are emergencies. Six minutes after
+the last loss, gateway0 held 1,771 bytes, had made 273 retransmissions, and nothing had been proven for 220 s. The simulator
+shows the same with this district, mix and sequence of faults, so it is no effect of real processes: on six seeds, the
+median was 400-1,650 s, against 80-230 s without faults. In the two seeds examined, most frames to relay0 collided with
+frames that nodes hidden from their senders sent by contention, including frames in booked slots. Without emergencies,
+the medians were 240-1,410 s, so those are not the only cause.
+
 ## Open
 
+- That congestion after restarts makes the power-loss benchmark fail its liveness check on the default radio.
 - Above its handheld's airtime share, a contacted outsider's reply is dropped. Stock retries now use that share.
 - The checker does not require the owner of a moved handheld's path to forward its replies.
 - While a gateway's queue overflows, the checker cannot tell another drop from that one.
