@@ -148,13 +148,16 @@ The rule is sound in principle, as the next hop then holds the reply's bytes. As
 | Finding | Now |
 | --- | --- |
 | An acknowledgement also cleared retries that arrived up to 30 s after it | It clears only earlier arrivals |
-| Two matching bytes counted as an acknowledgement at any later time | Within 55 s and two frames, the longest that a node holds one |
+| Two matching bytes counted as an acknowledgement at any later time | Within the longest time that a node holds one, plus two frames: 55 s, and 135 s since `08ba652` |
 | One status that listed a reply cleared it for good | It must still be listed. It is `expired` after 75 s, and `dropped` sooner. |
 | A reply that came through the owner of a moved handheld's path was never checked | The serving gateway is checked |
 | A false report (seed 4, 4,000/h, `--faults`, `--duration 1200`): a full queue refused a reply, but its backlog was stalled and so invisible | **Looser:** earlier arrivals that a later status lists count toward the same 700 bytes. A counted refusal is still required. |
 
 In 2,000 fault schedules (seeds 1-1,000 with 12 and 40 sends), this checker found no violation. Of 48,569 replies,
 48,230 were forwarded, 108 queued, 1 expired and 230 otherwise exempt.
+
+After `08ba652`, schedule 81 had a false P4 report. A handheld moved between its path request and the response, which
+its former gateway forwarded. The checker now accepts that (**looser**), if any gateway heard that handheld request that address.
 
 ### Admitted and never transmitted
 

@@ -7,7 +7,7 @@ from support.simulation import create_scenario_document
 
 from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
-from ridgemesh.radio import frame
+from ridgemesh.radio import frame, payloads
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.queue import compute_digest
 from ridgemesh.testbed.checker.boundary import BoundaryChecker
@@ -71,6 +71,21 @@ class Script:
         }
         self._checker.record_status("gateway0", status)
 
+    def forward_path_response(self, requester):
+        """Return the violations after `requester` asks gateway1, and gateway0 answers handheld0."""
+        target, source = self._district.identities["coordinator0"], self._addresses[requester]
+        request = payloads.create_outbound_packet(source, payloads.PathRequest(target.address))
+        item = frame.encode_hop(frame.Hop(request, self._addresses["gateway1"], True), source, None)
+        self._checker.record_reception("gateway1", self._create_frame(requester, item))
+        address = self._district.identities["gateway0"].address
+        packet = BackbonePacket(PacketType.DATA, address, target.public_key)
+        self._checker.record_uplink_packet("gateway0", packet, is_outbound=False)
+        handheld = self._addresses["handheld0"]
+        response = payloads.create_inbound_packet(handheld, payloads.PathResponse(target.public_key))
+        item = frame.encode_hop(frame.Hop(response, handheld, False), self._addresses["gateway0"], None)
+        self._checker.record_transmission("gateway0", self._create_frame("gateway0", item))
+        return [promise for promise, _, _ in self._violations]
+
     def count_outcomes(self):
         self._scheduler.run_until(1000)
         outcomes = self._checker.count_reply_outcomes()
@@ -111,7 +126,7 @@ def get_retry_outcomes(is_covered):
         ({"at_s": 38}, True),
         ({"at_s": 38, "sender": "handheld1"}, False),
         ({"at_s": 38, "content": OTHER_REPLY}, False),
-        ({"at_s": 65}, False),  # Too late to answer that transmission.
+        ({"at_s": 145}, False),  # Too late to answer that transmission.
         (None, False),
     ],
 )
@@ -183,3 +198,8 @@ def test_reply_from_the_path_owner_must_leave_the_serving_gateway(script, is_tra
     if is_transmitted:
         script.transmit_replies(1)
     assert script.count_outcomes() == {"forwarded" if is_transmitted else "dropped": 1}
+
+
+@pytest.mark.parametrize(("requester", "expected_violations"), [("handheld0", []), ("handheld1", ["P4"])])
+def test_path_response_from_a_peer_needs_a_request_by_its_recipient(script, requester, expected_violations):
+    assert script.forward_path_response(requester) == expected_violations

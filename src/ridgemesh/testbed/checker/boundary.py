@@ -10,7 +10,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.beacon import parse_beacon
 from ridgemesh.radio.frame import ACK_BYTES, ControlType, Frame, parse_frame
-from ridgemesh.radio.payloads import PathAnnounce
+from ridgemesh.radio.payloads import PathAnnounce, PathRequest
 from ridgemesh.radio.queue import compute_digest
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import (
@@ -28,9 +28,14 @@ from ridgemesh.testbed.scenario import FloodEvent
 
 class _GatewayObserver:
     def __init__(
-        self, context: CheckContext, name: str, routes: dict[int, Route], arrivals: deque[Arrival]
+        self,
+        context: CheckContext,
+        name: str,
+        routes: dict[int, Route],
+        arrivals: deque[Arrival],
+        path_requests: set[tuple[int, bytes]],
     ) -> None:
-        self.leaks = LeakChecker(context, name)
+        self.leaks = LeakChecker(context, name, path_requests)
         self.replies = ReplyChecker(context, name, routes, arrivals)
         self.mentions = MentionDecoder()
         self.received_payloads: set[bytes] = set()
@@ -52,9 +57,10 @@ class BoundaryChecker:
     def __init__(self, context: CheckContext) -> None:
         self._context = context
         self._routes: dict[int, Route] = {}  # By the handheld's short address.
+        self._path_requests: set[tuple[int, bytes]] = set()  # Requester and address, at any gateway.
         arrivals: deque[Arrival] = deque()
         self._gateways = {
-            name: _GatewayObserver(context, name, self._routes, arrivals)
+            name: _GatewayObserver(context, name, self._routes, arrivals, self._path_requests)
             for name in context.scenario.get_names(Role.GATEWAY)
         }
         self._load_targets: dict[bytes, str | None] = {compute_marker(None): None}  # By marker.
@@ -108,6 +114,8 @@ class BoundaryChecker:
                     self._routes.update(dict.fromkeys(local_addresses, route))
                 if packet := gateway.received_fragments.add_packet(hop.packet):
                     gateway.received_payloads.add(packet.payload)
+                    if isinstance(payload := decode_payload(packet), PathRequest):
+                        self._path_requests.add((packet.source, payload.address))
                     for address in gateway.mentions.list_reply_addresses(packet):
                         gateway.leaks.record_reply_address(address)
                         gateway.replies.record_reply_address(address, packet.source)

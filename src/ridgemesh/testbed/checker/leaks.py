@@ -13,10 +13,11 @@ from ridgemesh.testbed.checker.decoding import decode_payload, extract_content
 
 
 class LeakChecker:
-    def __init__(self, context: CheckContext, name: str) -> None:
+    def __init__(self, context: CheckContext, name: str, path_requests: set[tuple[int, bytes]]) -> None:
         self.mentioned_short_addresses: set[int] = set()
         self._context = context
         self._name = name
+        self._path_requests = path_requests
         self._own_address = context.district.identities[name].address
         self._bodies: defaultdict[bytes, list[bytes]] = defaultdict(list)  # By backbone destination.
         self._reply_addresses: defaultdict[bytes, set[bytes]] = defaultdict(set)  # By prefix.
@@ -72,7 +73,10 @@ class LeakChecker:
         match payload:
             case payloads.PathResponse(public_key) | payloads.PathAnnounce(_, public_key):
                 address = compute_address(public_key)
-                return list(self._reply_addresses[address[: payloads.PREFIX_BYTES]] & {address})
+                mentioned = list(self._reply_addresses[address[: payloads.PREFIX_BYTES]] & {address})
+                # The requester may have moved here before its former gateway got the response.
+                is_requested = (packet.destination, address) in self._path_requests
+                return [*mentioned, self._own_address] if is_requested else mentioned
             case (
                 payloads.InboundProof(prefix, _)
                 | payloads.LinkData(prefix, _, _)
