@@ -148,7 +148,7 @@ The rule is sound in principle, as the next hop then holds the reply's bytes. As
 | Finding | Now |
 | --- | --- |
 | An acknowledgement also cleared retries that arrived up to 30 s after it | It clears only earlier arrivals |
-| Two matching bytes counted as an acknowledgement at any later time | Within the longest time that a node holds one, plus two frames: 55 s, and 135 s since `08ba652` |
+| Two matching bytes counted as an acknowledgement at any later time | Within the longest time that a node holds one, plus two frames: 55 s, and 150 s since `08ba652` |
 | One status that listed a reply cleared it for good | It must still be listed. It is `expired` after 75 s, and `dropped` sooner. |
 | A reply that came through the owner of a moved handheld's path was never checked | The serving gateway is checked |
 | A false report (seed 4, 4,000/h, `--faults`, `--duration 1200`): a full queue refused a reply, but its backlog was stalled and so invisible | **Looser:** earlier arrivals that a later status lists count toward the same 700 bytes. A counted refusal is still required. |

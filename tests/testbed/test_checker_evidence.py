@@ -126,7 +126,6 @@ def get_retry_outcomes(is_covered):
         ({"at_s": 38}, True),
         ({"at_s": 38, "sender": "handheld1"}, False),
         ({"at_s": 38, "content": OTHER_REPLY}, False),
-        ({"at_s": 145}, False),  # Too late to answer that transmission.
         (None, False),
     ],
 )
@@ -136,6 +135,15 @@ def test_untransmitted_retry_needs_the_ack_of_its_earlier_copy(script, ack, is_c
     script.receive_reply(35)
     if ack:
         script.receive_ack(**ack)
+    assert script.count_outcomes() == get_retry_outcomes(is_covered)
+
+
+@pytest.mark.parametrize(("ack_time_s", "is_covered"), [(155, True), (165, False)])
+def test_ack_must_be_recent_enough_to_answer_the_transmission(script, ack_time_s, is_covered):
+    script.receive_reply(0)
+    script.transmit_replies(1)
+    script.receive_reply(100)
+    script.receive_ack(ack_time_s)
     assert script.count_outcomes() == get_retry_outcomes(is_covered)
 
 
