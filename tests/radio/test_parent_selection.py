@@ -28,12 +28,14 @@ def test_relay_moves_only_if_that_reduces_the_higher_load(subtree_load, expected
     assert table.parent == expected_parent
 
 
-def test_relay_does_not_move_back_during_the_hold():
+def test_relay_moves_for_load_at_most_once_in_two_hours():
     table = create_table(True, 40)
     receive_gateway_beacon(table, 2, tree_load=20)
     receive_gateway_beacon(table, 2, tree_load=400, now_s=100)
     assert table.parent == 2
-    table.select_parent(700)
+    table.select_parent(7100)
+    assert table.parent == 2
+    table.select_parent(7300)
     assert table.parent == 1
 
 

@@ -193,6 +193,9 @@ class Gateway(HubClient):
             self.rig.late_announce_sources.add(handheld)
         self.deliver_payload(handheld, reply)
 
+    def has_departed(self, short_address):
+        return False
+
     def remove_route(self, short_address, now_s):
         """Only a late announce may detach a handheld in range. As on the radio, it then attaches again."""
         if self.rig.locations.get(short_address) is self:

@@ -44,6 +44,9 @@ class RadioPort(Protocol):
 
     def send_packet(self, packet: Packet, now_s: float) -> bool: ...
 
+    def has_departed(self, short_address: int) -> bool:
+        """Return whether the handheld, or a relay above it, was last seen in another tree."""
+
     def remove_route(self, short_address: int, now_s: float) -> None: ...
 
     def set_uplink_available(self, is_available: bool, now_s: float) -> None: ...
@@ -140,7 +143,11 @@ class Attachments:
             self._send_moved(owner, handheld, own_short_address, entry, now_s)
             if entry.path_state <= PathState.PROBE_SENT:  # In later states, an announce is moving the path.
                 self._confirm_path(handheld.address, entry, owner, now_s)
-        elif not entry.is_heard or entry.request_count >= _DISPUTE_REQUEST_COUNT:
+        elif (
+            not entry.is_heard
+            or entry.request_count >= _DISPUTE_REQUEST_COUNT
+            or self.radio.has_departed(handheld.short_address)
+        ):
             self._record_server(handheld, entry, server, now_s)
         elif entry.path_state in (PathState.PROBE_SENT, PathState.REPROBE_SENT):
             entry.path_state = PathState.REQUEST_DUE

@@ -26,13 +26,15 @@ class CongestionMonitor:
             else math.ceil((self.congested_until_s - now_s) / _LEVEL_DECAY_S)
         )
 
+    @property
+    def queue_level(self) -> int:
+        return self._queue.used_bytes // _QUEUED_BYTES_PER_LEVEL
+
     def observe_frame(self, frame: Frame, now_s: float) -> None:
         if body := frame.controls.get(ControlType.CONGESTION):
             until_s = now_s + min(body[0], _LEVEL_MAX) * _LEVEL_DECAY_S - 0.001
             self.congested_until_s = max(self.congested_until_s, until_s)
 
     def create_item(self, now_s: float) -> bytes:
-        level = min(
-            max(self._queue.used_bytes // _QUEUED_BYTES_PER_LEVEL, self.get_level(now_s) - 1), _LEVEL_MAX
-        )
+        level = min(max(self.queue_level, self.get_level(now_s) - 1), _LEVEL_MAX)
         return encode_control(ControlType.CONGESTION, bytes((level,))) if level and self._is_relay else b""

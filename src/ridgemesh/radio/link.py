@@ -93,7 +93,7 @@ class LinkLayer:
             entries = self.find_packet(packet, is_upward)
             for entry in entries:
                 self._renew_entry(entry, now_s)
-            self.reset_entries([entry for entry in entries if entry.state == EntryState.RETAINED], now_s)
+            self.reset_entries([entry for entry in entries if entry.state in _KEPT_STATES], now_s)
             if not entries:
                 missing.append(packet)
         if not missing:
@@ -229,8 +229,8 @@ class LinkLayer:
         for entry in self.queue.list_entries():
             if entry.due_s > now_s:
                 continue
-            # No layer above repeats these, and a handheld is unreachable without them.
-            is_persistent = entry.kind in LINK_STATE_KINDS and entry.is_upward
+            # A handheld is unreachable without these, and repair by a layer above costs far more.
+            is_persistent = entry.kind in (*LINK_STATE_KINDS, PacketKind.GATEWAY_CONTROL) and entry.is_upward
             attempt_count_max = (
                 _NOTICE_ATTEMPT_COUNT if entry.kind == PacketKind.ATTACH else _ATTEMPT_COUNT_MAX
             )

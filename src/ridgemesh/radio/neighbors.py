@@ -14,22 +14,26 @@ _DENSE_NEIGHBOR_COUNT_MIN = 6
 # Costs are in units of one hop over a perfect link.
 _RELAY_SWITCH_COST = 0.5
 _HANDHELD_SWITCH_COST = 1.5  # Many handhelds see the same change, and each move costs frames.
-_LOAD_PER_COST = 64
-_HANDHELD_LOAD_WEIGHT = 1.6  # Most handhelds choose while the trees are still filling.
-_LOAD_GAIN_MAX = 2.0  # A much longer or weaker path would use more of the shared channel than it frees.
-_HELD_LOAD = 10
+_HANDHELD_LOAD_PER_COST = 40
+_RELAY_LOAD_PER_COST = 64
+_LOAD_COST_MAX = 2.0  # A much longer or weaker path would use more of the shared channel than it frees.
+_BALANCING_MARGIN_MIN_DB = 7
+_SUBTREE_WEIGHT = 1.3
+# Advertised loads lag behind moves, so a relay that could soon move for load again would oscillate.
+_BALANCING_INTERVAL_S = 7200.0
 _SILENT_COST = 8.0
 _FAILURE_COST = 0.5
 _FAILURE_COUNT_TOLERATED = 3
 _DENSE_FAILURE_COUNT_TOLERATED = 6  # An idle dense relay is silent, so its silence is no evidence.
-_FAILURE_COUNT_IF_HEARD = 12
+_HANDHELD_FAILURE_COUNT_IF_HEARD = 16
+_RELAY_FAILURE_COUNT_IF_HEARD = 30
 _SILENCE_TIMEOUT_S = 40.0
 # A relay that hears a parent soon after leaving it has left too early, and then waits longer.
 _FALSE_SUSPICION_WINDOW_S = 90.0
 _LONG_SILENCE_TIMEOUT_S = 130.0
 _LONG_TIMEOUT_DURATION_S = 1800.0
 _MASKED_S_PER_FRAME = 1.5
-_MASKED_MAX_S = 40.0
+_MASKED_MAX_S = 90.0
 _MASKED_S_PER_SLOT = 6.0
 _SCHEDULE_MASKED_MAX_S = 140.0
 _HOLD_DURATION_S = 600.0
@@ -65,7 +69,7 @@ class Neighbor(NamedTuple):
             return self.advertised_cost + (100 / max(self.reception_percent, 25)) ** 2
         # A weak link loses frames both to noise and to interferers that a strong one would capture over.
         margin_db = max(self.margin_db, 0)
-        return self.advertised_cost + 1 + 5 * math.exp(-margin_db / 5) + 12 * math.exp(-margin_db / 1.5)
+        return self.advertised_cost + 1 + 5 * math.exp(-margin_db / 5) + 8 * math.exp(-margin_db / 1.5)
 
     @property
     def has_signal_reports(self) -> bool:
@@ -84,6 +88,9 @@ class NeighborTable:
         self._root_rank: Rank = (own_address if can_be_root else 0xFFFF, 0.0)
         self._table = AddressTable(arena, "radio_neighbors", _CAPACITY, f"dBbBBHeH??B{2 * DEPTH_MAX}s")
         self._switch_cost = _RELAY_SWITCH_COST if can_be_root else _HANDHELD_SWITCH_COST
+        self._failure_count_if_heard = (
+            _RELAY_FAILURE_COUNT_IF_HEARD if can_be_root else _HANDHELD_FAILURE_COUNT_IF_HEARD
+        )
         self._silent_before_s = -math.inf
         self._hold_end_s = -math.inf
         self._is_held = False
@@ -92,6 +99,8 @@ class NeighborTable:
         self._suspect = 0  # The parent that was last considered lost.
         self._suspected_s = self._long_timeout_end_s = -math.inf
         self._can_be_root = can_be_root
+        self._has_balanced = False
+        self._balanced_s = -math.inf
         self.subtree_load = 0  # What this node and its handhelds would add to another tree's load.
         self.parent = 0
         self.uses_turns = False  # Whether channel access follows the `DenseCycle`.
@@ -233,7 +242,9 @@ class NeighborTable:
             return (0xFFFF, math.inf)
         # Congestion also causes failures, and a change of parent adds to it, so a relay that is still
         # heard is given up only after many.
-        cost = neighbor.path_cost + _FAILURE_COST * max(0, neighbor.failure_count - _FAILURE_COUNT_IF_HEARD)
+        cost = neighbor.path_cost + _FAILURE_COST * max(
+            0, neighbor.failure_count - self._failure_count_if_heard
+        )
         if neighbor.heard_s < self._silent_before_s:
             cost += _SILENT_COST
         if neighbor.address != self.parent:
@@ -246,15 +257,28 @@ class NeighborTable:
         parent = self.get_parent()
         if self.is_dense or (parent and parent.path[-1] == neighbor.path[-1]):
             return 0.0  # The load would use the same channel.
-        cost = (neighbor.tree_load + self.subtree_load - (parent.tree_load if parent else 0)) / _LOAD_PER_COST
-        # Load never attracts an attached handheld, because all that hear the same beacon would move.
-        return max(cost, -_LOAD_GAIN_MAX) if self._can_be_root else max(cost, 0.0) * _HANDHELD_LOAD_WEIGHT
+        extra_load = neighbor.tree_load - (parent.tree_load if parent else 0)
+        if not self._can_be_root:
+            # Load never attracts an attached handheld, because all that hear the same beacon would move.
+            return max(extra_load, 0) / _HANDHELD_LOAD_PER_COST
+        cost = (extra_load + _SUBTREE_WEIGHT * self.subtree_load) / _RELAY_LOAD_PER_COST
+        is_weak = neighbor.has_signal_reports and neighbor.margin_db < _BALANCING_MARGIN_MIN_DB
+        if self._has_balanced:
+            return _LOAD_COST_MAX  # It stays in the tree that it chose.
+        return 0.0 if is_weak else min(max(cost, -_LOAD_COST_MAX), 0.0)
 
     def select_parent(self, now_s: float) -> None:
         """Take the best parent. After a failure has forced a change, only another failure undoes it soon."""
         parent = self.get_parent()
         self._is_held = now_s < self._hold_end_s and not (parent is None or parent.is_failing)
+        self._has_balanced = now_s < self._balanced_s + _BALANCING_INTERVAL_S
         candidates = [(self.get_rank(neighbor), neighbor.address) for neighbor in self.list_neighbors()]
-        self.parent = min([(self._root_rank, 0), *candidates])[1]
-        if parent and parent.address != self.parent and (parent.is_failing or self.subtree_load > _HELD_LOAD):
-            self._hold_end_s = now_s + _HOLD_DURATION_S
+        best = min([(self._root_rank, 0), *candidates])[1]
+        if parent and parent.address != best:
+            if parent.is_failing:
+                self._hold_end_s = now_s + _HOLD_DURATION_S
+            elif (neighbor := self.get_neighbor(best)) and self._compute_load_cost(
+                neighbor
+            ) < -self._switch_cost / 2:
+                self._balanced_s = now_s
+        self.parent = best

@@ -164,6 +164,9 @@ class RadioNetwork:
     def has_route(self, short_address: int) -> bool:
         return self._get_relay_router().routes.is_attached(short_address)
 
+    def has_departed(self, short_address: int) -> bool:
+        return self._get_relay_router().routes.is_detached(short_address)
+
     def list_routes(self) -> list[tuple[int, int]]:
         """Return each handheld below this node with its next hop."""
         return [] if self._is_handheld else self._get_relay_router().routes.list_attached()

@@ -208,6 +208,8 @@ class RelayRouter(Router):
     def measure_beacon_bytes(self) -> int:
         """Include the lost notices, which follow every beacon that is not solicited."""
         variable_bytes = NONCE_BYTES * len(self._nonces) or len(self.lost_notices.encode_item())
+        parent = self.neighbors.get_parent()
+        variable_bytes += len(encode_addresses(parent.path)) if parent else 0
         return CONTROL_HEADER_BYTES + BEACON_BYTES_MIN + variable_bytes
 
     def take_beacon(self, now_s: float) -> Beacon:

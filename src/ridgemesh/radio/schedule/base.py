@@ -2,7 +2,6 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass
 from random import Random
@@ -26,8 +25,8 @@ _UPWARD_TIMEOUT_CYCLES = 6  # A busy parent may not address a child for several 
 _ACK_DELAY_CYCLES = 2.2
 _REPAIR_CYCLES = 6
 _SILENT_CYCLE_COUNT = 2
-_PREEMPTION_COUNT = 2
-_CONTROL_BYTES = 60  # Most frames have less besides their packets.
+_UNCONFIRMED_LEAD_MAX_S = 0.03
+_PREEMPTION_COUNT = 3
 _EMERGENCY_WAIT_CYCLES = 0.8
 LATENESS_MAX_S = 0.12  # A frame that would start later than this breaks the next slot, and is not sent.
 
@@ -74,6 +73,8 @@ class Scheduler(ABC):
         self._contention.slot_wait_s = 0.7 * self._cycle.period_s
         self._link.slot_ack_delay_s = _ACK_DELAY_CYCLES * self._cycle.period_s
         self._unanswered_count = 0
+        self._received_s = -math.inf
+        self._previous_lead_s = 0.0
         self._root = self._root_index = 0
         self._timer_s = -math.inf
         self.is_scheduled = False
@@ -110,15 +111,24 @@ class Scheduler(ABC):
         controls = frame.controls
         body = controls.get(ControlType.DOWN_SLOT) or controls.get(ControlType.UP_SLOT)
         if body:
-            parameters = self._cycle.parameters
-            mesh_time_s = self._clock.get_mesh_time_s(now_s)
-            sent_s = mesh_time_s - parameters.get_airtime_s(size_bytes) - parameters.latency_s
-            if lead_s := compute_clock_lead_s(body[0], sent_s):
-                self._clock.advance_to(mesh_time_s + lead_s, now_s)
-                self._timer_s -= lead_s
+            self._refine_clock(body[0], size_bytes, now_s)
         elif body is None and frame.hops:
             self._contention.defer_to_response(size_bytes, now_s)
+        self._received_s = now_s
         self._read_frame(frame, size_bytes, now_s)
+
+    def _refine_clock(self, timestamp: int, size_bytes: int, now_s: float) -> None:
+        """A frame that waited for a stalled process has an ambiguous timestamp."""
+        parameters = self._cycle.parameters
+        airtime_s, mesh_time_s = parameters.get_airtime_s(size_bytes), self._clock.get_mesh_time_s(now_s)
+        if now_s - self._received_s < (airtime_s - parameters.jitter_s) / 2:
+            return
+        lead_s = compute_clock_lead_s(timestamp, mesh_time_s - airtime_s - parameters.latency_s)
+        confirmed_lead_s = lead_s if lead_s <= _UNCONFIRMED_LEAD_MAX_S else min(lead_s, self._previous_lead_s)
+        self._previous_lead_s = lead_s - confirmed_lead_s
+        if confirmed_lead_s:
+            self._clock.advance_to(mesh_time_s + confirmed_lead_s, now_s)
+            self._timer_s -= confirmed_lead_s
 
     def _get_contention_delay_s(self, entry: QueueEntry) -> float:
         if not self.is_scheduled:
@@ -214,7 +224,8 @@ class Scheduler(ABC):
         if self._contention.is_modem_occupied:
             return False
         if timeout_s is None:
-            timeout_s = now_s + self._get_ack_timeout_s(control_type == ControlType.UP_SLOT)
+            end_s = now_s + self._cycle.parameters.get_airtime_s(size_bytes)
+            timeout_s = end_s + self._get_ack_timeout_s(control_type == ControlType.UP_SLOT)
         content = SlotContent(
             encode_control(control_type, body) + extra_item, receivers, entries, has_beacon, timeout_s
         )
@@ -226,19 +237,13 @@ class Scheduler(ABC):
 
     def _reset_unacknowledged(self, neighbor: int, frame_bytes: int, now_s: float) -> None:
         """Treat as lost what was sent to `neighbor` in time for the frame that it has just addressed here."""
-        frame_start_s = now_s - self._cycle.turnaround_s - self._cycle.get_slot_s(frame_bytes)
-        sent = [
-            entry for entry in self._link.list_entries(EntryState.SENT_IN_SLOT) if entry.next_hop == neighbor
-        ]
-        frame_sizes: Counter[float] = Counter()
-        for entry in sent:
-            frame_sizes[entry.due_s] += measure_item_bytes(entry)
-        latest_end_s = frame_start_s - self._cycle.parameters.latency_s
+        parameters = self._cycle.parameters
+        frame_start_s = now_s - parameters.latency_s - parameters.get_airtime_s(frame_bytes)
         lost = [
             entry
-            for entry in sent
-            if self._get_sent_s(entry) + self._cycle.get_slot_s(_CONTROL_BYTES + frame_sizes[entry.due_s])
-            < latest_end_s
+            for entry in self._link.list_entries(EntryState.SENT_IN_SLOT)
+            if entry.next_hop == neighbor
+            and self._get_sent_s(entry) + self._cycle.turnaround_s < frame_start_s
         ]
         self._link.reset_entries(lost, now_s)
 
@@ -246,4 +251,5 @@ class Scheduler(ABC):
         return (_UPWARD_TIMEOUT_CYCLES if is_upward else _DOWNWARD_TIMEOUT_CYCLES) * self._cycle.period_s
 
     def _get_sent_s(self, entry: QueueEntry) -> float:
+        """Return the end of the slot in which `entry` was sent."""
         return entry.due_s - self._get_ack_timeout_s(entry.is_upward)

@@ -36,6 +36,11 @@ class Batch:
         self._is_handheld = is_handheld
         self._frames: dict[tuple[SlotKind, int], _FramePlan] = {}
         self._report_grants: list[Grant] = []
+        self._upward_sizes: dict[int, list[int]] = {}  # By source: new and repeated bytes.
+
+    @property
+    def upward_bytes(self) -> int:
+        return sum(map(max, self._upward_sizes.values()))
 
     @property
     def grant_count(self) -> int:
@@ -54,8 +59,15 @@ class Batch:
             frame.size_bytes += item_bytes + NEXT_HOP_BYTES * needs_next_hop
             frame.has_packets |= item_bytes > 0
 
-    def add_upward(self, path: Sequence[int], item_bytes: int) -> None:
-        """Carry `item_bytes` from the end of `path` to the gateway."""
+    def add_upward(self, path: Sequence[int], item_bytes: int, is_repetition: bool = False) -> None:
+        """Carry `item_bytes` from the end of `path` to the gateway.
+
+        A repeated slot also holds the reply to a packet that is sent again, so the two share their bytes.
+        """
+        sizes = self._upward_sizes.setdefault(path[-1], [0, 0])
+        previous_bytes = max(sizes)
+        sizes[is_repetition] += item_bytes
+        item_bytes = max(sizes) - previous_bytes
         for depth, (parent, child) in enumerate(pairwise(path), 1):
             frame = self._get_frame(SlotKind.UP, child, path[: depth + 1], parent)
             # The handheld overhears its acknowledgement in its parent's frame.

@@ -20,11 +20,15 @@ from ridgemesh.radio.schedule.calendar import (
 from ridgemesh.radio.schedule.footprint import IdTranslator, RelayDirectory, TreeFootprint
 from ridgemesh.radio.tables import RecordList
 
+TURN_COUNT = 6  # Neighbors plan in turns, so that each knows the others' latest bookings.
+
 _HEADER = struct.Struct(">4sBB")  # timebase id, message type, length of the relay directory that follows
-_STATE = struct.Struct(">BBQQB")  # pressure, load, the tree's footprint, count of the neighbors that follow
+_STATE = struct.Struct(
+    ">BBBQQB"
+)  # pressure, load, turn, the tree's footprint, count of the neighbors that follow
 _STATE_MESSAGE, _BOOKINGS_MESSAGE = range(2)
 _RECORD_COUNT_MAX = 12
-_NEIGHBOR_COUNT = 14
+_NEIGHBOR_COUNT = 13
 _NEIGHBOR_LIFETIME_S = 150
 _LOAD_STEPS = 200
 # Neighbors are found by radio or through other neighbors. A slow scan of all gateways finds any that remain.
@@ -48,6 +52,7 @@ class _Neighbor(NamedTuple):
     gateway: int
     pressure: int
     load_steps: int
+    turn: int
     heard_s: int  # Modulo 2**16.
     candidate: int  # One of its own neighbors that is none of this gateway, or 0.
 
@@ -57,13 +62,14 @@ class ScheduleExchange:
         self, own_address: int, arena: Arena, clock: MeshClock, calendar: Calendar, relays: RelayDirectory
     ) -> None:
         self._neighbors = RecordList(
-            arena, "radio_neighbor_gateways", _NEIGHBOR_COUNT, "HBBHH", _Neighbor._make
+            arena, "radio_neighbor_gateways", _NEIGHBOR_COUNT, "HBBBHH", _Neighbor._make
         )
         self._own_address = own_address
         self._clock = clock
         self._calendar = calendar
         self._relays = relays
         self._state_count = 0
+        self.turn = own_address % TURN_COUNT
         self.port: PeerPort | None = None
 
     @property
@@ -84,6 +90,7 @@ class ScheduleExchange:
             if (int(now_s) - neighbor.heard_s) % 2**16 > _NEIGHBOR_LIFETIME_S:
                 self._replace_neighbor(neighbor.gateway, None, ())
         self._state_count += 1
+        self._select_turn()
         neighbors = self._list_neighbors()
         candidates = {neighbor.candidate for neighbor in self._neighbors.read_records()} - {0, *neighbors}
         others = [
@@ -91,7 +98,9 @@ class ScheduleExchange:
             *self._select_in_turn(sorted(candidates), _CANDIDATE_COUNT),
             *self._select_in_turn(self.port.list_peers(), _SCAN_COUNT),
         ]
-        body = _STATE.pack(pressure, min(round(load * _LOAD_STEPS), 255), *self._relays.tree, len(neighbors))
+        body = _STATE.pack(
+            pressure, min(round(load * _LOAD_STEPS), 255), self.turn, *self._relays.tree, len(neighbors)
+        )
         body += encode_addresses(neighbors)
         body += b"".join(REPORT_SLOT.pack(*slot) for slot in slots[:_RECORD_COUNT_MAX])
         self._send_message(_STATE_MESSAGE, body, others, now_s)
@@ -100,6 +109,17 @@ class ScheduleExchange:
         for index in range(0, len(bookings), _RECORD_COUNT_MAX):
             body = b"".join(BOOKING.pack(*booking) for booking in bookings[index : index + _RECORD_COUNT_MAX])
             self._send_message(_BOOKINGS_MESSAGE, body, (), now_s)
+
+    def _select_turn(self) -> None:
+        """Take the turn of the fewest neighbors. Of two gateways that share one, the higher address moves."""
+        neighbors = self._neighbors.read_records()
+        if any(neighbor.turn == self.turn and neighbor.gateway < self._own_address for neighbor in neighbors):
+            turns = [neighbor.turn for neighbor in neighbors]
+            # The order varies, so that two gateways that move at once do not keep meeting.
+            others = [
+                (self._own_address * self._state_count // 7 + step) % TURN_COUNT for step in range(TURN_COUNT)
+            ]
+            self.turn = min([self.turn, *others], key=turns.count)
 
     def _list_neighbors(self) -> list[int]:
         return [neighbor.gateway for neighbor in self._neighbors.read_records()]
@@ -133,7 +153,7 @@ class ScheduleExchange:
             raise MalformedPacketError(f"invalid schedule message of {len(content)} bytes") from error
 
     def _receive_state(self, peer: int, body: bytes, translator: IdTranslator, now_s: float) -> None:
-        pressure, load_steps, *masks, neighbor_count = _STATE.unpack_from(body)
+        pressure, load_steps, turn, *masks, neighbor_count = _STATE.unpack_from(body)
         end = _STATE.size + 2 * neighbor_count
         slots = [ReportSlot(peer, *record[1:]) for record in REPORT_SLOT.iter_unpack(body[end:])]
         neighbor = None
@@ -144,7 +164,7 @@ class ScheduleExchange:
             }
             candidate = sum(self._select_in_turn(sorted(unknown), 1))
             neighbor = _Neighbor(
-                peer, min(pressure, _PRESSURE_MAX), load_steps, int(now_s) % 2**16, candidate
+                peer, min(pressure, _PRESSURE_MAX), load_steps, turn, int(now_s) % 2**16, candidate
             )
         self._replace_neighbor(peer, neighbor, self._translate_relevant(slots, translator))
 

@@ -37,7 +37,8 @@ LEASE_CYCLES = 60
 HELD_GRANT_COUNT = 50
 
 _HANDHELD_ATTEMPT_COUNT = 5
-_RELAY_ATTEMPT_COUNT = 3
+_RELAY_ATTEMPT_COUNT = 4
+_POLL_BYTES_MAX = 64  # A slot this short is repeated as it is.
 _RETENTION_CYCLES = 4.5
 _KEEPALIVE_CYCLES = 1.3  # An idle gateway still sends, so that its handhelds' clocks stay accurate.
 _PROOF_FOLLOW_UP_CYCLES = 0.9
@@ -167,7 +168,11 @@ class GrantExecutor(Scheduler):
                 )
                 is_polled = not has_grant and self._demands.list_grants(record.address)
                 if record.attempt_count < _RELAY_ATTEMPT_COUNT and not is_polled:
-                    self._demands.repeat_demand(record if has_grant else record._replace(size_bytes=0))
+                    self._demands.repeat_demand(
+                        record
+                        if has_grant or record.size_bytes <= _POLL_BYTES_MAX
+                        else record._replace(size_bytes=0)
+                    )
                 continue
             proofs = self._list_proofs(record.address, EntryState.SENT_WITH_GRANT)
             self._link.reset_entries([e for e in proofs if e.attempt_count < _HANDHELD_ATTEMPT_COUNT], now_s)

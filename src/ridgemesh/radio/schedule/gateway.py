@@ -10,6 +10,7 @@ from ridgemesh.radio.queue import QueueEntry
 from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.schedule.base import AccessContext
 from ridgemesh.radio.schedule.calendar import Booking, create_booking
+from ridgemesh.radio.schedule.exchange import TURN_COUNT
 from ridgemesh.radio.schedule.executor import EMPTY_SLOT_BYTES
 from ridgemesh.radio.schedule.footprint import Footprint, compute_footprint
 from ridgemesh.radio.schedule.items import MISSING_PROOF_DEPTH, Demand, Grant, SlotKind
@@ -18,9 +19,8 @@ from ridgemesh.radio.schedule.planner import PLAN_LEAD_S, GatewayTables, Planner
 from ridgemesh.radio.schedule.relay import RelayScheduler
 from ridgemesh.radio.schedule.survey import SignalLog, Survey, create_assumed_survey
 
-# Neighbors plan in turns, so that each usually knows the others' latest bookings.
-_PLAN_INTERVAL_S = 0.8
-_PLAN_TURN_COUNT = 4
+_TURN_S = 0.2  # Longer than the backbone takes from one gateway to another.
+_PLAN_INTERVAL_S = TURN_COUNT * _TURN_S
 _STATE_CYCLES = 3
 _JOIN_HARMFUL_DB = 6
 _HOLD_CYCLES = 5  # Each change between schedule and contention delays some messages.
@@ -42,11 +42,10 @@ class GatewayScheduler(RelayScheduler):
         self._pressure = 0
         self._scheduled_until_s = -math.inf
         self._cycle_count = 0
+        self._query_allowed_s = -math.inf
         self._cycle_due_s = -math.inf
         self._plan_due_s = -math.inf
         self._beacon_booked_until_s = -math.inf
-        gateway_index = context.roster.get_gateway_index(context.own_address)
-        self._plan_offset_s = gateway_index % _PLAN_TURN_COUNT * _PLAN_INTERVAL_S / _PLAN_TURN_COUNT
 
     @property
     def _is_root(self) -> bool:
@@ -71,9 +70,11 @@ class GatewayScheduler(RelayScheduler):
             return []
         return path
 
-    def assume_route(self, address: int) -> list[int]:
-        """Replace a lost survey if routing leaves only one possible parent, and return the path."""
+    def repair_route(self, address: int, now_s: float) -> list[int]:
+        """Assume a lost survey if only one parent is possible, or else ask for it. Return the path."""
         parent = self._router.routes.get_next_hop(address)
+        if self._router.routes.is_confirmed_child(address):
+            self._subtree.assume_survey(address)
         relays = (survey for survey in self._surveys.list_surveys() if not self._is_handheld(survey.address))
         if (
             self._router.routes.is_attached(address)
@@ -83,6 +84,9 @@ class GatewayScheduler(RelayScheduler):
             self._surveys.put_survey(
                 create_assumed_survey(address, parent), is_handheld=True, needs_report=False
             )
+        elif self._router.routes.is_attached(address) and now_s >= self._query_allowed_s:
+            self._query_allowed_s = now_s + self._cycle.period_s
+            self._subtree.query_survey(address, now_s)
         return self.get_route(address)
 
     def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
@@ -129,7 +133,9 @@ class GatewayScheduler(RelayScheduler):
             self._run_cycle(now_s)
         is_planning = self._is_root and self.is_scheduled
         if is_planning and now_s >= self._plan_due_s:
-            phase_s = (self._clock.get_mesh_time_s(now_s) - self._plan_offset_s + 0.1) % _PLAN_INTERVAL_S
+            phase_s = (
+                self._clock.get_mesh_time_s(now_s) - self.schedule_exchange.turn * _TURN_S + 0.1
+            ) % _PLAN_INTERVAL_S
             self._plan_due_s = now_s + _PLAN_INTERVAL_S - phase_s + 0.1
             self._repair_unused_slots(now_s)
             if self._link.queue.used_bytes:
@@ -147,9 +153,14 @@ class GatewayScheduler(RelayScheduler):
         self._cycle_count += 1
         exchange, report_slots = self.schedule_exchange, self._tables.report_slots
         parents = self._subtree.list_attached_parents()
-        own_pressure = self._load.update_pressure(exchange.neighbor_load, len(parents), now_s)
+        congestion = self._context.transceiver.congestion
+        is_congested = (
+            not self.is_scheduled and max(congestion.get_level(now_s), congestion.queue_level - 1) > 1
+        )
+        own_pressure = self._load.update_pressure(exchange.neighbor_load, len(parents), is_congested, now_s)
         previous_pressure, self._pressure = self._pressure, exchange.get_pressure(own_pressure)
-        if self._pressure:
+        # A backlog lowers the measured load, but contention would not clear it.
+        if self._pressure or (self.is_scheduled and self._planner.is_congested(now_s)):
             self._scheduled_until_s = now_s + _HOLD_CYCLES * self._cycle.period_s
         paths = {parent: self._surveys.get_path(parent) for parent in set(parents)}
         parent_paths = [paths[parent] for parent in parents if now_s < self._scheduled_until_s]

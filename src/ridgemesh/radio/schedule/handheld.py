@@ -35,7 +35,9 @@ _JOIN_WAIT_CYCLES = 4
 _PROOF_QUERY_COUNT = 4
 _PROOF_REPAIR_CYCLES = 2.5
 _PROOF_WAIT_CYCLES = 2.6
-_DOUBLED_ATTEMPTS = (2, 3)  # A weak request loses every collision, so these use two slots of their cycle.
+# A weak request loses every collision, so some attempts use several slots of their cycle.
+_COPY_COUNTS = {2: 2, 3: 3, 4: 2}
+_EMERGENCY_COPY_COUNT = 3
 _REPORTED_WAIT_CYCLES = 2.0
 
 
@@ -48,7 +50,8 @@ class HandheldScheduler(Scheduler):
         self._request_start_s = math.inf  # In mesh time.
         self._request_allowed_s = -math.inf
         self._request_count = 0
-        self._repeated_request: tuple[int, int] | None = None
+        self._repeated_request = (0, 0)
+        self._repetition_offsets_s: list[float] = []
         self._awaited_proof_count = 0
         self._proof_frame_count = 0
         self._missed_frame_mask = 0
@@ -64,6 +67,11 @@ class HandheldScheduler(Scheduler):
             return cycle_count * self._cycle.period_s if is_joining else math.inf
         is_direct = self._link.get_next_hop(entry) != self._neighbors.parent
         return 0.0 if is_direct else math.inf
+
+    def _get_contention_delay_s(self, entry: QueueEntry) -> float:
+        """A frame that contends would occupy the modem during a granted slot."""
+        has_slot = self._grants and self._link.get_next_hop(entry) == self._neighbors.parent
+        return math.inf if has_slot else super()._get_contention_delay_s(entry)
 
     def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
         if frame.sender != self._neighbors.parent:
@@ -136,13 +144,20 @@ class HandheldScheduler(Scheduler):
             grant = self._grants.pop(0)
             if mesh_time_s - grant.start_s <= LATENESS_MAX_S:
                 self._use_grant(grant, now_s)
+            self._link.update_due_time()
         if self._request_start_s <= mesh_time_s:
             is_on_time = mesh_time_s - self._request_start_s <= LATENESS_MAX_S
-            repeated, self._repeated_request, self._request_start_s = self._repeated_request, None, math.inf
-            if is_on_time and repeated:
-                self._transmit_request(*repeated, now_s)
-            elif is_on_time:
-                self._send_request(now_s)
+            if is_on_time:
+                self._repeated_request = (
+                    self._repeated_request if any(self._repeated_request) else self._take_request(now_s)
+                )
+                if any(self._repeated_request):
+                    self._transmit_request(*self._repeated_request, now_s)
+            self._request_start_s = math.inf
+            if self._repetition_offsets_s:
+                self._request_start_s = self._cycle.get_next_time_s(
+                    self._repetition_offsets_s.pop(0), mesh_time_s
+                )
         self._plan_request(mesh_time_s, now_s)
 
     def _remove_old_proofs(self, now_s: float) -> None:
@@ -194,7 +209,11 @@ class HandheldScheduler(Scheduler):
         if self._measure_ungranted_bytes():
             due_s = min(due_s, self._request_allowed_s)
         if due_s <= now_s and self._request_start_s == math.inf:
-            self._request_start_s = cycle.get_next_time_s(self._draw_request_offset_s(), mesh_time_s)
+            offset_s, *self._repetition_offsets_s = self._draw_request_offsets_s()
+            self._request_start_s, self._repeated_request = (
+                cycle.get_next_time_s(offset_s, mesh_time_s),
+                (0, 0),
+            )
         start_s = min([self._request_start_s, *(grant.start_s for grant in self._grants)])
         times_s = [due_s, *(entry.due_s for entry in self._link.queue.list_entries())]
         self._timer_s = min(
@@ -203,7 +222,8 @@ class HandheldScheduler(Scheduler):
         if self._contention.is_modem_occupied:
             self._timer_s = min(self._timer_s, now_s + cycle.period_s / 4)
 
-    def _send_request(self, now_s: float) -> None:
+    def _take_request(self, now_s: float) -> tuple[int, int]:
+        """Return the size to ask for and the mask of missed frames, and count the attempt."""
         size_bytes = self._measure_ungranted_bytes() if now_s >= self._request_allowed_s else 0
         missed_frame_mask = self._take_proof_query(now_s)
         period_s = self._cycle.period_s
@@ -213,11 +233,7 @@ class HandheldScheduler(Scheduler):
             step_count = max(0, self._request_count - _PROMPT_REQUEST_COUNT)
             cycle_count = min(step_count * _BACKOFF_STEP_CYCLES, _BACKOFF_CYCLES_MAX)
             self._request_allowed_s = now_s + (0.5 + self._context.random.uniform(0, cycle_count)) * period_s
-        if size_bytes or missed_frame_mask:
-            self._transmit_request(size_bytes, missed_frame_mask, now_s)
-            attempt_count = self._request_count if size_bytes else self._proof_query_count
-            if attempt_count in _DOUBLED_ATTEMPTS:
-                self._plan_repetition((size_bytes, missed_frame_mask), now_s)
+        return size_bytes, missed_frame_mask
 
     def _take_proof_query(self, now_s: float) -> int:
         """Return the frames whose proofs to ask for now, as a mask."""
@@ -230,17 +246,13 @@ class HandheldScheduler(Scheduler):
             self._missed_frame_mask, self._proof_query_due_s = 0, math.inf
         return mask
 
-    def _plan_repetition(self, request: tuple[int, int], now_s: float) -> None:
-        cycle, mesh_time_s = self._cycle, self._clock.get_mesh_time_s(now_s)
-        later_slots = range(
-            round(mesh_time_s % cycle.period_s / cycle.request_slot_s) + 1, cycle.request_slot_count
-        )
-        if later_slots:
-            offset_s = self._context.random.choice(later_slots) * cycle.request_slot_s
-            self._repeated_request, self._request_start_s = (
-                request,
-                cycle.get_next_time_s(offset_s, mesh_time_s),
-            )
+    def _draw_request_offsets_s(self) -> list[float]:
+        attempt_count = self._request_count if self._measure_ungranted_bytes() else self._proof_query_count
+        copy_count = _COPY_COUNTS.get(attempt_count + 1, 1)
+        if any(entry.is_emergency for entry in self._list_waiting()):
+            copy_count = _EMERGENCY_COPY_COUNT
+        slots = self._context.random.sample(range(self._cycle.request_slot_count), copy_count)
+        return [slot * self._cycle.request_slot_s for slot in sorted(slots)]
 
     def _use_grant(self, grant: Grant, now_s: float) -> None:
         """Send in the slot even with nothing to send, because an empty frame ends the gateway's attempts."""
@@ -249,7 +261,7 @@ class HandheldScheduler(Scheduler):
         if parent is None:
             return
         room_bytes = grant.size_bytes - HANDHELD_SLOT_BYTES
-        has_ack = self._link.acks.has_unsent_ack(parent.address)
+        has_ack = self._link.acks.measure_item_bytes([parent.address]) > 0
         entries, excess = split_entries(entries, room_bytes)
         held_bytes = sum(held.size_bytes - HANDHELD_SLOT_BYTES for held in self._grants)
         excess_bytes = min(max(0, sum(map(measure_item_bytes, excess)) - held_bytes), _REQUEST_BYTES_MAX)

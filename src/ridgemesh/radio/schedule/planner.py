@@ -1,7 +1,7 @@
 """A gateway's choice of what to serve next, one batch for each branch of its tree."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
@@ -33,6 +33,7 @@ _HORIZON_CYCLES = 0.15
 _FULL_HORIZON_CYCLES = 0.5
 _HORIZON_PER_AGE = 0.3
 _LOOKAHEAD_CYCLES = 0.5  # How long before the end of a batch the next may be planned.
+_BACKLOG_LOOKAHEAD_CYCLES = 0.3  # How much earlier than that, if work was left over.
 _EDGE_RELAY_COUNT = 2  # A handheld that this many relays can disturb would widen a shared frame's footprint.
 _EDGE_BRANCH = 0
 _REPAIR_PRIORITY_S = 25.0
@@ -46,6 +47,8 @@ _POLL_BYTES = 18
 # A proof's acknowledgement adds a third to its airtime, and is booked where that is free or pays off.
 _ACKNOWLEDGED_DELAY_MAX_S = 2.5
 _ACKNOWLEDGED_MARGIN_MAX_DB = 5
+_RELAY_ACK_DELAY_MAX_S = 1.5
+_CONGESTED_DELAY_S = 4.0
 _DELAY_GAIN = 0.1
 _DELAY_TIME_CONSTANT_S = 120.0
 
@@ -68,7 +71,7 @@ class Tree(Protocol):
 
     def get_route(self, address: int) -> list[int]: ...
 
-    def assume_route(self, address: int) -> list[int]: ...
+    def repair_route(self, address: int, now_s: float) -> list[int]: ...
 
     def get_footprint(self, sender: int, receivers: Sequence[int]) -> Footprint: ...
 
@@ -107,6 +110,13 @@ class Planner:
                 bookings += self._plan_branch(branch, works, now_s)
         return bookings
 
+    def is_congested(self, now_s: float) -> bool:
+        """Return whether batches have lately waited long for their slots."""
+        return self._get_delay_s(now_s) > _CONGESTED_DELAY_S
+
+    def _get_delay_s(self, now_s: float) -> float:
+        return self._delay_s * math.exp((self._delay_sampled_s - now_s) / _DELAY_TIME_CONSTANT_S)
+
     def _group_work(self, now_s: float) -> dict[int, list[_Work]]:
         """Return each branch's work. The branches and their lists are in order of urgency."""
         link, demands = self._router.link, self._tables.demands
@@ -120,8 +130,8 @@ class Planner:
         branches = defaultdict(list)
         for _, address, item in sorted(ranked, key=lambda unit: unit[0]):
             path = self._tree.get_route(address)
-            if not path and item is not None and now_s - item.due_s > self._cycle.period_s / 2:
-                path = self._tree.assume_route(address)
+            if not path and item is not None and now_s - item.due_s > self._cycle.period_s / 4:
+                path = self._tree.repair_route(address, now_s)
             if path and isinstance(item, PendingDemand) and item.holder_depth >= len(path) - 1:
                 demands.remove_records([item])  # The holder is not on the path.
             elif path:
@@ -175,8 +185,7 @@ class Planner:
         # Each request leads to a reply, so none is served while the branch is far behind with its replies.
         if any(isinstance(item, QueueEntry) and now_s - item.due_s > _REPLY_WAIT_MAX_S for _, item in works):
             works = [work for work in works if not self._is_request(work.item)]
-        self._delay_s *= math.exp((self._delay_sampled_s - now_s) / _DELAY_TIME_CONSTANT_S)
-        self._delay_sampled_s = now_s
+        self._delay_s, self._delay_sampled_s = self._get_delay_s(now_s), now_s
         batch = Batch(self._is_handheld)
         free_count = HELD_GRANT_COUNT - self._tables.grants.count
         served = self._fill_batch(batch, works, min(free_count, 2 * _FREE_GRANT_COUNT_MIN))
@@ -199,51 +208,53 @@ class Planner:
             path = self._tree.get_route(relay)
             if path and path[1] == branch and 0 < batch.grant_count < free_count - len(path):
                 batch.add_report_grant(path, self._tables.report_slots.take_grant(relay))
-        return self._book_batch(branch, batch, served, now_s)
+        return self._book_batch(branch, batch, served, is_full, now_s)
 
     def _fill_batch(self, batch: Batch, works: list[_Work], grant_count_max: int) -> list[_Work]:
         """Add as many of `works` as fit, and return those."""
         limit_bytes = min(_BATCH_BYTES_MAX, self._cycle.parameters.mtu_bytes - _GRANT_RESERVE_BYTES)
         served: list[_Work] = []
-        requested_bytes = 0
-        # A slot that is granted again also serves as the reply slot of a packet that is sent again.
-        repeated_bytes: Counter[int] = Counter()
-        for path, item in works:
-            if served and batch.grant_count + 2 * len(path) > grant_count_max:
+        for work in works:
+            if served and batch.grant_count + 2 * len(work.path) > grant_count_max:
                 break
-            if item is None:
-                batch.add_downward(path, 0, 0)
-            elif isinstance(item, PendingDemand) and not item.holder_depth:
-                used_bytes = max(batch.get_frame_bytes_max(is_upward=True), requested_bytes)
-                if used_bytes and used_bytes + item.size_bytes > limit_bytes:
-                    continue
-                if batch.get_frame_bytes_max(is_upward=False) > limit_bytes + _GRANT_RESERVE_BYTES // 2:
-                    continue
-                batch.add_upward(path, item.size_bytes or _POLL_BYTES)
-                requested_bytes += item.size_bytes
-                repeated_bytes[item.address] = item.size_bytes * (item.attempt_count > 0)
-            else:
-                size_bytes = measure_item_bytes(item) if isinstance(item, QueueEntry) else item.size_bytes
-                reply_bytes = (
-                    estimate_reply_bytes(self._router.link.queue.read_packet(item))
-                    if isinstance(item, QueueEntry)
-                    else 0
+            downward_bytes, upward_bytes = self._measure_work(work)
+            # A request adds only its grants to the downward frames.
+            downward_bytes = downward_bytes or -_GRANT_RESERVE_BYTES // 2
+            if not served or (
+                batch.get_frame_bytes_max(is_upward=False) + downward_bytes <= limit_bytes
+                and not (
+                    upward_bytes and batch.upward_bytes and batch.upward_bytes + upward_bytes > limit_bytes
                 )
-                if served and (
-                    batch.get_frame_bytes_max(is_upward=False) + size_bytes > limit_bytes
-                    or (reply_bytes and batch.get_frame_bytes_max(is_upward=True) + reply_bytes > limit_bytes)
-                ):
-                    continue
-                batch.add_downward(path, 0 if isinstance(item, QueueEntry) else item.holder_depth, size_bytes)
-                if self._is_handheld(path[-1]) and reply_bytes:
-                    batch.add_upward(path, max(0, reply_bytes - repeated_bytes[path[-1]]))
-                    repeated_bytes -= Counter({path[-1]: reply_bytes})
-                if self._is_handheld(path[-1]) and self._needs_ack_slot(item):
-                    batch.add_ack_slot(
-                        path, not (isinstance(item, QueueEntry) and item.kind == PacketKind.PROOF)
-                    )
-            served.append(_Work(path, item))
+            ):
+                self._add_work(batch, work)
+                served.append(work)
         return served
+
+    def _measure_work(self, work: _Work) -> tuple[int, int]:
+        """Return the bytes that `work` sends down and up."""
+        path, item = work
+        if isinstance(item, QueueEntry):
+            reply_bytes = estimate_reply_bytes(self._router.link.queue.read_packet(item))
+            return measure_item_bytes(item), reply_bytes * self._is_handheld(path[-1])
+        if item is None:
+            return 0, 0
+        return (item.size_bytes, 0) if item.holder_depth else (0, item.size_bytes or _POLL_BYTES)
+
+    def _add_work(self, batch: Batch, work: _Work) -> None:
+        path, item = work
+        downward_bytes, upward_bytes = self._measure_work(work)
+        if isinstance(item, PendingDemand) and not item.holder_depth:
+            batch.add_upward(path, upward_bytes, is_repetition=item.attempt_count > 0)
+            return
+        batch.add_downward(path, item.holder_depth if isinstance(item, PendingDemand) else 0, downward_bytes)
+        if item is None or not self._is_handheld(path[-1]):
+            return
+        if upward_bytes:
+            batch.add_upward(path, upward_bytes)
+        if self._needs_ack_slot(item):
+            if len(path) > 2 and self._needs_relay_ack(path[1], item):
+                batch.add_upward(path[:-1], 0)
+            batch.add_ack_slot(path, not (isinstance(item, QueueEntry) and item.kind == PacketKind.PROOF))
 
     def _needs_ack_slot(self, item: QueueEntry | PendingDemand) -> bool:
         if (
@@ -257,7 +268,16 @@ class Planner:
         is_weak = survey is None or survey.parent_margin_db <= _ACKNOWLEDGED_MARGIN_MAX_DB
         return is_weak or self._delay_s < _ACKNOWLEDGED_DELAY_MAX_S
 
-    def _book_batch(self, branch: int, batch: Batch, works: list[_Work], now_s: float) -> list[Booking]:
+    def _needs_relay_ack(self, relay: int, item: QueueEntry | PendingDemand) -> bool:
+        """Return whether a loss should show at once, and not only in the next report."""
+        survey = self._tables.surveys.get_survey(relay)
+        is_weak = survey is None or survey.parent_margin_db <= _ACKNOWLEDGED_MARGIN_MAX_DB
+        is_emergency = isinstance(item, QueueEntry) and item.is_emergency
+        return is_weak or is_emergency or self._delay_s < _RELAY_ACK_DELAY_MAX_S
+
+    def _book_batch(
+        self, branch: int, batch: Batch, works: list[_Work], is_full: bool, now_s: float
+    ) -> list[Booking]:
         cycle, tables = self._cycle, self._tables
         mesh_time_s = self._context.clock.get_mesh_time_s(now_s)
         grants, bookings = batch.book_frames(
@@ -270,7 +290,8 @@ class Planner:
         ]
         last_start_s, last_slot_s = max(slots)
         end_s = last_start_s + last_slot_s
-        tables.branches.put_record((branch, max(slots[0][0], end_s - _LOOKAHEAD_CYCLES * cycle.period_s)))
+        free_s = max(slots[0][0], end_s - _LOOKAHEAD_CYCLES * cycle.period_s)
+        tables.branches.put_record((branch, free_s - is_full * _BACKLOG_LOOKAHEAD_CYCLES * cycle.period_s))
         delay_s = max(0, end_s - now_s - sum(slot_s for _, slot_s in slots))
         self._delay_s += _DELAY_GAIN * (delay_s - self._delay_s)
         self._tree.accept_batch(grants, [item for _, item in works if isinstance(item, QueueEntry)], now_s)

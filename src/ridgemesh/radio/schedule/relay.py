@@ -5,7 +5,7 @@ from collections import Counter
 
 from ridgemesh.radio.beacon import parse_beacon
 from ridgemesh.radio.frame import ACK_ITEM_BYTES, ControlType, Frame
-from ridgemesh.radio.packet import UPLINK_ADDRESS, PacketKind
+from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import EntryState, QueueEntry, compute_digest
 from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.schedule import items
@@ -27,9 +27,10 @@ from ridgemesh.radio.schedule.executor import (
 from ridgemesh.radio.schedule.items import Demand, SlotKind
 from ridgemesh.radio.schedule.polling import POLL_INTERVAL_CYCLES, PollPolicy
 from ridgemesh.radio.schedule.subtree import Subtree
-from ridgemesh.radio.schedule.survey import SignalLog, create_survey_packet, encode_survey
+from ridgemesh.radio.schedule.survey import SignalLog, encode_survey
 
 _BACKLOG_BYTES_MAX = 400
+_BEACON_WAIT_CYCLES = 4  # For spare room in a slot, before it demands its own.
 _UNSURVEYED_WAIT_CYCLES = 3
 _UNSURVEYED_ATTEMPT_COUNT = 2
 _SURVEY_INTERVAL_S = 60.0
@@ -55,7 +56,7 @@ class RelayScheduler(GrantExecutor):
 
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
         if entry.digest == self._own_survey_digest and not self._has_lease:
-            return min(entry.attempt_count, _UNSURVEYED_WAIT_CYCLES) * self._cycle.period_s
+            return _UNSURVEYED_WAIT_CYCLES * self._cycle.period_s
         if entry.is_upward or (entry.kind != PacketKind.ATTACH and self._surveys.get_path(entry.destination)):
             return math.inf
         return self._get_unsurveyed_wait_s(entry)
@@ -73,7 +74,10 @@ class RelayScheduler(GrantExecutor):
             if next_hop == own_address:
                 is_addressed = True
                 if packet.kind is PacketKind.SURVEY and is_upward:
-                    self._subtree.store_surveys(packet.payload)
+                    self._subtree.store_surveys(packet.payload, now_s)
+                    self._timer_s = now_s
+                elif packet.kind is PacketKind.SURVEY and packet.payload:
+                    self._subtree.answer_query(int.from_bytes(packet.payload[:2]), now_s)
                     self._timer_s = now_s
                 elif packet.kind is PacketKind.SURVEY:
                     self._signals.has_changed = True  # The parent asks for it.
@@ -114,7 +118,7 @@ class RelayScheduler(GrantExecutor):
         beacon = parse_beacon(frame.controls[ControlType.BEACON])
         survey = self._surveys.get_survey(frame.sender)
         if survey and beacon.ancestors[:1] != (survey.parent,):
-            self._surveys.remove_survey(frame.sender)
+            self._subtree.remove_relay(frame.sender, survey.parent, now_s)
         if frame.sender == self._neighbors.parent and not beacon.is_scheduled:
             self._lease_end_s = now_s
         self._timer_s = now_s
@@ -201,8 +205,7 @@ class RelayScheduler(GrantExecutor):
             if self._is_child(child.address):
                 self._subtree.assume_survey(child.address)
                 if self._poll_policy.needs_survey(child, now_s):
-                    query = create_survey_packet(UPLINK_ADDRESS, child.address, b"")
-                    self._link.enqueue_packets([query], False, now_s)
+                    self._subtree.query_survey(child.address, now_s)
                 if self._poll_policy.needs_poll(child, now_s):
                     self._add_demand(Demand(child.address, 0, 0), now_s)
 
@@ -234,7 +237,7 @@ class RelayScheduler(GrantExecutor):
             self._survey_round += 1
             if (
                 is_new_parent
-                or (self.is_scheduled and self._survey_round % _SURVEY_REFRESH_ROUNDS == 0)
+                or (self._has_lease and self._survey_round % _SURVEY_REFRESH_ROUNDS == 0)
                 or self._signals.has_changed
                 or (is_unknown and (self._link.queue.used_bytes or self._demands.list_waiting()))
             ):
@@ -283,7 +286,10 @@ class RelayScheduler(GrantExecutor):
         waiting = self._demands.list_waiting()
         self._demands.remove_records([record for record in waiting if self._is_overheard(record.address)])
         size_bytes = sum(map(measure_item_bytes, self._list_sendable(SlotKind.UP, 0, now_s)))
-        size_bytes = min(size_bytes, _BACKLOG_BYTES_MAX) + items.DEMAND_BYTES * len(self._list_demands([], 1))
+        size_bytes = min(size_bytes, _BACKLOG_BYTES_MAX) + items.DEMAND_BYTES * len(
+            self._list_demands([], 1, now_s)
+        )
+        size_bytes += self._measure_overdue_beacon_bytes(now_s)
         if size_bytes or self._link.acks.has_unsent_ack(self._neighbors.parent):
             self._count_unanswered_cycle(now_s)
             self._transmit_request(max(size_bytes, 1), 0, now_s)
@@ -296,7 +302,7 @@ class RelayScheduler(GrantExecutor):
         self._repair_unused_slots(now_s)
         entries = self._list_sendable(SlotKind.UP, 0, now_s)
         ack_bytes = self._link.acks.measure_item_bytes([parent.address])
-        demands = self._list_demands([], parent.depth + 1)
+        demands = self._list_demands([], parent.depth + 1, now_s)
         reserved_bytes = ack_bytes + len(demands) * items.DEMAND_BYTES if is_report else ACK_ITEM_BYTES
         entries, excess = split_entries(
             entries, size_bytes - EMPTY_SLOT_BYTES - NEXT_HOP_BYTES - reserved_bytes
@@ -304,7 +310,7 @@ class RelayScheduler(GrantExecutor):
         # A held slot carries the oldest packets, and its frame reports what it leaves behind.
         own_slot = (self._context.own_address, SlotKind.UP)
         if sum(grant[:2] == own_slot for grant in self._tables.grants.read_records()) <= (not is_report):
-            demands = self._list_demands(excess, parent.depth + 1)
+            demands = self._list_demands(excess, parent.depth + 1, now_s)
         used_bytes = (
             EMPTY_SLOT_BYTES
             + ack_bytes
@@ -315,7 +321,8 @@ class RelayScheduler(GrantExecutor):
         used_bytes += len(demands) * items.DEMAND_BYTES
         size_bytes = min(max(size_bytes, used_bytes + 1), size_bytes + OVERRUN_BYTES)
         is_idle = not (demands or entries or self._link.acks.has_unsent_ack(parent.address))
-        has_beacon = is_report and is_idle and self._router.beacon_due_s <= now_s
+        has_room = (is_report and is_idle) or used_bytes + self._router.measure_beacon_bytes() <= size_bytes
+        has_beacon = has_room and self._router.beacon_due_s <= now_s
         body = self._create_timestamp(now_s) + items.encode_demands(demands)
         if not self._transmit_in_slot(
             ControlType.UP_SLOT, body, [parent.address], entries, size_bytes, now_s, has_beacon
@@ -334,10 +341,14 @@ class RelayScheduler(GrantExecutor):
         if is_report and (self._unanswered_count or any(not self._is_overheard(d.address) for d in demands)):
             self._count_unanswered_cycle(now_s)
 
+    def _measure_overdue_beacon_bytes(self, now_s: float) -> int:
+        is_overdue = now_s > self._router.beacon_due_s + _BEACON_WAIT_CYCLES * self._cycle.period_s
+        return self._router.measure_beacon_bytes() if is_overdue else 0
+
     def _is_overheard(self, address: int) -> bool:
         return self._is_handheld(address) and not self._router.routes.is_attached(address)
 
-    def _list_demands(self, upward_entries: list[QueueEntry], depth: int) -> list[Demand]:
+    def _list_demands(self, upward_entries: list[QueueEntry], depth: int, now_s: float) -> list[Demand]:
         """Return demands for `upward_entries`, for the packets that wait to go down, and those of others.
 
         Of the others, the unreported ones are first, and overheard requests, which have another path, last.
@@ -346,7 +357,7 @@ class RelayScheduler(GrantExecutor):
         for entry in upward_entries:
             sizes[self._context.own_address, 0] += measure_item_bytes(entry)
         for entry in self._link.list_entries(EntryState.WAITING):
-            if not entry.is_upward and self._subtree.find_path(entry.destination):
+            if not entry.is_upward and self._subtree.find_path(entry.destination, now_s):
                 sizes[entry.destination, min(depth, items.HOLDER_DEPTH_MAX)] += measure_item_bytes(entry)
                 if self._is_handheld(entry.destination) and (
                     reply_bytes := estimate_reply_bytes(self._link.queue.read_packet(entry))
@@ -355,4 +366,6 @@ class RelayScheduler(GrantExecutor):
         records = self._demands.list_waiting()
         for record in sorted(records, key=lambda r: (self._is_overheard(r.address), r.state, r.due_s)):
             sizes[record[:2]] = max(sizes[record[:2]], record.size_bytes)
+        if beacon_bytes := self._measure_overdue_beacon_bytes(now_s):
+            sizes[self._context.own_address, 0] += beacon_bytes
         return [Demand(*key, min(size, _BACKLOG_BYTES_MAX)) for key, size in sizes.items()]
