@@ -4,7 +4,6 @@ A broadcast holds the same record as each member's unicast copy. Both give the s
 shows the message once, and one proof answers either.
 """
 
-import heapq
 import math
 import struct
 from collections.abc import Callable, Sequence
@@ -23,20 +22,32 @@ from ridgemesh.messaging.records import (
     encode_record,
     parse_message_record,
 )
-from ridgemesh.radio.broadcast import BROADCAST_BYTES_MAX, GROUP_BYTES, GROUP_EVERYONE
+from ridgemesh.radio.broadcast import (
+    BROADCAST_BYTES_MAX,
+    BROADCAST_HEADER_BYTES,
+    GROUP_BYTES,
+    GROUP_EVERYONE,
+    POLL_WINDOW_STEP_S,
+    get_poll_window_s,
+)
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 # A copy is twice as long as a unicast envelope and a cell gets up to three, so unicast is cheaper below this.
 HANDHELD_COUNT_MIN = 10
+POLLED_HANDHELD_COUNT_MIN = 40  # Fewer do not overload the request slots, even in one cell.
 
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
 _HEADER = struct.Struct(">HH")  # sender, proof window in seconds
 _PROOF_WINDOW_BASE_S = 120.0  # A small group may be in one cell.
 _PROOF_INTERVAL_S = 0.5
 _RADIO_PROOF_INTERVAL_S = 3.0  # Every proof for a handheld crosses that handheld's cell.
-_PROOF_START_SHARE = 0.07  # The start of the window is left to the broadcast's first copies.
+_PROOF_RANGE = (0.07, 1.0)  # The start of the window is left to the broadcast's first copies.
 # Of the window. An earlier repair would mostly duplicate a proof that waits in a busy tree.
 _REPAIR_DELAY_SHARE = 0.75
+# With polling, in proof windows: the polls, the requests of members that got none, and the unicast repairs.
+_POLL_WINDOW_SHARE = 0.75
+_UNPOLLED_PROOF_RANGE = (0.9, 1.1)
+_POLLED_REPAIR_RANGE = (1.25, 1 + _REPAIR_DELAY_SHARE)
 
 
 class Broadcast(NamedTuple):
@@ -48,15 +59,22 @@ class Broadcast(NamedTuple):
         """Return how long the unicast copy `message_id` waits for a proof of the broadcast."""
         if message_id not in self.message_ids:
             return 0.0
-        return (
-            _compute_proof_delay_s(message_id, self.proof_window_s)
-            + _REPAIR_DELAY_SHARE * self.proof_window_s
-        )
+        window_s = self.proof_window_s
+        if get_poll_window_s(self.packet.payload):
+            return _compute_delay_s(message_id, window_s, _POLLED_REPAIR_RANGE)
+        return _compute_delay_s(message_id, window_s, _PROOF_RANGE) + _REPAIR_DELAY_SHARE * window_s
 
 
-def _compute_proof_delay_s(message_id: bytes, window_s: int) -> float:
-    share = int.from_bytes(message_id[-2:]) / 2**16
-    return window_s * (_PROOF_START_SHARE + (1 - _PROOF_START_SHARE) * share)
+class _HeldProof(NamedTuple):
+    packet: Packet
+    due_s: float
+    poll_deadline_s: float | None  # Replaces `due_s` in a scheduled cell. None without polling.
+
+
+def _compute_delay_s(message_id: bytes, window_s: int, share_range: tuple[float, float]) -> float:
+    """Return the time that `message_id` selects within `share_range` of the proof window."""
+    start, end = share_range
+    return window_s * (start + (end - start) * int.from_bytes(message_id[-2:]) / 2**16)
 
 
 class BroadcastExchange:
@@ -64,7 +82,7 @@ class BroadcastExchange:
         self.timer_s = math.inf
         self._context = context
         self._send_reply = send_reply
-        self._proof_heap: list[tuple[float, Packet]] = []  # After a restart, unicast repair replaces these.
+        self._held_proofs: list[_HeldProof] = []  # After a restart, unicast repair replaces these.
         self._accepted_payload = b""
 
     def create_broadcast(
@@ -86,7 +104,12 @@ class BroadcastExchange:
         group = handhelds[0].short_address if record.content.team else GROUP_EVERYONE
         body = _HEADER.pack(context.short_address, window_s) + encode_record(record)
         signature = context.identity.sign(_SIGNATURE_DOMAIN + body)
-        payload = group.to_bytes(GROUP_BYTES) + encrypt_group_envelope(group_key, body + signature)
+        is_polled = len(handhelds) >= POLLED_HANDHELD_COUNT_MIN and not context.profile.is_radio
+        poll_step_count = (
+            min(int(_POLL_WINDOW_SHARE * window_s / POLL_WINDOW_STEP_S), 255) if is_polled else 0
+        )
+        header = group.to_bytes(GROUP_BYTES) + poll_step_count.to_bytes()
+        payload = header + encrypt_group_envelope(group_key, body + signature)
         if len(payload) > BROADCAST_BYTES_MAX:
             return None
         canonical_message = encode_canonical_message(record)
@@ -102,7 +125,9 @@ class BroadcastExchange:
         context = self._context
         if payload == self._accepted_payload or context.roster is None or context.group_keys is None:
             return
-        plaintext = decrypt_group_envelope(context.group_keys.list_group_keys(), payload[GROUP_BYTES:])
+        plaintext = decrypt_group_envelope(
+            context.group_keys.list_group_keys(), payload[BROADCAST_HEADER_BYTES:]
+        )
         body, signature = plaintext[:-SIGNATURE_BYTES], plaintext[-SIGNATURE_BYTES:]
         if len(body) <= _HEADER.size:
             raise MalformedPacketError(f"broadcast of {len(payload)} bytes has no record")
@@ -126,11 +151,28 @@ class BroadcastExchange:
         ):
             proof = create_proof(context.identity, message_id)
             packet = Packet(PacketKind.PROOF, context.short_address, source, proof)
-            heapq.heappush(self._proof_heap, (now_s + _compute_proof_delay_s(message_id, window_s), packet))
-            self.timer_s = self._proof_heap[0][0]
+            due_s = now_s + _compute_delay_s(message_id, window_s, _PROOF_RANGE)
+            deadline_s = now_s + _compute_delay_s(message_id, window_s, _UNPOLLED_PROOF_RANGE)
+            self._held_proofs.append(
+                _HeldProof(packet, due_s, deadline_s if get_poll_window_s(payload) else None)
+            )
+            self.timer_s = min(self.timer_s, due_s)
         self._accepted_payload = payload
 
+    def answer_poll(self, now_s: float) -> None:
+        """Send the proofs of polled broadcasts, because the parent has granted a slot."""
+        self._send_proofs([held for held in self._held_proofs if held.poll_deadline_s is not None], now_s)
+
     def handle_timer(self, now_s: float) -> None:
-        while now_s >= self.timer_s:
-            self._send_reply(heapq.heappop(self._proof_heap)[1], now_s)
-            self.timer_s = self._proof_heap[0][0] if self._proof_heap else math.inf
+        if now_s < self.timer_s:
+            return
+        for index, held in enumerate(self._held_proofs):
+            if held.poll_deadline_s is not None and self._context.network.is_scheduled:
+                self._held_proofs[index] = held._replace(due_s=held.poll_deadline_s)
+        self._send_proofs([held for held in self._held_proofs if held.due_s <= now_s], now_s)
+
+    def _send_proofs(self, proofs: list[_HeldProof], now_s: float) -> None:
+        for held in proofs:
+            self._held_proofs.remove(held)
+            self._send_reply(held.packet, now_s)
+        self.timer_s = min((held.due_s for held in self._held_proofs), default=math.inf)

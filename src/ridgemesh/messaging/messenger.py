@@ -41,7 +41,7 @@ class Messenger:
         self._outbox = Outbox(context, now_s)
         self._members = MemberExchange(context, self._outbox)
         self._outsiders = OutsiderExchange(context, self._outbox, self._send_reply)
-        self._broadcasts = BroadcastExchange(context, self._send_reply)
+        self.broadcasts = BroadcastExchange(context, self._send_reply)
         self._reply_deadlines_s: dict[Packet, float] = {}  # Replies that the network has not accepted.
         self._reply_timer_s = math.inf
         self._rejected_count = 0
@@ -136,9 +136,7 @@ class Messenger:
                 expires_at_s = encoded.created_at_s + expiry_s
                 message = self.store.add_outbox_message(encoded, recipient, expires_at_s, is_emergency, key)
                 submissions.append((message, encoded.plaintext))
-        broadcast = (
-            self._broadcasts.create_broadcast(recipients, record, expiry_s) if is_whole_group else None
-        )
+        broadcast = self.broadcasts.create_broadcast(recipients, record, expiry_s) if is_whole_group else None
         if broadcast and not self._offer_packet(broadcast.packet, now_s):
             broadcast = None
         for message, plaintext in submissions:
@@ -158,7 +156,7 @@ class Messenger:
             if packet.kind == PacketKind.PROOF:
                 self._members.receive_proof(packet.payload, now_s)
             elif packet.kind == PacketKind.GROUP:
-                self._broadcasts.receive_broadcast(packet.payload, now_s)
+                self.broadcasts.receive_broadcast(packet.payload, now_s)
             elif reply := self._members.receive_envelope(packet, now_s):
                 self._send_reply(reply, now_s)
 
@@ -175,7 +173,7 @@ class Messenger:
         return min(
             self._outbox.get_timer(),
             self._outsiders.get_timer(),
-            self._broadcasts.timer_s,
+            self.broadcasts.timer_s,
             self._reply_timer_s,
         )
 
@@ -187,7 +185,7 @@ class Messenger:
                 if now_s < deadline_s and not self._offer_packet(packet, now_s)
             }
             self._reply_timer_s = now_s + POLL_INTERVAL_S if self._reply_deadlines_s else math.inf
-        self._broadcasts.handle_timer(now_s)
+        self.broadcasts.handle_timer(now_s)
         self._outsiders.handle_timer(now_s)
         self._outbox.handle_timer(now_s)
 

@@ -152,6 +152,10 @@ class BackboneEndpointNode(EndpointNode):
     def retry_timeout_min_s(self) -> float:
         return _SCHEDULED_TIMEOUT_S * self._scheduled_share
 
+    @property
+    def is_scheduled(self) -> bool:
+        return False
+
     def can_reach(self, destination: int, now_s: float) -> bool:
         return self._session.is_ready
 

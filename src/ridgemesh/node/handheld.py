@@ -12,6 +12,7 @@ from ridgemesh.node.endpoint import EndpointNode, create_messenger
 from ridgemesh.node.relay import RadioNode
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.payloads import AnnounceRequest, create_outbound_packet, parse_payload, sign_announce
+from ridgemesh.radio.proof_polling import has_proof_slot
 
 # The radio field has 32 bits. The margin leaves room to count on from a clock set far ahead.
 _EMISSION_CLOCK_MAX_S = 2**32 - 2**24
@@ -35,6 +36,8 @@ class HandheldNode(RadioNode, EndpointNode):
         # The first announce shares a frame with the ATTACH, which saves the gateway's request for it.
         if self._announce_reply is None and self.radio.has_uplink:
             self._send_announce(now_s)
+        if self.messenger.broadcasts.timer_s < math.inf and has_proof_slot(self.radio):
+            self.messenger.broadcasts.answer_poll(now_s)
 
     def get_timer(self) -> float:
         radio_timer_s, messenger_timer_s = super().get_timer(), self.messenger.get_timer()

@@ -11,6 +11,7 @@ from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.broadcast import CellBroadcaster
 from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.proof_polling import ProofPoller
 
 _REPORT_WAIT_S = RELAY_INTERVAL_MAX_S - RELAY_INTERVAL_MIN_S
 
@@ -81,12 +82,15 @@ class RouterNode(RadioNode):
         self._health = HealthSampler(now_s)
         self._broadcaster = CellBroadcaster(arena, self._roster, context.random, self._send_packet)
         super().__init__(context, arena, self._receive_packet, now_s)
+        self._poller = ProofPoller(self._roster, context.random, self.radio)
+        self._broadcaster.handle_new_broadcast = self._poller.start_polling
 
     def get_timer(self) -> float:
-        return min(super().get_timer(), self._broadcaster.timer_s)
+        return min(super().get_timer(), self._broadcaster.timer_s, self._poller.timer_s)
 
     def handle_timer(self, now_s: float) -> None:
         self._broadcaster.handle_timer(now_s)
+        self._poller.handle_timer(now_s)
         super().handle_timer(now_s)
 
     def _send_packet(self, packet: Packet, now_s: float) -> bool:

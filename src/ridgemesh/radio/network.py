@@ -102,6 +102,10 @@ class RadioNetwork:
         self._access = create_scheduler(access_context, self._router, signals)
 
     @property
+    def scheduler(self) -> Scheduler:
+        return self._access
+
+    @property
     def schedule_exchange(self) -> ScheduleExchange:
         assert isinstance(self._access, GatewayScheduler)
         return self._access.schedule_exchange

@@ -109,6 +109,12 @@ class GatewayScheduler(RelayScheduler):
             self._load.resume_schedule(now_s)
             self._timer_s = self._cycle_due_s = now_s
 
+    def engage_schedule(self, now_s: float) -> None:
+        """Schedule ahead of a load that is known to come, until it has been measured."""
+        self._load.resume_schedule(now_s)
+        if not self.is_scheduled:
+            self._timer_s = self._cycle_due_s = now_s
+
     def _record_load(self, handheld: int, kind: PacketKind, now_s: float) -> None:
         if kind in (PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.FRAGMENT):
             hop_count = max(1, len(self._surveys.get_path(handheld)) - 1)

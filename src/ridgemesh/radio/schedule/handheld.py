@@ -59,6 +59,10 @@ class HandheldScheduler(Scheduler):
         self._proof_query_count = 0
         self._proof_query_due_s = math.inf
 
+    def has_grant(self, item_bytes: int) -> bool:
+        """Return whether a coming slot has room for `item_bytes`."""
+        return any(grant.size_bytes - HANDHELD_SLOT_BYTES >= item_bytes for grant in self._grants)
+
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
         # Until its ATTACH and survey arrive, the gateway may have no path along which to grant a slot.
         if entry.kind in LINK_STATE_KINDS:

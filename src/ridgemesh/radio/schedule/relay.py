@@ -172,6 +172,16 @@ class RelayScheduler(GrantExecutor):
         ):
             self._demands.add_demand(demand, now_s, is_remainder)
 
+    def demand_slot(self, child: int, size_bytes: int, now_s: float) -> None:
+        """Demand `size_bytes` on behalf of the handheld `child`, in addition to what it has requested."""
+        requested_bytes = sum(r.size_bytes for r in self._demands.list_waiting() if r.key == (child, 0))
+        self._add_demand(Demand(child, 0, requested_bytes + size_bytes), now_s, is_remainder=True)
+
+    def count_waiting_children(self) -> int:
+        """Return how many of this node's own handhelds wait for a slot."""
+        addresses = {record.address for record in self._demands.list_waiting()}
+        return sum(self._is_handheld(address) and self._is_child(address) for address in addresses)
+
     def _read_grants(self, frame: Frame, now_s: float) -> bool:
         """Take the parent's grants if they are for this relay's subtree, and return whether they are."""
         own_address = self._context.own_address
