@@ -159,6 +159,10 @@ In 2,000 fault schedules (seeds 1-1,000 with 12 and 40 sends), this checker foun
 After `08ba652`, schedule 81 had a false P4 report. A handheld moved between its path request and the response, which
 its former gateway forwarded. The checker now accepts that (**looser**), if any gateway heard that handheld request that address.
 
+Schedules 325 and 687 then had P5 reports at a lone gateway with an empty disk. It had heard the handheld only while it had
+no uplink, or in a timebase that it could not verify. The promise starts with the new attachment, so such frames no longer end
+`no_replica` (**looser**).
+
 ### Admitted and never transmitted
 
 | Path | Finding |

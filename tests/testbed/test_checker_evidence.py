@@ -8,6 +8,7 @@ from support.simulation import create_scenario_document
 from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.radio import frame, payloads
+from ridgemesh.radio.beacon import Beacon, encode_beacon
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.queue import compute_digest
 from ridgemesh.testbed.checker.boundary import BoundaryChecker
@@ -23,16 +24,15 @@ class Script:
     """What the checker observes after handheld0 has written to coordinator0 through gateway0."""
 
     def __init__(self):
-        scenario = parse_scenario(create_scenario_document(gateway_count=2))
+        scenario = parse_scenario(create_scenario_document(gateway_count=2, relay_count=1))
         self._district = create_district(scenario)
         self._addresses = self._district.short_addresses
         self._scheduler = VirtualScheduler()
         self._violations = []
-        self._checker = BoundaryChecker(
-            CheckContext(
-                scenario, self._district, self._scheduler, lambda *args: self._violations.append(args)
-            )
+        self._context = CheckContext(
+            scenario, self._district, self._scheduler, lambda *args: self._violations.append(args)
         )
+        self._checker = BoundaryChecker(self._context)
         request = self._create_packet("handheld0", "coordinator0", b"request")
         hop = frame.Hop(request, self._addresses["gateway0"], is_upward=True)
         self._receive_frame("handheld0", frame.encode_hop(hop, request.source, None))
@@ -85,6 +85,24 @@ class Script:
         item = frame.encode_hop(frame.Hop(response, handheld, False), self._addresses["gateway0"], None)
         self._checker.record_transmission("gateway0", self._create_frame("gateway0", item))
         return [promise for promise, _, _ in self._violations]
+
+    def lose_every_copy(self, at_s):
+        self._scheduler.run_until(at_s)
+        for name in "gateway0", "gateway1":
+            self._context.record_disk_loss(name)
+            self._context.record_fault(name, "crash", is_active=False)
+
+    def relay_message(self, at_s, gateway_beacon, relay_beacon):
+        self._scheduler.run_until(at_s)
+        own, other = (
+            frame.encode_control(frame.ControlType.BEACON, encode_beacon(beacon))
+            for beacon in (gateway_beacon, relay_beacon)
+        )
+        self._checker.record_transmission("gateway0", self._create_frame("gateway0", own))
+        hop = frame.Hop(
+            self._create_packet("handheld0", "coordinator0", b"x"), self._addresses["gateway0"], True
+        )
+        self._receive_frame("relay0", other + frame.encode_hop(hop, self._addresses["relay0"], None))
 
     def count_outcomes(self):
         self._scheduler.run_until(1000)
@@ -211,3 +229,15 @@ def test_reply_from_the_path_owner_must_leave_the_serving_gateway(script, is_tra
 @pytest.mark.parametrize(("requester", "expected_violations"), [("handheld0", []), ("handheld1", ["P4"])])
 def test_path_response_from_a_peer_needs_a_request_by_its_recipient(script, requester, expected_violations):
     assert script.forward_path_response(requester) == expected_violations
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_outcome"),
+    [({}, "dropped"), ({"has_uplink": False}, "no_replica"), ({"timebase_id": b"next"}, "no_replica")],
+)
+def test_lost_entry_must_return_with_a_frame_that_the_gateway_can_use(script, changes, expected_outcome):
+    beacon = Beacon(b"base", 0, 1, 0, 0, True, False, False, (), (bytes(4),), False)
+    script.lose_every_copy(1)
+    script.relay_message(2, beacon._replace(**changes), beacon)
+    script.receive_reply(3)
+    assert script.count_outcomes() == {expected_outcome: 1}

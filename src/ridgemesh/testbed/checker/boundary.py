@@ -8,7 +8,7 @@ from typing import Any
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.radio.beacon import parse_beacon
+from ridgemesh.radio.beacon import Beacon, parse_beacon
 from ridgemesh.radio.frame import ACK_BYTES, ControlType, Frame, parse_frame
 from ridgemesh.radio.payloads import PathAnnounce, PathRequest
 from ridgemesh.radio.queue import compute_digest
@@ -42,13 +42,25 @@ class _GatewayObserver:
         self.received_fragments = FragmentCollector()
         self.transmitted_fragments = FragmentCollector()
         self.nonce_exchanged_at_s = -math.inf
+        self._short_address = context.district.short_addresses[name]
+        self._beacons: dict[int, Beacon] = {}  # The latest, by sender.
         # By next hop and ack: the time of the latest transmission, and the contents that the ack covers.
         self.unacknowledged_contents: dict[tuple[int, bytes], tuple[float, list[bytes]]] = {}
 
     def record_beacon(self, frame: Frame, now_s: float) -> None:
-        body = frame.controls.get(ControlType.BEACON)
-        if body and parse_beacon(body).nonces:
-            self.nonce_exchanged_at_s = now_s
+        if body := frame.controls.get(ControlType.BEACON):
+            beacon = self._beacons[frame.sender] = parse_beacon(body)
+            if beacon.nonces:
+                self.nonce_exchanged_at_s = now_s
+
+    def can_learn_from(self, sender: int) -> bool:
+        """A gateway without its uplink is only a relay, and none can verify a frame of another timebase."""
+        own = self._beacons.get(self._short_address)
+        return own is None or (
+            own.has_uplink
+            and not own.ancestors
+            and self._beacons.get(sender, own).timebase_id == own.timebase_id
+        )
 
 
 class BoundaryChecker:
@@ -112,6 +124,8 @@ class BoundaryChecker:
                 if is_verifiable and hop.next_hop == self._context.district.short_addresses[name]:
                     route = Route(name, frame.sender, self._context.scheduler.now_s)
                     self._routes.update(dict.fromkeys(local_addresses, route))
+                    if gateway.can_learn_from(frame.sender):
+                        gateway.replies.record_attachments(local_addresses)
                 if packet := gateway.received_fragments.add_packet(hop.packet):
                     gateway.received_payloads.add(packet.payload)
                     if isinstance(payload := decode_payload(packet), PathRequest):

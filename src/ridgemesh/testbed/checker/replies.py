@@ -90,6 +90,7 @@ class ReplyChecker:
         self._requesters: dict[bytes, int] = {}  # By reply address; heard on the radio.
         self._awaited: dict[bytes, tuple[int, float]] = {}  # By reply address; also forwarded.
         self._contact_times_s: dict[tuple[int, int], float] = {}  # By handheld and peer.
+        self._attachment_times_s: dict[int, float] = {}  # By handheld.
         self._forward_times_s: dict[bytes, float] = {}  # By content.
         self._refill_times_s: dict[int, float] = {}  # By handheld: the latest end of its airtime limit.
         self._arrival_times_s: dict[bytes, float] = {}  # By content, from the uplink.
@@ -123,6 +124,9 @@ class ReplyChecker:
         deadline_s = transmitted_at_s + ACK_DELAY_MAX_S + 2 * radio.get_airtime_s(radio.mtu_bytes)
         if self._context.scheduler.now_s <= deadline_s:
             self._acknowledged_replies.update(reply for reply in self._replies if reply.content in contents)
+
+    def record_attachments(self, handhelds: list[int]) -> None:
+        self._attachment_times_s |= dict.fromkeys(handhelds, self._context.scheduler.now_s)
 
     def record_reply_address(self, address: bytes, handheld: int) -> None:
         self._requesters[address] = handheld
@@ -234,7 +238,8 @@ class ReplyChecker:
             return
         name, route = self._names[handheld], self._routes.get(handheld)
         # A member's reply needs only the handheld's own entry, which any of its packets restores.
-        if self._is_every_copy_lost(route.confirmed_at_s if is_tagged and route else contact_s):
+        attached_at_s = self._attachment_times_s.get(handheld, -math.inf)
+        if self._is_every_copy_lost(max(contact_s, attached_at_s) if is_tagged else contact_s):
             exemption = "no_replica"
         is_path_response = lifetime_s == PATH_REQUEST_LIFETIME_S
         self._replies.append(
