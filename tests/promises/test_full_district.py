@@ -18,6 +18,11 @@ IDLE_DURATION_S = 1800
 FRAMES_PER_HOP_MAX = 12
 
 
+def count_reachable_handhelds(simulation):
+    statuses = [gateway.get_node_status()["handhelds"] for gateway in simulation.gateways]
+    return [status["attached"] - status["unconfirmed_paths"] for status in statuses]
+
+
 def test_dense_power_on_costs_frames_in_proportion_to_hops_and_then_idles():
     document = generate_scenario(GeneratorOptions(dense=True, outsiders=0)) | {"events": []}
     simulation = Simulation(parse_scenario(document))
@@ -34,8 +39,10 @@ def test_dense_power_on_costs_frames_in_proportion_to_hops_and_then_idles():
     idle_share = (
         max(airtimes_s[node.name] for node in simulation.relays + simulation.gateways) / IDLE_DURATION_S
     )
-    statuses = [gateway.get_node_status()["handhelds"] for gateway in simulation.gateways]
-    reachable_count = sum(status["attached"] - status["unconfirmed_paths"] for status in statuses)
+    # A gateway's paths count as unconfirmed for the few seconds of its periodic probe.
+    first_counts = count_reachable_handhelds(simulation)
+    simulation.advance_time(10)
+    reachable_count = sum(map(max, first_counts, count_reachable_handhelds(simulation)))
     print(f"{frames_per_hop=:.1f} {idle_share=:.3f} {reachable_count=}")
     assert all(hop_counts) and reachable_count == 600
     assert frames_per_hop <= FRAMES_PER_HOP_MAX
