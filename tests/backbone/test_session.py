@@ -166,6 +166,16 @@ def test_sessions_converge_on_first_working_hub(fault):
     assert_reachable(primary, displaced, displaced.identity)
 
 
+def test_session_stays_connected_until_an_earlier_hub_accepts_connections():
+    primary, secondary = create_hub_pair()
+    driver = start_session(primary, secondary)
+    driver.silent_hub_indexes = driver.failing_poll_hub_indexes = {0}
+    primary.advance_time(900)
+    assert len(driver.restoration_reports) == 2
+    driver.silent_hub_indexes.clear()
+    primary.wait_until(lambda: driver.session.hub_id == primary.transport_id, timeout_s=15)
+
+
 def test_own_announce_is_repeated():
     hub = VirtualHarness()
     driver = start_session(hub)

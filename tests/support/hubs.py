@@ -240,6 +240,7 @@ class SessionDriver:
         self.identity = identity or harnesses[0].create_identity()
         self.silent_hub_indexes = set()
         self.refusing_hub_indexes = set()
+        self.failing_poll_hub_indexes = set()
         self.restoration_reports = []  # `is_tunnel_restored` of each `handle_ready` call.
         self.attempt_count = 0
         self.packets = []
@@ -258,6 +259,9 @@ class SessionDriver:
         self.close_connection()
         self.attempt_count += 1
         self._hub_index = hub_index
+
+    def poll_hub(self, hub_index):
+        return hub_index not in self.failing_poll_hub_indexes
 
     def close_connection(self):
         if self._peer is not None:

@@ -8,7 +8,7 @@ The node's own announce is also a checkpoint. A newer one follows the owner's an
 stream, so a hub that returns the latest checkpoint has received, and still holds, all of them.
 
 The hub list is a priority order. Every reconnection starts at index 0, and a session on a later hub
-returns to index 0 periodically, so nodes with the same list converge on its first working hub.
+moves to an earlier one that accepts connections, so nodes with the same list converge on one hub.
 """
 
 import math
@@ -44,6 +44,8 @@ REGISTRATION_TIMEOUT_S = 75.0
 # A hub needs 0.58 s between a connection's first two announces. The rest is margin for network jitter.
 ANNOUNCE_INTERVAL_S = 0.7
 REANNOUNCE_INTERVAL_S = 6 * 3600.0
+HUB_CHECK_INTERVAL_S = 5.0
+# The least time on a later hub. It grows while an earlier one accepts connections but does not work.
 FAILBACK_MIN_S = 60.0
 FAILBACK_MAX_S = 300.0
 
@@ -101,7 +103,9 @@ class UplinkSession:
         self._probe_count = 0  # Consecutive probes without an answer.
         self._backoff_s = BACKOFF_MIN_S
         self._failback_interval_s = FAILBACK_MIN_S
-        self._deadline_s = math.inf  # End of the backoff, connect timeout, registration timeout or failback.
+        self._failback_s = now_s  # The earliest time for the next attempt.
+        self._failback_hub_index = 0  # The target of the last attempt.
+        self._deadline_s = math.inf  # End of the backoff, connect or registration timeout, or next hub check.
         self._received_at_s = self._probed_at_s = self._announced_at_s = now_s
         self._next_announce_s = now_s
         if uplink.hub_count:
@@ -167,11 +171,12 @@ class UplinkSession:
         self.hub_id = packet.transport_id
         self.state = UplinkState.READY
         self._backoff_s = BACKOFF_MIN_S
-        if self.hub_index == 0:
+        if self.hub_index <= self._failback_hub_index:
             self._failback_interval_s = FAILBACK_MIN_S
-            self._deadline_s = math.inf
-        else:
-            self._deadline_s = now_s + self._failback_interval_s * self._random.uniform(0.75, 1)
+        self._deadline_s = math.inf
+        if self.hub_index:
+            self._failback_s = now_s + self._failback_interval_s * self._random.uniform(0.75, 1)
+            self._deadline_s = now_s + HUB_CHECK_INTERVAL_S
         self._handle_ready(is_tunnel_restored, now_s)
 
     def send_packet(self, packet: BackbonePacket) -> bool:
@@ -211,9 +216,7 @@ class UplinkSession:
         if self.state is UplinkState.DISCONNECTED:
             self._open_connection(now_s)
         elif self.is_ready and now_s >= self._deadline_s:
-            self._failback_interval_s = min(2 * self._failback_interval_s, FAILBACK_MAX_S)
-            self.hub_index = 0
-            self._open_connection(now_s)
+            self._check_earlier_hubs(now_s)
         elif now_s >= min(self._deadline_s, self._received_at_s + SILENCE_TIMEOUT_S):
             self._uplink.close_connection()
             self.handle_closed(now_s)
@@ -229,6 +232,15 @@ class UplinkSession:
             "hub_id": self.hub_id.hex() if self.hub_id and self.is_ready else None,
             "connection_count": self.connection_count,
         }
+
+    def _check_earlier_hubs(self, now_s: float) -> None:
+        """Keep the current connection unless an earlier hub has accepted a separate one."""
+        self._deadline_s = now_s + HUB_CHECK_INTERVAL_S
+        reachable_indexes = list(filter(self._uplink.poll_hub, range(self.hub_index)))
+        if reachable_indexes and now_s >= self._failback_s:
+            self._failback_interval_s = min(2 * self._failback_interval_s, FAILBACK_MAX_S)
+            self.hub_index = self._failback_hub_index = reachable_indexes[0]
+            self._open_connection(now_s)
 
     def _get_probe_time_s(self) -> float:
         if self._probe_count:

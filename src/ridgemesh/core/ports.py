@@ -49,6 +49,9 @@ class UplinkPort(Protocol):
         network is silent.
         """
 
+    def poll_hub(self, hub_index: int) -> bool:
+        """Return whether the hub accepted the previous call's test connection, and start another."""
+
     def close_connection(self) -> None:
         """Abandon the connection. The driver reports nothing more about it."""
 

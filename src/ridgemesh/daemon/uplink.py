@@ -62,6 +62,15 @@ class _HubConnection(BoundedConnection):
             self._driver.call_handler(self._driver.node.handle_uplink_closed)
 
 
+async def _test_connection(address: TcpAddress) -> bool:
+    try:
+        transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, *address)
+    except OSError:
+        return False
+    transport.close()
+    return True
+
+
 class TcpUplink:
     """An `UplinkPort`. The node decides when to connect, time out and fail over."""
 
@@ -71,6 +80,7 @@ class TcpUplink:
         self._error = "no hub has answered"
         self._driver = driver
         self._connection: _HubConnection | None = None
+        self._connection_tests: dict[int, asyncio.Task[bool]] = {}  # By hub index.
 
     @property
     def hub_count(self) -> int:
@@ -94,7 +104,14 @@ class TcpUplink:
         self.close_connection()
         self._connection = _HubConnection(self._hubs[hub_index], self._driver, self._record_error)
 
+    def poll_hub(self, hub_index: int) -> bool:
+        previous = self._connection_tests.get(hub_index)
+        self._connection_tests[hub_index] = asyncio.create_task(_test_connection(self._hubs[hub_index]))
+        return previous is not None and not previous.cancel() and previous.result()
+
     def close_connection(self) -> None:
+        while self._connection_tests:
+            self._connection_tests.popitem()[1].cancel()
         if self._connection is not None:
             self._connection.abandon_connection()
             self._connection = None

@@ -63,6 +63,7 @@ class SimulatedHost:
         self._boot_heap_bytes = 0
         self._connection: Connection | None = None
         self._is_connected = False
+        self._hub_poll_results: dict[int, bool] = {}
         self._paused_inputs: list[Callable[[], None]] | None = None
 
     @property
@@ -155,7 +156,13 @@ class SimulatedHost:
         self.close_connection()
         self._connection = self.backbones[hub_index].open_connection(self.name, self)
 
+    def poll_hub(self, hub_index: int) -> bool:
+        was_reachable = self._hub_poll_results.get(hub_index, False)
+        self._hub_poll_results[hub_index] = not self.backbones[hub_index].is_silent(self.name)
+        return was_reachable
+
     def close_connection(self) -> None:
+        self._hub_poll_results.clear()
         if self._connection:
             self._connection.close()
         self._connection = None
