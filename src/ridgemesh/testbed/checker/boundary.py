@@ -70,7 +70,6 @@ class BoundaryChecker:
         self._context = context
         self._routes: dict[int, Route] = {}  # By the handheld's short address.
         self._path_requests: set[tuple[int, bytes]] = set()  # Requester and address, at any gateway.
-        self._timebase_ids: dict[int, bytes] = {}  # Of each relay's latest beacon.
         arrivals: deque[Arrival] = deque()
         self._gateways = {
             name: _GatewayObserver(context, name, self._routes, arrivals, self._path_requests)
@@ -115,8 +114,6 @@ class BoundaryChecker:
             is_verifiable = gateway.nonce_exchanged_at_s >= self._context.get_interruption_end_s(
                 name, "crash"
             )
-            timebase_id = self._timebase_ids.get(self._context.district.short_addresses[name])
-            is_verifiable &= self._timebase_ids.get(frame.sender, timebase_id) == timebase_id
             gateway.leaks.mentioned_short_addresses.add(frame.sender)
             for ack in frame.acks:
                 if transmission := gateway.unacknowledged_contents.pop((frame.sender, ack), None):
@@ -138,18 +135,10 @@ class BoundaryChecker:
                         gateway.replies.record_reply_address(address, packet.source)
                 gateway.received_payloads.add(hop.packet.payload)
 
-    def _record_timebase(self, frame_bytes: bytes) -> None:
-        """A frame is authentic only in its sender's timebase, so a gateway in another learns no route."""
-        with suppress(MalformedPacketError):
-            frame = parse_frame(frame_bytes)
-            if body := frame.controls.get(ControlType.BEACON):
-                self._timebase_ids[frame.sender] = parse_beacon(body).timebase_id
-
     def record_transmission(self, name: str, frame: bytes) -> None:
         airtime_s = self._context.scenario.radio.get_airtime_s(len(frame))
         for neighbor in self._gateways.keys() & self._context.neighbors[name]:
             self._gateways[neighbor].replies.channel_airtime_s += airtime_s
-        self._record_timebase(frame)
         gateway = self._gateways.get(name)
         if gateway is None:
             return
