@@ -131,5 +131,8 @@ class Subtree:
                 and len(self._surveys.get_path(entry.destination)) > 2
             )
         ]
+        for entry in obsolete:
+            if entry.kind == PacketKind.ATTACH:  # The survey may be stale, so beacons repeat the notice.
+                self._link.handle_lost_notice(self._link.queue.read_packet(entry))
         if obsolete:
             self._link.remove_entries(obsolete)
