@@ -30,6 +30,8 @@ _BACKOFF_GROWTH = 2.0
 _BACKOFF_EXPONENT_MAX = 3
 # A relay's backoff stalls its whole subtree, and must stay within the lifetime of the duplicate filter.
 _RELAY_BACKOFF_EXPONENT_MAX = 2
+# The first window is shorter than two frames, so hidden senders that stayed in it would collide for a minute.
+_EMERGENCY_BACKOFF_ATTEMPT_COUNT = 3
 _RESPONSE_BYTES_MIN = 90
 _RESPONSE_SPREAD_S = 1.0
 _FORWARDING_BYTES = 10  # What a relay adds to a frame: addresses and acknowledgements.
@@ -205,7 +207,10 @@ class CsmaAccess:
                 limit = 0 if entry.is_emergency or self._is_handheld else _DENSE_RELAY_BACKOFF_CYCLES_MAX
                 cycle_count = min(entry.attempt_count - 1, limit)
                 return now_s + (0.3 + backoff_share * cycle_count) * self._dense_cycle.period_s
-            exponent = 0 if entry.is_emergency else min(entry.attempt_count - 1, self._backoff_exponent_max)
+            if entry.is_emergency:
+                exponent = int(entry.attempt_count >= _EMERGENCY_BACKOFF_ATTEMPT_COUNT)
+            else:
+                exponent = min(entry.attempt_count - 1, self._backoff_exponent_max)
             backoff_s = backoff_share * _BACKOFF_WINDOW_S * _BACKOFF_GROWTH**exponent
             # Only an ATTACH is attempted this often; it slows down while no relay answers.
             backoff_s += min(5 * max(0, entry.attempt_count - 10), 120)
