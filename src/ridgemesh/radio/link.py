@@ -93,7 +93,6 @@ class LinkLayer:
             entries = self.find_packet(packet, is_upward)
             for entry in entries:
                 self._renew_entry(entry, now_s)
-            self.reset_entries([entry for entry in entries if entry.state in _KEPT_STATES], now_s)
             if not entries:
                 missing.append(packet)
         if not missing:
@@ -111,13 +110,18 @@ class LinkLayer:
 
     def _renew_entry(self, entry: QueueEntry, now_s: float) -> None:
         """Leave `entry` an attempt and time for it, so that a retry merged into it is not dropped unsent."""
-        is_stale = entry.state == EntryState.WAITING and entry.due_s < now_s - _RENEWED_AGE_S
-        due_s = now_s - _RENEWED_AGE_S if is_stale else entry.due_s
-        if entry.attempt_count == _ATTEMPT_COUNT_MAX:
-            entry = entry._replace(attempt_count=_ATTEMPT_COUNT_MAX - 1)
-        self.queue.set_state(entry, EntryState(entry.state), due_s)
-        if is_stale:
-            self.update_due_time()
+        state, due_s = EntryState(entry.state), entry.due_s
+        if state in _KEPT_STATES:
+            state, due_s = EntryState.WAITING, now_s
+        elif state is EntryState.WAITING:
+            due_s = max(due_s, now_s - _RENEWED_AGE_S)
+        renewed = entry._replace(attempt_count=max(0, min(entry.attempt_count, _ATTEMPT_COUNT_MAX) - 1))
+        get_delay_s = self.get_contention_delay_s
+        has_stopped_contending = not entry.is_upward and get_delay_s(renewed) < get_delay_s(entry) == math.inf
+        if entry.attempt_count >= _ATTEMPT_COUNT_MAX or has_stopped_contending:
+            entry = renewed
+        self.queue.set_state(entry, state, due_s)
+        self.update_due_time()
 
     def find_packet(self, packet: Packet, is_upward: bool) -> list[QueueEntry]:
         return self.queue.find_entries(compute_digest(packet, is_upward))
