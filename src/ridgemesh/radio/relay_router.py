@@ -56,7 +56,7 @@ class RelayRouter(Router):
     def __init__(self, context: RouterContext, now_s: float) -> None:
         self.routes = RouteTable(context.arena)
         self._nonces = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "4s")
-        self.lost_notices = LostNotices(context.arena)
+        self.lost_notices = LostNotices(context.arena, self.routes.list_attached)
         super().__init__(context, can_be_root=True)
         self.link.handle_lost_notice = self._record_lost_notice
         self.has_own_uplink = False
@@ -108,7 +108,9 @@ class RelayRouter(Router):
             self._learn_routes(parse_addresses(packet.payload), sender, True, now_s)
             self.timer_s = min(self.timer_s, now_s)
             return True
-        self._learn_routes([packet.source], sender, False, now_s)
+        # A packet that turns here would restore a detached route only up to this node, and end its notices.
+        needs_report = self.routes.is_detached(packet.source) and self.routes.is_attached(packet.destination)
+        self._learn_routes([packet.source], sender, needs_report, now_s)
         return self._forward_upward(packet, now_s)
 
     def attach_child(self, child: int, now_s: float) -> None:

@@ -23,6 +23,7 @@ from ridgemesh.radio.frame import (
     parse_frame,
 )
 from ridgemesh.radio.lost_notices import parse_detached_handhelds
+from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import QueueEntry
 from ridgemesh.radio.relay_router import RelayRouter
 from ridgemesh.radio.router import Router
@@ -227,8 +228,20 @@ class Transceiver:
         if not is_current:
             return None
         if beacon and frame.sender == router.neighbors.parent and ControlType.DETACHED in frame.controls:
-            handhelds = parse_detached_handhelds(frame.controls[ControlType.DETACHED], self.own_address)
+            body = frame.controls[ControlType.DETACHED]
+            handhelds = parse_detached_handhelds(body, self.own_address, self._list_reported_handhelds())
             router.detach_handhelds(handhelds, now_s)
         self.congestion.observe_frame(frame, now_s)
         self.link.receive_frame(frame, now_s)
         return frame
+
+    def _list_reported_handhelds(self) -> list[int]:
+        """Return the handhelds whose routes the parent must have by now."""
+        if any(
+            entry.kind == PacketKind.ATTACH and entry.is_upward for entry in self.link.queue.list_entries()
+        ):
+            return []
+        if not isinstance(self._router, RelayRouter):
+            return [self.own_address]
+        routes = self._router.routes
+        return sorted(dict(routes.list_attached()).keys() - routes.list_unreported())
