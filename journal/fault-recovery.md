@@ -121,6 +121,12 @@ route then disagreed until the lease renewal. After a real move, the route captu
 a false one, the handheld was never told. The gateway now removes that route at its next sweep. Removing it at once
 would discard an ATTACH in the same frame. Both tests timed out before the change.
 
+Notices could still be evicted, missed eight times, or cancelled by a packet that turned within the tree. Keeping them all
+needs state for each move, and a new boot id would make every child attach again. A Bloom filter of the remaining routes
+needs no state, and never detaches an attached handheld. Eleven of the twelve cases in `test_lost_notices.py` failed
+before it. Together with the emergency backoff below and the renewal of merged retries, the mean on-time share at
+4,000/h with faults went from 78.7% to 77.9% (seeds 11-15, one run each).
+
 ## Slow emergency failover
 
 Over 150 seeds each, two-way contact exceeded 120 s once after a crash (seed 3, 144 s) and once after an uplink outage
@@ -135,8 +141,10 @@ Over 150 seeds each, two-way contact exceeded 120 s once after a crash (seed 3, 
 | --- | --- | --- |
 | Constant | 57 s, 144 s | 59 s, 113 s |
 | Doubled after the second attempt | 58 s, 102 s | 60 s, 98 s |
-| Doubled after the third | 58 s, 83 s | 59 s, 97 s |
+| **Doubled after the third** | 58 s, 83 s | 59 s, 97 s |
 | Doubled after the second and the fourth | 58 s, 110 s | 60 s, 98 s |
+
+On 300 new seeds for each fault, the chosen row exceeded 120 s once and the constant window twice, so the gain is small.
 
 ## Two tests that were wrong
 

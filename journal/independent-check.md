@@ -171,7 +171,7 @@ no uplink, or in a timebase that it could not verify. The promise starts with th
 | The queue's lifetime of 150 s ends | Real, and kept as the bound in overload: 10 messages in four dense runs at 1,500/h with faults, and 5 messages or proofs of about 10,000 packets in four default runs at 4,000/h with faults |
 | Packets for a detached handheld are removed | By design; none was removed untransmitted in those runs |
 | The limit on retransmissions, a false acknowledgement, eviction of retained proofs | They affect only packets that have been transmitted |
-| A retry is merged into a retained proof that has had ten attempts, or into a packet that has stopped contending for an unsurveyed destination | Real: the link layer gave it no attempt. Found by reading and shown on the link layer alone. |
+| A retry is merged into a retained proof that has had ten attempts, or into a packet that has stopped contending for an unsurveyed destination | Real, and fixed: the link layer gave it no attempt. Found by reading and shown on the link layer alone. |
 
 ### Power loss with relays
 
