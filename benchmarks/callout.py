@@ -1,10 +1,12 @@
 """Simulate one call-out on the default district at 1,000 messages an hour, and count health report airtime.
 
-Usage: python benchmarks/callout.py SEED
+Usage: python benchmarks/callout.py SEED [--text-burst]
+
+With --text-burst, the coordinator sends a separate text to each handheld instead, and each one replies.
 """
 
+import argparse
 import json
-import sys
 from io import StringIO
 
 from ridgemesh.crypto.roster import Role
@@ -17,6 +19,7 @@ from ridgemesh.testbed.simulator import Simulator
 
 TEXT = "All teams: storm front expected by 15:00. Leave the ridge and return to base, confirm by radio."
 ACK_ITEM_BYTES = 3
+TEXT_BURST_TARGET_S = 1200
 
 
 def sum_airtimes_s(scenario: Scenario, trace: str) -> dict[str, float]:
@@ -40,7 +43,7 @@ def sum_airtimes_s(scenario: Scenario, trace: str) -> dict[str, float]:
     return {name: round(total_s, 1) for name, total_s in totals.items()}
 
 
-def run_benchmark(seed: int) -> None:
+def run_callout(seed: int) -> None:
     options = GeneratorOptions(seed=seed, load=1000, duration=900, drain=120)
     scenario = parse_scenario(generate_scenario(options))
     sender = scenario.get_names(Role.COORDINATOR)[0]
@@ -51,5 +54,28 @@ def run_benchmark(seed: int) -> None:
     print(json.dumps({"seed": seed, **result, "airtime_s": sum_airtimes_s(scenario, trace_file.getvalue())}))
 
 
+def run_text_burst(seed: int) -> None:
+    options = GeneratorOptions(seed=seed, load=1000, duration=TEXT_BURST_TARGET_S, drain=300, text_burst=True)
+    document = generate_scenario(options)
+    simulator = Simulator(parse_scenario(document))
+    violations = simulator.run_scenario()["violations"]
+    indexes = {index for index, event in enumerate(document["events"]) if event.get("label") == "text_burst"}
+    proven_times_s = [
+        record.delivered_at_s - options.warmup
+        for record in simulator.runner.recorder.messages.records.values()
+        if record.event.index in indexes and record.delivered_at_s is not None
+    ]
+    result = {
+        "messages": len(indexes),
+        "proven_within_target": sum(time_s <= TEXT_BURST_TARGET_S for time_s in proven_times_s),
+        "last_proof_s": round(max(proven_times_s)) if len(proven_times_s) == len(indexes) else None,
+    }
+    print(json.dumps({"seed": seed, **result, "violations": violations}))
+
+
 if __name__ == "__main__":
-    run_benchmark(int(sys.argv[1]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("seed", type=int)
+    parser.add_argument("--text-burst", action="store_true")
+    arguments = parser.parse_args()
+    (run_text_burst if arguments.text_burst else run_callout)(arguments.seed)

@@ -46,8 +46,11 @@ _PROOF_RANGE = (0.07, 1.0)  # The start of the window is left to the broadcast's
 _REPAIR_DELAY_SHARE = 0.75
 # With polling, in proof windows: the polls, the requests of members that got none, and the unicast repairs.
 _POLL_WINDOW_SHARE = 0.75
-_UNPOLLED_PROOF_RANGE = (0.9, 1.1)
+_UNPOLLED_START_SHARE = (
+    0.85  # These take _PROOF_WINDOW_BASE_S, since a restarted relay polls none of its cell.
+)
 _POLLED_REPAIR_RANGE = (1.25, 1 + _REPAIR_DELAY_SHARE)
+_RENEWAL_INTERVAL_S = 30.0
 
 
 class Broadcast(NamedTuple):
@@ -71,8 +74,8 @@ class _HeldProof(NamedTuple):
     poll_deadline_s: float | None  # Replaces `due_s` in a scheduled cell. None without polling.
 
 
-def _compute_delay_s(message_id: bytes, window_s: int, share_range: tuple[float, float]) -> float:
-    """Return the time that `message_id` selects within `share_range` of the proof window."""
+def _compute_delay_s(message_id: bytes, window_s: float, share_range: tuple[float, float]) -> float:
+    """Return the time that `message_id` selects within `share_range` of `window_s`."""
     start, end = share_range
     return window_s * (start + (end - start) * int.from_bytes(message_id[-2:]) / 2**16)
 
@@ -83,6 +86,7 @@ class BroadcastExchange:
         self._context = context
         self._send_reply = send_reply
         self._held_proofs: list[_HeldProof] = []  # After a restart, unicast repair replaces these.
+        self._queued_proofs: list[Packet] = []
         self._accepted_payload = b""
 
     def create_broadcast(
@@ -152,7 +156,8 @@ class BroadcastExchange:
             proof = create_proof(context.identity, message_id)
             packet = Packet(PacketKind.PROOF, context.short_address, source, proof)
             due_s = now_s + _compute_delay_s(message_id, window_s, _PROOF_RANGE)
-            deadline_s = now_s + _compute_delay_s(message_id, window_s, _UNPOLLED_PROOF_RANGE)
+            deadline_s = now_s + _UNPOLLED_START_SHARE * window_s
+            deadline_s += _compute_delay_s(message_id, _PROOF_WINDOW_BASE_S, (0, 1))
             self._held_proofs.append(
                 _HeldProof(packet, due_s, deadline_s if get_poll_window_s(payload) else None)
             )
@@ -175,4 +180,11 @@ class BroadcastExchange:
         for held in proofs:
             self._held_proofs.remove(held)
             self._send_reply(held.packet, now_s)
-        self.timer_s = min((held.due_s for held in self._held_proofs), default=math.inf)
+            self._queued_proofs.append(held.packet)
+        # A proof that expired in the queue of a busy cell would cost that cell a unicast repair.
+        network = self._context.network
+        self._queued_proofs = list(filter(network.is_queued, self._queued_proofs))
+        for packet in self._queued_proofs:
+            network.renew_packet(packet, now_s)
+        renewal_due_s = now_s + _RENEWAL_INTERVAL_S if self._queued_proofs else math.inf
+        self.timer_s = min([renewal_due_s, *(held.due_s for held in self._held_proofs)])

@@ -20,6 +20,8 @@ _EMERGENCY_IMMEDIATE_RETRY_COUNT = 6
 _TIMEOUT_MARGIN_S = 15.0
 _PROOF_TIME_DEFAULT_S = 6.0
 _PROOF_TIME_TARGET_S = 35.0
+# Of the network's minimum timeout, which is long under a schedule, where a proof also waits for its slots.
+_PROOF_TIME_TARGET_SHARE = 0.6
 _SMOOTHING_GAIN = 0.25
 _ESTIMATE_DECAY_S = 600.0
 
@@ -53,11 +55,13 @@ class CongestionController:
         backoff_max_s = EMERGENCY_BACKOFF_MAX_S if is_emergency else BACKOFF_MAX_S
         return self._add_jitter(min(step_count * _BACKOFF_STEP_S, backoff_max_s))
 
-    def record_proof(self, proof_time_s: float, is_window_limited: bool, now_s: float) -> None:
+    def record_proof(
+        self, proof_time_s: float, is_window_limited: bool, now_s: float, timeout_min_s: float = 0.0
+    ) -> None:
         estimate_s = self._estimate_proof_time_s(now_s)
         self._proof_time_s = estimate_s + _SMOOTHING_GAIN * (min(proof_time_s, TIMEOUT_MAX_S) - estimate_s)
         self._sampled_at_s = now_s
-        if proof_time_s > _PROOF_TIME_TARGET_S:
+        if proof_time_s > max(_PROOF_TIME_TARGET_S, _PROOF_TIME_TARGET_SHARE * timeout_min_s):
             self._resize_window(-1)
         elif is_window_limited:
             self._resize_window(0.5)

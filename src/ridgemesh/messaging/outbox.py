@@ -190,7 +190,12 @@ class Outbox:
             is_sample &= not (entry.timeout_count and entry.has_awaited_route)
             if is_sample and entry.first_sent_at_s is not None:
                 is_window_limited = not self._has_room(_Window.ROUTINE)
-                self._congestion.record_proof(now_s - entry.first_sent_at_s, is_window_limited, now_s)
+                self._congestion.record_proof(
+                    now_s - entry.first_sent_at_s,
+                    is_window_limited,
+                    now_s,
+                    self._context.network.retry_timeout_min_s,
+                )
                 entry.flow.record_proof(now_s - entry.first_sent_at_s, now_s)
             self._remove_entry(entry, now_s)
             self._context.emit_event(MessageEvent(EventKind(message.status), message))
@@ -350,6 +355,9 @@ class Outbox:
             entry.queued_packets.append(entry.unsent_packets.pop(0))
         entry.queued_packets = list(filter(network.is_queued, entry.queued_packets))
         if entry.queued_packets:
+            # An attempt that expired unsent would be followed by a whole timeout with nothing under way.
+            for packet in entry.queued_packets:
+                network.renew_packet(packet, now_s)
             entry.deadline_s = now_s + POLL_INTERVAL_S
         elif entry.unsent_packets:
             self._detach_entry(entry, now_s)

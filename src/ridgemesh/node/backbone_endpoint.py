@@ -168,6 +168,9 @@ class BackboneEndpointNode(EndpointNode):
     def is_queued(self, packet: Packet) -> bool:
         return False
 
+    def renew_packet(self, packet: Packet, now_s: float) -> None:
+        """Do nothing: no packet waits in a queue."""
+
     def cancel_packet(self, packet: Packet) -> None:
         """Do nothing: a packet is written to the connection at once."""
 

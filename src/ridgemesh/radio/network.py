@@ -144,6 +144,12 @@ class RadioNetwork:
         """Return whether any part of `packet` still awaits the first hop's acknowledgement."""
         return bool(self._find_entries(packet))
 
+    def renew_packet(self, packet: Packet, now_s: float) -> None:
+        """Keep the parts of `packet` that still wait for their first slot from expiring in the queue."""
+        for entry in self._find_entries(packet) if self.is_scheduled else ():
+            if not entry.attempt_count:
+                self._link.enqueue_packets([self._link.queue.read_packet(entry)], entry.is_upward, now_s)
+
     def cancel_packet(self, packet: Packet) -> None:
         self._link.remove_entries(self._find_entries(packet))
 
