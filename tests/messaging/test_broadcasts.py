@@ -17,7 +17,7 @@ from ridgemesh.messaging.broadcasts import (
 from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import MessageStatus, Notice, NoticeKind
 from ridgemesh.messaging.records import MessageRecord
-from ridgemesh.radio.broadcast import CELL_COPY_COUNT_MAX, is_broadcast_part
+from ridgemesh.radio.broadcast import CELL_COPY_COUNT_MAX, CellBroadcaster, is_broadcast_part
 from ridgemesh.radio.frame import ControlType, extract_packets, parse_frame
 from ridgemesh.radio.packet import UPLINK_ADDRESS
 from ridgemesh.radio.schedule.gateway import GatewayScheduler
@@ -117,6 +117,15 @@ def test_unicast_repairs_a_missed_broadcast_and_a_lost_proof_and_an_absent_membe
     summary = wait_for_outcomes(simulation)
     assert summary["delivered"] == summary["handhelds"] - 1
     assert [len(node.list_inbox_contents()) for node in (late, restarted, absent)] == [1, 1, 0]
+
+
+def test_second_copy_reaches_a_relay_whose_first_copy_was_lost(simulation):
+    with patch.object(CellBroadcaster, "_send_relay_copies"):
+        send_callout(simulation)
+        simulation.advance_time(10)
+    simulation.advance_time(70)
+    assert all(simulation.nodes[name].list_inbox_contents() for name in RIDGE_NAMES)
+    assert simulation.coordinators[0].get_node_status()["messages"]["attempts"] == 0
 
 
 def test_callout_survives_a_restart_of_its_sender(simulation):

@@ -80,7 +80,9 @@ class RouterNode(RadioNode):
         assert context.membership is not None
         self._roster = context.membership.roster
         self._health = HealthSampler(now_s)
-        self._broadcaster = CellBroadcaster(arena, self._roster, context.random, self._send_packet)
+        self._broadcaster = CellBroadcaster(
+            arena, self._roster, context.random, self._send_packet, self._list_broadcast_routes
+        )
         super().__init__(context, arena, self._receive_packet, now_s)
         self._poller = ProofPoller(self._roster, context.random, self.radio)
         self._broadcaster.handle_new_broadcast = self._poller.start_polling
@@ -93,12 +95,15 @@ class RouterNode(RadioNode):
         self._poller.handle_timer(now_s)
         super().handle_timer(now_s)
 
+    def _list_broadcast_routes(self) -> list[tuple[int, int]]:
+        return self.radio.list_routes()
+
     def _send_packet(self, packet: Packet, now_s: float) -> bool:
         return self.radio.send_packet(packet, now_s)
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         if packet.kind is PacketKind.GROUP:
-            self._broadcaster.start_broadcast(packet.payload, self.radio.list_routes(), now_s)
+            self._broadcaster.start_broadcast(packet.payload, now_s)
         return True
 
 

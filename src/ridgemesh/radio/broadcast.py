@@ -24,6 +24,7 @@ BROADCAST_BYTES_MAX = 246  # Two fragments.
 CELL_COPY_COUNT_MAX = 3
 
 _COPY_INTERVAL_S = 20.0
+_RELAY_REPEAT_DELAY_S = 50.0  # A copy that is lost between two relays would cost a whole subtree.
 _RECENT_COUNT = 6
 _RECENT_LIFETIME_S = 600.0
 
@@ -45,16 +46,23 @@ def is_in_group(roster: Roster, short_address: int, payload: bytes) -> bool:
 
 
 class CellBroadcaster:
-    """Sends one copy to each child relay that leads to a member, and a few to members in its own cell."""
+    """Sends two copies to each child relay that leads to a member, and a few to members in its own cell."""
 
     def __init__(
-        self, arena: Arena, roster: Roster, random: Random, send_packet: Callable[[Packet, float], bool]
+        self,
+        arena: Arena,
+        roster: Roster,
+        random: Random,
+        send_packet: Callable[[Packet, float], bool],
+        list_routes: Callable[[], Iterable[tuple[int, int]]],
     ) -> None:
-        self.timer_s = math.inf
+        """`list_routes` returns each handheld that may get a broadcast, with its next hop."""
+        self.timer_s = self._copy_due_s = self._repeat_due_s = math.inf
         self.handle_new_broadcast: Callable[[bytes, float], None] = lambda payload, now_s: None
         self._roster = roster
         self._random = random
         self._send_packet = send_packet
+        self._list_routes = list_routes
         self._recent = RecentKeys(arena, "broadcast_duplicates", _RECENT_COUNT, _RECENT_LIFETIME_S)
         self._payload = arena.allocate_buffer("broadcast_payload", BROADCAST_BYTES_MAX)
         self._targets = memoryview(arena.allocate_buffer("broadcast_targets", 2 * CELL_COPY_COUNT_MAX)).cast(
@@ -62,12 +70,12 @@ class CellBroadcaster:
         )
         self._payload_bytes = self._target_count = 0
 
-    def start_broadcast(self, payload: bytes, routes: Iterable[tuple[int, int]], now_s: float) -> bool:
-        """Return False unless one of `routes`, each a handheld and its next hop, leads to a group member.
+    def start_broadcast(self, payload: bytes, now_s: float) -> bool:
+        """Return False unless a route leads to a group member.
 
         A new broadcast cancels the copies of the previous one that are not queued yet.
         """
-        routes = [route for route in routes if is_in_group(self._roster, route[0], payload)]
+        routes = self._list_member_routes(payload)
         if not routes or not BROADCAST_HEADER_BYTES < len(payload) <= BROADCAST_BYTES_MAX:
             return False
         digest = compute_digest(Packet(PacketKind.GROUP, UPLINK_ADDRESS, UPLINK_ADDRESS, payload), False)
@@ -75,23 +83,35 @@ class CellBroadcaster:
             return True
         self._recent.add_key(digest, now_s)
         self._payload[: len(payload)], self._payload_bytes = payload, len(payload)
-        for relay in sorted({next_hop for handheld, next_hop in routes if next_hop != handheld}):
-            self._send_copy(relay, now_s)
+        self._send_relay_copies(routes, now_s)
+        self._repeat_due_s = now_s + _RELAY_REPEAT_DELAY_S
         members = [handheld for handheld, next_hop in routes if next_hop == handheld]
         self._target_count = min(len(members), CELL_COPY_COUNT_MAX)
         for index, member in enumerate(self._random.sample(members, self._target_count)):
             self._targets[index] = member
-        self.timer_s = now_s if members else math.inf
+        self._copy_due_s = now_s if members else math.inf
         self.handle_timer(now_s)
         self.handle_new_broadcast(payload, now_s)
         return True
 
     def handle_timer(self, now_s: float) -> None:
-        if now_s >= self.timer_s:
+        if now_s >= self._copy_due_s:
             self._target_count -= 1
             self._send_copy(self._targets[self._target_count], now_s)
             delay_s = _COPY_INTERVAL_S * self._random.uniform(0.5, 1.5)
-            self.timer_s = now_s + delay_s if self._target_count else math.inf
+            self._copy_due_s = now_s + delay_s if self._target_count else math.inf
+        if now_s >= self._repeat_due_s:
+            self._repeat_due_s = math.inf
+            routes = self._list_member_routes(bytes(self._payload[: self._payload_bytes]))
+            self._send_relay_copies(routes, now_s)
+        self.timer_s = min(self._copy_due_s, self._repeat_due_s)
+
+    def _list_member_routes(self, payload: bytes) -> list[tuple[int, int]]:
+        return [route for route in self._list_routes() if is_in_group(self._roster, route[0], payload)]
+
+    def _send_relay_copies(self, routes: list[tuple[int, int]], now_s: float) -> None:
+        for relay in sorted({next_hop for handheld, next_hop in routes if next_hop != handheld}):
+            self._send_copy(relay, now_s)
 
     def _send_copy(self, neighbor: int, now_s: float) -> None:
         payload = bytes(self._payload[: self._payload_bytes])
