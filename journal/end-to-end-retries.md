@@ -48,3 +48,24 @@ proof, which permits 15 s.
 
 A query saves airtime only if the proof was lost, and costs a second round trip if the message was. With equal
 odds and about 32 bytes of frame overhead, the calculated break-even is an envelope of about 100 bytes.
+
+## Text burst under the schedule
+
+Seconds to the last of 1,200 proofs: simulated, one run each, at 1,000 messages an hour and one announce a second.
+Seed 6 had 67 to 94 messages unproven after 20 minutes with every option.
+
+| option | seed 1 | 2 | 3 | 4 | 5 | 7 |
+| --- | --- | --- | --- | --- | --- | --- |
+| proof time target of 35 s | 808 | 892 | 834 | 1,237 | 1,094 | 1,172 |
+| target of 70 s | 1,011 | 1,158 | 857 | 1,206 | over 1,260 | over 1,260 |
+| request backoff of at most 6 cycles | 808 | 887 | 794 | 1,190 | 1,155 | over 1,260 |
+| queued attempts renewed | 671 | 769 | 659 | 1,193 | over 1,260 | 1,192 |
+| **renewed, target of 50 s (chosen)** | 866 | 897 | 871 | 1,129 | 1,007 | 1,092 |
+
+The guess that the coordinator's window was the limit was mostly wrong: the last messages are replies. A weak
+handheld loses every collision in the request slots. Its packet then expired unsent after 150 s, and the outbox waited
+a whole timeout with nothing queued. Renewal removes that gap.
+
+The longer target helps the slow districts and costs time in the others. The code uses 0.6 of the minimum timeout,
+which is 51 s under the schedule. Other traffic during the burst was 69-84% on time, against 75-86% before. The
+remaining late messages on these seeds are behind relays with about 30 to 60 handhelds.

@@ -26,7 +26,35 @@ Group membership comes from the signed roster and the routes, so a subscription 
 | Scheduler engaged before the call-out, seed 2 | 562 against 560 proven at 600 s. Not adopted. |
 | Window of 270 s against 420 s, seeds 1 and 2 | 582 and 557 against 582 and 579 proven at 600 s. The longer one stays. |
 
+## Polling
+
+After the scheduler was rewritten, seeds 4, 6 and 7 of the first seven missed the proof target. With the schedule on,
+more than half of their requests collided. A parent knows that each member owes a proof, so it can demand the slot.
+
+The figures are the time to 99% proven, or the number unproven at 600 s, with the backbone at one announce a second.
+
+| Option | Seed 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Requests | 539 s | 488 s | 451 s | 8 late | 569 s | 27 late | 18 late |
+| Schedule engaged by the broadcast | 535 s | 478 s | 487 s | 13 late | 570 s | 47 late | 19 late |
+| + polling; unpolled members request from 420 s | 490 s | 465 s | 486 s | 528 s | 508 s | 42 late | 510 s |
+| **+ those requests from 357 s, queued proofs renewed (chosen)** | 447 s | 411 s | 428 s | 488 s | 469 s | 43 late | 430 s |
+
+- Polling cut the airtime of requests from 290-420 s to about 40 s (94 s on seed 6).
+- The parent polls, not the gateway: it already keeps a child's demand until it is served, and needs only a cursor.
+- A member's own request can replace the waiting poll. That member then requests a slot after the polls.
+- With polls disabled in a test, 40 hidden handhelds requested within 28 s, and 17 proofs never arrived. Spreading
+  them over 120 s did not suffice. Renewing the queued proofs did.
+- Seed 6 is worse than with requests. Its 5 dB relay link waits 12 to 44 s for a gap in the calendar.
+
+## Second copy between relays
+
+The first run on seeds 201 to 207 failed on 207: 99% shown after 689 s. The frame with the copy for a relay of 31
+handhelds was lost, and the gateway did not retransmit it, apparently because a repeated acknowledgement of another
+packet cleared the whole frame. A second copy after 50 s gives 108 s. It raises the airtime of copies from 168-230 s to
+193-262 s on those seeds.
+
 ## Open
 
-Seeds 2, 4 and 5 miss the proof target. On seed 5 one gateway serves 139 handhelds, and on seed 4 one relay link with 50
-handhelds behind it stalls. Balancing trees and limiting the retransmission of copies are untried.
+A large cell behind a weak link, as on seed 6. Call-outs with many handhelds switched off, each of which costs up to
+five unused slots, are not measured.
