@@ -13,7 +13,7 @@ from ridgemesh.radio.beacon import (
     encode_addresses,
     parse_addresses,
 )
-from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, Hop
+from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, Frame, Hop
 from ridgemesh.radio.lost_notices import LostNotices
 from ridgemesh.radio.neighbors import Neighbor
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
@@ -44,6 +44,10 @@ _PARENT_PROBE_SILENCE_S = 15.0
 _PARENT_FAILURE_COUNT_MAX = 4
 # Giving up the only uplink makes the whole subtree search for another, so it needs a longer silence.
 _SOLE_PARENT_TIMEOUT_S = 100.0
+_REJOIN_DURATION_S = 600.0
+_REJOIN_BEACON_HOLD_S = 40.0
+_REJOIN_SOLICITATION_DELAY_S = 2.5
+_REJOIN_DELAY_PER_AGE = 0.04
 
 
 class RelayRouter(Router):
@@ -64,7 +68,7 @@ class RelayRouter(Router):
         self._position = (0, 0, False)  # parent, its boot id, whether an uplink is reachable
         self._best_timebase_id, self._best_timebase_expiry_s = b"", -math.inf
         self._beacon_interval_s = _BEACON_INTERVAL_MIN_S
-        self._beacon_sent_s = self._beacon_allowed_s = -math.inf
+        self._beacon_sent_s = self._beacon_allowed_s = self._beacon_held_until_s = -math.inf
         self.beacon_due_s = now_s + self._draw_delay_s(5, 10)
         self.timer_s = now_s + _PARENT_CHECK_INTERVAL_S
         self._schedule_solicitation(ANY_RELAY, now_s + self._draw_delay_s(0, 2))
@@ -77,6 +81,23 @@ class RelayRouter(Router):
         if is_available != self.has_own_uplink:
             self.has_own_uplink = is_available
             self._update_parent(now_s)
+
+    def observe_unverified_frame(self, frame: Frame, now_s: float) -> None:
+        """After a restart within a busy schedule, where most solicitations collide, ask again soon.
+
+        A beacon would lead the handhelds into this node's own timebase, so it waits. `frame` may be a
+        recording, which is why both effects end with the age of that timebase.
+        """
+        time_scale = self._context.time_scale
+        age_s = self._context.clock.get_mesh_time_s(now_s)
+        if not frame.is_in_slot or age_s > _REJOIN_DURATION_S * time_scale:
+            return
+        hold_s = _REJOIN_BEACON_HOLD_S * time_scale - age_s
+        if hold_s > 0:
+            self.beacon_due_s = self._beacon_held_until_s = now_s + hold_s
+        delay_s = _REJOIN_SOLICITATION_DELAY_S + age_s / time_scale * _REJOIN_DELAY_PER_AGE
+        if self.solicitation_due_s > now_s + 2 * delay_s * time_scale:
+            self.solicitation_due_s = now_s + self._draw_delay_s(delay_s, 2 * delay_s)
 
     def get_next_hop(self, destination: int, is_upward: bool) -> int:
         if is_upward:
@@ -195,7 +216,10 @@ class RelayRouter(Router):
                 self.routes.mark_reported(address)
 
     def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
-        if solicitation.target in (ANY_RELAY, self._context.own_address):
+        if (
+            solicitation.target in (ANY_RELAY, self._context.own_address)
+            and now_s >= self._beacon_held_until_s
+        ):
             self._nonces.put_record((sender, solicitation.nonce))
             self.request_beacon(now_s)
             # Only a relay's solicitation of any relay has many answers, which need a long window.
@@ -267,7 +291,10 @@ class RelayRouter(Router):
         window_s = _ANSWER_WINDOW_S + self._spread_s
         if self.beacon_due_s > now_s + 2 * window_s * self._context.time_scale:
             earliest_s = max(
-                now_s, self._beacon_sent_s + window_s * self._context.time_scale, self._beacon_allowed_s
+                now_s,
+                self._beacon_sent_s + window_s * self._context.time_scale,
+                self._beacon_allowed_s,
+                self._beacon_held_until_s,
             )
             self.beacon_due_s = min(self.beacon_due_s, earliest_s + self._draw_delay_s(0, window_s))
 
@@ -322,6 +349,7 @@ class RelayRouter(Router):
 
     def _handle_timebase_change(self, is_move: bool, now_s: float) -> None:
         # The neighbors follow within seconds, so the tree and its routes stay valid.
+        self._beacon_held_until_s = -math.inf
         self._restart_beacons(now_s)
 
     def _solicit_timebase(self, sender: Neighbor, now_s: float) -> None:

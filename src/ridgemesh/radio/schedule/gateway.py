@@ -22,7 +22,8 @@ from ridgemesh.radio.schedule.survey import SignalLog, Survey, create_assumed_su
 _TURN_S = 0.2  # Longer than the backbone takes from one gateway to another.
 _PLAN_INTERVAL_S = TURN_COUNT * _TURN_S
 _STATE_CYCLES = 3
-_JOIN_HARMFUL_DB = 6
+_RESTART_BEACON_CYCLES = 6
+_BEACON_HARMFUL_DB = 6
 _HOLD_CYCLES = 5  # Each change between schedule and contention delays some messages.
 _LOAD_PER_CONGESTION_LEVEL = 0.8
 
@@ -168,6 +169,8 @@ class GatewayScheduler(RelayScheduler):
         # A backlog lowers the measured load, but contention would not clear it.
         if self._pressure or (self.is_scheduled and self._planner.is_congested(now_s)):
             self._scheduled_until_s = now_s + _HOLD_CYCLES * self._cycle.period_s
+        if self.is_scheduled and self._cycle_count <= _RESTART_BEACON_CYCLES:
+            self._router.request_beacon(now_s)  # Children attach again only when they see the new boot id.
         paths = {parent: self._surveys.get_path(parent) for parent in set(parents)}
         parent_paths = [paths[parent] for parent in parents if now_s < self._scheduled_until_s]
         has_changed = report_slots.assign_slots(parent_paths, self.get_footprint)
@@ -206,16 +209,13 @@ class GatewayScheduler(RelayScheduler):
         footprint = self.get_footprint(
             own_address, [relay for relay in relays if len(self.get_route(relay)) == 2]
         )
-        if (
-            self._router.is_solicited
-        ):  # The joining node probably hears the relays that its parent hears well.
+        has_beacon = self._router.beacon_due_s < now_s + self._cycle.period_s
+        if has_beacon:  # A child without a survey probably hears the relays that its parent hears well.
             harmful_relays = self._tables.relays.compute_heard_mask(
-                self._get_survey(own_address), _JOIN_HARMFUL_DB
+                self._get_survey(own_address), _BEACON_HARMFUL_DB
             )
             footprint = footprint._replace(harmful_relays=footprint.harmful_relays | harmful_relays)
-        size_bytes = EMPTY_SLOT_BYTES + self._router.measure_beacon_bytes() * (
-            self._router.beacon_due_s < now_s + self._cycle.period_s
-        )
+        size_bytes = EMPTY_SLOT_BYTES + self._router.measure_beacon_bytes() * has_beacon
         mesh_time_s = self._clock.get_mesh_time_s(now_s)
         start_s = calendar.find_start_s(footprint, size_bytes, mesh_time_s + PLAN_LEAD_S)
         self._beacon_booked_until_s = self._get_local_time_s(start_s, now_s) + 1

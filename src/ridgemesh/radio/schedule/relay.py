@@ -104,10 +104,17 @@ class RelayScheduler(GrantExecutor):
             demands = items.parse_demands(frame.controls[ControlType.UP_SLOT])
             for demand in demands:
                 self._add_demand(demand, now_s)
+            if any(self._is_route_lost(demand.address) for demand in demands):
+                self._router.request_beacon(now_s)  # The child has missed this gateway's restart.
             has_backlog = any(demand[:2] == (frame.sender, 0) for demand in demands)
             self._poll_policy.record_backlog(frame.sender, has_backlog)
         else:
             self._router.request_beacon(now_s)
+
+    def _is_route_lost(self, address: int) -> bool:
+        """Only a root can tell, because it has a route to every handheld of its tree."""
+        has_route = self._router.routes.get_next_hop(address) != 0
+        return self._is_handheld(address) and not (has_route or self._neighbors.parent)
 
     def _is_child(self, address: int) -> bool:
         neighbor = self._neighbors.get_neighbor(address)
@@ -142,8 +149,7 @@ class RelayScheduler(GrantExecutor):
         if not is_own and (request.tree_id != self._get_tree_id() or self._has_reported(now_s)):
             return
         next_hop = self._router.routes.get_next_hop(frame.sender)
-        is_route_lost = not (next_hop or self._neighbors.parent) and self._is_handheld(frame.sender)
-        if is_route_lost or (is_own and next_hop == frame.sender):
+        if self._is_route_lost(frame.sender) or (is_own and next_hop == frame.sender):
             self._subtree.assume_survey(frame.sender)
         if not self._is_handheld(frame.sender) and self._is_child(frame.sender):
             self._poll_policy.record_backlog(frame.sender, True)
