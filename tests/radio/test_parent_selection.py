@@ -1,7 +1,7 @@
 import pytest
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.radio.beacon import Beacon
+from ridgemesh.radio.beacon import UNKNOWN_TREE_LOAD, Beacon
 from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.neighbors import NeighborTable
 
@@ -41,7 +41,13 @@ def test_relay_moves_for_load_at_most_once_in_two_hours():
 
 def test_load_does_not_move_an_attached_handheld():
     table = create_table(False)
-    receive_gateway_beacon(table, 2, tree_load=0)
+    receive_gateway_beacon(table, 2, tree_load=2)
+    assert table.parent == 1
+
+
+def test_unknown_load_does_not_attract_a_relay():
+    table = create_table(True, subtree_load=40)
+    receive_gateway_beacon(table, 2, UNKNOWN_TREE_LOAD)
     assert table.parent == 1
 
 

@@ -8,6 +8,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.result_cache import cache_in_simulation
 
 NONCE_BYTES = 4
+UNKNOWN_TREE_LOAD = 0
 DEPTH_MAX = 15
 ANY_RELAY = 0
 

@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.radio.beacon import DEPTH_MAX, Beacon, encode_addresses, parse_addresses
+from ridgemesh.radio.beacon import DEPTH_MAX, UNKNOWN_TREE_LOAD, Beacon, encode_addresses, parse_addresses
 from ridgemesh.radio.frame import SEQUENCE_MODULUS, ControlType, Frame
 from ridgemesh.radio.tables import AddressTable
 
@@ -257,6 +257,8 @@ class NeighborTable:
         parent = self.get_parent()
         if self.is_dense or (parent and parent.path[-1] == neighbor.path[-1]):
             return 0.0  # The load would use the same channel.
+        if parent and UNKNOWN_TREE_LOAD in (parent.tree_load, neighbor.tree_load):
+            return 0.0
         extra_load = neighbor.tree_load - (parent.tree_load if parent else 0)
         if not self._can_be_root:
             # Load never attracts an attached handheld, because all that hear the same beacon would move.

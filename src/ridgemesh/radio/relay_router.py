@@ -8,6 +8,7 @@ from ridgemesh.radio.beacon import (
     ANY_RELAY,
     BEACON_BYTES_MIN,
     NONCE_BYTES,
+    UNKNOWN_TREE_LOAD,
     Beacon,
     Solicitation,
     encode_addresses,
@@ -44,6 +45,7 @@ _PARENT_PROBE_SILENCE_S = 15.0
 _PARENT_FAILURE_COUNT_MAX = 4
 # Giving up the only uplink makes the whole subtree search for another, so it needs a longer silence.
 _SOLE_PARENT_TIMEOUT_S = 100.0
+_REBUILD_DURATION_S = 600.0
 _REJOIN_DURATION_S = 600.0
 _REJOIN_BEACON_HOLD_S = 40.0
 _REJOIN_SOLICITATION_DELAY_S = 2.5
@@ -64,6 +66,7 @@ class RelayRouter(Router):
         super().__init__(context, can_be_root=True)
         self.link.handle_lost_notice = self._record_lost_notice
         self.has_own_uplink = False
+        self._rebuild_end_s = -math.inf
         self._boot_id = context.random.getrandbits(16)
         self._position = (0, 0, False)  # parent, its boot id, whether an uplink is reachable
         self._best_timebase_id, self._best_timebase_expiry_s = b"", -math.inf
@@ -80,6 +83,7 @@ class RelayRouter(Router):
     def set_uplink_available(self, is_available: bool, now_s: float) -> None:
         if is_available != self.has_own_uplink:
             self.has_own_uplink = is_available
+            self._rebuild_end_s = now_s + _REBUILD_DURATION_S * self._context.time_scale
             self._update_parent(now_s)
 
     def observe_unverified_frame(self, frame: Frame, now_s: float) -> None:
@@ -259,17 +263,25 @@ class RelayRouter(Router):
             self._context.clock.get_mesh_time_s(now_s),
             self._boot_id,
             parent.path_cost if parent else 0.0,
-            parent.tree_load
-            if parent
-            else sum(
-                1 if handheld == child else _RELAYED_LOAD for handheld, child in self.routes.list_attached()
-            ),
+            parent.tree_load if parent else self._compute_tree_load(now_s),
             self.has_uplink,
             self.is_scheduled,
             self.neighbors.is_dense,
             parent.path if parent else (),
             nonces,
             self.neighbors.uses_turns,
+        )
+
+    def _compute_tree_load(self, now_s: float) -> int:
+        """A tree that is being rebuilt seems empty, and would attract relays from all sides."""
+        if (
+            now_s < self._rebuild_end_s
+            and self._context.clock.get_mesh_time_s(now_s) > _REBUILD_DURATION_S * self._context.time_scale
+        ):
+            return UNKNOWN_TREE_LOAD
+        routes = self.routes.list_attached()
+        return max(
+            _RELAYED_LOAD, sum(1 if handheld == child else _RELAYED_LOAD for handheld, child in routes)
         )
 
     @property
