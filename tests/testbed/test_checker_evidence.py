@@ -217,6 +217,24 @@ def test_stalled_backlog_explains_only_a_counted_refusal(
     assert script.count_outcomes() == {"queued": 6, expected_outcome: 1}
 
 
+@pytest.mark.parametrize(
+    ("ack_time_s", "refusal_count", "expected_outcome"),
+    [(20, 1, "congested"), (20, 0, "dropped"), (5, 1, "dropped")],
+)
+def test_unacknowledged_packets_are_backlog(script, ack_time_s, refusal_count, expected_outcome):
+    contents = [bytes([index]) * 100 for index in range(6)]
+    script.report_status(0, [])
+    script.transmit_replies(1, contents, is_in_slot=True)
+    events = {
+        10: lambda: script.receive_reply(10),
+        ack_time_s: lambda: script.receive_ack(ack_time_s, contents[0]),
+    }
+    for time_s in sorted(events):
+        events[time_s]()
+    script.report_status(60, [], refusal_count)
+    assert script.count_outcomes() == {expected_outcome: 1}
+
+
 @pytest.mark.parametrize("is_transmitted", [False, True])
 def test_reply_from_the_path_owner_must_leave_the_serving_gateway(script, is_transmitted):
     script.receive_reply(0, gateway="gateway1")

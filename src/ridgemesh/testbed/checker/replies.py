@@ -124,6 +124,9 @@ class ReplyChecker:
         deadline_s = transmitted_at_s + ACK_DELAY_MAX_S + 2 * radio.get_airtime_s(radio.mtu_bytes)
         if self._context.scheduler.now_s <= deadline_s:
             self._acknowledged_replies.update(reply for reply in self._replies if reply.content in contents)
+            # The packets have occupied the queue until now.
+            now_s = self._context.scheduler.now_s
+            self._transmissions.extend((now_s, transmitted_at_s, content) for content in contents)
 
     def record_attachments(self, handhelds: list[int]) -> None:
         self._attachment_times_s |= dict.fromkeys(handhelds, self._context.scheduler.now_s)
