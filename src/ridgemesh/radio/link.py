@@ -48,6 +48,12 @@ def get_priority(entry: QueueEntry) -> tuple[bool, ...]:
     )
 
 
+def _get_slot_order(entry: QueueEntry) -> tuple[int, ...]:
+    """A frame's acknowledgement names its first packet, so of those with room, a new one leads."""
+    has_room = entry.is_upward or entry.state == EntryState.PLANNED
+    return (not has_room, entry.attempt_count * has_room, *get_priority(entry))
+
+
 def _get_capacity_share(packet: Packet, is_upward: bool) -> float:
     """Reserve room for the packets that finish work, so that new work cannot deadlock two full queues."""
     if packet.is_emergency:
@@ -185,7 +191,9 @@ class LinkLayer:
         if entries[0].state == EntryState.SENT_IN_SLOT:
             slot = (sender, entries[0].due_s)
             sent = self.list_entries(EntryState.SENT_IN_SLOT)
-            entries = [entry for entry in sent if (entry.next_hop, entry.due_s) == slot]
+            # A late copy may answer an earlier frame, which held no packet with fewer attempts.
+            attempt_count = entries[0].attempt_count
+            entries = [e for e in sent if (e.next_hop, e.due_s) == slot and e.attempt_count >= attempt_count]
         self.queue.remove_entries(entries)
         self.release_waiting_packets(now_s)
         self._forwarder.handle_ack(sender, now_s)
@@ -296,7 +304,7 @@ class LinkLayer:
         """Encode those of `entries` that fit `limit_bytes`, and keep them until `timeout_s`."""
         items = b""
         previous_next_hop = None
-        for entry in sorted(entries, key=get_priority):
+        for entry in sorted(entries, key=get_priority if timeout_s == math.inf else _get_slot_order):
             hop = Hop(self.queue.read_packet(entry), self.get_next_hop(entry), entry.is_upward)
             item = encode_hop(hop, self._own_address, previous_next_hop)
             if len(items) + len(item) > limit_bytes:
