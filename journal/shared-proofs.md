@@ -58,3 +58,6 @@ cause was not isolated; long packets may be passed over in slots.
 
 Plain proofs stay. e1bdb14 has the implementation, its tests and its docs, and 84fc595 reverts it. Measure it
 again when capacity nears 6,000/h, and explain those violations first.
+
+A port to the [repaired schedule](schedule-repair.md) saved 2.7% of proof bytes and no late messages. It had two P5
+reports that were not diagnosed, and was dropped too.
