@@ -1,0 +1,130 @@
+# Scaling to a region
+
+Simulated figures are from `benchmarks/region.py`: seed 101, 10 measured minutes, one run each, Python 3.13 on a
+shared AMD EPYC machine.
+
+## What grew with the size
+
+| Version | On time at 40,000/h | Control airtime per relay | Bytes/s between gateways, per gateway | CPU s |
+| --- | --- | --- | --- | --- |
+| One district at 55192bf, for comparison | 99.85% | 3.1% | 279 | 98 |
+| The region before any change (6dcc2f2) | 17.9% | not recorded | not recorded | 1,382 |
+| Paths without announce slots; health to 20 coordinators (55192bf) | 39.3% | 4.8% | 676 | 971 |
+| An exact test for neighboring gateways (an experiment), and the bucketed event queue | 69.5% | 4.2% | 500 | 866 |
+| The reworked schedule, which finds neighbors by radio (08ba652) | 86.8% | 4.3% | 500 | 953 |
+| Stable routes and repaired surveys (8245515) | 89.2% | 4.1% | 472 | 1,108 |
+| 59acbda | 90.7% | 4.1% | 477 | 1,002 |
+
+The changes within a row were not measured apart.
+
+### Announce slots
+
+A handheld had no hub path until its announce got one of the district-wide slots, 1.34 s apart. The region needs 141
+minutes for them, so 4,748 of 6,610 measured messages had no proof at the end of the run.
+
+| Option | Result |
+| --- | --- |
+| Faster slots | Not built. They trip the ingress control of downstream stock hubs and clients (announce-pacing.md). |
+| Address members' packets to gateways, and find a handheld through its home gateways | Not built. It needs no hub path for handhelds, and would suit linked hubs, but adds a directory that must survive gateway failures and a second admission path for P4 and P5. |
+| Two signed announces on joining | Not built. It adds 68 bytes for each handheld when the radio is busiest. |
+| **A path response at once, and a newer announce later for publication** | Chosen for rosters above 750 members. 5,700 of 6,000 handhelds had a path after 900 s. |
+
+The cost is one more request and announce on the radio for each handheld, at one per gateway every 150 s. Smaller
+rosters keep the single announce, because their slots keep up with the radio.
+
+A grant's delay also overflowed its 2 bytes: 320 waiting nodes need 429 s, and the field held 327 s. The announce
+store was direct-mapped with 2,535 slots, so by calculation about 4% of a gateway's announces would evict another.
+It now probes three slots. Both were found by reading, not by a failure.
+
+### Health reports
+
+Each gateway wrote to all 200 coordinators. Reports now go to 20, and the others fetch a snapshot while somebody
+reads it. Health traffic per gateway is 42 bytes/s in the district and 44 in the region. Subscribing at the gateways
+was rejected because it needs arena space, and sending only to contacted coordinators because no console would then show
+the whole region.
+
+### Neighboring gateways
+
+Footprints named relays by roster index modulo 64. With 400 relays, most distant gateways seemed to overlap and filled
+the neighbor table, so real neighbors missed each other's bookings. Schedule traffic was 280 bytes/s per gateway
+against 116 in the district.
+
+### Wrong guesses
+
+- The 33 replay windows were expected to thrash among 320 origins. Challenges between gateways are 11 bytes/s per
+  gateway, about 3% of what it writes, so the table was not enlarged.
+- The remaining lateness was first blamed on full calendars. With three times the bookings and report slots, the worst area
+  had 52% on time against 55%.
+- It is not caused by the region's size either. That area, cut out as a scenario of its own (35 relays, 816 handhelds,
+  6,300 messages/h), fails in the same way. Search areas overlap there, and one gateway hears 232 handhelds.
+
+### Tools
+
+| Change | Gain |
+| --- | --- |
+| The generator finds links through a grid and keeps cumulative weights | 47 s to 16 s, identical output |
+| The simulator keeps only the nearest 0.25 s of events in its heap | The loop had 14.5% of a region's profile samples before. It was not timed alone. |
+
+## Several machines
+
+| Option | Result |
+| --- | --- |
+| A radio model on each machine, exchanging frames at the borders | Not built. Carrier sense has 30 ms, so network delay would change the model. |
+| One process drives remote nodes by RPC | Not built. All backbone load, 7 MB/s, and every uplink would pass through it, and a partition would not touch a real hub connection. |
+| **One radio model and checker; each shard replays its own events** | Chosen. During the mass power-on the controller took 31% of a core and fell behind by at most 14 ms. |
+
+Shards take every n-th node of each role instead of an area. A lost machine then removes relays and gateways everywhere
+and forces repairs, whereas a lost area would leave the others untouched.
+
+A shard inserts the backbone load itself. That load would keep a gateway from noticing a silent hub, so it stops while the
+hub refuses or ignores connections.
+
+### Failback
+
+With the first hub gone for good, every gateway dropped its working uplink every 1 to 5 minutes to retry that hub. After
+a partition, the two sides stayed on different hubs for up to 5 minutes. A session now tests earlier hubs on a separate
+connection. In a simulation of two districts that lose a twelfth of their nodes and their hub, and then have a 120 s
+partition, 1,676 of 1,904 messages were proven by the end, against 1,516 without the change (one run each).
+
+### Runs on 13 machines
+
+Both had 40,000 messages/h, lost the machine with the active hub, and had a 120 s partition 5 minutes later.
+
+| | Run 1 (08ba652) | Run 2 (8245515 or later, with the new failback) |
+| --- | --- | --- |
+| Warm-up, measured time | 1,800 s, 900 s | 1,500 s, 780 s |
+| On time before the faults, by minute | 83-86%; 86.8% simulated | 84-85% |
+| Proofs in the second and third minute after the partition | 230, 309 | 285, 389 |
+| On time between surviving nodes, whole run | 49.8% | 52.6% |
+| Violations | One, P5, of 20,151 replies | One, P5, of 16,738 replies |
+| Largest lag of a shard's event loop | 10.3 s | 2.2 s |
+
+### Open P5 reports
+
+- Run 1: the reply arrived during the partition. One untested guess is that the shard had written it to a socket which the
+  gateway then closed unread, to retry the first hub.
+- Run 2: the reply arrived 191 s after the loss, when no failback was due. Neither run kept the gateways' drop counters, so
+  the causes could not be established. The next run should record each status in the trace.
+- Simulated, 08ba652, `--scales 10 --load 3000`: at 2,295.79 s, `gateway29` refused an outsider's reply as
+  `radio_unavailable`. Its queue held 16 packets 6 s earlier, but the checker's `congested` rule did not match. A retry was
+  transmitted 95 s later. The rule was left as it is.
+
+## Idle memory
+
+Largest PSS of a separately started node, from `benchmarks/idle_node.py`, one run each:
+
+| Version | PSS |
+| --- | --- |
+| Before | 20.9 MB |
+| `ridgemesh run DIRECTORY` bypasses click, and asyncio is imported without `ssl` | 20.1 MB |
+| `tempfile`, `difflib`, `secrets`, the RNode driver and the gpsd client load only on use | 19.2 MB |
+
+`malloc_trim` after a collection returned 8 KB and was dropped.
+
+## A group message to 6,000 members
+
+Every copy compressed and decompressed the same text. With a store of 70,000 messages, three requests took 5.1 to 5.9 s,
+and 1.5 to 1.9 s after encoding it once and making roster lookups cheaper. A 32 MB SQLite cache and temporary files in
+memory halved the time in `INSERT` but left the request at 1.1 to 1.3 s (store of 700,000 messages, three alternating
+runs), and were dropped. Committing in parts would free the event loop, but a crash could then leave a call-out that
+omits members.
