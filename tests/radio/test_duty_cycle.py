@@ -58,6 +58,14 @@ def test_emergency_is_sent_at_once_when_general_credit_is_exhausted():
     assert build_longest_frame(limiter, WINDOW_S)
 
 
+def test_frame_whose_control_items_exceed_the_credit_is_not_built():
+    limiter = DutyCycleLimiter(RadioParameters(duty_cycle_percent=10), lambda: math.inf, 0)
+    frame = bytes(400)
+    assert limiter.build_frame(lambda *_: frame, 400, 25, required_bytes=400) is None
+    assert limiter.get_status(25)["credit_s"] > 1.4
+    assert limiter.build_frame(lambda *_: frame, 400, 100, required_bytes=400) == frame
+
+
 def test_limit_too_low_for_the_bit_rate_is_refused():
     with pytest.raises(InputError, match=r"duty_cycle_percent=0\.1 allows 3\.6 s"):
         DutyCycleLimiter(RadioParameters(duty_cycle_percent=0.1), lambda: math.inf, 0)

@@ -47,11 +47,15 @@ class DutyCycleLimiter:
         self._deferral_count = 0
 
     def build_frame(
-        self, assemble_frame: Callable[[int, float], bytes | None], limit_bytes: int, now_s: float
+        self,
+        assemble_frame: Callable[[int, float], bytes | None],
+        limit_bytes: int,
+        now_s: float,
+        required_bytes: int = 0,
     ) -> bytes | None:
         """Call `assemble_frame` with the size that the credit covers, and charge for its result.
 
-        Without credit, return None and leave every item queued.
+        Without credit for `required_bytes`, return None and leave every item queued.
         """
         if now_s < self._compute_ready_s():
             self._deferral_count += not self._is_blocked
@@ -61,6 +65,8 @@ class DutyCycleLimiter:
         credit_s, reserve_s = self._compute_balances_s(now_s)
         credit_bytes = int((credit_s - self._parameters.preamble_s) * self._parameters.bitrate_bps / 8)
         allowed_bytes = max(credit_bytes, self._limit_bytes_min)
+        if required_bytes > allowed_bytes:
+            return None
         frame = assemble_frame(min(limit_bytes, allowed_bytes), now_s)
         if frame is not None:
             assert len(frame) <= allowed_bytes, f"frame has {len(frame)} bytes, exceeding {allowed_bytes=}"

@@ -9,7 +9,13 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.authentication import FrameAuthenticator, Freshness
-from ridgemesh.radio.beacon import encode_beacon, encode_solicitation, parse_beacon, parse_solicitation
+from ridgemesh.radio.beacon import (
+    NONCE_BYTES,
+    encode_beacon,
+    encode_solicitation,
+    parse_beacon,
+    parse_solicitation,
+)
 from ridgemesh.radio.congestion import CongestionMonitor
 from ridgemesh.radio.duty_cycle import DutyCycleLimiter
 from ridgemesh.radio.frame import (
@@ -102,13 +108,22 @@ class Transceiver:
         return self._build_within_duty_cycle(self._assemble_frame, limit_bytes, now_s)
 
     def build_slot_frame(self, content: SlotContent, limit_bytes: int, now_s: float) -> bytes | None:
-        return self._build_within_duty_cycle(partial(self._assemble_slot_frame, content), limit_bytes, now_s)
+        required_bytes = FRAME_OVERHEAD_BYTES + len(content.control_item)
+        if content.has_beacon and isinstance(self._router, RelayRouter):
+            required_bytes += self._router.measure_beacon_bytes() + NONCE_BYTES  # A handover nonce.
+        return self._build_within_duty_cycle(
+            partial(self._assemble_slot_frame, content), limit_bytes, now_s, required_bytes
+        )
 
     def _build_within_duty_cycle(
-        self, assemble_frame: Callable[[int, float], bytes | None], limit_bytes: int, now_s: float
+        self,
+        assemble_frame: Callable[[int, float], bytes | None],
+        limit_bytes: int,
+        now_s: float,
+        required_bytes: int = 0,
     ) -> bytes | None:
         if self.limiter:
-            frame = self.limiter.build_frame(assemble_frame, limit_bytes, now_s)
+            frame = self.limiter.build_frame(assemble_frame, limit_bytes, now_s, required_bytes)
         else:
             frame = assemble_frame(limit_bytes, now_s)
         if frame and self.observe_sent_frame:
