@@ -216,6 +216,8 @@ class ReplyChecker:
             self.outcomes[outcome] += 1
             if outcome == "dropped":
                 detail = f"dropped a reply for {reply.handheld} that arrived at {reply.received_at_s:.2f} s"
+                if self._is_radio_loss_excluded(reply):
+                    detail += ", while its radio queue refused no packet"
                 self._context.record_violation("P5", self._name, detail)
 
     def _expect_forwarded_reply(self, packet: BackbonePacket) -> None:
