@@ -195,6 +195,90 @@ median was 400-1,650 s, against 80-230 s without faults. In the two seeds examin
 frames that nodes hidden from their senders sent by contention, including frames in booked slots. Without emergencies,
 the medians were 240-1,410 s, so those are not the only cause.
 
+## Fourth check
+
+A fourth model, which wrote none of the code, repeated the check at `0de20b2`, after the schedule was rewritten. It
+changed no code, and found no violation of P1-P5 as [documented](../docs/promises.md).
+
+### Method
+
+Each of two districts ran for 1,290 s as real processes, from `provision`, `hub` and `run`: 2 gateways, 3 relays,
+42 handhelds up to three hops out, 2 coordinators and 2 outsiders. One more handheld was in the roster but never in range.
+A separate observer used the HTTP API, a TCP proxy on each uplink and a log of every frame. It shares the radio model,
+frame parser and key file format with the project, and nothing with the promise checker.
+
+- **Traffic**, from 40 s to 800 s: locations, texts, some long or urgent, and a call-out 70-80 s after a gateway was killed.
+- **Faults:** SIGKILL, so unsynced writes survive. Senders were killed just after `send` returned, and recipients at their
+  `shown` event. Every killed relay and gateway was scheduled. The second run also killed the call-out's sender, all
+  relays at once, and both gateways at once.
+- **Backbone**, at each gateway: about 300 announces/s, two bursts of over 5,000, 220 s of about 3,000 junk packets/s, and
+  200 s of 1 packet/s for one attached handheld. Junk included addresses one bit from a handheld's, and the absent member's.
+
+### Results on real processes
+
+| | 700 messages/h | 1,100 messages/h |
+| --- | --- | --- |
+| Kills of endpoints, relays, gateways (with an empty disk) | 16, 2 (1), 2 (1) | 17, 3 (3), 4 (1) |
+| Gateway statuses under the schedule | 557 of 635 | 548 of 627 |
+| P2: accepted, call-out copies included; all still in their outboxes | 222 | 300 |
+| P2: proven; failed at an expiry of 5 or 60 s; pending for the absent member | 205; 16; 1 | 279; 20; 1 |
+| P1: proofs, late ones included; all valid under the recipient's key, with one equal inbox row | 207 | 283 |
+| P1: repeated `shown` or outcome events | 0 | 0 |
+| P3: largest growth of a router's anonymous resident memory; arenas constant | 392 KiB | 352 KiB |
+| P4: frames with any of about 2 million unsolicited packets | 0 of 2,191 | 0 of 3,113 |
+| Airtime of the junk for the attached handheld | 6.5 s | 7.0 s |
+| P5: hub packets for handhelds that were seen on the radio; on the uplink again (challenge or handover) | 230; 17 | 375; 34 |
+| P5: queued when the gateway was killed; refused by a full queue | 0; 3 | 2; 61 |
+| P5: of those within 60 s of a restart, refused | 0 of 15 | 0 of 66 |
+| Time to proof: median, maximum | 73 s, 826 s | 209 s, 990 s |
+| Call-out to 43 reachable members: last shown, last proven | 538 s, 598 s | 781 s, 863 s |
+
+The ids of all 262 texts between members were recomputed from the addresses and content. `/admission` listed every earlier
+entry at the first query after a restart with the disk kept, and at the second, 5 s later, with an empty one. Each refusal
+coincided with a counted `radio_unavailable` and a queue of over 1,000 bytes. Links, stale disks, power loss and the end
+of the 30 minutes were not tested.
+
+### Defects
+
+**Recovery is slow.** The second run needed over four minutes after its last send to clear the backlog. Most
+examined losses between the restarted gateway and its relay were collisions; the relay's surveys were lost in five
+consecutive frames. The simulator, given the same links, sends and kills, shows the same order of delay:
+
+| Simulated replay of the second run | Seeds | On time |
+| --- | --- | --- |
+| Unchanged | 24 | 49% |
+| Without the kills | 8 | 77% |
+| Without emergency priority | 8 | 50% |
+| With the clock change below | 24 | 48% |
+
+**A restarted gateway's mesh clock can lag for minutes.** It adopts the time of a beacon that waited for the channel.
+Slot timestamps wrap at 0.64 s and correct only a lag under 0.21 s. A larger one can look like a lead to the
+neighbors. In the real runs the gateway lagged by 0.35 s for at least 47 s and by 0.39 s for at least 128 s, and neighbors
+jumped ahead by about 0.25 s. The guard time is 0.045 s; five consecutive reports of one relay overlapped requests and were lost.
+
+Wrong guess: that this causes the slow recovery. Accepting leads of up to 0.48 s for 120 s after an adoption reduced the
+replays with a sampled lag of 0.2-1 s from 3 of 24 to none, but did not raise the on-time share.
+
+### Changes to tests and the checker from `6dcc2f2` to `f2a80b1`
+
+`testbed/medium.py` is identical to that of the tag `baseline`. No test was removed or skipped. Changes that are not
+listed add checks, tighten them or follow a changed interface.
+
+| Looser check | Verdict |
+| --- | --- |
+| `58b2308`: after a false report on a saturated district, P5 counts transmitted, unacknowledged packets as backlog | Justified: they occupy the queue, and the 700 bytes and the counted refusal are still required. It has the two gaps below. |
+| `ed8c5ab`: listed packets count as backlog | Justified, with the same conditions; the rest of that commit is stricter |
+| `54094a1`: an acknowledgement may take 150 s instead of 55 s | Justified by the wait for a slot. At `6dcc2f2` it had no bound. |
+| `f16df45`: P4 accepts a path response from a peer gateway | Justified: the same handheld must have requested that address. The request never expires in the checker. |
+| `eb7704f`, `791fde8`: `no_replica` ends only at a frame that the gateway can use | Justified; it applies only if every copy was lost |
+| `4fdefa9`: the dense test takes each gateway's better count of two samples | Acceptable: the sum must still be 600. A handheld that moves between the samples could count twice. |
+| `f0ca9cf`: a handheld ignores a load of 2 instead of 0 | Justified: 0 now means unknown |
+| `08ba652`: the schedule message's property test fixes the new index count at 0 | Needless: that list is never exercised. With random counts, 10,000 examples pass. |
+
+In scripted cases, the P5 check calls a dropped reply `congested` after a gateway restart, for two reasons. Packets
+transmitted before the restart count as backlog, although the queue was emptied. And the refusal counter's reset to 0 counts
+as a refusal, which is older than `58b2308`. With both closed, the quick checker and promise tests still pass.
+
 ## Open
 
 - That congestion after restarts makes the power-loss benchmark fail its liveness check on the default radio.
