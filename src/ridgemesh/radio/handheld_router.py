@@ -19,6 +19,7 @@ _PEER_ATTEMPT_COUNT_MAX = 4
 _WINDOW_MIN_S = 2.0
 _WINDOW_PER_MEMBER_S = 0.25
 _WINDOW_MAX_S = 40.0
+_LOW_DUTY_CYCLE_JOIN_FACTOR = 1.5
 _SOLICITATION_INTERVAL_WITH_TRAFFIC_S = 20.0
 # A clear beacon of an unknown relay suggests a move, so a shorter silence of the parent causes a probe.
 _MOVE_SILENCE_SHARE = 0.4
@@ -39,8 +40,9 @@ class HandheldRouter(Router):
         self._refresh_due_s = math.inf
         self._silence_timeout_s = self._draw_delay_s(PARENT_SILENCE_TIMEOUT_S, PARENT_SILENCE_TIMEOUT_S + 90)
         self._move_suspected_s = -math.inf
+        join_window_s = self._window_s * (_LOW_DUTY_CYCLE_JOIN_FACTOR if context.has_low_duty_cycle else 1)
         self._join_delay = JoinDelay(
-            context.own_address, self._window_s, context.time_scale, context.random, now_s
+            context.own_address, join_window_s, context.time_scale, context.random, now_s
         )
         self._schedule_solicitation(ANY_RELAY, self._join_delay.due_s)
 

@@ -12,6 +12,7 @@ from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.authentication import FrameAuthenticator
 from ridgemesh.radio.clock import MeshClock, compute_time_scale
 from ridgemesh.radio.csma import CsmaAccess
+from ridgemesh.radio.duty_cycle import has_low_duty_cycle
 from ridgemesh.radio.fragments import fragment_packet
 from ridgemesh.radio.frame import FRAME_OVERHEAD_BYTES, ITEM_HEADER_BYTES_MAX, ITEM_PAYLOAD_BYTES_MAX
 from ridgemesh.radio.handheld_router import HandheldRouter
@@ -65,7 +66,16 @@ class RadioNetwork:
         time_scale = compute_time_scale(parameters)
         clock = MeshClock(random, self._is_handheld, now_s)
         authenticator = FrameAuthenticator(district_key, clock, arena, time_scale)
-        context = RouterContext(short_address, roster, clock, arena, random, time_scale, deliver_packet)
+        context = RouterContext(
+            short_address,
+            roster,
+            clock,
+            arena,
+            random,
+            time_scale,
+            deliver_packet,
+            has_low_duty_cycle(parameters),
+        )
         cycle = Cycle(parameters)
         signals = SignalLog(
             arena,

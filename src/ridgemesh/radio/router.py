@@ -40,6 +40,7 @@ class RouterContext:
     random: Random
     time_scale: float
     deliver_packet: Callable[[Packet, float], bool]
+    has_low_duty_cycle: bool = False
 
 
 class Router(ABC):

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.duty_cycle import has_low_duty_cycle
 from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.queue import QueueEntry
@@ -53,7 +54,10 @@ class GatewayScheduler(RelayScheduler):
         return self._router.has_own_uplink
 
     def _has_schedule(self, now_s: float) -> bool:
-        return now_s < self._scheduled_until_s if self._is_root else super()._has_schedule(now_s)
+        if not self._is_root:
+            return super()._has_schedule(now_s)
+        # Under a low duty cycle, grants would use the airtime that proofs need.
+        return now_s < self._scheduled_until_s and not has_low_duty_cycle(self._cycle.parameters)
 
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
         if not self._is_root:
