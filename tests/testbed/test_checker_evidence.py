@@ -86,6 +86,10 @@ class Script:
         self._checker.record_transmission("gateway0", self._create_frame("gateway0", item))
         return [promise for promise, _, _ in self._violations]
 
+    def restart_gateway(self, at_s):
+        self._scheduler.run_until(at_s)
+        self._context.record_fault("gateway0", "crash", is_active=False)
+
     def lose_every_copy(self, at_s):
         self._scheduler.run_until(at_s)
         for name in "gateway0", "gateway1":
@@ -258,4 +262,28 @@ def test_lost_entry_must_return_with_a_frame_that_the_gateway_can_use(script, ch
     script.lose_every_copy(1)
     script.relay_message(2, beacon._replace(**changes), beacon)
     script.receive_reply(3)
+    assert script.count_outcomes() == {expected_outcome: 1}
+
+
+@pytest.mark.parametrize(("earlier_count", "later_count"), [(3, 0), (0, 1)])
+def test_backlog_from_before_a_restart_explains_no_drop(script, earlier_count, later_count):
+    contents = [bytes([index]) * 100 for index in range(6)]
+    script.report_status(0, [], earlier_count)
+    script.transmit_replies(1, contents, is_in_slot=True)
+    script.restart_gateway(5)
+    script.receive_reply(10)
+    script.receive_ack(20, contents[0])
+    script.report_status(60, [], later_count)
+    assert script.count_outcomes() == {"dropped": 1}
+
+
+@pytest.mark.parametrize(("later_count", "expected_outcome"), [(0, "dropped"), (1, "congested")])
+def test_counter_reset_is_no_refusal(script, later_count, expected_outcome):
+    contents = [bytes([index]) * 100 for index in range(6)]
+    script.report_status(0, [], refusal_count=3)
+    script.restart_gateway(5)
+    script.transmit_replies(8, contents, is_in_slot=True)
+    script.receive_reply(10)
+    script.receive_ack(20, contents[0])
+    script.report_status(60, [], later_count)
     assert script.count_outcomes() == {expected_outcome: 1}

@@ -124,9 +124,10 @@ class ReplyChecker:
         deadline_s = transmitted_at_s + ACK_DELAY_MAX_S + 2 * radio.get_airtime_s(radio.mtu_bytes)
         if self._context.scheduler.now_s <= deadline_s:
             self._acknowledged_replies.update(reply for reply in self._replies if reply.content in contents)
-            # The packets have occupied the queue until now.
-            now_s = self._context.scheduler.now_s
-            self._transmissions.extend((now_s, transmitted_at_s, content) for content in contents)
+            # The packets have occupied the queue until now, unless a restart emptied it.
+            if transmitted_at_s >= self._context.get_interruption_end_s(self._name, "crash"):
+                now_s = self._context.scheduler.now_s
+                self._transmissions.extend((now_s, transmitted_at_s, content) for content in contents)
 
     def record_attachments(self, handhelds: list[int]) -> None:
         self._attachment_times_s |= dict.fromkeys(handhelds, self._context.scheduler.now_s)
@@ -298,7 +299,7 @@ class ReplyChecker:
         counts, arrival_s = self._radio_refusal_counts, reply.received_at_s
         earlier = [count for at_s, count in counts if at_s < arrival_s]
         later = [count for at_s, count in counts if at_s > arrival_s + STATUS_AGE_MAX_S]
-        return bool(earlier and later) and earlier[-1] == later[0]
+        return bool(earlier and later) and later[0] in (0, earlier[-1])  # A restart resets the counter.
 
     def _classify_reply(self, reply: _Reply) -> str:
         context, route = self._context, reply.route
