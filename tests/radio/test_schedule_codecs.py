@@ -85,13 +85,18 @@ def test_parsers_accept_arbitrary_bytes(data):
 
 
 @seeded
-@given(st.integers(0, 2), st.integers(0, 80).flatmap(lambda size: st.binary(min_size=size, max_size=size)))
-def test_gateway_exchange_accepts_or_rejects_arbitrary_bytes(message_type, body):
+@given(
+    st.integers(0, 2),
+    st.integers(0, 70),
+    st.integers(0, 200).flatmap(lambda size: st.binary(min_size=size, max_size=size)),
+)
+def test_gateway_exchange_accepts_or_rejects_arbitrary_bytes(message_type, index_count, body):
     clock = MeshClock(Random(1), False, 0)
     tables = GatewayTables(1, None, Arena(16000), Cycle(RadioParameters()), clock)
     tables.relays.tree = TreeFootprint(2**64 - 1, 2**64 - 1)
     with suppress(MalformedPacketError):
-        tables.schedule_exchange.receive_message(2, clock.timebase_id + bytes([message_type, 0]) + body, 0)
+        header = clock.timebase_id + bytes([message_type, index_count])
+        tables.schedule_exchange.receive_message(2, header + body, 0)
     assert {slot.gateway for slot in tables.calendar.report_slots.read_records()} <= {2}
 
 
