@@ -80,7 +80,7 @@ Loads around the threshold remain the least reliable, probably because each swit
 
 ## Measured commits
 
-| Figure in the manual | Commit |
+| Figure | Commit |
 | --- | --- |
 | Seeds 61 to 65 | `163fcc0` |
 | Seeds 71 to 85, against the baseline `9cc69d4` | `309229f` |

@@ -58,4 +58,15 @@ and relay ids and longer end-to-end timeouts to 85.3%. With `--faults` at 4,000/
 - **Rebuilt trees.** An uplink outage moves a tree's relays away and back, and their surveys and routes compete with messages.
 - Long texts over three hops with equal margins and 10% emergencies have a median of 60-130 s at only 300/h.
 
+## Duty cycle
+
+The earlier switch to the schedule cost districts with a 10% limit their capacity: seeds 301-303 fell from 98-100% to
+85-93% on time at 1,200/h. Raising the threshold did not help. Contention alone with the former, slower joins gave a mean of
+98.4% on five seeds, so that is the choice under a limit of 15%.
+
+## Measured commits
+
+The manual's capacity, overload and real-process figures are from `0de20b2`. Later radio changes apply only under a
+duty cycle limit. With `--faults` at 4,000/h, `6dcc2f2` had 77-81% on seeds 316-320.
+
 Seeds up to 144 were used in tuning, and 201-214 for call-outs.
