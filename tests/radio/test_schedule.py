@@ -53,8 +53,9 @@ def test_schedule_follows_the_load():
     assert compute_on_time_share(records) >= 0.95
 
 
-def test_plain_tncs_stay_on_contention():
-    simulation = create_district(is_plain_tnc=True)
+@pytest.mark.parametrize("options", [{"is_plain_tnc": True}, {"radio": {"duty_cycle_percent": 10}}], ids=str)
+def test_limited_radios_stay_on_contention(options):
+    simulation = create_district(**options)
     run_traffic(simulation, 400, 700)
     assert not any(parse_frame(item.frame).is_in_slot for item in list_transmissions(simulation))
     wait_until_proven(simulation, 1200)
@@ -69,7 +70,7 @@ def test_plain_tncs_stay_on_contention():
         ({"bitrate_bps": 5000, "preamble_s": 0.04}, 2000),
         ({"latency_s": 0.6, "jitter_s": 0.3}, 400),
         ({"latency_s": 0, "jitter_s": 0}, 500),
-        ({"duty_cycle_percent": 10}, 400),
+        ({"duty_cycle_percent": 15}, 400),
     ],
     ids=str,
 )
