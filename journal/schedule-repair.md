@@ -64,6 +64,12 @@ The earlier switch to the schedule cost districts with a 10% limit their capacit
 85-93% on time at 1,200/h. Raising the threshold did not help. Contention alone with the former, slower joins gave a mean of
 98.4% on five seeds, so that is the choice under a limit of 15%.
 
+## A P5 report in the region
+
+At `08ba652`, `benchmarks/region.py --scales 10 --load 3000` had one P5 report. A queue of 16 packets had refused an
+outsider's reply. The same run has no report with the current checker, which counts unacknowledged packets as backlog.
+That does not explain the two reports on real machines.
+
 ## Measured commits
 
 The manual's capacity, overload and real-process figures are from `0de20b2`. Later radio changes apply only under a
