@@ -66,14 +66,14 @@ def test_each_node_belongs_to_one_shard():
 def test_nodes_of_a_lost_shard_count_as_crashed(tmp_path, machines):
     events = [create_send(at_s, *pair) for at_s in (1, 25) for pair in (("base", "desk"), ("desk", "base"))]
     events.append(create_fault("crash", 3, "team", 1))
-    controller, survivor, victim = machines.start_shards(write_scenario(tmp_path, 27, events))
+    controller, surviving_shard, killed_shard = machines.start_shards(write_scenario(tmp_path, 27, events))
     wait_for_line(controller, "2 delivered")
-    victim.kill()
+    killed_shard.kill()
     report = read_report(controller, 27)
     assert report["messages"] == {"measured": 3, "delivered": 2, "failed": 0, "pending": 1, "skipped": 1}
     assert [shard["lost_at_s"] is None for shard in report["shards"]] == [True, False]
     assert report["frames"]["received"] > 0
-    assert survivor.wait(TIMEOUT_S) == 0
+    assert surviving_shard.wait(TIMEOUT_S) == 0
 
 
 def test_controller_refuses_other_scenarios_and_shards_end_with_it(tmp_path, machines):

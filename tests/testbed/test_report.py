@@ -3,7 +3,7 @@ from support.simulation import create_scenario_document, create_simulation
 
 from ridgemesh.radio.frame import TAG_BYTES, Hop, encode_header, encode_hop
 from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.testbed.airtime import TIME_CLASSES, AirtimeLedger
+from ridgemesh.testbed.airtime import TIME_CLASSES, RadioTimeCounter
 from ridgemesh.testbed.scenario import parse_scenario
 
 
@@ -12,9 +12,9 @@ def create_frame(next_hop, kind, payload):
     return encode_header(9, 0) + encode_hop(hop, 9, None) + bytes(TAG_BYTES)
 
 
-def test_ledger_assigns_every_second_to_one_class():
+def test_counter_assigns_every_second_to_one_class():
     scenario = parse_scenario(create_scenario_document(warmup_s=10, duration_s=100))
-    ledger = AirtimeLedger(scenario, {"gateway0": 1})
+    counter = RadioTimeCounter(scenario, {"gateway0": 1})
     message = create_frame(1, PacketKind.MESSAGE, bytes(50))
     frame_s = scenario.radio.get_airtime_s(len(message))
     for start_s, frame, outcome in [
@@ -26,13 +26,13 @@ def test_ledger_assigns_every_second_to_one_class():
         (50.1, message, "collision"),
         (59.8, message, "half_duplex"),
     ]:
-        ledger.record_frame("handheld0", frame, start_s, start_s + frame_s, {"gateway0": outcome})
-    ledger.record_frame("gateway0", create_frame(2, PacketKind.PROOF, bytes(50)), 60, 60 + frame_s, {})
+        counter.record_frame("handheld0", frame, start_s, start_s + frame_s, {"gateway0": outcome})
+    counter.record_frame("gateway0", create_frame(2, PacketKind.PROOF, bytes(50)), 60, 60 + frame_s, {})
 
     expected = dict.fromkeys(TIME_CLASSES, 0) | {"payload": 0.4, "proof": 0.4, "header": 2 * (frame_s - 0.4)}
     expected |= {"retry": frame_s, "overheard": frame_s, "link_loss": frame_s / 2, "collision": frame_s + 0.3}
     expected["idle"] = 100 - sum(expected.values())
-    assert ledger.summarize_radios(100)["gateway0"] == pytest.approx(expected, abs=0.001)
+    assert counter.summarize_radios(100)["gateway0"] == pytest.approx(expected, abs=0.001)
 
 
 def test_report_locates_late_messages_in_space_and_time():

@@ -31,7 +31,7 @@ class FramePart(NamedTuple):
     airtime_s: float
 
 
-class _RadioAccount:
+class _RadioTotals:
     def __init__(self, short_address: int) -> None:
         self.short_address = short_address
         self.times_s = dict.fromkeys(TIME_CLASSES, 0.0)
@@ -48,8 +48,8 @@ class _RadioAccount:
         self.busy_s += end_s - start_s
 
 
-class AirtimeLedger:
-    """The accounts of the radios in `short_addresses`.
+class RadioTimeCounter:
+    """The totals of the radios in `short_addresses`.
 
     A radio's own frames and those that reach it without interference never overlap, so the rest of its
     busy time is `collision`.
@@ -57,36 +57,38 @@ class AirtimeLedger:
 
     def __init__(self, scenario: Scenario, short_addresses: Mapping[str, int]) -> None:
         self._scenario = scenario
-        self._accounts = {name: _RadioAccount(address) for name, address in short_addresses.items()}
+        self._totals_by_name = {name: _RadioTotals(address) for name, address in short_addresses.items()}
         self._sent_times_s: OrderedDict[tuple[str, Packet], float] = OrderedDict()
 
     def record_frame(
         self, sender: str, frame: bytes, start_s: float, end_s: float, outcomes: Mapping[str, str]
     ) -> None:
-        """Account for a finished frame. `outcomes` has the reception outcome at each neighbor."""
+        """Add a finished frame. `outcomes` has the reception outcome at each neighbor."""
         scenario = self._scenario
         parts = self._split_frame(sender, frame, end_s)
         start_s, end_s = max(start_s, scenario.warmup_s), min(end_s, scenario.warmup_s + scenario.duration_s)
         if start_s >= end_s:
             return
         measured_share = (end_s - start_s) / scenario.radio.get_airtime_s(len(frame))
-        for name in self._accounts.keys() & {sender, *outcomes}:
-            account, outcome = self._accounts[name], outcomes.get(name)
-            account.add_busy_interval(start_s, end_s)
+        for name in self._totals_by_name.keys() & {sender, *outcomes}:
+            totals, outcome = self._totals_by_name[name], outcomes.get(name)
+            totals.add_busy_interval(start_s, end_s)
             if outcome == "link_loss":
-                account.times_s[outcome] += end_s - start_s
+                totals.times_s[outcome] += end_s - start_s
             elif name == sender or outcome == "received":
                 for next_hop, time_class, airtime_s in parts:
-                    is_party = name == sender or next_hop in (None, account.short_address)
-                    account.times_s[time_class if is_party else "overheard"] += airtime_s * measured_share
+                    is_own_traffic = name == sender or next_hop in (None, totals.short_address)
+                    totals.times_s[time_class if is_own_traffic else "overheard"] += (
+                        airtime_s * measured_share
+                    )
 
     def summarize_radios(self, measured_s: float) -> dict[str, dict[str, float]]:
         """Return each radio's seconds by class, which add up to `measured_s`. The least idle is first."""
         summaries = {}
-        for name, account in sorted(self._accounts.items(), key=lambda item: -item[1].busy_s):
-            times_s = account.times_s | {
-                "collision": account.busy_s - sum(account.times_s.values()),
-                "idle": measured_s - account.busy_s,
+        for name, totals in sorted(self._totals_by_name.items(), key=lambda item: -item[1].busy_s):
+            times_s = totals.times_s | {
+                "collision": totals.busy_s - sum(totals.times_s.values()),
+                "idle": measured_s - totals.busy_s,
             }
             summaries[name] = {key: round(max(time_s, 0), 3) for key, time_s in times_s.items()}
         return summaries

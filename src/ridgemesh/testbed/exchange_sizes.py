@@ -14,8 +14,8 @@ from ridgemesh.messaging.records import ENVELOPE_BYTES_MAX, MessageRecord, encod
 from ridgemesh.radio import payloads
 from ridgemesh.radio.frame import Hop, encode_hop
 from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.testbed.recorder import SIMULATED_UTC_ORIGIN_S
 from ridgemesh.testbed.scenario import Scenario, SendEvent
+from ridgemesh.testbed.scheduler import SIMULATED_UTC_ORIGIN_S
 
 
 class ExchangeSizer:

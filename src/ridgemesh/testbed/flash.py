@@ -13,7 +13,6 @@ class SimulatedFlash:
         self.data = bytearray(data or FLASH_SIZE_BYTES)
         self.is_failing = False
         self.written_bytes = 0
-        self.sync_count = 0
         self._unsynced_writes: list[tuple[int, bytes, bytes]] = []  # offset, old bytes, new bytes
 
     def read(self, offset: int, size_bytes: int) -> bytes:
@@ -30,7 +29,6 @@ class SimulatedFlash:
     def sync(self) -> None:
         self._check_writable()
         self._unsynced_writes.clear()
-        self.sync_count += 1
 
     def lose_power(self, random: Random) -> None:
         """Discard every unsynced write. With probability 1/2, a proper prefix or suffix of it survives."""

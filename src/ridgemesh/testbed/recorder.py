@@ -12,16 +12,15 @@ from ridgemesh.messaging.model import EventKind, InboxMessage, MessageEvent, Not
 from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.radio.frame import measure_frame
-from ridgemesh.testbed.airtime import AirtimeLedger
+from ridgemesh.testbed.airtime import RadioTimeCounter
 from ridgemesh.testbed.checker.boundary import BoundaryChecker
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.messages import MessageChecker, is_same_content
 from ridgemesh.testbed.district import District
 from ridgemesh.testbed.medium import Link
 from ridgemesh.testbed.scenario import CalloutEvent, Disk, FaultType, Scenario, SendEvent
-from ridgemesh.testbed.scheduler import Scheduler
+from ridgemesh.testbed.scheduler import SIMULATED_UTC_ORIGIN_S, Scheduler
 
-SIMULATED_UTC_ORIGIN_S = 1_800_000_000.0
 # Python boxes the counters, timers and other scalars that a node keeps beside its arena.
 HEAP_GROWTH_BYTES_MAX = 8192
 
@@ -40,7 +39,7 @@ class Recorder:
         self.messages = MessageChecker(self._context)
         self.boundary = BoundaryChecker(self._context)
         routers = scenario.get_names(*ROUTER_ROLES)
-        self.airtime = AirtimeLedger(scenario, {name: district.short_addresses[name] for name in routers})
+        self.airtime = RadioTimeCounter(scenario, {name: district.short_addresses[name] for name in routers})
         self.skipped_events: list[SendEvent] = []
         self.violation_times_s: dict[tuple[str, str, str], float] = {}  # By promise, node and detail.
         self.class_airtimes_s: dict[str, float] = defaultdict(float, payload=0, proof=0, header=0, control=0)

@@ -66,7 +66,7 @@ class EventReplayer:
                 lambda: cycle(generate_announces(0, backbone.destinations)), backbone.announces_per_s
             )
         for event in self._scenario.events:
-            if (subject := get_subject(event)) is None or subject in self._roles:
+            if (node_name := get_node_name(event)) is None or node_name in self._roles:
                 self.schedule_event(event)
         self._scheduler.call_at(STATUS_INTERVAL_S, self._poll_statuses)
 
@@ -177,7 +177,7 @@ class EventReplayer:
             self._driver.submit_message(event, self._district.identities[event.recipient].address)
 
 
-def get_subject(event: Event) -> str | None:
+def get_node_name(event: Event) -> str | None:
     """Return the node whose driver performs `event`, or None if it is no send or fault."""
     if isinstance(event, SendEvent | CalloutEvent):
         return event.sender

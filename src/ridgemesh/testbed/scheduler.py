@@ -9,6 +9,8 @@ from typing import Any, Protocol
 
 from ridgemesh.core.result_cache import enable_result_caches
 
+SIMULATED_UTC_ORIGIN_S = 1_800_000_000.0  # The UTC of virtual time 0.
+
 # A district is millions of long-lived objects and few cycles; the default threshold of 700 rescans them.
 _GC_ALLOCATION_THRESHOLD = 100_000
 _BUCKET_S = 0.25  # A power of two, so that bucket limits are exact.

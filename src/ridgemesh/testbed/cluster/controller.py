@@ -14,13 +14,13 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.connection import open_listener
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.store import MessageStore
-from ridgemesh.testbed.cluster.process_driver import ProcessFigures
+from ridgemesh.testbed.cluster.process_driver import ProcessMetrics
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.cluster.shard_protocol import JOIN_TIMEOUT_S, MessageType, ShardConnection, ShardPlan
 from ridgemesh.testbed.cluster.tasks import TaskFactory
 from ridgemesh.testbed.district import create_district
 from ridgemesh.testbed.monitor import RunMonitor
-from ridgemesh.testbed.replayer import get_subject
+from ridgemesh.testbed.replayer import get_node_name
 from ridgemesh.testbed.report import create_timeline, summarize_group
 from ridgemesh.testbed.scenario import CalloutEvent, SendEvent
 
@@ -32,7 +32,7 @@ class _JoinedShard:
     index: int
     names: list[str]
     connection: ShardConnection
-    figures: ProcessFigures | None = None  # None until it has finished.
+    metrics: ProcessMetrics | None = None  # None until it has finished.
     lost_at_s: float | None = None
     disconnected: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -84,7 +84,7 @@ class Controller:
             missing = [index for index in range(1, self._plan.shard_count) if index not in self._shards]
             raise InputError(f"shards {missing} did not connect within {JOIN_TIMEOUT_S} s") from None
         for event in self._plan.scenario.events:
-            if get_subject(event) is None:
+            if get_node_name(event) is None:
                 self.scheduler.call_at(event.at_s, self.monitor.apply_event, event)
         gc.freeze()  # A collection that scans the medium would delay frames.
         self.monitor.recorder.utc_origin_s = time.time()
@@ -97,11 +97,11 @@ class Controller:
         shards = [shard for _, shard in sorted(self._shards.items())]
         for shard in shards:
             await shard.disconnected.wait()
-        figures = [shard.figures for shard in shards if shard.figures]
-        total = ProcessFigures(
-            sum(item.process_count for item in figures),
+        metrics = [shard.metrics for shard in shards if shard.metrics]
+        total = ProcessMetrics(
+            sum(item.process_count for item in metrics),
             self.scheduler.lag_max_s,
-            {name: size for item in figures for name, size in item.peak_pss_bytes_by_node.items()},
+            {name: size for item in metrics for name, size in item.peak_pss_bytes_by_node.items()},
         )
         report = self.monitor.finish_run() | total.format_report_fields()
         report["groups"]["surviving_shards"] = self._summarize_survivors()
@@ -110,7 +110,7 @@ class Controller:
                 "shard": shard.index,
                 "node_count": len(shard.names),
                 "lost_at_s": shard.lost_at_s,
-                "scheduler_lag_max_s": shard.figures and round(shard.figures.scheduler_lag_max_s, 3),
+                "scheduler_lag_max_s": shard.metrics and round(shard.metrics.scheduler_lag_max_s, 3),
             }
             for shard in shards
         ]
@@ -118,7 +118,7 @@ class Controller:
 
     def _summarize_survivors(self) -> dict[str, Any]:
         scenario = self._plan.scenario
-        names = {name for shard in self._shards.values() if shard.figures for name in shard.names}
+        names = {name for shard in self._shards.values() if shard.metrics for name in shard.names}
         records = [
             record
             for record in self.monitor.recorder.messages.records.values()
@@ -150,7 +150,7 @@ class Controller:
             self._handle_message(shard, message)
         if not self._all_joined.is_set():
             del self._shards[shard.index]
-        elif shard.figures is None:
+        elif shard.metrics is None:
             self._record_loss(shard)
         shard.disconnected.set()
 
@@ -174,7 +174,7 @@ class Controller:
                     database.deserialize(zlib.decompress(data))
                     recorder.audit_store(name, MessageStore(database))
             case [MessageType.FINISH, *fields]:
-                shard.figures = ProcessFigures(*fields)
+                shard.metrics = ProcessMetrics(*fields)
                 shard.connection.close()
             case _:
                 raise InputError(f"shard {shard.index} sent the unknown message {message!r:.80}")

@@ -35,5 +35,5 @@ class Cluster(ProcessDriver):
 
     async def finish_cluster(self) -> dict[str, Any]:
         """Stop every node, audit its disk and return the report."""
-        figures = await self.finish_nodes()
-        return self.runner.finish_run() | figures.format_report_fields()
+        metrics = await self.finish_nodes()
+        return self.runner.finish_run() | metrics.format_report_fields()

@@ -49,7 +49,7 @@ _LOOPBACK_HOST = "127.0.0.1"
 _ResultT = TypeVar("_ResultT")
 
 
-class ProcessFigures(NamedTuple):
+class ProcessMetrics(NamedTuple):
     process_count: int
     scheduler_lag_max_s: float
     peak_pss_bytes_by_node: dict[str, int]
@@ -136,7 +136,7 @@ class ProcessDriver:
         self.runner.start_run()
         self.scheduler.start_clock()
 
-    async def finish_nodes(self) -> ProcessFigures:
+    async def finish_nodes(self) -> ProcessMetrics:
         """Stop every node and audit its disk."""
         self.runner.request_statuses()
         await self._sample_memory()
@@ -150,7 +150,7 @@ class ProcessDriver:
             for name, process in self.processes.items()
             if process.peak_pss_bytes is not None
         }
-        return ProcessFigures(len(self._distinct_processes), self.scheduler.lag_max_s, pss_bytes)
+        return ProcessMetrics(len(self._distinct_processes), self.scheduler.lag_max_s, pss_bytes)
 
     def _audit_database(self, name: str, database: sqlite3.Connection) -> None:
         self.runner.recorder.audit_store(name, MessageStore(database))

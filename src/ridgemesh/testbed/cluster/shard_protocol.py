@@ -38,7 +38,7 @@ class MessageType(IntEnum):
     RECORD = auto()  # name of a `Recorder` method, its positional and its keyword arguments
     UPLINK_PACKET = auto()  # as `UplinkObserver.record_uplink_packet`
     DATABASE = auto()  # node name, its compressed SQLite database
-    FINISH = auto()  # the fields of `ProcessFigures`
+    FINISH = auto()  # the fields of `ProcessMetrics`
     # From the controller:
     REFUSE = auto()  # reason
     START = auto()

@@ -45,7 +45,7 @@ def render_capacity_page(summary: str, results: list[dict[str, Any]]) -> str:
         series = {f"seed {result['seed']}": _list_points(result["trials"], get_value) for result in results}
         chart = create_line_chart(series, "offered load (messages per hour)", reference_y)
         plots.append(create_section(heading, description, chart))
-    accounts = {
+    radio_times_s = {
         f"seed {result['seed']}, {trial['load']:,}/h, {name}": times_s
         for result in results
         for trial in sorted(result["trials"], key=lambda trial: trial["load"])
@@ -67,7 +67,7 @@ def render_capacity_page(summary: str, results: list[dict[str, Any]]) -> str:
         create_section(
             "Time at the busiest radio",
             "Every second of the measured phase at each run's least idle relay or gateway.",
-            create_radio_time_chart(accounts),
+            create_radio_time_chart(radio_times_s),
         ),
     )
 

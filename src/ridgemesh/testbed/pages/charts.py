@@ -81,10 +81,10 @@ def _draw_series(
     return elements
 
 
-def create_radio_time_chart(accounts: Mapping[str, Mapping[str, float]]) -> Element:
+def create_radio_time_chart(radio_times_s: Mapping[str, Mapping[str, float]]) -> Element:
     """Draw a labeled bar for each entry of a report's `radio_time_s`."""
     cells = []
-    for label, times_s in accounts.items():
+    for label, times_s in radio_times_s.items():
         segments = (
             create_element(
                 "span",
