@@ -47,6 +47,11 @@ def test_plain_and_compressed_files_load_identically(tmp_path):
     assert load_scenario(paths[0]) == load_scenario(paths[1])
 
 
+def test_null_duty_cycle_is_the_default():
+    document = create_scenario_document(radio={"duty_cycle_percent": None})
+    assert parse_scenario(document) == parse_scenario(create_scenario_document())
+
+
 def test_generator_refuses_more_gateways_than_relays():
     result = CliRunner().invoke(main, "scenario --relays 3")
     assert result.exit_code == 2

@@ -215,7 +215,7 @@ def _parse_coordinates(reader: ObjectReader) -> dict[str, tuple[float, float]]:
 def _parse_radio(reader: ObjectReader) -> RadioParameters:
     required_names = [item.name for item in fields(RadioParameters) if item.name != "duty_cycle_percent"]
     values: dict[str, Any] = {name: reader.read_number(name) for name in required_names}
-    if "duty_cycle_percent" in reader.values:
+    if reader.has_value("duty_cycle_percent"):
         values["duty_cycle_percent"] = reader.read_number("duty_cycle_percent", 0.1, 100)
     values["bitrate_bps"] = reader.read_number("bitrate_bps", 1)
     values["mtu_bytes"] = reader.read_integer("mtu_bytes", 1)
