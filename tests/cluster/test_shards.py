@@ -73,6 +73,7 @@ def test_nodes_of_a_lost_shard_count_as_crashed(tmp_path, machines):
     assert report["messages"] == {"measured": 3, "delivered": 2, "failed": 0, "pending": 1, "skipped": 1}
     assert [shard["lost_at_s"] is None for shard in report["shards"]] == [True, False]
     assert report["frames"]["received"] > 0
+    assert (report["socket_dropped_packets_by_node"], report["socket_dropped_load_bytes"]) == ({}, 0)
     assert surviving_shard.wait(TIMEOUT_S) == 0
 
 

@@ -1,7 +1,7 @@
 """The backbone of a scenario: a hub behind TCP connections with latency, outages and load."""
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -25,6 +25,9 @@ class UplinkClient(Protocol):
     """A node's end of a connection."""
 
     def handle_connected(self) -> None: ...
+
+    def can_receive(self) -> bool:
+        """Return whether an immediate `receive_bytes` would accept its data."""
 
     def receive_bytes(self, data: bytes) -> None: ...
 
@@ -77,7 +80,10 @@ class _Direction:
 
 
 class Connection:
-    """A TCP connection from node `name` to the hub. Bytes are delayed, never reordered or skipped."""
+    """A TCP connection from node `name` to the hub. Bytes are delayed, never reordered.
+
+    As at a real hub, whole frames are dropped while the client cannot receive.
+    """
 
     def __init__(
         self, network: "BackboneNetwork", connection_id: int, name: str, client: UplinkClient
@@ -166,10 +172,18 @@ class Connection:
             self._network.call_hub(self._network.hub.receive_bytes, self._id, data)
 
     def _deliver_to_client(self, data: bytes, is_load: bool) -> None:
-        if self._client is not None:
+        if self._client is None:
+            return
+        if self._client.can_receive():
+            # A simulated node responds inside `receive_bytes`, and the observer must get the cause first.
             if self._is_gateway and not is_load:
                 self._observe_bytes(data, is_outbound=False)
             self._client.receive_bytes(data)
+        elif is_load:
+            self._network.dropped_load_bytes += len(data)
+        else:
+            packets = self._downstream.splitter.split_packets(data)
+            self._network.dropped_packet_counts[self.name] += len(packets)
 
     def _close_at_client(self) -> None:
         self._network.connections.pop(self._id, None)
@@ -178,9 +192,8 @@ class Connection:
             client.handle_closed()
 
     def _observe_bytes(self, data: bytes, is_outbound: bool) -> None:
-        for packet_bytes in (self._upstream if is_outbound else self._downstream).splitter.split_packets(
-            data
-        ):
+        direction = self._upstream if is_outbound else self._downstream
+        for packet_bytes in direction.splitter.split_packets(data):
             try:
                 packet = parse_packet(packet_bytes)
             except MalformedPacketError:
@@ -212,6 +225,9 @@ class BackboneNetwork:
         self.announces: dict[bytes, BackbonePacket] = {}  # The latest of each address, for replay floods.
         self.paused_names: set[str] = set()
         self.is_hub_reachable = True  # Load stops while it is not, as it would if the hub sent it.
+        # What clients could not receive: the hub's packets by node name, and load.
+        self.dropped_packet_counts: Counter[str] = Counter()
+        self.dropped_load_bytes: int = 0
         self._silent_names: set[str] = set()
         self._create_hub = partial(create_hub, self._send_to_client, self._close_connection)
         self.hub: HubLike = self._create_hub()

@@ -146,6 +146,9 @@ class SimulatedHost:
         self._is_connected = False
         self._call_node("handle_uplink_closed")
 
+    def can_receive(self) -> bool:
+        return True
+
     def receive_bytes(self, data: bytes) -> None:
         connection = self._connection
         for offset in range(0, len(data), READ_BYTES_MAX):

@@ -60,13 +60,16 @@ class UplinkConnection(BoundedConnection):
 
 
 class _SocketClient:
-    """An `UplinkClient`. As at a real hub, frames are dropped while the node's socket is full."""
+    """An `UplinkClient` that cannot receive while the node's socket is full or closing."""
 
     def __init__(self, socket: BoundedConnection) -> None:
         self._socket = socket
 
     def handle_connected(self) -> None:
         """The real handshake has already completed."""
+
+    def can_receive(self) -> bool:
+        return self._socket.send_bytes(b"")  # The result does not depend on the size of the data.
 
     def receive_bytes(self, data: bytes) -> None:
         self._socket.send_bytes(data)

@@ -14,7 +14,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.connection import open_listener
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.store import MessageStore
-from ridgemesh.testbed.cluster.process_driver import ProcessMetrics
+from ridgemesh.testbed.cluster.metrics import ProcessMetrics, merge_metrics
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.cluster.shard_protocol import JOIN_TIMEOUT_S, MessageType, ShardConnection, ShardPlan
 from ridgemesh.testbed.cluster.tasks import TaskFactory
@@ -98,11 +98,7 @@ class Controller:
         for shard in shards:
             await shard.disconnected.wait()
         metrics = [shard.metrics for shard in shards if shard.metrics]
-        total = ProcessMetrics(
-            sum(item.process_count for item in metrics),
-            self.scheduler.lag_max_s,
-            {name: size for item in metrics for name, size in item.peak_pss_bytes_by_node.items()},
-        )
+        total = merge_metrics(metrics, self.scheduler.lag_max_s)
         report = self.monitor.finish_run() | total.format_report_fields()
         report["groups"]["surviving_shards"] = self._summarize_survivors()
         report["shards"] = [

@@ -4,11 +4,12 @@ import asyncio
 import resource
 import shutil
 import sqlite3
+from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import TypeVar
 
 from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError, StorageError
 from ridgemesh.crypto.roster import Role
@@ -31,6 +32,7 @@ from ridgemesh.node.directory import provision_node
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.testbed.backbone_network import HubFactory
 from ridgemesh.testbed.cluster.backbone_server import ExternalHub, UplinkConnection, monitor_hub
+from ridgemesh.testbed.cluster.metrics import ProcessMetrics
 from ridgemesh.testbed.cluster.modem_server import ModemServer
 from ridgemesh.testbed.cluster.observer import EndpointObserver
 from ridgemesh.testbed.cluster.processes import ForkClient, SupervisedProcess
@@ -47,18 +49,6 @@ MEMORY_SAMPLE_INTERVAL_S = 20
 
 _LOOPBACK_HOST = "127.0.0.1"
 _ResultT = TypeVar("_ResultT")
-
-
-class ProcessMetrics(NamedTuple):
-    process_count: int
-    scheduler_lag_max_s: float
-    peak_pss_bytes_by_node: dict[str, int]
-
-    def format_report_fields(self) -> dict[str, Any]:
-        return self._asdict() | {
-            "scheduler_lag_max_s": round(self.scheduler_lag_max_s, 3),
-            "peak_pss_bytes": max(self.peak_pss_bytes_by_node.values(), default=None),
-        }
 
 
 def group_nodes(scenario: Scenario, names: Sequence[str]) -> list[list[str]]:
@@ -150,7 +140,14 @@ class ProcessDriver:
             for name, process in self.processes.items()
             if process.peak_pss_bytes is not None
         }
-        return ProcessMetrics(len(self._distinct_processes), self.scheduler.lag_max_s, pss_bytes)
+        backbones = self.runner.backbones
+        return ProcessMetrics(
+            len(self._distinct_processes),
+            self.scheduler.lag_max_s,
+            pss_bytes,
+            dict(sum((backbone.dropped_packet_counts for backbone in backbones), Counter[str]())),
+            sum(backbone.dropped_load_bytes for backbone in backbones),
+        )
 
     def _audit_database(self, name: str, database: sqlite3.Connection) -> None:
         self.runner.recorder.audit_store(name, MessageStore(database))

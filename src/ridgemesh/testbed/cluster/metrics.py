@@ -1,0 +1,29 @@
+"""The report fields that only a run on real processes has."""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+
+class ProcessMetrics(NamedTuple):
+    process_count: int
+    scheduler_lag_max_s: float
+    peak_pss_bytes_by_node: dict[str, int]
+    socket_dropped_packets_by_node: dict[str, int]
+    socket_dropped_load_bytes: int
+
+    def format_report_fields(self) -> dict[str, Any]:
+        return self._asdict() | {
+            "scheduler_lag_max_s": round(self.scheduler_lag_max_s, 3),
+            "peak_pss_bytes": max(self.peak_pss_bytes_by_node.values(), default=None),
+        }
+
+
+def merge_metrics(shards: Sequence[ProcessMetrics], scheduler_lag_max_s: float) -> ProcessMetrics:
+    """Return the totals of `shards`, with the controller's `scheduler_lag_max_s`."""
+    return ProcessMetrics(
+        sum(shard.process_count for shard in shards),
+        scheduler_lag_max_s,
+        dict(item for shard in shards for item in shard.peak_pss_bytes_by_node.items()),
+        dict(item for shard in shards for item in shard.socket_dropped_packets_by_node.items()),
+        sum(shard.socket_dropped_load_bytes for shard in shards),
+    )

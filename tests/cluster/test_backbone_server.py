@@ -1,0 +1,52 @@
+import asyncio
+import math
+from itertools import repeat
+from unittest.mock import Mock
+
+from support.cluster_scenarios import create_document
+from support.processes import TIMEOUT_S
+
+from ridgemesh.backbone.framing import FrameSplitter, encode_frame
+from ridgemesh.backbone.packet import BackbonePacket, PacketType, parse_packet
+from ridgemesh.daemon.connection import open_listener
+from ridgemesh.node.config import TcpAddress
+from ridgemesh.testbed.backbone_network import BackboneNetwork
+from ridgemesh.testbed.cluster.backbone_server import UplinkConnection
+from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
+from ridgemesh.testbed.scenario import parse_scenario
+
+PACKET_COUNT = 50_000  # 20 MB, which exceeds the kernel's socket buffers.
+
+
+def test_observer_gets_exactly_the_packets_that_a_full_socket_accepted():
+    observer = Mock()
+
+    async def overflow_socket():
+        scheduler = RealTimeScheduler(math.inf)  # Its clock is not started, so only `run_until` advances it.
+        hub = Mock(get_timer=lambda: math.inf)
+        network = BackboneNetwork(parse_scenario(create_document(9)), scheduler, lambda *_: hub, observer)
+        listener, address = await open_listener(
+            lambda: UplinkConnection("gate", network, scheduler), TcpAddress("127.0.0.1", 0)
+        )
+        async with listener, asyncio.timeout(TIMEOUT_S):
+            reader, writer = await asyncio.open_connection(*address)
+            while not network.connections:
+                await asyncio.sleep(0.01)
+            (connection,) = network.connections.values()
+            scheduler.run_until(1)
+            for index in range(PACKET_COUNT):
+                packet = BackbonePacket(PacketType.DATA, index.to_bytes(16), bytes(400))
+                connection.send_to_client(encode_frame(packet.encode()))
+            network.add_load(repeat(bytes(100), 3), rate_per_s=100)
+            scheduler.run_until(2)
+            connection.close_at_hub()
+            scheduler.run_until(3)
+            data = await reader.read()
+            writer.close()
+        return network, list(map(parse_packet, FrameSplitter().split_packets(data)))
+
+    network, received_packets = asyncio.run(overflow_socket())
+    assert 0 < len(received_packets) == observer.record_uplink_packet.call_count < PACKET_COUNT
+    assert [call.args[1] for call in observer.record_uplink_packet.call_args_list] == received_packets
+    assert network.dropped_packet_counts == {"gate": PACKET_COUNT - len(received_packets)}
+    assert network.dropped_load_bytes == 300
