@@ -65,6 +65,11 @@ def test_provisioned_nodes_load_and_hold_only_their_own_secrets(nodes_directory)
     assert "ExecStart=" in Path("d/ridgemesh@.service").read_text()
 
 
+def test_setting_with_a_supplementary_character_survives_provisioning():
+    run_line("provision roster.csv d --hub 127.0.0.1:4242 --set 'console.tile_attribution=\U0001f5fa Survey'")
+    assert load_node(Path("d/nodes/base")).config.tile_attribution == "\U0001f5fa Survey"
+
+
 @pytest.mark.parametrize(
     ("command_line", "expected_message"),
     [

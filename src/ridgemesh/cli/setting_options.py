@@ -1,6 +1,5 @@
 """Options shared by the commands that write a node's configuration."""
 
-import json
 import re
 from collections.abc import Callable, Iterable, Sequence
 
@@ -8,7 +7,7 @@ import click
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.node.config import FORMAT_VERSION, UPLINK_ROLES, parse_shared_config
+from ridgemesh.node.config import FORMAT_VERSION, UPLINK_ROLES, format_toml_value, parse_shared_config
 
 
 def add_setting_options(command: Callable[..., None]) -> Callable[..., None]:
@@ -40,14 +39,16 @@ def format_settings(
     hubs: Sequence[str], modem: str, assignments: Sequence[str], roles: Iterable[Role]
 ) -> str:
     """Return the options as TOML, after validating them for each of `roles`."""
-    values = {"radio.modem": json.dumps(modem)} | ({"backbone.hubs": json.dumps(hubs)} if hubs else {})
+    values = {"radio.modem": format_toml_value(modem)}
+    if hubs:
+        values["backbone.hubs"] = format_toml_value(tuple(hubs))
     for assignment in assignments:
         match = re.fullmatch(r"\s*([\w.]+)\s*=\s*(.+?)\s*", assignment)
         if match is None:
             raise InputError(f"--set {assignment!r} is not SETTING=VALUE")
         key, value = match.groups()
         is_toml = re.fullmatch(r"""true|false|-?\d+(\.\d+)?|["'\[].*""", value)
-        values[key] = value if is_toml else json.dumps(value, ensure_ascii=False)
+        values[key] = value if is_toml else format_toml_value(value)
     lines = ["# Settings of the nodes that are added from now on.", f"format = {FORMAT_VERSION}"]
     settings = "\n".join([*lines, *(f"{key} = {value}" for key, value in values.items()), ""])
     for role in sorted(set(roles)):

@@ -278,14 +278,15 @@ def _create_config(document: dict[str, Any]) -> NodeConfig:
     return NodeConfig(radio=radio, **values)
 
 
-def _format_value(value: object) -> str:
+def format_toml_value(value: object) -> str:
     if isinstance(value, Role):
-        return json.dumps(value.name.lower())
-    if isinstance(value, TcpAddress | ModemAddress):
-        return json.dumps(str(value))
-    if isinstance(value, tuple):
-        return f"[{', '.join(map(_format_value, value))}]"
-    return json.dumps(value)
+        value = value.name.lower()
+    elif isinstance(value, TcpAddress | ModemAddress):
+        value = str(value)
+    elif isinstance(value, tuple):
+        return f"[{', '.join(map(format_toml_value, value))}]"
+    # TOML accepts neither JSON's surrogate pairs nor an unescaped U+007F.
+    return json.dumps(value, ensure_ascii=False).replace("\x7f", "\\u007f")
 
 
 def format_config(config: NodeConfig) -> str:
@@ -300,6 +301,6 @@ def format_config(config: NodeConfig) -> str:
             lines += "", f"[{table}]"
         lines += (
             f"# {setting.comment}",
-            f'# {name} = ""' if value is None else f"{name} = {_format_value(value)}",
+            f'# {name} = ""' if value is None else f"{name} = {format_toml_value(value)}",
         )
     return "\n".join(lines) + "\n"
