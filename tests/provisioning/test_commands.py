@@ -5,18 +5,23 @@ import shlex
 import shutil
 import subprocess
 import textwrap
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
-from support.processes import assert_text_is_delivered, start_command, wait_until
+from support.processes import assert_text_is_delivered, bind_socket, start_command, wait_until
 from support.serial_devices import SerialTnc
 
 from ridgemesh.cli.main import main
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.messaging.database import open_database
+from ridgemesh.messaging.model import InboxMessage, Location
+from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.directory import load_node
+from ridgemesh.node.layout import NodeLayout
+from ridgemesh.node.names import resolve_address
 from ridgemesh.provisioning.update_file import read_update_file
 
 ROSTER = (
@@ -77,6 +82,7 @@ def test_setting_with_a_supplementary_character_survives_provisioning():
         ("provision roster.csv e", "requires --hub"),
         ("provision roster.csv e --hub 127.0.0.1:1 --set radio.bitrate=1", "radio.bitrate_bps"),
         ("district revoke d lost alpha1", "similar call signs: Alpha 1"),
+        (f"district revoke d {'ab' * 16}", "is not in the roster"),
         ("district add d conflict.csv", "'Lost' is already a member"),
         ("district add d --card RIDGEMESH-CARD-1:AAAA.", "incomplete or was altered"),
         ("publish roster.csv -n d/nodes/base", "not a version 1 update file"),
@@ -102,6 +108,29 @@ def test_revoked_call_sign_can_be_issued_again_and_its_old_key_opens_nothing(nod
     with pytest.raises(InputError):
         read_update_file(Path("d/district.update")).unwrap_credentials(old_node.identity, 2)
     assert "revokes this node" in run_line("publish d/district.update -n d/nodes/lost", expected_status=2)
+
+
+def test_reissued_call_sign_resolves_to_the_new_member_in_any_spelling(nodes_directory):
+    run_line(f"district revoke d {load_node(nodes_directory / 'lost').identity.address.hex()}")
+    Path("roster.csv").write_text("call sign,role\nLOST,handheld\n")
+    run_line("district add d roster.csv")
+    node = load_node(nodes_directory / "lost_5")
+    assert resolve_address("Lost", node.membership.roster) == node.identity.address
+    assert "Revoked LOST" in run_line("district revoke d Lost")
+
+
+def test_revoked_member_keeps_its_name_in_the_inbox_and_exports(nodes_directory):
+    address = load_node(nodes_directory / "lost").identity.address
+    run_line("district revoke d lost")
+    with bind_socket() as hub_socket:
+        join_by_card("desk", "coordinator", f"--hub 127.0.0.1:{hub_socket.getsockname()[1]}")
+        layout = NodeLayout(nodes_directory / "desk")
+        with run_directory("desk") as client, closing(open_database(layout.database)) as database:
+            message = InboxMessage(0, bytes(32), address, Location(46, 7), 1, 2, False)
+            MessageStore(database).add_inbox_message(message)
+            records = *client.list_inbox(), *client.list_positions()
+    assert [record["call_sign"] for record in records] == ["Lost (revoked)"] * 2
+    assert "<name>Lost (revoked)</name>" in run_line("export -n d/nodes/desk --member lost")
 
 
 def test_card_owner_gets_the_current_keys(nodes_directory):

@@ -5,6 +5,7 @@ import sqlite3
 from collections.abc import Iterable
 from contextlib import closing
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -18,7 +19,7 @@ from ridgemesh.feeds.tracks import TrackQuery
 from ridgemesh.messaging.database import open_database
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.files import convert_storage_errors
-from ridgemesh.node.recipients import resolve_address
+from ridgemesh.node.names import format_call_sign, resolve_address
 
 _GENERATORS = {"gpx": generate_gpx, "geojson": generate_geojson}
 _FORMATS_BY_SUFFIX = {".gpx": "gpx", ".geojson": "geojson", ".json": "geojson"}
@@ -94,7 +95,8 @@ def command(
     roster = node.membership.roster if node.membership else None
     senders = {resolve_address(member, roster) for member in members}
     with closing(open_database(node.layout.database)) as database:
-        parts = _GENERATORS[format_name](TrackQuery(database, roster, senders, since_s, until_s))
+        query = TrackQuery(database, partial(format_call_sign, roster=roster), senders, since_s, until_s)
+        parts = _GENERATORS[format_name](query)
         try:
             database.execute("BEGIN")  # One snapshot, while the node goes on writing.
             with convert_storage_errors(f"write {output_path or 'standard output'}"):

@@ -30,6 +30,7 @@ _MAGIC = b"ridgemesh roster"
 _HEADER = struct.Struct(">16sBHHH")  # magic, format version, roster number, key epoch, member count
 _RECORD = struct.Struct(f">16s64sB?{NAME_BYTES_MAX}s{NAME_BYTES_MAX}s")
 _ROLE_OFFSET = 80
+_CALL_SIGN_FIELD = struct.Struct(f"{_ROLE_OFFSET + 2}x{NAME_BYTES_MAX}s{NAME_BYTES_MAX}x")
 _INDEX_ENTRY = struct.Struct(">16sH")  # address, short address; sorted
 _LOG_ENTRY = struct.Struct(">BH64s")  # change type, short address or 0, signature of the preceding roster
 _ADDITION = struct.Struct(">B64sBB")  # change type, public key, role, call sign size; both names follow
@@ -156,13 +157,13 @@ class Roster:
 
     def __iter__(self) -> Iterator[Member]:
         """Yield every record, revoked members included."""
-        return map(self._read_record, range(1, self._member_count + 1))
+        return map(self.read_record, range(1, self._member_count + 1))
 
     def get_member(self, short_address: int) -> Member | None:
         """Return the member at `short_address`, or None if it is unassigned or revoked."""
         if not 1 <= short_address <= self._member_count:
             return None
-        member = self._read_record(short_address)
+        member = self.read_record(short_address)
         return None if member.is_revoked else member
 
     def get_call_sign(self, short_address: int) -> str | None:
@@ -192,6 +193,16 @@ class Roster:
         """Return the member with the 16-byte `address`, or None if it is unlisted or revoked."""
         return self.get_member(self._find_short_address(address))
 
+    def find_record(self, address: bytes) -> Member | None:
+        """Return the member with the 16-byte `address`, even if it is revoked, or None if it is unlisted."""
+        short_address = self._find_short_address(address)
+        return self.read_record(short_address) if short_address else None
+
+    def list_call_signs(self) -> list[str]:
+        """Return the call sign of every record, in short address order."""
+        records = _CALL_SIGN_FIELD.iter_unpack(self._data[_HEADER.size : self._index_offset])
+        return [call_sign.rstrip(b"\0").decode() for (call_sign,) in records]
+
     def is_revoked(self, address: bytes) -> bool:
         short_address = self._find_short_address(address)
         return short_address != 0 and self.get_role(short_address) is None
@@ -210,7 +221,7 @@ class Roster:
         change_type, short_address, _ = _LOG_ENTRY.unpack_from(self._data, offset)
         signature = self._data[offset : offset + 2 * _LOG_ENTRY.size][-SIGNATURE_BYTES:]
         if change_type == ChangeType.ADDITION:
-            return encode_addition(self._read_record(short_address)) + signature
+            return encode_addition(self.read_record(short_address)) + signature
         return (encode_revocation(short_address) if short_address else KEY_REPLACEMENT) + signature
 
     def has_revocation_since_key_replacement(self) -> bool:
@@ -265,7 +276,8 @@ class Roster:
         found_address, short_address = self._read_index_entry(index)
         return short_address if found_address == address else 0
 
-    def _read_record(self, short_address: int) -> Member:
+    def read_record(self, short_address: int) -> Member:
+        """Return the member at the assigned `short_address`, even if it is revoked."""
         offset = _get_record_offset(short_address)
         address, public_key, role, is_revoked, call_sign, team = _RECORD.unpack_from(self._data, offset)
         call_sign, team = call_sign.rstrip(b"\0").decode(), team.rstrip(b"\0").decode()

@@ -35,7 +35,7 @@ from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_mess
 from ridgemesh.messaging.positions import Position
 from ridgemesh.messaging.sos import SosAlert, SosService
 from ridgemesh.messaging.teams import list_team_statuses
-from ridgemesh.node.recipients import resolve_recipient, resolve_team
+from ridgemesh.node.names import format_call_sign, resolve_address, resolve_team
 
 
 class IncidentApi:
@@ -194,7 +194,7 @@ class IncidentApi:
     async def _send_alert(self, request: Request) -> SosRecord:
         context = self._context
         values = parse_body(request, to=list, text=str, location=dict, expiry_s=float, idempotency_key=str)
-        recipients = [resolve_recipient(str(name), context.roster) for name in values.pop("to", ())]
+        recipients = [resolve_address(str(name), context.roster) for name in values.pop("to", ())]
         position = (
             Position(context.identity.address, parse_location(values.pop("location")), context.get_utc_s())
             if "location" in values
@@ -215,7 +215,7 @@ class IncidentApi:
             return self._format_alert(self._sos.cancel_alert(_parse_notice_id(notice_id), now_s))
 
     def _resolve_peer(self, path_segment: str) -> bytes:
-        return resolve_recipient(unquote(path_segment), self._context.roster)
+        return resolve_address(unquote(path_segment), self._context.roster)
 
     def _find_own_position(self) -> Position | None:
         """Return the newer of the GPS fix and the last position that this node sent."""
@@ -227,8 +227,7 @@ class IncidentApi:
         return max(filter(None, candidates), key=lambda position: position.fixed_at_s, default=None)
 
     def _format_peer(self, address: bytes) -> PeerRecord:
-        member = self._context.find_member(address)
-        return PeerRecord(address=address.hex(), call_sign=member.call_sign if member else None)
+        return PeerRecord(address=address.hex(), call_sign=format_call_sign(address, self._context.roster))
 
     def _format_positions(self, track: list[Position]) -> list[PositionRecord]:
         peers = {address: self._format_peer(address) for address in {position.address for position in track}}

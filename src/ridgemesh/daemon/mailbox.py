@@ -6,7 +6,7 @@ from dataclasses import fields
 from typing import TYPE_CHECKING, Any
 
 from ridgemesh.core.errors import InputError, NotFoundError
-from ridgemesh.crypto.roster import Member, Roster
+from ridgemesh.crypto.roster import Roster
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.schema import (
     EventRecord,
@@ -25,7 +25,7 @@ from ridgemesh.messaging.model import (
     Notice,
     OutboxMessage,
 )
-from ridgemesh.node.recipients import resolve_recipient
+from ridgemesh.node.names import format_call_sign, resolve_address
 
 if TYPE_CHECKING:
     from ridgemesh.node.endpoint import EndpointNode
@@ -57,11 +57,11 @@ def _format_proof(message: OutboxMessage) -> ProofRecord | None:
     )
 
 
-def _format_message(message: InboxMessage | OutboxMessage, peer: Member | None) -> MessageRecord:
+def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None) -> MessageRecord:
     record = MessageRecord(
         row_id=message.row_id,
         message_id=message.message_id.hex(),
-        call_sign=peer.call_sign if peer else None,
+        call_sign=call_sign,
         created_at_s=message.created_at_s,
         is_emergency=message.is_emergency,
     )
@@ -80,9 +80,9 @@ def _format_message(message: InboxMessage | OutboxMessage, peer: Member | None) 
     return record
 
 
-def create_inbox_record(message: InboxMessage, sender: Member | None = None) -> InboxRecord:
+def create_inbox_record(message: InboxMessage, call_sign: str | None = None) -> InboxRecord:
     return {
-        **_format_message(message, sender),
+        **_format_message(message, call_sign),
         "sender": message.sender.hex(),
         "received_at_s": message.received_at_s,
     }
@@ -90,12 +90,12 @@ def create_inbox_record(message: InboxMessage, sender: Member | None = None) -> 
 
 def create_outbox_record(
     message: OutboxMessage,
-    recipient: Member | None = None,
+    call_sign: str | None = None,
     pending_reason: str | None = None,
     is_resent: bool = False,
 ) -> OutboxRecord:
     return {
-        **_format_message(message, recipient),
+        **_format_message(message, call_sign),
         "recipient": message.recipient.hex(),
         "expires_at_s": message.expires_at_s,
         "status": message.status,
@@ -117,7 +117,7 @@ class Mailbox:
         values = dict(request)
         if "to" not in values or ("text" in values) == ("location" in values):
             raise InputError("a message requires 'to' and exactly one of 'text' and 'location'")
-        recipient = resolve_recipient(values.pop("to"), self._roster)
+        recipient = resolve_address(values.pop("to"), self._roster)
         content = values.pop("text") if "text" in values else parse_location(values.pop("location"))
         with self.open_submission() as now_s:
             return self.format_outbox_message(
@@ -139,7 +139,7 @@ class Mailbox:
         return message
 
     def format_inbox_message(self, message: InboxMessage) -> InboxRecord:
-        record = create_inbox_record(message, self._find_member(message.sender))
+        record = create_inbox_record(message, format_call_sign(message.sender, self._roster))
         if (peer := self.store.get_peer(message.sender)) and peer.display_name:
             record["display_name"] = peer.display_name
         return record
@@ -149,7 +149,8 @@ class Mailbox:
         is_resent = (
             message.status is MessageStatus.FAILED and self.store.find_replacement(message) is not None
         )
-        return create_outbox_record(message, self._find_member(message.recipient), pending_reason, is_resent)
+        call_sign = format_call_sign(message.recipient, self._roster)
+        return create_outbox_record(message, call_sign, pending_reason, is_resent)
 
     def format_message(self, message: InboxMessage | OutboxMessage) -> InboxRecord | OutboxRecord:
         if isinstance(message, InboxMessage):
@@ -158,6 +159,3 @@ class Mailbox:
 
     def format_event(self, event: MessageEvent) -> EventRecord:
         return EventRecord(kind=event.kind, message=self.format_message(event.message))
-
-    def _find_member(self, address: bytes) -> Member | None:
-        return self._roster.find_member(address) if self._roster else None

@@ -9,7 +9,7 @@ from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.http_server import HttpServer
 from ridgemesh.daemon.schema import API_PREFIX
 from ridgemesh.daemon.validation import get_query_parameters
-from ridgemesh.node.recipients import resolve_address
+from ridgemesh.node.names import resolve_address
 
 
 def register_operations_routes(server: HttpServer, driver: NodeDriver, roster: Roster | None) -> None:

@@ -2,11 +2,9 @@
 
 import math
 import sqlite3
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
-
-from ridgemesh.crypto.roster import Roster
 
 _POINT_COLUMNS = "fixed_at_s, lat, lon, altitude_m, accuracy_m"
 _POSITIONS = "FROM inbox WHERE lat IS NOT NULL AND fixed_at_s >= ? AND fixed_at_s < ?"
@@ -41,7 +39,7 @@ class TrackQuery:
     """Selects fixes from `since_s` up to but excluding `until_s`, of `senders` or else of everyone."""
 
     database: sqlite3.Connection
-    roster: Roster | None
+    get_call_sign: Callable[[bytes], str | None]
     senders: Collection[bytes] = ()
     since_s: float = -math.inf
     until_s: float = math.inf
@@ -78,5 +76,4 @@ class TrackQuery:
         return self.database.execute(query, (self.since_s, self.until_s, *parameters))
 
     def _get_name(self, address: bytes) -> str:
-        member = self.roster.find_member(address) if self.roster else None
-        return member.call_sign if member else address.hex()
+        return self.get_call_sign(address) or address.hex()

@@ -12,7 +12,6 @@ from random import SystemRandom
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
-from ridgemesh.crypto.call_signs import find_call_sign, normalize_call_sign
 from ridgemesh.crypto.identity import Identity, generate_identity
 from ridgemesh.crypto.key_chain import derive_district_key, derive_group_secret
 from ridgemesh.crypto.roster import (
@@ -30,6 +29,7 @@ from ridgemesh.node.directory import DistrictCredentials, format_node_files, loa
 from ridgemesh.node.files import convert_storage_errors, read_text_file, stage_directory, write_private_file
 from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
+from ridgemesh.node.names import normalize_name, resolve_address
 from ridgemesh.provisioning.spreadsheet import RosterRow
 from ridgemesh.provisioning.update_file import encode_update_file
 
@@ -74,27 +74,31 @@ class District:
             directories = self._write_nodes(identities, configs)
         return [(member, directories.get(member)) for member in members]
 
-    def replace_key(self, revoked_call_signs: Sequence[str] = ()) -> list[Member]:
+    def replace_key(self, revoked_names: Sequence[str] = ()) -> list[Member]:
         """Revoke members, then start a new key epoch. Return the members that this call revoked."""
-        matches = {find_call_sign(call_sign, list(self.roster)) for call_sign in revoked_call_signs}
+        matches = set(map(self._resolve_member, revoked_names))
         members = sorted(member for member in matches if not member.is_revoked)
         changes = [encode_revocation(member.short_address) for member in members]
         self._commit_changes([*changes, KEY_REPLACEMENT] if members or not matches else [])
         return members
 
+    def _resolve_member(self, name: str) -> Member:
+        member = self.roster.find_record(resolve_address(name, self.roster))
+        if member is None:
+            raise InputError(f"address {name} is not in the roster")
+        return member
+
     def _create_members(self, applicants: Sequence[Applicant]) -> tuple[list[Member], dict[Member, Identity]]:
-        active = {normalize_call_sign(m.call_sign): m for m in self.roster if not m.is_revoked}
-        teams = {normalize_call_sign(member.team): member.team for member in active.values()}
+        active = {normalize_name(m.call_sign): m for m in self.roster if not m.is_revoked}
+        teams = {normalize_name(member.team): member.team for member in active.values()}
         public_keys = {member.public_key for member in self.roster}
         members: list[Member] = []
         identities = {}
         for row, card_key in applicants:
-            team = teams.setdefault(normalize_call_sign(row.team), row.team)
-            if existing := active.get(normalize_call_sign(row.call_sign)):
-                if (existing.role, existing.team) != (row.role, team) or card_key not in (
-                    None,
-                    existing.public_key,
-                ):
+            team = teams.setdefault(normalize_name(row.team), row.team)
+            if existing := active.get(normalize_name(row.call_sign)):
+                has_other_key = card_key not in (None, existing.public_key)
+                if has_other_key or (existing.role, existing.team) != (row.role, team):
                     raise InputError(
                         f"{existing.call_sign!r} is already a member with another role, team or key; "
                         "revoke it first or use another call sign"
@@ -110,7 +114,7 @@ class District:
                 short_address, card_key or identity.public_key, row.role, row.call_sign, team
             )
             members.append(member)
-            active[normalize_call_sign(row.call_sign)] = member
+            active[normalize_name(row.call_sign)] = member
             public_keys.add(member.public_key)
             if card_key is None:
                 identities[member] = identity

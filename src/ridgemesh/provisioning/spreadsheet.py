@@ -11,9 +11,9 @@ from typing import NamedTuple
 from charset_normalizer import from_bytes
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.crypto.call_signs import normalize_call_sign
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, Role, check_name_size
 from ridgemesh.node.files import read_binary_file
+from ridgemesh.node.names import normalize_name
 
 FILE_BYTES_MAX = 16 * 2**20
 MEMBER_ROLES = {role.name.lower(): role for role in Role if role is not Role.OUTSIDER}
@@ -64,7 +64,7 @@ def _clean_cell(cell: str) -> str:
 
 
 def _normalize_keyword(cell: str) -> str:
-    return re.sub(r"[\W_]", "", normalize_call_sign(cell))
+    return re.sub(r"[\W_]", "", normalize_name(cell))
 
 
 def _parse_header(cells: list[str]) -> list[str]:
@@ -115,7 +115,7 @@ def _parse_table(records: Iterator[tuple[int, list[str]]]) -> list[RosterRow]:
                 raise InputError(f"row has {len(cells)} cells, but the header has {len(header)}")
             values = dict(zip(header, cells, strict=False))
             row = create_row(*(values.get(column, "") for column in _COLUMNS))
-            first_line_number = line_numbers.setdefault(normalize_call_sign(row.call_sign), line_number)
+            first_line_number = line_numbers.setdefault(normalize_name(row.call_sign), line_number)
             if first_line_number != line_number:
                 raise InputError(f"call sign {row.call_sign!r} repeats that of line {first_line_number}")
             if len(rows) == MEMBER_COUNT_MAX:

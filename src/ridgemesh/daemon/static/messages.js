@@ -124,7 +124,7 @@ function createComposer(address, handleSent) {
 }
 
 function createConversation(address, state) {
-  const peer = state.members.find((member) => member.address === address) ?? { address };
+  const peer = [...state.conversations, ...state.members].find((item) => item.address === address) ?? { address };
   let pageCount = 1;
   let readRowId = 0;
   const thread = createElement("div.thread");
