@@ -130,6 +130,15 @@ def test_open_alert_is_listed_beyond_the_page_limit(network, services):
         assert [get_notice(alert.message).notice_id for alert in service.list_alerts(1)] == notice_ids[::-2]
 
 
+def test_resent_alert_does_not_replace_a_newer_own_position(network, sender, recipient):
+    network.drop_packets(lambda packet: True)
+    send_alert(network, expiry_s=60)
+    network.advance_time(70)
+    sender.send_message(recipient, Location(47, 8))
+    resend_message(sender.messenger, sender.store.list_outbox()[-1], network.now_s)
+    assert positions.find_own_position(sender.store, sender.identity.address).location == Location(47, 8)
+
+
 def test_idempotency_key_identifies_one_notice(network, sender):
     assert send_alert(network, idempotency_key="key") == send_alert(network, idempotency_key="key")
     assert len(sender.store.list_outbox()) == 2

@@ -37,10 +37,11 @@ def list_track(
 
 
 def find_own_position(store: MessageStore, own_address: bytes) -> Position | None:
-    """Return the newest position that this node has sent."""
+    """Return the last position that this node has sent. A resent SOS, which has an old one, is skipped."""
     query = (
-        f"SELECT ?, {_POSITION_COLUMNS} FROM outbox INDEXED BY outbox_positions"
-        " WHERE lat IS NOT NULL ORDER BY row_id DESC LIMIT 1"
+        f"SELECT ?, {_POSITION_COLUMNS} FROM outbox INDEXED BY outbox_positions WHERE lat IS NOT NULL"
+        " AND (notice_kind IS NULL OR row_id IN (SELECT first_row_id FROM sent_notices))"
+        " ORDER BY row_id DESC LIMIT 1"
     )
     return next(iter(_select_positions(store, query, own_address)), None)
 
