@@ -66,6 +66,18 @@ def test_failure_is_final_and_a_late_proof_is_recorded_after_a_restart(network, 
     assert (message.status, message.proven_at_s, len(sender.events)) == ("failed", UTC_ORIGIN_S + 40, 1)
 
 
+@pytest.mark.parametrize("has_source", [False, True])
+def test_late_proof_is_recorded_behind_many_newer_failures(network, sender, recipient, has_source):
+    sender.has_route = False
+    message = sender.send_message(recipient, "late", expiry_s=30)
+    for index in range(3000):
+        sender.send_message(network.endpoints[2], Location(0, 0, index), expiry_s=30)
+    network.advance_time(31)
+    proof = create_proof(recipient.identity, message.message_id)
+    sender.receive_packet(Packet(PacketKind.PROOF, has_source * recipient.short_address, 1, proof), 31)
+    assert sender.store.get_outbox_message(message.message_id).proven_at_s == UTC_ORIGIN_S + 31
+
+
 @pytest.mark.parametrize("text", ["short", LONGEST_TEXT], ids=["short", "fragmented"])
 def test_unsaved_message_gets_no_proof(network, sender, recipient, text):
     recipient.database.execute("PRAGMA query_only=ON")

@@ -1,7 +1,7 @@
 import pytest
 
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.messaging.database import SCHEMA_VERSION, open_database
+from ridgemesh.messaging.database import _MIGRATIONS, SCHEMA_VERSION, open_database
 from ridgemesh.messaging.model import InboxMessage, Location
 from ridgemesh.messaging.store import MessageStore
 
@@ -31,7 +31,7 @@ def test_pages_follow_row_ids_and_filters():
         return [message.row_id for message in store.list_inbox(limit=3, **options)]
 
     assert list_row_ids() == [10, 9, 8]
-    assert list_row_ids(before_row_id=8, sender=bytes(16)) == [6, 4, 2]
+    assert list_row_ids(before_row_id=8) == [7, 6, 5]
     assert list_row_ids(after_row_id=8) == [9, 10]
 
 
@@ -43,6 +43,15 @@ def test_full_disk_raises_and_keeps_saved_messages():
         for index in range(100):
             saved_messages.append(store.add_inbox_message(create_message(index, "x" * 4000)))
     assert saved_messages and store.list_inbox(after_row_id=0) == saved_messages
+
+
+def test_first_schema_is_upgraded_with_its_messages(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("ridgemesh.messaging.database._MIGRATIONS", _MIGRATIONS[:1])
+        message = MessageStore(open_database(tmp_path / "messages.db")).add_inbox_message(create_message(1))
+    database = open_database(tmp_path / "messages.db")
+    assert database.execute("PRAGMA user_version").fetchone() == (SCHEMA_VERSION,)
+    assert MessageStore(database).list_inbox() == [message]
 
 
 def test_newer_schema_is_refused(tmp_path):

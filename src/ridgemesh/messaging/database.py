@@ -6,9 +6,7 @@ from contextlib import suppress
 from os import PathLike
 
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.messaging.model import (
-    EXPIRY_S_MAX,
-)
+from ridgemesh.messaging.model import EXPIRY_S_MAX
 
 _MESSAGE_COLUMNS = """
     row_id INTEGER PRIMARY KEY,
@@ -109,6 +107,15 @@ _MIGRATIONS = (
         INSERT OR IGNORE INTO sent_notices
             SELECT NEW.row_id, NEW.notice_kind, NEW.notice_id WHERE NEW.notice_kind IS NOT NULL;
     END;
+    """,
+    # Each index with random keys costs a group message one page write per member (journal/large-groups.md).
+    """
+    DROP INDEX inbox_by_sender;
+    DROP INDEX outbox_by_recipient;
+    DROP INDEX outbox_unproven;
+    CREATE INDEX outbox_unproven_failures ON outbox (message_id, recipient)
+        WHERE status = 'failed' AND signature IS NULL AND NOT is_lxmf;
+    CREATE INDEX inbox_emergencies ON inbox (row_id) WHERE is_emergency;
     """,
 )
 SCHEMA_VERSION = len(_MIGRATIONS)

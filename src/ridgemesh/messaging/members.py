@@ -30,7 +30,7 @@ from ridgemesh.messaging.store import EncodedMessage, VerifiedProof
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 _CIPHER_CACHE_SIZE = 1024
-_LATE_PROOF_CANDIDATE_COUNT_MAX = 8
+_LATE_PROOF_CANDIDATE_COUNT_MAX = 64  # The 7-bit reference selects about this many of 8,000 failures.
 
 
 @lru_cache(1)  # The copies of a group message share their record.
@@ -138,13 +138,19 @@ class MemberExchange:
             return self._create_proof_packet(sender, message_id, record.variant, record.is_emergency)
         return self._receive_fragment_or_query(sender, record, packet.is_emergency, now_s)
 
-    def receive_proof(self, payload: bytes, now_s: float) -> None:
-        """Verify `payload` against each unproven message with its reference. A duplicate matches none."""
-        reference, signature = parse_proof(payload)
+    def receive_proof(self, packet: Packet, now_s: float) -> None:
+        """Verify `packet` against each unproven message with its reference. A duplicate matches none."""
+        context = self._context
+        reference, signature = parse_proof(packet.payload)
+        # A gateway omits the source of a proof that it passes to the radio.
+        source = context.roster.get_member(packet.source) if context.roster else None
+        recipient = source.address if source else None
         transfers = self._outbox.find_transfers((bytes([reference]), bytes([reference + 1])))
-        if not self._apply_proof([message for message, _ in transfers], signature, now_s):
-            store = self._context.store
-            failures = store.list_unproven_failures(reference, reference + 1, _LATE_PROOF_CANDIDATE_COUNT_MAX)
+        candidates = [message for message, _ in transfers if recipient in (None, message.recipient)]
+        if not self._apply_proof(candidates, signature, now_s):
+            failures = context.store.list_unproven_failures(
+                reference, reference + 1, recipient, _LATE_PROOF_CANDIDATE_COUNT_MAX
+            )
             self._apply_proof(failures, signature, now_s)
 
     def _apply_proof(self, candidates: list[OutboxMessage], signature: bytes, now_s: float) -> bool:

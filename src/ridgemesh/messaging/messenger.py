@@ -154,7 +154,7 @@ class Messenger:
         """Handle a MESSAGE, PROOF or GROUP packet."""
         with self._count_errors():
             if packet.kind == PacketKind.PROOF:
-                self._members.receive_proof(packet.payload, now_s)
+                self._members.receive_proof(packet, now_s)
             elif packet.kind == PacketKind.GROUP:
                 self.broadcasts.receive_broadcast(packet.payload, now_s)
             elif reply := self._members.receive_envelope(packet, now_s):

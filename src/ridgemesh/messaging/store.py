@@ -72,10 +72,9 @@ class MessageStore:
         limit: int = PAGE_SIZE_DEFAULT,
         before_row_id: int | None = None,
         after_row_id: int | None = None,
-        sender: bytes | None = None,
     ) -> list[InboxMessage]:
         """Return one page: newest first, or oldest first if `after_row_id` is given."""
-        rows = self._select_page("inbox", limit, before_row_id, after_row_id, {"sender = ?": sender})
+        rows = self._select_page("inbox", limit, before_row_id, after_row_id, {})
         return list(map(_parse_inbox_row, rows))
 
     def list_outbox(
@@ -84,13 +83,10 @@ class MessageStore:
         limit: int = PAGE_SIZE_DEFAULT,
         before_row_id: int | None = None,
         after_row_id: int | None = None,
-        recipient: bytes | None = None,
         status: MessageStatus | None = None,
     ) -> list[OutboxMessage]:
         """Return one page, ordered as in `list_inbox`."""
-        # The unary plus excludes the status index when the recipient index is available.
-        filters = {"recipient = ?": recipient, "+status = ?" if recipient else "status = ?": status}
-        rows = self._select_page("outbox", limit, before_row_id, after_row_id, filters)
+        rows = self._select_page("outbox", limit, before_row_id, after_row_id, {"status = ?": status})
         return list(map(_parse_outbox_row, rows))
 
     def select_inbox(self, clause: str, *parameters: object) -> list[InboxMessage]:
@@ -136,14 +132,16 @@ class MessageStore:
         return [(_parse_outbox_row(row), bool(row["is_lxmf"]), row["plaintext"]) for row in rows]
 
     def list_unproven_failures(
-        self, first_byte_min: int, first_byte_max: int, limit: int
+        self, first_byte_min: int, first_byte_max: int, recipient: bytes | None, limit: int
     ) -> list[OutboxMessage]:
         """Return the newest failed member messages with no proof, by the first byte of the message id."""
         rows = self.execute_statement(
-            "SELECT * FROM outbox INDEXED BY outbox_unproven WHERE message_id BETWEEN ? AND ?"
-            " AND signature IS NULL AND status = 'failed' AND NOT is_lxmf ORDER BY row_id DESC LIMIT ?",
+            "SELECT * FROM outbox INDEXED BY outbox_unproven_failures WHERE message_id BETWEEN ? AND ?"
+            " AND status = 'failed' AND signature IS NULL AND NOT is_lxmf"
+            " AND recipient = coalesce(?, recipient) ORDER BY row_id DESC LIMIT ?",
             bytes([first_byte_min]),
             _get_upper_bound(bytes([first_byte_max])),
+            recipient,
             limit,
         )
         return list(map(_parse_outbox_row, rows))
