@@ -163,6 +163,18 @@ def test_group_message_is_saved_for_all_members_or_none(network):
     )
 
 
+def test_copies_of_a_notice_are_stored_as_returned_and_fail_in_one_commit(network, sender):
+    sender.has_route = False
+    recipients = [network.endpoints[index].identity.address for index in (BRAVO, BASE, AIR_DESK)]
+    notice = Notice(NoticeKind.SOS, b"abcdef", "Rockfall", SUMMIT, 5, "Ridge")
+    messages = sender.messenger.send_notice(recipients, notice, 0, 60, True)
+    assert sender.store.list_outbox(after_row_id=0) == messages
+    statements = []
+    sender.database.set_trace_callback(statements.append)
+    network.advance_time(61)
+    assert (sender.list_event_contents("failed"), statements.count("COMMIT")) == ([notice] * 3, 1)
+
+
 def test_callout_lists_missing_members_and_is_resent_only_to_them(network):
     base = network.endpoints[BASE]
     groups = GroupService(base.messenger)

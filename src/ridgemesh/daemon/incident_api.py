@@ -31,7 +31,7 @@ from ridgemesh.daemon.validation import (
 from ridgemesh.messaging import conversations, positions
 from ridgemesh.messaging.groups import GroupMessage, GroupService
 from ridgemesh.messaging.model import Location, NoticeKind, OutboxMessage
-from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_message
+from ridgemesh.messaging.notices import Delivery, get_notice, list_deliveries, resend_message
 from ridgemesh.messaging.positions import Position
 from ridgemesh.messaging.sos import SosAlert, SosService
 from ridgemesh.messaging.teams import list_team_statuses
@@ -236,13 +236,13 @@ class IncidentApi:
             for address, location, fixed_at_s in track
         ]
 
-    def _format_delivery(self, message: OutboxMessage) -> DeliveryRecord:
+    def _format_delivery(self, delivery: Delivery) -> DeliveryRecord:
         return {
-            **self._format_peer(message.recipient),
-            "message_id": message.message_id.hex(),
-            "status": message.status,
-            "pending_reason": self._mailbox.messenger.get_pending_reason(message.message_id),
-            "proven_at_s": message.proven_at_s,
+            **self._format_peer(delivery.recipient),
+            "message_id": delivery.message_id.hex(),
+            "status": delivery.status,
+            "pending_reason": self._mailbox.messenger.get_pending_reason(delivery.message_id),
+            "proven_at_s": delivery.proven_at_s,
         }
 
     def _format_group(self, group_message: GroupMessage) -> GroupRecord:

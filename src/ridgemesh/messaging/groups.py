@@ -54,9 +54,9 @@ class GroupService:
         """Submit the message again for each member whose entry failed without a proof."""
         group_message = self.get_group_message(notice_id)
         recipients = [
-            message.recipient
-            for message in list_deliveries(self._store, get_notice(group_message.message))
-            if message.status is MessageStatus.FAILED and message.signature is None
+            delivery.recipient
+            for delivery in list_deliveries(self._store, get_notice(group_message.message))
+            if delivery.status == MessageStatus.FAILED and delivery.proven_at_s is None
         ]
         resend_notice(self._messenger, group_message.message, recipients, now_s)
         return group_message

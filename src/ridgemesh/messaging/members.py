@@ -1,5 +1,6 @@
 """The exchange of envelopes and proofs between roster members."""
 
+from collections.abc import Sequence
 from functools import lru_cache, partial
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
@@ -31,13 +32,6 @@ from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 _CIPHER_CACHE_SIZE = 1024
 _LATE_PROOF_CANDIDATE_COUNT_MAX = 64  # The 7-bit reference selects about this many of 8,000 failures.
-
-
-@lru_cache(1)  # The copies of a group message share their record.
-def _encode_and_decode(record: MessageRecord) -> tuple[bytes, Content]:
-    """Return the plaintext of `record`, and its content as a recipient will decode it."""
-    plaintext = encode_record(record)
-    return plaintext, parse_message_record(plaintext).content
 
 
 class MemberTransfer:
@@ -89,19 +83,26 @@ class MemberExchange:
             return record
         return record._replace(sequence=self._context.random.randrange(SEQUENCE_COUNT))
 
-    def encode_message(self, recipient: bytes, record: MessageRecord) -> EncodedMessage:
-        """Encode `record`, with a later sequence if the outbox has its message id."""
+    def assign_message_ids(
+        self, recipients: Sequence[bytes], record: MessageRecord
+    ) -> tuple[MessageRecord, list[bytes]]:
+        """Return `record`, with a later sequence if an id is in the outbox, and each recipient's id."""
         context = self._context
-        utc_s = context.get_utc_s()
         for sequence in range(record.sequence, record.sequence + SEQUENCE_COUNT):
             record = record._replace(sequence=sequence % SEQUENCE_COUNT)
-            message_id = compute_message_id(
-                context.identity.address, recipient, encode_canonical_message(record)
-            )
-            if context.store.get_outbox_message(message_id) is None:
-                plaintext, content = _encode_and_decode(record)
-                return EncodedMessage(message_id, content, utc_s, False, plaintext)
-        raise InputError(f"more than {SEQUENCE_COUNT} identical messages to {recipient.hex()} in one second")
+            canonical_message = encode_canonical_message(record)
+            message_ids = [
+                compute_message_id(context.identity.address, recipient, canonical_message)
+                for recipient in recipients
+            ]
+            if not any(map(context.store.has_outbox_message, message_ids)):
+                return record, message_ids
+        raise InputError(f"more than {SEQUENCE_COUNT} identical messages to one recipient in one second")
+
+    def encode_message(self, message_id: bytes, record: MessageRecord) -> EncodedMessage:
+        plaintext = encode_record(record)
+        content = parse_message_record(plaintext).content
+        return EncodedMessage(message_id, content, self._context.get_utc_s(), False, plaintext)
 
     def create_transfer(self, message: OutboxMessage, plaintext: bytes) -> MemberTransfer:
         round_number = self._context.random.randrange(ROUND_COUNT)

@@ -83,13 +83,12 @@ class Messenger:
                 f"{fix_time_s=} requires a location, and must be between 0 and {CREATED_AT_S_MAX}"
             )
         exchange = self._get_exchange(is_lxmf)
-        encoded = (
-            self._outsiders.encode_message(recipient, content, is_direct, fix_time_s)
-            if is_lxmf
-            else self._members.encode_message(
-                recipient, self._members.create_record(content, is_emergency, fix_time_s)
-            )
-        )
+        if is_lxmf:
+            encoded = self._outsiders.encode_message(recipient, content, is_direct, fix_time_s)
+        else:
+            record = self._members.create_record(content, is_emergency, fix_time_s)
+            record, (message_id,) = self._members.assign_message_ids([recipient], record)
+            encoded = self._members.encode_message(message_id, record)
         if idempotency_key is not None and (previous := self.store.find_by_idempotency_key(idempotency_key)):
             request = recipient, encoded.content, is_emergency
             if request != (previous.recipient, previous.content, previous.is_emergency):
@@ -115,12 +114,15 @@ class Messenger:
         idempotency_key: str | None = None,
         is_whole_group: bool = False,
     ) -> list[OutboxMessage]:
-        """Save one message per member in `recipients`, in one commit. The first stores `idempotency_key`.
+        """Save one message for each of the distinct `recipients`, in one commit.
 
-        If `is_whole_group`, a broadcast may go first, and the messages then repair what it missed.
+        The first stores `idempotency_key`. If `is_whole_group`, a broadcast may go first, and the messages
+        then repair what it missed.
         """
         _validate_text("text", notice.text, TEXT_BYTES_MAX)
         _validate_options(expiry_s, idempotency_key)
+        if not recipients:
+            return []
         for recipient in recipients:
             # A member that was revoked during an SOS must not block its acknowledgement or cancellation.
             if not self.context.is_revoked(recipient) and self._validate_recipient(recipient):
@@ -128,23 +130,23 @@ class Messenger:
                     f"recipient {recipient.hex()} is outside the roster and can get only messages"
                 )
         record = self._members.create_record(notice, is_emergency, None)
-        submissions: list[tuple[OutboxMessage, bytes]] = []
+        record, message_ids = self._members.assign_message_ids(recipients, record)
+        (first_id, first_recipient), *copies = zip(message_ids, recipients, strict=True)
+        encoded = self._members.encode_message(first_id, record)
         with self.store.open_transaction():
-            for recipient in recipients:
-                encoded = self._members.encode_message(recipient, record)
-                key = None if submissions else idempotency_key
-                expires_at_s = encoded.created_at_s + expiry_s
-                message = self.store.add_outbox_message(encoded, recipient, expires_at_s, is_emergency, key)
-                submissions.append((message, encoded.plaintext))
+            first_message = self.store.add_outbox_message(
+                encoded, first_recipient, encoded.created_at_s + expiry_s, is_emergency, idempotency_key
+            )
+            messages = [first_message, *self.store.copy_outbox_message(first_message, copies)]
         broadcast = self.broadcasts.create_broadcast(recipients, record, expiry_s) if is_whole_group else None
         if broadcast and not self._offer_packet(broadcast.packet, now_s):
             broadcast = None
-        for message, plaintext in submissions:
+        for message in messages:
             delay_s = broadcast.get_repair_delay_s(message.message_id) if broadcast else 0.0
             self._outbox.add_message(
-                message, self._members.create_transfer(message, plaintext), expiry_s, now_s, delay_s
+                message, self._members.create_transfer(message, encoded.plaintext), expiry_s, now_s, delay_s
             )
-        return [message for message, _ in submissions]
+        return messages
 
     def get_pending_reason(self, message_id: bytes) -> PendingReason | None:
         """Return why the message is still pending, or None if it is not."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.messaging.messenger import Messenger
@@ -17,6 +18,15 @@ from ridgemesh.messaging.model import (
     OutboxMessage,
 )
 from ridgemesh.messaging.store import MessageStore, get_resend_key
+
+
+class Delivery(NamedTuple):
+    """The fields in which the outbox entries of one notice differ."""
+
+    recipient: bytes
+    message_id: bytes
+    status: str
+    proven_at_s: float | None
 
 
 def get_notice(message: InboxMessage | OutboxMessage) -> Notice:
@@ -52,14 +62,15 @@ def submit_notice(
     return notice.notice_id
 
 
-def list_deliveries(store: MessageStore, notice: Notice) -> list[OutboxMessage]:
+def list_deliveries(store: MessageStore, notice: Notice) -> list[Delivery]:
     """Return one outbox entry per recipient: a proven one if there is one, and otherwise the newest."""
-    messages = store.select_outbox(
-        "WHERE notice_kind = ? AND notice_id = ? ORDER BY signature IS NOT NULL, row_id",
+    rows = store.execute_statement(
+        "SELECT recipient, message_id, status, proven_at_s FROM outbox"
+        " WHERE notice_kind = ? AND notice_id = ? ORDER BY signature IS NOT NULL, row_id",
         notice.kind,
         notice.notice_id,
     )
-    return list({message.recipient: message for message in messages}.values())
+    return list({row[0]: Delivery(*row) for row in rows}.values())
 
 
 def resend_notice(

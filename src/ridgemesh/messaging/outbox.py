@@ -389,17 +389,24 @@ class Outbox:
         flow.defer_attempts(PendingReason.RETRY_BACKOFF, now_s + backoff_s)
 
     def _expire_messages(self, now_s: float) -> None:
-        heap = self._expiry_heap
+        """Fail the expired messages in one commit, because all copies of a group message expire together."""
+        heap, store = self._expiry_heap, self._context.store
+        entries = []
         while heap and (heap[0][0] <= now_s or heap[0][1] not in self._entries):
-            _, message_id = heapq.heappop(heap)
-            if entry := self._entries.get(message_id):
-                try:
-                    message = self._context.store.mark_failed(message_id)
-                except StorageError:
-                    heapq.heappush(heap, (now_s + _STORAGE_RETRY_S, message_id))
-                    continue
-                self._remove_entry(entry, now_s)
-                self._context.emit_event(MessageEvent(EventKind(message.status), message))
+            if entry := self._entries.get(heapq.heappop(heap)[1]):
+                entries.append(entry)
+        if not entries:
+            return
+        try:
+            with store.open_transaction():
+                messages = [store.mark_failed(entry.message.message_id) for entry in entries]
+        except StorageError:
+            for entry in entries:
+                heapq.heappush(heap, (now_s + _STORAGE_RETRY_S, entry.message.message_id))
+            return
+        for entry, message in zip(entries, messages, strict=True):
+            self._remove_entry(entry, now_s)
+            self._context.emit_event(MessageEvent(EventKind(message.status), message))
 
     def _detach_entry(self, entry: _Entry, now_s: float) -> None:
         """Take `entry` out of its flow's queue, or out of flight."""

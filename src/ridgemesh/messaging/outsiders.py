@@ -73,7 +73,7 @@ class OutsiderExchange:
                 context.identity, recipient, content, utc_s, context.random, fix_time_s
             )
             message = parts[-1]
-            if context.store.get_outbox_message(message.message_id) is None:
+            if not context.store.has_outbox_message(message.message_id):
                 plaintext = encode_transfer(parts, is_direct)
                 content = content if isinstance(content, str) else extract_content(message)
                 return EncodedMessage(message.message_id, content, utc_s, True, plaintext)

@@ -7,7 +7,7 @@ from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import InboxMessage, Notice, NoticeKind, OutboxMessage
-from ridgemesh.messaging.notices import clamp_fix_age_s, get_notice, list_deliveries, submit_notice
+from ridgemesh.messaging.notices import Delivery, clamp_fix_age_s, get_notice, list_deliveries, submit_notice
 from ridgemesh.messaging.positions import Position
 
 SOS_EXPIRY_S = 6 * 3600
@@ -28,7 +28,7 @@ class SosAlert(NamedTuple):
     """`message` is an `OutboxMessage` if this node raised the alert. Only then are there `deliveries`."""
 
     message: InboxMessage | OutboxMessage
-    deliveries: list[OutboxMessage]
+    deliveries: list[Delivery]
     acknowledgements: list[InboxMessage | OutboxMessage]  # This node's own is an `OutboxMessage`.
     cancellation: InboxMessage | OutboxMessage | None
 
@@ -87,7 +87,7 @@ class SosService:
         if isinstance(alert.message, InboxMessage):
             raise InputError(f"SOS {notice_id.hex()} is another member's; only its sender can cancel it")
         if alert.cancellation is None:
-            recipients = [message.recipient for message in alert.deliveries]
+            recipients = [delivery.recipient for delivery in alert.deliveries]
             self._send_update(NoticeKind.SOS_CANCEL, notice_id, recipients, now_s)
         return self.get_alert(notice_id)
 
@@ -126,12 +126,13 @@ class SosService:
 
     def _list_notices(self, kind: NoticeKind, notice_id: bytes) -> list[InboxMessage | OutboxMessage]:
         """Return the first matching notice of each author, starting with this node's."""
-        clause = "WHERE notice_kind = ? AND notice_id = ? ORDER BY +row_id"
-        first_messages: dict[bytes, InboxMessage | OutboxMessage] = {}
-        for select_messages in self._store.select_outbox, self._store.select_inbox:
-            for message in select_messages(clause, kind, notice_id):
-                first_messages.setdefault(self.get_author(message), message)
-        return list(first_messages.values())
+        rows = "SELECT min(+row_id) FROM {} WHERE notice_kind = ? AND notice_id = ?"
+        return [
+            *self._store.select_outbox(f"WHERE row_id = ({rows.format('outbox')})", kind, notice_id),
+            *self._store.select_inbox(
+                f"WHERE row_id IN ({rows.format('inbox')} GROUP BY sender) ORDER BY row_id", kind, notice_id
+            ),
+        ]
 
     def _list_coordinators(self) -> list[bytes]:
         members = self._context.list_other_members()

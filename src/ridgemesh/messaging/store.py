@@ -1,7 +1,7 @@
 """The SQLite inbox, outbox and outsider keys. Every write is durable when its method returns."""
 
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import astuple
 from typing import Any, NamedTuple
@@ -20,6 +20,10 @@ from ridgemesh.messaging.model import (
 PAGE_SIZE_DEFAULT = 100
 
 _LOCATION_COLUMNS = ("lat", "lon", "altitude_m", "accuracy_m")
+_COPIED_COLUMNS = (
+    "text, lat, lon, altitude_m, accuracy_m, notice_kind, notice_id, fix_age_s, team,"
+    " created_at_s, expires_at_s, is_emergency, is_lxmf, plaintext"
+)
 
 
 class EncodedMessage(NamedTuple):
@@ -114,6 +118,9 @@ class MessageStore:
         rows = self.execute_statement("SELECT * FROM outbox WHERE message_id = ?", message_id)
         return _parse_outbox_row(rows[0]) if rows else None
 
+    def has_outbox_message(self, message_id: bytes) -> bool:
+        return bool(self.execute_statement("SELECT 1 FROM outbox WHERE message_id = ?", message_id))
+
     def find_by_idempotency_key(self, idempotency_key: str) -> OutboxMessage | None:
         rows = self.execute_statement("SELECT * FROM outbox WHERE idempotency_key = ?", idempotency_key)
         return _parse_outbox_row(rows[0]) if rows else None
@@ -161,6 +168,21 @@ class MessageStore:
         values |= {"recipient": recipient, "expires_at_s": expires_at_s}
         values |= {"is_emergency": is_emergency, "idempotency_key": idempotency_key}
         return _parse_outbox_row(self._write_row("INSERT INTO outbox", values)[0])
+
+    def copy_outbox_message(
+        self, message: OutboxMessage, copies: Sequence[tuple[bytes, bytes]]
+    ) -> list[OutboxMessage]:
+        """Save the newest row, `message`, again for each (message id, recipient) of `copies`."""
+        statement = (
+            f"INSERT INTO outbox (row_id, message_id, recipient, {_COPIED_COLUMNS})"
+            f" SELECT ?, ?, ?, {_COPIED_COLUMNS} FROM outbox WHERE row_id = ?"
+        )
+        fields = message.content, message.created_at_s, message.expires_at_s, message.is_emergency
+        messages = []
+        for row_id, (message_id, recipient) in enumerate(copies, message.row_id + 1):
+            self.execute_statement(statement, row_id, message_id, recipient, message.row_id)
+            messages.append(OutboxMessage(row_id, message_id, recipient, *fields, MessageStatus.PENDING))
+        return messages
 
     def mark_failed(self, message_id: bytes) -> OutboxMessage:
         """End the pending message `message_id` as failed."""
