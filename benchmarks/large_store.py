@@ -8,6 +8,7 @@ import json
 import statistics
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 from http.client import HTTPConnection
@@ -99,6 +100,10 @@ def print_timing(name, run_operation):
         start_s = time.perf_counter()
         assert run_operation(), f"{name} returned an empty result"
         durations_ms.append(1000 * (time.perf_counter() - start_s))
+    print_durations(name, durations_ms)
+
+
+def print_durations(name, durations_ms):
     print(f"| {name} | {statistics.median(durations_ms):.0f} ({max(durations_ms):.0f}) |", flush=True)
 
 
@@ -143,6 +148,44 @@ def print_memory(label, process):
     print(f"| node's resident MiB, {label} | {int(status[status.index('VmRSS:') + 1]) / 1024:.1f} |")
 
 
+def measure_longest_status_ms(client, is_finished):
+    """Poll the status until `is_finished(status)`. The slowest answer bounds the node's longest stall."""
+    longest_s = 0
+    while True:
+        start_s = time.perf_counter()
+        status = client.get_status()
+        longest_s = max(longest_s, time.perf_counter() - start_s)
+        if is_finished(status):
+            return 1000 * longest_s
+        time.sleep(0.02)
+
+
+def measure_group_message(client):
+    """Each message expires before the next is sent."""
+    pending_count = client.get_status()["messages"]["pending"]
+    request_ms, send_stall_ms, expiry_stall_ms = [], [], []
+
+    def send_message():
+        start_s = time.perf_counter()
+        group = client.send_group_message({"is_to_everyone": True, "text": TEXT, "expiry_s": 6})
+        request_ms.append(1000 * (time.perf_counter() - start_s))
+        assert len(group["deliveries"]) == group["member_count"]
+
+    with ThreadPoolExecutor(1) as executor:
+        for _ in range(REPEAT_COUNT):
+            request = executor.submit(send_message)
+            send_stall_ms.append(measure_longest_status_ms(client, lambda _, request=request: request.done()))
+            request.result()
+            expiry_stall_ms.append(
+                measure_longest_status_ms(
+                    client, lambda status: status["messages"]["pending"] == pending_count
+                )
+            )
+    print_durations("`client.send_group_message`", request_ms)
+    print_durations("slowest `GET /status` during it", send_stall_ms)
+    print_durations("slowest `GET /status` while all its copies expire", expiry_stall_ms)
+
+
 def measure_node(layout, process, peer):
     client = NodeClient(layout.directory)
     wait_until(client.is_running)
@@ -156,6 +199,7 @@ def measure_node(layout, process, peer):
         "conversations",
         "positions",
         "sos list",
+        "export --member rescuer-99",
     ):
         print_timing(f"`ridgemesh {command}`", partial(read_command_output, layout, command))
     for path in (
@@ -175,9 +219,9 @@ def measure_node(layout, process, peer):
         (client.list_track, peer.call_sign),
         (client.get_group_message, client.list_group_messages()[0]["notice_id"]),
         (client.send_sos, {"to": [peer.call_sign]}),
-        (client.send_group_message, {"is_to_everyone": True, "text": TEXT}),
     ):
         print_timing(f"`client.{operation.__name__}`", partial(operation, *arguments))
+    measure_group_message(client)
 
 
 def main():

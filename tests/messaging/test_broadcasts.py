@@ -69,8 +69,8 @@ def count_copies(simulation):
 
 def create_broadcast(simulation, context):
     record = MessageRecord(0, 0, False, Notice(NoticeKind.CALLOUT, text=TEXT))
-    recipients = [handheld.address for handheld in simulation.handhelds]
-    return BroadcastExchange(context, None).create_broadcast(recipients, record, 3600)
+    members = [context.find_member(handheld.address) for handheld in simulation.handhelds]
+    return BroadcastExchange(context, None).create_broadcast(list(filter(None, members)), record, 3600)
 
 
 @pytest.mark.parametrize("sender", ["coordinator0", "handheld0"])

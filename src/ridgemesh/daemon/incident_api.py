@@ -1,5 +1,6 @@
 """The API's routes for members, conversations, positions, group messages and SOS alerts."""
 
+import asyncio
 from collections.abc import Callable
 from typing import Any
 from urllib.parse import unquote
@@ -36,6 +37,8 @@ from ridgemesh.messaging.positions import Position
 from ridgemesh.messaging.sos import SosAlert, SosService
 from ridgemesh.messaging.teams import list_team_statuses
 from ridgemesh.node.names import format_call_sign, resolve_address, resolve_team
+
+_BATCH_GAP_S = 0.005  # Another request takes several turns of the event loop.
 
 
 class IncidentApi:
@@ -176,9 +179,13 @@ class IncidentApi:
             raise InputError("a group message requires 'text' and either 'team' or 'is_to_everyone': true")
         team = resolve_team(values.pop("team"), self._context.roster) if "team" in values else None
         with self._mailbox.open_submission() as now_s:
-            return self._format_group(
-                self._groups.send_group_message(team, values.pop("text"), now_s, **values)
-            )
+            group_message = self._groups.start_group_message(team, values.pop("text"), now_s, **values)
+        while True:
+            await asyncio.sleep(_BATCH_GAP_S)
+            with self._mailbox.open_submission() as now_s:
+                if not self._mailbox.messenger.fanout.save_next_batch(now_s):
+                    break
+        return self._format_group(self._groups.get_group_message(get_notice(group_message.message).notice_id))
 
     async def _get_group_message(self, request: Request, notice_id: str) -> GroupRecord:
         return self._format_group(self._groups.get_group_message(_parse_notice_id(notice_id)))

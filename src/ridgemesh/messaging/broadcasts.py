@@ -13,7 +13,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.envelope import decrypt_group_envelope, encrypt_group_envelope
 from ridgemesh.crypto.identity import SIGNATURE_BYTES, verify_signature
 from ridgemesh.crypto.proof import compute_message_id, create_proof
-from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice
 from ridgemesh.messaging.network import MessagingContext
 from ridgemesh.messaging.records import (
@@ -90,11 +90,10 @@ class BroadcastExchange:
         self._accepted_payload = b""
 
     def create_broadcast(
-        self, recipients: Sequence[bytes], record: MessageRecord, expiry_s: float
+        self, members: Sequence[Member], record: MessageRecord, expiry_s: float
     ) -> Broadcast | None:
-        """Return the broadcast of `record` to the whole group `recipients`, or None if it needs unicast."""
+        """Return the broadcast of `record` to the whole group `members`, or None if it needs unicast."""
         context = self._context
-        members = filter(None, map(context.find_member, recipients))
         handhelds = [member for member in members if member.role is Role.HANDHELD]
         group_key = context.group_keys.get_confidential_group_key() if context.group_keys else None
         interval_s = _RADIO_PROOF_INTERVAL_S if context.profile.is_radio else _PROOF_INTERVAL_S

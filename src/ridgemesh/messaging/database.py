@@ -116,6 +116,13 @@ _MIGRATIONS = (
     CREATE INDEX outbox_unproven_failures ON outbox (message_id, recipient)
         WHERE status = 'failed' AND signature IS NULL AND NOT is_lxmf;
     CREATE INDEX inbox_emergencies ON inbox (row_id) WHERE is_emergency;
+    CREATE TABLE fanouts (
+        notice_id BLOB NOT NULL,
+        plaintext BLOB NOT NULL,
+        recipients BLOB NOT NULL,  -- The concatenated addresses that have no outbox row yet.
+        created_at_s REAL NOT NULL,
+        expiry_s REAL NOT NULL
+    );
     """,
 )
 SCHEMA_VERSION = len(_MIGRATIONS)

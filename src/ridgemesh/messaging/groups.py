@@ -1,6 +1,7 @@
 """The sender's side of group messages and call-outs. Each member has an outbox entry."""
 
-from typing import NamedTuple
+from functools import partial
+from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES
@@ -26,7 +27,13 @@ class GroupService:
         self._messenger = messenger
         self._store = messenger.store
 
-    def send_group_message(
+    def send_group_message(self, team: str | None, text: str, now_s: float, **options: Any) -> GroupMessage:
+        """Call `start_group_message`, then create all outbox entries."""
+        group_message = self.start_group_message(team, text, now_s, **options)
+        self._messenger.fanout.save_all_batches(now_s)
+        return group_message
+
+    def start_group_message(
         self,
         team: str | None,
         text: str,
@@ -38,17 +45,22 @@ class GroupService:
     ) -> GroupMessage:
         """Save `text` for each other handheld and coordinator of `team`, or of the roster if it is None."""
         context = self._messenger.context
-        recipients = [
-            member.address
+        members = [
+            member
             for member in context.list_other_members()
             if member.role in MEMBER_ENDPOINT_ROLES and team in (None, member.team)
         ]
-        if not recipients:
+        if not members:
             raise InputError(f"{'the roster' if team is None else f'team {team!r}'} has no other member")
         notice = Notice(NoticeKind.CALLOUT if is_callout else NoticeKind.GROUP, text=text, team=team or "")
-        return self.get_group_message(
-            submit_notice(self._messenger, recipients, notice, now_s, expiry_s, False, idempotency_key)
+        save_notice = partial(
+            self._messenger.start_group_notice,
+            members,
+            now_s=now_s,
+            expiry_s=expiry_s,
+            idempotency_key=idempotency_key,
         )
+        return self.get_group_message(submit_notice(self._messenger, notice, idempotency_key, save_notice))
 
     def resend_group_message(self, notice_id: bytes, now_s: float) -> GroupMessage:
         """Submit the message again for each member whose entry failed without a proof."""
@@ -77,10 +89,11 @@ class GroupService:
 
     def _count_proofs(self, message: OutboxMessage) -> GroupMessage:
         notice = get_notice(message)
-        (counts,) = self._store.execute_statement(
+        ((member_count, proven_count),) = self._store.execute_statement(
             "SELECT count(*), count(proven_at_s) FROM (SELECT min(proven_at_s) AS proven_at_s FROM outbox"
             " WHERE notice_kind = ? AND notice_id = ? GROUP BY recipient)",
             notice.kind,
             notice.notice_id,
         )
-        return GroupMessage(message, *counts)
+        member_count += self._messenger.fanout.count_remaining_recipients(notice.notice_id)
+        return GroupMessage(message, member_count, proven_count)

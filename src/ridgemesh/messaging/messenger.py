@@ -7,8 +7,9 @@ from typing import Any
 
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.crypto.identity import ADDRESS_BYTES
-from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
 from ridgemesh.messaging.broadcasts import BroadcastExchange
+from ridgemesh.messaging.fanout import NoticeFanout
 from ridgemesh.messaging.members import MemberExchange
 from ridgemesh.messaging.model import (
     DEFAULT_EXPIRY_S,
@@ -42,6 +43,7 @@ class Messenger:
         self._members = MemberExchange(context, self._outbox)
         self._outsiders = OutsiderExchange(context, self._outbox, self._send_reply)
         self.broadcasts = BroadcastExchange(context, self._send_reply)
+        self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
         self._reply_deadlines_s: dict[Packet, float] = {}  # Replies that the network has not accepted.
         self._reply_timer_s = math.inf
         self._rejected_count = 0
@@ -112,13 +114,8 @@ class Messenger:
         expiry_s: float,
         is_emergency: bool,
         idempotency_key: str | None = None,
-        is_whole_group: bool = False,
     ) -> list[OutboxMessage]:
-        """Save one message for each of the distinct `recipients`, in one commit.
-
-        The first stores `idempotency_key`. If `is_whole_group`, a broadcast may go first, and the messages
-        then repair what it missed.
-        """
+        """Save one message for each of the distinct `recipients`, in one commit."""
         _validate_text("text", notice.text, TEXT_BYTES_MAX)
         _validate_options(expiry_s, idempotency_key)
         if not recipients:
@@ -130,23 +127,21 @@ class Messenger:
                     f"recipient {recipient.hex()} is outside the roster and can get only messages"
                 )
         record = self._members.create_record(notice, is_emergency, None)
-        record, message_ids = self._members.assign_message_ids(recipients, record)
-        (first_id, first_recipient), *copies = zip(message_ids, recipients, strict=True)
-        encoded = self._members.encode_message(first_id, record)
-        with self.store.open_transaction():
-            first_message = self.store.add_outbox_message(
-                encoded, first_recipient, encoded.created_at_s + expiry_s, is_emergency, idempotency_key
-            )
-            messages = [first_message, *self.store.copy_outbox_message(first_message, copies)]
-        broadcast = self.broadcasts.create_broadcast(recipients, record, expiry_s) if is_whole_group else None
-        if broadcast and not self._offer_packet(broadcast.packet, now_s):
-            broadcast = None
-        for message in messages:
-            delay_s = broadcast.get_repair_delay_s(message.message_id) if broadcast else 0.0
-            self._outbox.add_message(
-                message, self._members.create_transfer(message, encoded.plaintext), expiry_s, now_s, delay_s
-            )
-        return messages
+        return self.fanout.send_notice(recipients, record, expiry_s, idempotency_key, now_s)
+
+    def start_group_notice(
+        self,
+        members: Sequence[Member],
+        notice: Notice,
+        now_s: float,
+        expiry_s: float,
+        idempotency_key: str | None,
+    ) -> None:
+        """Save `notice` for the whole group `members`. `fanout` creates the entries after the first batch."""
+        _validate_text("text", notice.text, TEXT_BYTES_MAX)
+        _validate_options(expiry_s, idempotency_key)
+        record = self._members.create_record(notice, False, None)
+        self.fanout.start_group_notice(members, record, expiry_s, idempotency_key, now_s)
 
     def get_pending_reason(self, message_id: bytes) -> PendingReason | None:
         """Return why the message is still pending, or None if it is not."""
@@ -176,6 +171,7 @@ class Messenger:
             self._outbox.get_timer(),
             self._outsiders.get_timer(),
             self.broadcasts.timer_s,
+            self.fanout.timer_s,
             self._reply_timer_s,
         )
 
@@ -184,10 +180,11 @@ class Messenger:
             self._reply_deadlines_s = {
                 packet: deadline_s
                 for packet, deadline_s in self._reply_deadlines_s.items()
-                if now_s < deadline_s and not self._offer_packet(packet, now_s)
+                if now_s < deadline_s and not self.context.offer_packet(packet, now_s)
             }
             self._reply_timer_s = now_s + POLL_INTERVAL_S if self._reply_deadlines_s else math.inf
         self.broadcasts.handle_timer(now_s)
+        self.fanout.handle_timer(now_s)
         self._outsiders.handle_timer(now_s)
         self._outbox.handle_timer(now_s)
 
@@ -217,13 +214,9 @@ class Messenger:
         return member is None
 
     def _send_reply(self, packet: Packet, now_s: float) -> None:
-        if not self._offer_packet(packet, now_s) and len(self._reply_deadlines_s) < _REPLY_COUNT_MAX:
+        if not self.context.offer_packet(packet, now_s) and len(self._reply_deadlines_s) < _REPLY_COUNT_MAX:
             self._reply_deadlines_s[packet] = now_s + _REPLY_LIFETIME_S
             self._reply_timer_s = min(self._reply_timer_s, now_s + POLL_INTERVAL_S)
-
-    def _offer_packet(self, packet: Packet, now_s: float) -> bool:
-        network = self.context.network
-        return network.can_reach(packet.destination, now_s) and network.send_packet(packet, now_s)
 
     @contextmanager
     def _count_errors(self) -> Iterator[None]:

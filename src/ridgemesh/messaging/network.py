@@ -117,6 +117,10 @@ class MessagingContext:
     def is_revoked(self, address: bytes) -> bool:
         return self.roster is not None and self.roster.is_revoked(address)
 
+    def offer_packet(self, packet: Packet, now_s: float) -> bool:
+        """Send `packet` if it has a route, and return whether the network accepted it."""
+        return self.network.can_reach(packet.destination, now_s) and self.network.send_packet(packet, now_s)
+
     def accept_message(
         self, message_id: bytes, sender: bytes, content: Content, created_at_s: float, is_emergency: bool
     ) -> bool:

@@ -1,6 +1,6 @@
 """Submission and delivery state of notices, which have one outbox entry and one proof per recipient."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -9,7 +9,6 @@ from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
     EXPIRY_S_MAX,
     FIX_AGE_S_MAX,
-    GROUP_NOTICE_KINDS,
     NOTICE_ID_BYTES,
     InboxMessage,
     Location,
@@ -39,15 +38,9 @@ def clamp_fix_age_s(age_s: float) -> int:
 
 
 def submit_notice(
-    messenger: Messenger,
-    recipients: Sequence[bytes],
-    notice: Notice,
-    now_s: float,
-    expiry_s: float,
-    is_emergency: bool,
-    idempotency_key: str | None,
+    messenger: Messenger, notice: Notice, idempotency_key: str | None, save_notice: Callable[[Notice], object]
 ) -> bytes:
-    """Save `notice` under a new id for all `recipients` or none, and return the id.
+    """Call `save_notice` with `notice` under a new id, and return the id.
 
     A call that repeats `idempotency_key` returns the first call's id.
     """
@@ -57,8 +50,7 @@ def submit_notice(
                 return previous.content.notice_id
         raise InputError(f"{idempotency_key=} was already used for a different message")
     notice = replace(notice, notice_id=messenger.context.random.randbytes(NOTICE_ID_BYTES))
-    is_whole_group = notice.kind in GROUP_NOTICE_KINDS
-    messenger.send_notice(recipients, notice, now_s, expiry_s, is_emergency, idempotency_key, is_whole_group)
+    save_notice(notice)
     return notice.notice_id
 
 

@@ -28,7 +28,7 @@ from ridgemesh.radio.packet import Packet
 FLOW_WINDOW = 3
 PROBE_TIMEOUT_COUNT = 2  # A flow moves to the probe window after this many consecutive timeouts.
 
-_STORAGE_RETRY_S = 5.0
+STORAGE_RETRY_S = 5.0
 _DRAIN_JITTER_MAX_S = 180.0
 _DRAIN_JITTER_SHARE = 0.15  # Of the outage's duration.
 # After this many proofs without draining, a flow pauses whenever a slow proof indicates contention.
@@ -317,7 +317,7 @@ class Outbox:
                 return False
             entry.unsent_packets = entry.unsent_packets or entry.transfer.create_attempt(now_s)
         except StorageError:
-            flow.defer_attempts(PendingReason.STORAGE_FAILED, now_s + _STORAGE_RETRY_S)
+            flow.defer_attempts(PendingReason.STORAGE_FAILED, now_s + STORAGE_RETRY_S)
             return False
         flow.in_flight_count += 1
         entry.window, entry.flow_timeout_count = flow.window, flow.timeout_count
@@ -402,7 +402,7 @@ class Outbox:
                 messages = [store.mark_failed(entry.message.message_id) for entry in entries]
         except StorageError:
             for entry in entries:
-                heapq.heappush(heap, (now_s + _STORAGE_RETRY_S, entry.message.message_id))
+                heapq.heappush(heap, (now_s + STORAGE_RETRY_S, entry.message.message_id))
             return
         for entry, message in zip(entries, messages, strict=True):
             self._remove_entry(entry, now_s)

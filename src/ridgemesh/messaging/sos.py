@@ -1,6 +1,7 @@
 """SOS alerts. Their state is derived from the saved notices, so it is independent of arrival order."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
@@ -65,9 +66,15 @@ class SosService:
             location=position.location if position else None,
             fix_age_s=clamp_fix_age_s(self._context.get_utc_s() - position.fixed_at_s) if position else 0,
         )
-        return self.get_alert(
-            submit_notice(self._messenger, recipients, notice, now_s, expiry_s, True, idempotency_key)
+        save_notice = partial(
+            self._messenger.send_notice,
+            recipients,
+            now_s=now_s,
+            expiry_s=expiry_s,
+            is_emergency=True,
+            idempotency_key=idempotency_key,
         )
+        return self.get_alert(submit_notice(self._messenger, notice, idempotency_key, save_notice))
 
     def acknowledge_alert(self, notice_id: bytes, now_s: float) -> SosAlert:
         """Notify the SOS's sender, once. A coordinator also notifies the other coordinators."""

@@ -1,0 +1,163 @@
+"""Creation of a notice's outbox entries, in batches for a large group.
+
+The commit of each batch also stores the remaining recipients. The first commit therefore saves the message
+for all members, and a restart resumes with the next batch.
+"""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from ridgemesh.core.errors import StorageError
+from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.crypto.roster import Member
+from ridgemesh.messaging.broadcasts import Broadcast, BroadcastExchange
+from ridgemesh.messaging.members import MemberExchange
+from ridgemesh.messaging.model import Notice, OutboxMessage
+from ridgemesh.messaging.network import MessagingContext
+from ridgemesh.messaging.outbox import STORAGE_RETRY_S, Outbox
+from ridgemesh.messaging.records import MessageRecord, parse_message_record
+
+BATCH_SIZE = 500  # journal/large-groups.md has the measurements.
+
+
+class _Submission(NamedTuple):
+    """A notice, and its recipients that have no outbox entry yet."""
+
+    record: MessageRecord
+    recipients: Sequence[bytes]
+    created_at_s: float  # Unix time.
+    expiry_s: float
+    start_s: float  # The node's time that corresponds to `created_at_s`.
+    broadcast: Broadcast | None = None
+    is_stored: bool = False  # It has a row in the table `fanouts`.
+
+
+class NoticeFanout:
+    def __init__(
+        self,
+        context: MessagingContext,
+        outbox: Outbox,
+        members: MemberExchange,
+        broadcasts: BroadcastExchange,
+        now_s: float,
+    ) -> None:
+        self._context = context
+        self._store = context.store
+        self._outbox = outbox
+        self._members = members
+        self._broadcasts = broadcasts
+        self._submissions: deque[_Submission] = deque()
+        for plaintext, data, created_at_s, expiry_s in self._store.execute_statement(
+            "SELECT plaintext, recipients, created_at_s, expiry_s FROM fanouts ORDER BY created_at_s"
+        ):
+            recipients = [data[start : start + ADDRESS_BYTES] for start in range(0, len(data), ADDRESS_BYTES)]
+            start_s = now_s - max(context.get_utc_s() - created_at_s, 0)
+            record = parse_message_record(plaintext)
+            self._submissions.append(
+                _Submission(record, recipients, created_at_s, expiry_s, start_s, is_stored=True)
+            )
+        self.timer_s = now_s if self._submissions else math.inf
+
+    def send_notice(
+        self,
+        recipients: Sequence[bytes],
+        record: MessageRecord,
+        expiry_s: float,
+        idempotency_key: str | None,
+        now_s: float,
+    ) -> list[OutboxMessage]:
+        """Create the entries of all `recipients` in one commit."""
+        submission = _Submission(record, recipients, self._context.get_utc_s(), expiry_s, now_s)
+        messages, plaintext = self._save_entries(submission, len(recipients), idempotency_key)
+        self._schedule_entries(submission, messages, plaintext)
+        return messages
+
+    def start_group_notice(
+        self,
+        members: Sequence[Member],
+        record: MessageRecord,
+        expiry_s: float,
+        idempotency_key: str | None,
+        now_s: float,
+    ) -> None:
+        """Commit the first batch and try a broadcast. Call `save_next_batch` next."""
+        recipients = [member.address for member in members]
+        submission = _Submission(record, recipients, self._context.get_utc_s(), expiry_s, now_s)
+        messages, plaintext = self._save_entries(submission, BATCH_SIZE, idempotency_key)
+        broadcast = self._broadcasts.create_broadcast(members, record, expiry_s)
+        if broadcast and self._context.offer_packet(broadcast.packet, now_s):
+            submission = submission._replace(broadcast=broadcast)
+        self._schedule_entries(submission, messages, plaintext)
+        self._restart_timer(now_s)
+
+    def save_next_batch(self, now_s: float) -> bool:
+        """Return False if no batch remains, or if it cannot be saved, in which case the timer retries."""
+        if not self._submissions:
+            return False
+        try:
+            messages, plaintext = self._save_entries(self._submissions[0], BATCH_SIZE, None)
+            self._schedule_entries(self._submissions.popleft(), messages, plaintext)
+        except StorageError:
+            return False
+        finally:
+            self._restart_timer(now_s)
+        return True
+
+    def save_all_batches(self, now_s: float) -> None:
+        while self.save_next_batch(now_s):
+            pass
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s >= self.timer_s:
+            self.save_all_batches(now_s)
+
+    def count_remaining_recipients(self, notice_id: bytes) -> int:
+        return sum(
+            len(submission.recipients)
+            for submission in self._submissions
+            if _get_notice_id(submission.record) == notice_id
+        )
+
+    def _restart_timer(self, now_s: float) -> None:
+        self.timer_s = now_s + STORAGE_RETRY_S if self._submissions else math.inf
+
+    def _save_entries(
+        self, submission: _Submission, entry_count: int, idempotency_key: str | None
+    ) -> tuple[list[OutboxMessage], bytes]:
+        """Commit the next `entry_count` entries, and return them with their plaintext."""
+        store, created_at_s, expiry_s = self._store, submission.created_at_s, submission.expiry_s
+        recipients, remainder = submission.recipients[:entry_count], submission.recipients[entry_count:]
+        record, message_ids = self._members.assign_message_ids(recipients, submission.record)
+        (first_id, first_recipient), *copies = zip(message_ids, recipients, strict=True)
+        encoded = self._members.encode_message(first_id, record)._replace(created_at_s=created_at_s)
+        notice_id = _get_notice_id(record)
+        with store.open_transaction():
+            message = store.add_outbox_message(
+                encoded, first_recipient, created_at_s + expiry_s, record.is_emergency, idempotency_key
+            )
+            messages = [message, *store.copy_outbox_message(message, copies)]
+            if submission.is_stored:
+                store.execute_statement("DELETE FROM fanouts WHERE notice_id = ?", notice_id)
+            if remainder:
+                values = notice_id, encoded.plaintext, b"".join(remainder), created_at_s, expiry_s
+                store.execute_statement("INSERT INTO fanouts VALUES (?, ?, ?, ?, ?)", *values)
+        return messages, encoded.plaintext
+
+    def _schedule_entries(
+        self, submission: _Submission, messages: list[OutboxMessage], plaintext: bytes
+    ) -> None:
+        """Pass the saved `messages` to the outbox, and queue the rest of `submission`."""
+        broadcast = submission.broadcast
+        for message in messages:
+            delay_s = broadcast.get_repair_delay_s(message.message_id) if broadcast else 0.0
+            transfer = self._members.create_transfer(message, plaintext)
+            self._outbox.add_message(message, transfer, submission.expiry_s, submission.start_s, delay_s)
+        if remainder := submission.recipients[len(messages) :]:
+            self._submissions.append(submission._replace(recipients=remainder, is_stored=True))
+
+
+def _get_notice_id(record: MessageRecord) -> bytes:
+    assert isinstance(record.content, Notice)
+    return record.content.notice_id
