@@ -1,5 +1,7 @@
 """The live feeds and metrics of real nodes, against local servers."""
 
+import asyncio
+import os
 import socket
 import subprocess
 import time
@@ -11,11 +13,13 @@ from xml.etree.ElementTree import XMLPullParser, fromstring
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from support.inboxes import add_inbox_messages
+from support.messaging import MemberNetwork
 from support.processes import TIMEOUT_S, provision_member, start_command, wait_until
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.messaging.model import Location, Notice, NoticeKind
+from ridgemesh.daemon.feeds import CotFeed
+from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind
 from ridgemesh.node.config import TcpAddress, parse_config
 
 
@@ -99,6 +103,30 @@ def test_cot_over_udp_omits_strangers_stale_fixes_and_alerts_without_a_position(
         ("b-a-o-tbl", "3.000000"),
         ("a-f-G-U-C", "3.000000"),
     ]
+
+
+def test_sos_overtakes_the_unsent_positions_of_a_cot_refresh(monkeypatch):
+    monkeypatch.setattr("ridgemesh.daemon.feeds.POLL_INTERVAL_S", 0)
+    base, *handhelds = MemberNetwork(member_count=6).endpoints
+    event_types = []
+
+    def add_message(sender, content):
+        utc_s = time.time()
+        base.store.add_inbox_message(
+            InboxMessage(0, os.urandom(32), sender.identity.address, content, utc_s, utc_s, False)
+        )
+
+    async def record_event(event):
+        event_types.append(fromstring(event).get("type"))
+        if len(event_types) == 2:
+            raise ConnectionResetError
+        add_message(handhelds[0], Notice(NoticeKind.SOS))
+
+    for handheld in handhelds:
+        add_message(handheld, Location(46, 7))
+    with pytest.raises(ConnectionResetError):
+        asyncio.run(CotFeed("tcp://127.0.0.1:1", base.messenger)._send_changes(record_event))
+    assert event_types == ["a-f-G-U-C", "b-a-o-tbl"]
 
 
 def test_caltopo_gets_only_fresh_newest_fixes_and_its_key_stays_secret(tmp_path, hub_port, create_listener):

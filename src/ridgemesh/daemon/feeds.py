@@ -1,6 +1,7 @@
 """Live map feeds. Each sends the store's current state, so an outage needs no queue."""
 
 import asyncio
+import math
 import socket
 import time
 from collections.abc import Awaitable, Callable, Hashable
@@ -8,6 +9,7 @@ from contextlib import closing
 from functools import partial
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from operator import itemgetter
 from urllib.parse import quote, urlencode, urlsplit
 
 from ridgemesh.crypto.roster import Member
@@ -16,6 +18,7 @@ from ridgemesh.daemon.tasks import wait_for_first
 from ridgemesh.feeds.cot import STALE_AFTER_S, encode_alert, encode_position
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import InboxMessage
+from ridgemesh.messaging.network import MessagingContext
 from ridgemesh.messaging.notices import get_notice
 from ridgemesh.messaging.positions import Position, list_newest_positions
 from ridgemesh.messaging.sos import SosAlert, SosService
@@ -29,13 +32,26 @@ CALTOPO_FIX_AGE_MAX_S = 180
 READ_SIZE_BYTES = 65_536
 
 
-def _find_member_positions(messenger: Messenger) -> dict[bytes, tuple[Member, Position]]:
-    """Return the newest positions by address. Anyone may send a location, so only members count."""
-    return {
-        position.address: (member, position)
-        for position in list_newest_positions(messenger.store)
-        if (member := messenger.context.find_member(position.address)) and not member.is_revoked
-    }
+class MemberPositions:
+    """Follows the inbox, so that a poll reads only the positions that have changed."""
+
+    def __init__(self, context: MessagingContext) -> None:
+        self._context = context
+        self._positions: dict[bytes, tuple[Member, Position]] = {}
+        self._row_id = self._roster_number = 0
+
+    def read_positions(self) -> dict[bytes, tuple[Member, Position]]:
+        """Return the newest positions by address. Anyone may send a location, so only members count."""
+        context = self._context
+        assert context.roster is not None
+        if context.roster.number != self._roster_number:
+            self._positions, self._row_id, self._roster_number = {}, 0, context.roster.number
+        newest_messages = context.store.list_inbox(limit=1)
+        for position in list_newest_positions(context.store, self._row_id):
+            if member := context.find_member(position.address):
+                self._positions[position.address] = member, position
+        self._row_id = newest_messages[0].row_id if newest_messages else 0
+        return self._positions
 
 
 def _is_alert_current(alert: SosAlert, utc_s: float) -> bool:
@@ -52,7 +68,8 @@ class CotFeed:
     def __init__(self, url: str, messenger: Messenger) -> None:
         self._scheme, _, target = url.partition("://")
         self._address = parse_tcp_address(target)
-        self._messenger = messenger
+        self._positions = MemberPositions(messenger.context)
+        self._sos = SosService(messenger)
         self._connection = Reconnector(f"Cursor on Target feed {url}")
         self._sent_count = 0
         self._alerts_without_position = 0
@@ -91,28 +108,31 @@ class CotFeed:
 
     async def _send_changes(self, send_event: Callable[[bytes], Awaitable[object]]) -> None:
         self._connection.mark_connected()
+        due_times_s: dict[Hashable, float] = {}
         while True:
-            sent_states = set()
-            refresh_due_s = time.monotonic() + COT_REFRESH_INTERVAL_S
-            while time.monotonic() < refresh_due_s:
-                for state, encode_event in self._list_events().items():
-                    if state not in sent_states:
-                        await send_event(encode_event())
-                        sent_states.add(state)
-                        self._sent_count += 1
-                        await asyncio.sleep(COT_EVENT_GAP_S)
-                await asyncio.sleep(POLL_INTERVAL_S)
+            now_s, events = time.monotonic(), self._list_events()
+            due_times_s = {state: due_times_s.get(state, -math.inf) for state in events}
+            # Changes precede repetitions, of which thousands can be due. The rest waits for the next poll.
+            for state, due_s in sorted(due_times_s.items(), key=itemgetter(1)):
+                if due_s > now_s:
+                    break
+                await send_event(events[state]())
+                due_times_s[state] = now_s + COT_REFRESH_INTERVAL_S
+                self._sent_count += 1
+                await asyncio.sleep(COT_EVENT_GAP_S)
+                if time.monotonic() >= now_s + POLL_INTERVAL_S:
+                    break
+            await asyncio.sleep(now_s + POLL_INTERVAL_S - time.monotonic())
 
     def _list_events(self) -> dict[Hashable, Callable[[], bytes]]:
         """Return an encoder for each current event, alerts first, keyed by the state that it reports."""
         utc_s = time.time()
-        positions = _find_member_positions(self._messenger)
+        positions = self._positions.read_positions()
         events: dict[Hashable, Callable[[], bytes]] = {}
-        sos = SosService(self._messenger)
-        alerts = [alert for alert in sos.list_alerts() if _is_alert_current(alert, utc_s)]
+        alerts = [alert for alert in self._sos.list_alerts() if _is_alert_current(alert, utc_s)]
         for alert in alerts:
             # An event requires a point, and 0, 0 would be taken for one.
-            if entry := positions.get(sos.get_author(alert.message)):
+            if entry := positions.get(self._sos.get_author(alert.message)):
                 notice = get_notice(alert.message)
                 state = (*entry, notice.notice_id, notice.text, alert.cancellation is not None)
                 events[state] = partial(encode_alert, *state, utc_s)
@@ -129,7 +149,7 @@ class CalTopoFeed:
     def __init__(self, base_url: str, connect_key: str, messenger: Messenger) -> None:
         self._base_url = urlsplit(base_url)
         self._path = f"{self._base_url.path}/api/v1/position/report/{quote(connect_key, safe='')}"
-        self._messenger = messenger
+        self._positions = MemberPositions(messenger.context)
         self._connection = Reconnector(f"CalTopo feed {base_url}")
         self._reported_positions: dict[bytes, Position] = {}
         self._sent_count = 0
@@ -145,9 +165,9 @@ class CalTopoFeed:
             # A request can take seconds, so the store is read again after each.
             due_entries = [
                 (member, position)
-                for member, position in _find_member_positions(self._messenger).values()
-                if position != self._reported_positions.get(member.address)
-                and time.time() - position.fixed_at_s <= CALTOPO_FIX_AGE_MAX_S
+                for member, position in self._positions.read_positions().values()
+                if time.time() - position.fixed_at_s <= CALTOPO_FIX_AGE_MAX_S
+                and position != self._reported_positions.get(member.address)
             ]
             if due_entries:
                 await self._report_position(*min(due_entries, key=lambda entry: entry[1].fixed_at_s))

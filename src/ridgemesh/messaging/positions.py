@@ -18,11 +18,13 @@ class Position(NamedTuple):
     fixed_at_s: float
 
 
-def list_newest_positions(store: MessageStore) -> list[Position]:
-    """Return each sender's position with the latest fix time, whatever the order of arrival."""
-    return _select_positions(
-        store, f"SELECT sender, {_POSITION_COLUMNS} FROM contacts JOIN inbox ON row_id = position_row_id"
+def list_newest_positions(store: MessageStore, after_row_id: int = 0) -> list[Position]:
+    """Return each sender's position with the latest fix time, if its inbox row follows `after_row_id`."""
+    query = (
+        f"SELECT sender, {_POSITION_COLUMNS} FROM contacts CROSS JOIN inbox ON row_id = position_row_id"
+        " WHERE position_row_id > ?"
     )
+    return _select_positions(store, query, after_row_id)
 
 
 def list_track(
