@@ -4,6 +4,7 @@ import json
 import re
 from contextlib import closing
 from http.client import HTTPConnection
+from importlib.resources import files
 from urllib.parse import urlsplit
 
 import pytest
@@ -12,6 +13,7 @@ from support.processes import TIMEOUT_S, provision_member, wait_until
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.messaging.model import PendingReason
 from ridgemesh.node.config import TcpAddress, parse_config
 
 
@@ -116,3 +118,8 @@ def test_console_listener_serves_only_static_files_without_the_token(
 def test_invalid_tile_url_is_refused(url):
     with pytest.raises(InputError, match=r"console\.tile_url: expected an http"):
         parse_config(f'format = 1\nrole = "handheld"\n[console]\ntile_url = "{url}"')
+
+
+def test_console_explains_every_pending_reason():
+    script = files("ridgemesh.daemon").joinpath("static/delivery.js").read_text()
+    assert [reason for reason in PendingReason if f"  {reason}: " not in script] == []

@@ -9,7 +9,7 @@ from ridgemesh.cli.locations import parse_location
 from ridgemesh.cli.node_options import expiry_option, json_option, node_option
 from ridgemesh.cli.output import format_outbox_message, print_record
 from ridgemesh.core.errors import InputError
-from ridgemesh.daemon.client import NodeClient, ResponseLostError
+from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.schema import SendRequest
 from ridgemesh.messaging.model import MessageStatus
 
@@ -69,10 +69,7 @@ def command(
         request["location"] = parse_location(location)
 
     client = NodeClient(directory)
-    try:
-        message = client.send_message(request)
-    except ResponseLostError as error:
-        raise InputError(f"{error}; it may have saved the message, so check the outbox") from error
+    message = client.send_message(request)
     exit_code = 0
     if should_wait or timeout_s is not None:
         message = client.wait_for_outcome(message, timeout_s)

@@ -92,7 +92,7 @@ class NodeClient:
 
     def apply_membership_item(self, item: Literal["update", "key"], data: bytes) -> None:
         """Return once the node has stored the next signed roster update, or its wrapped district key."""
-        self._request_json("POST", f"/membership/{item}", json.dumps({"hex": data.hex()}).encode())
+        self._post_json(f"/membership/{item}", {"hex": data.hex()})
 
     def get_outbox_message(self, message_id: str) -> OutboxRecord:
         return cast(OutboxRecord, self._request_json("GET", _join_path("outbox", message_id)))
@@ -243,5 +243,6 @@ class NodeClient:
                         return
                     message = json.load(response)["error"]
         except (OSError, HTTPException, json.JSONDecodeError) as error:
-            raise ResponseLostError(f"node in {directory} did not answer: {error}") from error
+            hint = "; it may have executed the request" if method == "POST" else ""
+            raise ResponseLostError(f"node in {directory} did not answer: {error}{hint}") from error
         raise (StorageError if response.status == HTTPStatus.INSUFFICIENT_STORAGE else InputError)(message)

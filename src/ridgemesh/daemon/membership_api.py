@@ -1,14 +1,14 @@
 """The routes by which a signed roster update or a wrapped district key enters the network."""
 
-import json
 from typing import Any
 
 from microdot import Request
 
-from ridgemesh.core.errors import InputError
+from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.http_server import HttpServer
 from ridgemesh.daemon.schema import API_PREFIX
+from ridgemesh.daemon.validation import parse_body, parse_hexadecimal
 
 
 def register_membership_routes(server: HttpServer, driver: NodeDriver) -> None:
@@ -17,9 +17,10 @@ def register_membership_routes(server: HttpServer, driver: NodeDriver) -> None:
         if updater is None:
             raise InputError("this node is an outsider and has no roster")
         apply_data = updater.apply_update if item == "update" else updater.apply_authority_grant
+        data = parse_hexadecimal("hex", parse_body(request, hex=str).get("hex", ""))
         try:
-            apply_data(bytes.fromhex(json.loads(request.body or b"")["hex"]), driver.get_time_s())
-        except (ValueError, KeyError, TypeError, RecursionError) as error:
+            apply_data(data, driver.get_time_s())
+        except MalformedPacketError as error:
             raise InputError(f'cannot apply the {item} in the field "hex": {error}') from error
         driver.update_timer()
         return updater.get_status()

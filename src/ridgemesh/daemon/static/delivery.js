@@ -8,6 +8,7 @@ const PENDING_REASONS = {
   queued: "Waiting behind other messages",
   no_route: "No route yet; will keep trying",
   awaiting_key: "Looking up the recipient's key",
+  stamp_cost_exceeded: "The recipient's app demands more proof of work than this node supports",
   transmitting: "Transmitting",
   awaiting_proof: "Sent; waiting for confirmation",
   retry_backoff: "No answer yet; will try again",
