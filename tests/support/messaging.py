@@ -7,9 +7,10 @@ from random import Random
 
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, Roster, create_member, sign_roster
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.network import RADIO_PROFILE, MessagingContext
+from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.messaging.store import MessageStore
 
 UTC_ORIGIN_S = 1_800_000_000

@@ -31,9 +31,8 @@ _CONTROL_FORMAT = b"\xb1"
 _CHALLENGE_FORMAT = b"\xc1"
 # format, flags, source, origin, session id, counter, origin's clock, nonce
 _HEADER = struct.Struct(f">cBHHIII{NONCE_BYTES}s")
-_CHALLENGE_HEADER = struct.Struct(
-    f">c{NONCE_BYTES}sB{ADDRESS_BYTES}s"
-)  # format, nonce, age limit, destination
+# format, nonce, age limit, destination
+_CHALLENGE_HEADER = struct.Struct(f">c{NONCE_BYTES}sB{ADDRESS_BYTES}s")
 _NONCE = struct.Struct(">QI")  # challenger's boot id and clock
 _FLAG_PROOF = 1
 _FLAG_EMERGENCY = 2

@@ -18,11 +18,8 @@ ZOOM_MAX = 24
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
 _CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
-_TILE_CONTENT_TYPES = {
-    b"\x89P": "image/png",
-    b"\xff\xd8": "image/jpeg",
-    b"RI": "image/webp",
-}  # By first bytes.
+# By the first two bytes of a tile.
+_TILE_CONTENT_TYPES = {b"\x89P": "image/png", b"\xff\xd8": "image/jpeg", b"RI": "image/webp"}
 
 
 class Console:

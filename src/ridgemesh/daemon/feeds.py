@@ -16,9 +16,9 @@ from ridgemesh.crypto.roster import Member
 from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector, open_tcp_streams
 from ridgemesh.daemon.tasks import wait_for_first
 from ridgemesh.feeds.cot import STALE_AFTER_S, encode_alert, encode_position
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import InboxMessage
-from ridgemesh.messaging.network import MessagingContext
 from ridgemesh.messaging.notices import get_notice
 from ridgemesh.messaging.positions import Position, list_newest_positions
 from ridgemesh.messaging.sos import SosAlert, SosService

@@ -19,12 +19,12 @@ _logger = logging.getLogger(__name__)
 
 
 class _HubConnection(BoundedConnection):
-    """One connection attempt. After `abandon_connection` it reports nothing to the node."""
+    """One connection attempt. After `close_connection` it reports nothing to the node."""
 
     def __init__(self, address: TcpAddress, driver: NodeDriver, report_error: Callable[[str], None]) -> None:
         super().__init__(WRITE_BUFFER_BYTES_MAX, READ_SIZE_BYTES)
         self.address = address
-        self.is_abandoned = False
+        self.is_closed = False
         self._report_error = report_error
         self._driver = driver
         self._connect_task = asyncio.create_task(self._connect_socket())
@@ -35,13 +35,13 @@ class _HubConnection(BoundedConnection):
         except OSError as error:
             self.connection_lost(error)
 
-    def abandon_connection(self) -> None:
-        self.is_abandoned = True
+    def close_connection(self) -> None:
+        self.is_closed = True
         self._connect_task.cancel()
         self.abort_connection()
 
     def handle_connected(self, transport: asyncio.Transport) -> None:
-        if self.is_abandoned:
+        if self.is_closed:
             transport.abort()
             return
         for option in socket.SO_RCVBUF, socket.SO_SNDBUF:
@@ -51,13 +51,13 @@ class _HubConnection(BoundedConnection):
         self._driver.call_handler(self._driver.node.handle_uplink_connected)
 
     def receive_bytes(self, data: bytes) -> None:
-        if not self.is_abandoned:
+        if not self.is_closed:
             self._coalescer.record_read(len(data))
             self._driver.call_handler(self._driver.node.receive_uplink_bytes, data)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        if not self.is_abandoned:
-            self.is_abandoned = True
+        if not self.is_closed:
+            self.is_closed = True
             self._report_error(f"hub {self.address} is unavailable: {exc or 'closed by the hub'}")
             self._driver.call_handler(self._driver.node.handle_uplink_closed)
 
@@ -88,7 +88,7 @@ class TcpUplink:
 
     def get_connected_hub(self) -> str | None:
         connection = self._connection
-        if connection is None or connection.transport is None or connection.is_abandoned:
+        if connection is None or connection.transport is None or connection.is_closed:
             return None
         return str(connection.address)
 
@@ -113,7 +113,7 @@ class TcpUplink:
         while self._connection_tests:
             self._connection_tests.popitem()[1].cancel()
         if self._connection is not None:
-            self._connection.abandon_connection()
+            self._connection.close_connection()
             self._connection = None
 
     def send_bytes(self, data: bytes) -> None:

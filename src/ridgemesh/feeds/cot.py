@@ -36,9 +36,8 @@ def _encode_event(
         le=_UNKNOWN_VALUE,
     )
     altitude = f", {location.altitude_m:.0f} m above sea level" if location.altitude_m else ""
-    SubElement(
-        detail, "remarks"
-    ).text = f"{text} [fix at {format_utc(position.fixed_at_s)}{altitude}]".lstrip()
+    remarks = SubElement(detail, "remarks")
+    remarks.text = f"{text} [fix at {format_utc(position.fixed_at_s)}{altitude}]".lstrip()
     event.append(detail)
     return replace_invalid_characters(tostring(event, "unicode")).encode()
 

@@ -14,8 +14,8 @@ from ridgemesh.crypto.envelope import decrypt_group_envelope, encrypt_group_enve
 from ridgemesh.crypto.identity import SIGNATURE_BYTES, verify_signature
 from ridgemesh.crypto.proof import compute_message_id, create_proof
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice
-from ridgemesh.messaging.network import MessagingContext
 from ridgemesh.messaging.records import (
     MessageRecord,
     encode_canonical_message,
@@ -46,9 +46,8 @@ _PROOF_RANGE = (0.07, 1.0)  # The start of the window is left to the broadcast's
 _REPAIR_DELAY_SHARE = 0.75
 # With polling, in proof windows: the polls, the requests of members that got none, and the unicast repairs.
 _POLL_WINDOW_SHARE = 0.75
-_UNPOLLED_START_SHARE = (
-    0.85  # These take _PROOF_WINDOW_BASE_S, since a restarted relay polls none of its cell.
-)
+# These requests spread over _PROOF_WINDOW_BASE_S, since a restarted relay polls none of its cell.
+_UNPOLLED_START_SHARE = 0.85
 _POLLED_REPAIR_RANGE = (1.25, 1 + _REPAIR_DELAY_SHARE)
 _RENEWAL_INTERVAL_S = 30.0
 

@@ -13,9 +13,9 @@ from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.roster import Member
 from ridgemesh.messaging.broadcasts import Broadcast, BroadcastExchange
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.members import MemberExchange
 from ridgemesh.messaging.model import Notice, OutboxMessage
-from ridgemesh.messaging.network import MessagingContext
 from ridgemesh.messaging.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.records import MessageRecord, parse_message_record
 

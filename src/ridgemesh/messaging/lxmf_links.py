@@ -8,7 +8,7 @@ from contextlib import suppress
 from ridgemesh.backbone.link import Link, LinkEvent, LinkNotice, LinkState, accept_link, open_link
 from ridgemesh.backbone.packet import BackbonePacket, Context, PacketType, compute_link_id
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.messaging.network import MessagingContext
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import Packet
 from ridgemesh.radio.translation import create_link_packet, create_link_payload

@@ -5,9 +5,9 @@ from ridgemesh.backbone.lxmf import STAMP_COST_MAX, LxmfMessage, generate_stamp,
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.backbone.serialization import pack_value, unpack_value
 from ridgemesh.crypto.token import TokenMode, encrypt_to_identity
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.lxmf_links import LinkTable
 from ridgemesh.messaging.model import OutboxMessage, PendingReason
-from ridgemesh.messaging.network import MessagingContext
 from ridgemesh.messaging.peer_keys import PeerKeys
 from ridgemesh.messaging.store import LxmfAttempt, Peer
 from ridgemesh.radio import payloads

@@ -8,9 +8,9 @@ from ridgemesh.crypto.envelope import EnvelopeCipher
 from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
 from ridgemesh.crypto.proof import compute_message_id, create_proof, get_signed_bytes, parse_proof
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.fragments import AttemptPlanner, ReassemblyTable
 from ridgemesh.messaging.model import Content, Location, OutboxMessage, PendingReason
-from ridgemesh.messaging.network import MessagingContext
 from ridgemesh.messaging.outbox import Outbox
 from ridgemesh.messaging.records import (
     CREATED_AT_S_MAX,

@@ -9,6 +9,7 @@ from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
 from ridgemesh.messaging.broadcasts import BroadcastExchange
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.fanout import NoticeFanout
 from ridgemesh.messaging.members import MemberExchange
 from ridgemesh.messaging.model import (
@@ -20,7 +21,7 @@ from ridgemesh.messaging.model import (
     OutboxMessage,
     PendingReason,
 )
-from ridgemesh.messaging.network import POLL_INTERVAL_S, MessagingContext
+from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.outbox import Outbox
 from ridgemesh.messaging.outsiders import OutsiderExchange
 from ridgemesh.messaging.records import CREATED_AT_S_MAX

@@ -20,8 +20,9 @@ from typing import Any, Protocol
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.messaging.congestion import CongestionController
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import EventKind, Location, MessageEvent, OutboxMessage, PendingReason
-from ridgemesh.messaging.network import POLL_INTERVAL_S, MessagingContext
+from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.store import VerifiedProof
 from ridgemesh.radio.packet import Packet
 
@@ -189,7 +190,7 @@ class Outbox:
             # Nor is a timeout after an outage, when the recipient's path may not have been restored yet.
             is_sample &= not (entry.timeout_count and entry.has_awaited_route)
             if is_sample and entry.first_sent_at_s is not None:
-                is_window_limited = not self._has_room(_Window.ROUTINE)
+                is_window_limited = not self._has_capacity(_Window.ROUTINE)
                 self._congestion.record_proof(
                     now_s - entry.first_sent_at_s,
                     is_window_limited,
@@ -229,7 +230,7 @@ class Outbox:
                 self.request_dispatch(now_s)
 
     def handle_refusal(self, address_prefix: bytes, retry_after_s: float, now_s: float) -> None:
-        """Suspend routine flows to `address_prefix`. Emergencies continue: gateways reserve room for them."""
+        """Suspend routine flows to `address_prefix`. Emergencies continue: gateways reserve entries."""
         for flow in self._flows.values():
             if flow.recipient.startswith(address_prefix) and not flow.is_emergency:
                 delay_s = retry_after_s * self._context.random.uniform(1, 1.1)
@@ -292,7 +293,7 @@ class Outbox:
         resume_times_s = (flow.resume_at_s for flow in self._flows.values() if flow.resume_at_s > now_s)
         self._dispatch_at_s = min(resume_times_s, default=math.inf)
 
-    def _has_room(self, window: _Window) -> bool:
+    def _has_capacity(self, window: _Window) -> bool:
         if window is _Window.ROUTINE:
             return self._window_usage[window] < self._congestion.window
         profile = self._context.profile
@@ -308,7 +309,9 @@ class Outbox:
 
     def _start_attempt(self, flow: _Flow, now_s: float) -> bool:
         """Move the first waiting entry of `flow` into flight if possible. Return whether it moved."""
-        if not (flow.can_start_attempt and self._has_room(flow.window) and self._check_route(flow, now_s)):
+        if not (
+            flow.can_start_attempt and self._has_capacity(flow.window) and self._check_route(flow, now_s)
+        ):
             return False
         entry = flow.waiting[0]
         try:
@@ -355,7 +358,7 @@ class Outbox:
             entry.queued_packets.append(entry.unsent_packets.pop(0))
         entry.queued_packets = list(filter(network.is_queued, entry.queued_packets))
         if entry.queued_packets:
-            # An attempt that expired unsent would be followed by a whole timeout with nothing under way.
+            # An attempt that expired unsent would be followed by a whole timeout with nothing in flight.
             for packet in entry.queued_packets:
                 network.renew_packet(packet, now_s)
             entry.deadline_s = now_s + POLL_INTERVAL_S

@@ -11,6 +11,7 @@ from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import ADDRESS_BYTES, KEY_BYTES, verify_signature
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, restore_mac
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.lxmf_content import (
     create_lxmf_messages,
     extract_content,
@@ -21,7 +22,7 @@ from ridgemesh.messaging.lxmf_links import LinkTable
 from ridgemesh.messaging.lxmf_parts import PartAssembler, parse_part
 from ridgemesh.messaging.lxmf_transfer import OutsiderTransfer, encode_transfer
 from ridgemesh.messaging.model import Content, OutboxMessage
-from ridgemesh.messaging.network import POLL_INTERVAL_S, MessagingContext
+from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.outbox import Outbox
 from ridgemesh.messaging.peer_keys import PeerKeys
 from ridgemesh.messaging.records import CREATED_AT_S_MAX

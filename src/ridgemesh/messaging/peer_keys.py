@@ -4,7 +4,8 @@ from dataclasses import dataclass
 
 from ridgemesh.backbone.announce import Announce, parse_app_data
 from ridgemesh.crypto.identity import compute_address, exchange_keys
-from ridgemesh.messaging.network import POLL_INTERVAL_S, MessagingContext
+from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.store import Peer
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet
 from ridgemesh.radio.payloads import PathRequest, create_outbound_packet

@@ -20,8 +20,8 @@ def create_messenger(
     context: NodeContext, network: "PacketNetwork", profile: "NetworkProfile", now_s: float
 ) -> "Messenger":
     # Drivers import this module for every role, and relays must not load SQLite.
+    from ridgemesh.messaging.context import MessagingContext
     from ridgemesh.messaging.messenger import Messenger
-    from ridgemesh.messaging.network import MessagingContext
     from ridgemesh.messaging.store import MessageStore
 
     ports, membership = context.endpoint, context.membership

@@ -9,7 +9,7 @@ from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
-from ridgemesh.node.relay import RadioNode
+from ridgemesh.node.radio_node import RadioNode
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.payloads import AnnounceRequest, create_outbound_packet, parse_payload, sign_announce
 from ridgemesh.radio.proof_polling import has_proof_slot

@@ -85,7 +85,7 @@ def _parse_text(text: str) -> list[RosterRow]:
 
 def _read_records(lines: list[str], start_index: int, delimiter: str) -> Iterator[tuple[int, list[str]]]:
     """Yield each record that is not blank, with the number of its first line."""
-    # Strict parsing reports an unclosed quote, which would otherwise swallow every later member.
+    # Strict parsing reports an unclosed quote, which would otherwise consume every later row.
     padding = re.compile(f'(?<=") +(?=[{delimiter}]|$)')
     trimmed_lines = (padding.sub("", line) for line in lines[start_index:])
     reader = csv.reader(trimmed_lines, delimiter=delimiter, skipinitialspace=True, strict=True)
