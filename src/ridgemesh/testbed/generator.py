@@ -3,6 +3,7 @@
 Capacity is defined on this generator's output, so the order of its random draws must not change.
 """
 
+from collections.abc import Iterable, Mapping, Sequence
 from copy import deepcopy
 from dataclasses import dataclass, field, fields
 from itertools import accumulate, combinations
@@ -10,7 +11,7 @@ from random import Random
 from typing import Any
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.testbed.scenario import FORMAT_VERSION
+from ridgemesh.testbed.scenario import FORMAT_VERSION, Scenario, parse_scenario
 from ridgemesh.testbed.shapes import TeamMovement, load_prose
 from ridgemesh.testbed.terrain import (
     HANDHELD_MAST_M,
@@ -306,3 +307,22 @@ def generate_scenario(options: GeneratorOptions) -> JsonObject:
         "links": generator.compute_links(),
         "events": generator.generate_events(),
     }
+
+
+def create_unbounded_scenario(
+    seed: int, roles: Mapping[str, str], links: Iterable[Sequence[Any]], events: Iterable[JsonObject]
+) -> Scenario:
+    """Return a scenario with the default settings that runs until its command is stopped."""
+    return parse_scenario(
+        {
+            **DEFAULT_SETTINGS,
+            "format": FORMAT_VERSION,
+            "seed": seed,
+            "warmup_s": 0,
+            "duration_s": 10**9,
+            "drain_s": 0,
+            "nodes": [{"name": name, "role": role} for name, role in roles.items()],
+            "links": list(links),
+            "events": list(events),
+        }
+    )

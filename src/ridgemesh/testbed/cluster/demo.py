@@ -1,8 +1,8 @@
 """The small district of `ridgemesh demo`."""
 
 from ridgemesh.daemon.schema import SendRequest
-from ridgemesh.testbed.generator import DEFAULT_SETTINGS
-from ridgemesh.testbed.scenario import FORMAT_VERSION, Scenario, parse_scenario
+from ridgemesh.testbed.generator import create_unbounded_scenario
+from ridgemesh.testbed.scenario import Scenario
 
 DEMO_TOPOLOGY = """\
   handheld    relay     gateway
@@ -34,20 +34,8 @@ _LINKS = (
     ("saddle", "north", 26, 0.01),
     ("bravo", "south", 20, 0.01),
 )
-_DURATION_S = 10**9  # The command ends the run.
+_EVENTS = [{"type": "announce_burst", "at_s": 4, "count": 5000, "duration_s": 5}]
 
 
 def create_demo_scenario(seed: int) -> Scenario:
-    return parse_scenario(
-        {
-            **DEFAULT_SETTINGS,
-            "format": FORMAT_VERSION,
-            "seed": seed,
-            "warmup_s": 0,
-            "duration_s": _DURATION_S,
-            "drain_s": 0,
-            "nodes": [{"name": name, "role": role} for name, role in _ROLES.items()],
-            "links": list(_LINKS),
-            "events": [{"type": "announce_burst", "at_s": 4, "count": 5000, "duration_s": 5}],
-        }
-    )
+    return create_unbounded_scenario(seed, _ROLES, _LINKS, _EVENTS)

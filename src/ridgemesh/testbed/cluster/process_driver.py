@@ -20,20 +20,13 @@ from ridgemesh.daemon.schema import EventRecord, SendRequest
 from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
 from ridgemesh.messaging.model import EventKind
 from ridgemesh.messaging.store import MessageStore
-from ridgemesh.node.config import (
-    ENDPOINT_ROLES,
-    RADIO_ROLES,
-    UPLINK_ROLES,
-    ModemAddress,
-    NodeConfig,
-    TcpAddress,
-)
-from ridgemesh.node.directory import provision_node
+from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, UPLINK_ROLES, TcpAddress
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.testbed.backbone_network import HubFactory
 from ridgemesh.testbed.cluster.backbone_server import ExternalHub, UplinkConnection, monitor_hub
 from ridgemesh.testbed.cluster.metrics import ProcessMetrics
 from ridgemesh.testbed.cluster.modem_server import ModemServer
+from ridgemesh.testbed.cluster.node_setup import provision_scenario_node
 from ridgemesh.testbed.cluster.observer import EndpointObserver
 from ridgemesh.testbed.cluster.processes import ForkClient, SupervisedProcess
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
@@ -212,20 +205,15 @@ class ProcessDriver:
         self._queue_operation(name, record_status)
 
     async def _provision_node(self, name: str, resources: ExitStack) -> None:
-        scenario, district = self.scenario, self.district
-        role, directory = scenario.roles[name], self.directories[name]
+        role, directory = self.scenario.roles[name], self.directories[name]
         modem, hubs = None, []
         if role in RADIO_ROLES:
             server = self._modem_servers[name] = ModemServer(self.runner.modems[name], self.scheduler)
-            modem = ModemAddress("kiss+tcp", str(await _open_listener(server.create_connection, resources)))
+            modem = await _open_listener(server.create_connection, resources)
         for backbone in self.runner.backbones if role in UPLINK_ROLES else ():
             create_connection = partial(UplinkConnection, name, backbone, self.scheduler)
             hubs.append(await _open_listener(create_connection, resources))
-        config = NodeConfig(
-            role, modem, scenario.radio, tuple(hubs), state_budget_bytes=scenario.state_budget_bytes
-        )
-        credentials = district.get_credentials(name)
-        provision_node(directory, config, district.identities[name], credentials, is_durable=False)
+        provision_scenario_node(self.scenario, self.district, name, directory, modem, hubs, is_durable=False)
         self.clients[name] = NodeClient(directory)
         if role in ENDPOINT_ROLES:
             self._observers[name] = EndpointObserver(directory, partial(self._record_event, name))

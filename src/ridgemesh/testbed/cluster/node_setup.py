@@ -1,0 +1,32 @@
+"""The directory from which a scenario's node runs as a real process."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from ridgemesh.node.config import ModemAddress, NodeConfig, TcpAddress
+from ridgemesh.node.directory import provision_node
+from ridgemesh.testbed.district import District
+from ridgemesh.testbed.scenario import Scenario
+
+
+def provision_scenario_node(
+    scenario: Scenario,
+    district: District,
+    name: str,
+    directory: Path,
+    modem_address: TcpAddress | None,
+    hub_addresses: Sequence[TcpAddress],
+    *,
+    is_durable: bool,
+    listen_address: TcpAddress | None = None,
+) -> None:
+    config = NodeConfig(
+        scenario.roles[name],
+        ModemAddress("kiss+tcp", str(modem_address)) if modem_address else None,
+        scenario.radio,
+        tuple(hub_addresses),
+        listen=listen_address,
+        state_budget_bytes=scenario.state_budget_bytes,
+    )
+    credentials = district.get_credentials(name)
+    provision_node(directory, config, district.identities[name], credentials, is_durable=is_durable)
