@@ -1,8 +1,8 @@
 """Simulates a revocation on the default district: `key_replacement.py SEED LOAD revoke|baseline`."""
 
+import argparse
 import io
 import json
-import sys
 from collections import Counter
 
 from ridgemesh.core.result_cache import enable_result_caches
@@ -45,5 +45,10 @@ def run_benchmark(seed: int, load: int, is_baseline: bool) -> None:
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("seed", type=int)
+    parser.add_argument("load", type=int)
+    parser.add_argument("mode", choices=["revoke", "baseline"])
+    arguments = parser.parse_args()
     with enable_result_caches():
-        run_benchmark(int(sys.argv[1]), int(sys.argv[2]), sys.argv[3] == "baseline")
+        run_benchmark(arguments.seed, arguments.load, arguments.mode == "baseline")
