@@ -43,6 +43,12 @@ def write_private_file(path: Path, data: bytes, is_durable: bool = True) -> None
         sync_directory(path.parent)
 
 
+def create_private_file(path: Path, data: bytes) -> None:
+    """Write a new file in a staging directory, whose renaming makes it atomic. The caller syncs it."""
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+        file.write(data)
+
+
 @contextmanager
 def stage_directory(directory: Path, is_durable: bool = True) -> Iterator[Path]:
     """Yield a private directory that, on success, becomes `directory`, which must be absent or empty."""

@@ -26,7 +26,13 @@ from ridgemesh.crypto.roster import (
 )
 from ridgemesh.node.config import NodeConfig, parse_shared_config
 from ridgemesh.node.directory import DistrictCredentials, format_node_files, load_roster, lock_directory
-from ridgemesh.node.files import convert_storage_errors, read_text_file, stage_directory, write_private_file
+from ridgemesh.node.files import (
+    convert_storage_errors,
+    create_private_file,
+    read_text_file,
+    stage_directory,
+    write_private_file,
+)
 from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.names import normalize_name, resolve_address
@@ -162,7 +168,7 @@ class District:
                     layout, configs[member.role], identity, credentials
                 ).items():
                     if path != layout.roster or not self._link_roster(path):
-                        write_private_file(path, data, is_durable=False)
+                        create_private_file(path, data)
         if directories:
             os.sync()  # One flush instead of two for each file.
         return directories
