@@ -2,6 +2,7 @@
 
 import json
 import re
+import subprocess
 from contextlib import closing
 from http.client import HTTPConnection
 from importlib.resources import files
@@ -9,7 +10,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from support.api import invoke_command, send_request
-from support.processes import TIMEOUT_S, provision_member, wait_until
+from support.processes import TIMEOUT_S, provision_member, start_command, wait_until
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
@@ -123,3 +124,12 @@ def test_invalid_tile_url_is_refused(url):
 def test_console_explains_every_pending_reason():
     script = files("ridgemesh.daemon").joinpath("static/delivery.js").read_text()
     assert [reason for reason in PendingReason if f"  {reason}: " not in script] == []
+
+
+def test_mistyped_call_sign_gets_a_suggestion_and_logs_no_traceback(tmp_path, create_listener):
+    directory = provision_member(tmp_path / "node", "Base", create_listener().getsockname()[1])
+    with start_command("run", directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
+        wait_until(NodeClient(directory).is_running)
+        assert "similar call signs: Air Desk" in invoke_command(directory, "send", "AIR-DISK", "Hello").output
+        process.terminate()
+        assert "Traceback" not in process.stdout.read()

@@ -2,7 +2,8 @@
 
 import asyncio
 import hmac
-from collections.abc import Callable
+import logging
+from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from typing import Any, cast
 
@@ -18,9 +19,30 @@ REQUEST_TIMEOUT_S = 30
 Request.max_content_length = Request.max_body_length = REQUEST_BODY_BYTES_MAX
 Request.max_readline = REQUEST_HEAD_BYTES_MAX
 
+_Handler = Callable[..., Awaitable[object]]
+
+_logger = logging.getLogger(__name__)
+
 
 def create_error_response(status: HTTPStatus, message: str) -> Response:
     return Response(cast(Any, {"error": message}), status.value, reason=status.phrase)
+
+
+def _convert_errors(handler: _Handler) -> _Handler:
+    """Answer expected errors here, because microdot prints a traceback for each exception that reaches it."""
+
+    async def handle_request(request: Request, **arguments: object) -> object:
+        try:
+            return await handler(request, **arguments)
+        except NotFoundError as error:
+            return create_error_response(HTTPStatus.NOT_FOUND, str(error))
+        except InputError as error:
+            return create_error_response(HTTPStatus.BAD_REQUEST, str(error))
+        except StorageError as error:
+            _logger.error("%s", error)
+            return create_error_response(HTTPStatus.INSUFFICIENT_STORAGE, str(error))
+
+    return handle_request
 
 
 class _RequestReader:
@@ -46,7 +68,7 @@ class HttpServer(Microdot):
     Handlers must be coroutines: microdot runs others in a thread.
     """
 
-    def __init__(self, token: str) -> None:
+    def __init__(self, token: str, not_found_message: str) -> None:
         super().__init__()
         # Called once, at the first request for an unregistered path, so that unused routes cost no memory.
         self.register_deferred_routes: Callable[[], None] | None = None
@@ -54,26 +76,27 @@ class HttpServer(Microdot):
         self._listeners: list[asyncio.Server] = []
         self._timeouts: dict[asyncio.StreamWriter, asyncio.TimerHandle] = {}
         self.before_request(self._authenticate_request)
-        self._register_error(InputError, HTTPStatus.BAD_REQUEST)
-        self._register_error(NotFoundError, HTTPStatus.NOT_FOUND)
-        self._register_error(StorageError, HTTPStatus.INSUFFICIENT_STORAGE)
         for status, message in (
             (
                 HTTPStatus.BAD_REQUEST,
                 f"request is malformed or its head exceeds {REQUEST_HEAD_BYTES_MAX} bytes",
             ),
-            (HTTPStatus.NOT_FOUND, "no such resource"),
+            (HTTPStatus.NOT_FOUND, not_found_message),
             (HTTPStatus.METHOD_NOT_ALLOWED, "method is not allowed on this resource"),
             (HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"request body exceeds {REQUEST_BODY_BYTES_MAX} bytes"),
             (HTTPStatus.INTERNAL_SERVER_ERROR, "internal error; see the node's log"),
         ):
-            self._register_error(status.value, status, message)
+            self._register_error(status, message)
 
-    def _register_error(self, cause: int | type, status: HTTPStatus, message: str = "") -> None:
-        async def handle_error(request: Request, error: Exception | None = None) -> Response:
-            return create_error_response(status, message or str(error))
+    def _register_error(self, status: HTTPStatus, message: str) -> None:
+        async def handle_error(request: Request) -> Response:
+            return create_error_response(status, message)
 
-        self.errorhandler(cause)(handle_error)
+        self.errorhandler(status.value)(handle_error)
+
+    def route(self, url_pattern: str, methods: list[str] | None = None) -> Callable[[_Handler], Any]:
+        register_handler = super().route(url_pattern, methods)
+        return lambda handler: register_handler(_convert_errors(handler))
 
     def find_route(self, req: Request) -> Any:
         if self.register_deferred_routes and super().find_route(req)[0] == HTTPStatus.NOT_FOUND:

@@ -85,7 +85,9 @@ class NodeService:
                 if not layout.api_token.exists():
                     write_private_file(layout.api_token, generate_api_token())
                 sync_directory(layout.directory)
-            server = HttpServer(read_api_token(layout))
+            server = HttpServer(
+                read_api_token(layout), f"this {config.role.name.lower()} has no such resource"
+            )
 
             context = self._open_context(resources)
             resources.callback(self._driver.stop_node)

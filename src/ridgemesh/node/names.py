@@ -66,4 +66,5 @@ def _match_call_sign(name: str, roster: Roster) -> list[Member]:
 def _list_similar_names(name: str, names: list[str]) -> list[str]:
     from difflib import get_close_matches  # Only error messages need it.
 
-    return get_close_matches(name[:80], names)
+    spellings = {normalize_name(spelling): spelling for spelling in names}
+    return [spellings[match] for match in get_close_matches(normalize_name(name[:80]), spellings)]
