@@ -63,7 +63,7 @@ def _is_alert_current(alert: SosAlert, utc_s: float) -> bool:
 
 
 class CotFeed:
-    """Sends each change at once, and everything on connecting and every `COT_REFRESH_INTERVAL_S`."""
+    """Sends everything on connecting, then each change, and repeats events every `COT_REFRESH_INTERVAL_S`."""
 
     def __init__(self, url: str, messenger: Messenger) -> None:
         self._scheme, _, target = url.partition("://")
