@@ -40,13 +40,13 @@ class Script:
             "gateway0", self._tag_packet("gateway0", request), is_outbound=True
         )
 
-    def receive_reply(self, at_s, content=REPLY, gateway="gateway0"):
+    def receive_reply(self, at_s, content=REPLY, gateway="gateway0", handheld="handheld0"):
         self._scheduler.run_until(at_s)
-        packet = self._tag_packet("coordinator0", self._create_reply(content))
+        packet = self._tag_packet("coordinator0", self._create_packet("coordinator0", handheld, content))
         self._checker.record_uplink_packet(gateway, packet, is_outbound=False)
 
-    def forward_reply(self, sender, recipient):
-        packet = BackbonePacket(PacketType.DATA, self._district.identities[recipient].address, REPLY)
+    def forward_reply(self, sender, recipient, content=REPLY):
+        packet = BackbonePacket(PacketType.DATA, self._district.identities[recipient].address, content)
         self._checker.record_uplink_packet(sender, packet, is_outbound=True)
         self._checker.record_uplink_packet(recipient, packet, is_outbound=False)
 
@@ -287,3 +287,21 @@ def test_counter_reset_is_no_refusal(script, later_count, expected_outcome):
     script.receive_ack(20, contents[0])
     script.report_status(60, [], later_count)
     assert script.count_outcomes() == {expected_outcome: 1}
+
+
+def test_packets_from_the_path_owner_are_backlog_without_a_contact(script):
+    contents = [bytes([index]) * 100 for index in range(6)]
+    script.report_status(0, [])
+    for content in contents:
+        script.receive_reply(1, content, "gateway1", "handheld1")
+        script.forward_reply("gateway1", "gateway0", content)
+    script.receive_reply(10)
+    script.report_status(60, contents, 1)
+    assert script.count_outcomes() == {"congested": 1}
+
+
+def test_return_to_the_uplink_covers_no_later_copy(script):
+    script.receive_reply(1)
+    script.forward_reply("gateway0", "gateway1")
+    script.receive_reply(2)
+    assert script.count_outcomes() == {"forwarded": 1, "dropped": 1}

@@ -99,7 +99,7 @@ class ReplyChecker:
         self._hop_times_s: dict[tuple[int, bytes], float] = {}  # By next hop and payload.
         self._retransmission_times_s: dict[int, float] = {}  # By next hop.
         self._replies: deque[_Reply] = deque()
-        self._acknowledged_replies: set[_Reply] = set()
+        self._forwarded_replies: set[_Reply] = set()
         # For each reply that a status has listed: the time of the first one that no longer did.
         self._dequeue_times_s: dict[_Reply, float] = {}
         self._listing_times_s: dict[bytes, float] = {}  # By content: the latest status that listed it.
@@ -123,7 +123,7 @@ class ReplyChecker:
         radio = self._context.scenario.radio
         deadline_s = transmitted_at_s + ACK_DELAY_MAX_S + 2 * radio.get_airtime_s(radio.mtu_bytes)
         if self._context.scheduler.now_s <= deadline_s:
-            self._acknowledged_replies.update(reply for reply in self._replies if reply.content in contents)
+            self._forwarded_replies.update(reply for reply in self._replies if reply.content in contents)
             # The packets have occupied the queue until now, unless a restart emptied it.
             if transmitted_at_s >= self._context.get_interruption_end_s(self._name, "crash"):
                 now_s = self._context.scheduler.now_s
@@ -160,9 +160,8 @@ class ReplyChecker:
     def record_outbound_packet(self, packet: BackbonePacket) -> None:
         now_s = self._context.scheduler.now_s
         self.check_deadlines()
-        for reply in self._replies:
-            if reply.content in packet.body:
-                self.record_forwarded_content(reply.content)
+        # This covers no later copy, such as the answer to a replay challenge.
+        self._forwarded_replies.update(reply for reply in self._replies if reply.content in packet.body)
         if decoded := self._codec.decode_body(packet.destination, packet.body):
             is_own_packet = decoded[0].source == decoded[1].origin  # The gateway reserves an announce slot.
             if not is_own_packet and (peer := self._short_addresses.get(packet.destination)):
@@ -224,8 +223,8 @@ class ReplyChecker:
     def _expect_forwarded_reply(self, packet: BackbonePacket) -> None:
         """Find a reply in `packet`, which is for the gateway's own address."""
         for gateway, _, handheld, peer, content in reversed(self._arrivals):
-            contact_s = self._contact_times_s.get((handheld, peer))
-            if gateway != self._name and contact_s is not None and content in packet.body:
+            if gateway != self._name and content in packet.body:
+                contact_s = self._contact_times_s.get((handheld, peer), -math.inf)
                 self._expect_reply(handheld, content, contact_s, is_tagged=True)
                 return
 
@@ -305,7 +304,7 @@ class ReplyChecker:
         context, route = self._context, reply.route
         if self._forward_times_s.get(reply.content, -math.inf) >= reply.received_at_s - DUPLICATE_WINDOW_S:
             return "forwarded"
-        if reply in self._acknowledged_replies:
+        if reply in self._forwarded_replies:
             return "forwarded"
         dequeued_at_s = self._dequeue_times_s.get(reply, -math.inf)
         if dequeued_at_s == math.inf:
