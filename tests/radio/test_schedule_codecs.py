@@ -14,7 +14,14 @@ from ridgemesh.radio.schedule.cycle import Cycle
 from ridgemesh.radio.schedule.footprint import TreeFootprint
 from ridgemesh.radio.schedule.gateway import GatewayTables
 from ridgemesh.radio.schedule.items import Demand, Grant, Request, SlotKind
-from ridgemesh.radio.schedule.survey import MARGIN_DB_MAX, Survey, SurveyTable, encode_survey, parse_surveys
+from ridgemesh.radio.schedule.survey import (
+    MARGIN_DB_MAX,
+    Survey,
+    SurveyTable,
+    encode_survey,
+    encode_surveys,
+    parse_surveys,
+)
 
 seeded = settings(derandomize=True, deadline=None, max_examples=60)
 addresses = st.integers(1, 8191)
@@ -31,6 +38,7 @@ links = st.lists(st.integers(0, 0xFFFF), max_size=18).map(tuple)
         st.integers(0, items.TREE_ID_MODULUS - 1),
         st.integers(0, items.ALL_PROOF_FRAMES),
         st.integers(0, 8191),
+        sizes,
     )
 )
 def test_request_round_trips(slot_request):
@@ -75,12 +83,12 @@ def test_surveys_round_trip(surveys):
 @seeded
 @given(st.binary(max_size=80))
 def test_parsers_accept_arbitrary_bytes(data):
-    assert (items.parse_request(data) is None) == (len(data) not in (2, 4))
+    assert (items.parse_request(data) is None) == (len(data) not in (2, 3, 4, 5))
     assert len(items.parse_demands(data)) <= len(data) // items.DEMAND_BYTES
     assert len(items.parse_grants(data, 0)) <= len(data) // items.GRANT_BYTES
     table = SurveyTable(1, Arena(8000))
     for survey in parse_surveys(data):
-        table.put_survey(survey, is_handheld=survey.address % 2 == 0, needs_report=False)
+        table.put_survey(survey, is_handheld=survey.address % 2 == 0)
         assert table.get_survey(survey.address)[:3] == survey[:3]
 
 
@@ -95,7 +103,7 @@ def test_gateway_exchange_accepts_or_rejects_arbitrary_bytes(message_type, index
     tables = GatewayTables(1, None, Arena(16000), Cycle(RadioParameters()), clock)
     tables.relays.tree = TreeFootprint(2**64 - 1, 2**64 - 1)
     with suppress(MalformedPacketError):
-        header = clock.timebase_id + bytes([message_type, index_count])
+        header = clock.timebase_id + bytes(8) + bytes([message_type, index_count])
         tables.schedule_exchange.receive_message(2, header + body, 0)
     assert {slot.gateway for slot in tables.calendar.report_slots.read_records()} <= {2}
 
@@ -103,5 +111,11 @@ def test_gateway_exchange_accepts_or_rejects_arbitrary_bytes(message_type, index
 def test_surveys_that_form_a_loop_give_no_path():
     table = SurveyTable(1, Arena(8000))
     for address, parent in ((2, 1), (3, 2), (4, 5), (5, 4)):
-        table.put_survey(Survey(address, parent, 10, ()), is_handheld=False, needs_report=False)
+        table.put_survey(Survey(address, parent, 10, ()), is_handheld=False)
     assert [table.get_path(address) for address in (3, 4, 6)] == [[1, 2, 3], [], []]
+
+
+def test_assumed_surveys_of_one_parent_take_two_bytes_each():
+    surveys = [Survey(2, 1, 12, (70,)), *(Survey(address, 2, 0, ()) for address in range(10, 30))]
+    payload = encode_surveys(surveys)
+    assert (len(payload), list(parse_surveys(payload))) == (8 + 6 + 2 * 20, surveys)

@@ -103,6 +103,7 @@ class Gateway(HubClient):
 
     queued_bytes = 0
     queue_capacity_bytes = 4000
+    retry_timeout_min_s = 0
     is_scheduled = False
 
     def __init__(self, rig, short_address):

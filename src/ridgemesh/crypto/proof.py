@@ -5,7 +5,8 @@ from hashlib import sha256
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import SIGNATURE_BYTES, Identity
 
-PROOF_BYTES = 1 + SIGNATURE_BYTES
+PROOF_BYTES = 1 + SIGNATURE_BYTES  # For one message. Each further one adds a byte.
+MESSAGE_COUNT_MAX = 3
 
 _MESSAGE_DOMAIN = b"ridgemesh message 1"
 _PROOF_DOMAIN = b"ridgemesh proof 1"
@@ -17,8 +18,8 @@ def compute_message_id(sender: bytes, recipient: bytes, canonical_message: bytes
     return sha256(_MESSAGE_DOMAIN + sender + recipient + canonical_message).digest()
 
 
-def get_signed_bytes(message_id: bytes) -> bytes:
-    return _PROOF_DOMAIN + message_id
+def get_signed_bytes(*message_ids: bytes) -> bytes:
+    return _PROOF_DOMAIN + b"".join(message_ids)
 
 
 def get_proof_reference(message_id: bytes) -> int:
@@ -26,14 +27,21 @@ def get_proof_reference(message_id: bytes) -> int:
     return message_id[0] & _REFERENCE_MASK
 
 
-def create_proof(identity: Identity, message_id: bytes, variant: int = 0) -> bytes:
-    """Sign `message_id`. The low bit of `variant` lets a repeated proof pass radio duplicate filters."""
-    reference = get_proof_reference(message_id) | variant & 1
-    return bytes([reference]) + identity.sign(get_signed_bytes(message_id))
+def create_proof(identity: Identity, *message_ids: bytes, variant: int = 0) -> bytes:
+    """Sign `message_ids`. The low bit of `variant` lets a repeated proof pass radio duplicate filters."""
+    references = bytes(get_proof_reference(message_id) | variant & 1 for message_id in message_ids)
+    return references + identity.sign(get_signed_bytes(*message_ids))
 
 
-def parse_proof(payload: bytes) -> tuple[int, bytes]:
-    """Return the reference and the unverified signature."""
-    if len(payload) != PROOF_BYTES:
-        raise MalformedPacketError(f"proof has {len(payload)} bytes, expected {PROOF_BYTES}")
-    return payload[0] & _REFERENCE_MASK, payload[1:]
+def count_proven_messages(payload: bytes) -> int:
+    return max(0, len(payload) - SIGNATURE_BYTES)
+
+
+def parse_proof(payload: bytes) -> tuple[list[int], bytes]:
+    """Return the references and the unverified signature."""
+    count = count_proven_messages(payload)
+    if not 1 <= count <= MESSAGE_COUNT_MAX:
+        raise MalformedPacketError(
+            f"proof has {len(payload)} bytes, expected {PROOF_BYTES} to {SIGNATURE_BYTES + MESSAGE_COUNT_MAX}"
+        )
+    return [byte & _REFERENCE_MASK for byte in payload[:count]], payload[count:]

@@ -37,6 +37,9 @@ class RadioPort(Protocol):
     def is_scheduled(self) -> bool: ...
 
     @property
+    def retry_timeout_min_s(self) -> float: ...
+
+    @property
     def queued_bytes(self) -> int: ...
 
     @property

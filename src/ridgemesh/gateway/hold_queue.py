@@ -11,7 +11,7 @@ from ridgemesh.radio.packet import Packet
 
 REPLICATION_TIMEOUT_S = 1.0
 
-_COPY_LIFETIME_S = 30.0  # Then the sender retries.
+_COPY_LIFETIME_MIN_S = 30.0
 _COPY_SEQUENCE = 0  # Replication sequences start at 1.
 _HEADER = struct.Struct(">dIH")  # deadline, replication sequence, size of the encoded packet
 
@@ -54,8 +54,15 @@ class HoldQueue:
         self._store_items(items)
         return parse_radio_packet(item.data)
 
-    def append_copy(self, packet: Packet, now_s: float) -> None:
-        self._append_item(_Item(now_s + _COPY_LIFETIME_S, _COPY_SEQUENCE, encode_radio_packet(packet)))
+    def append_copy(self, packet: Packet, retry_timeout_s: float, now_s: float) -> None:
+        """Keep `packet` until its sender would retry."""
+        self._append_item(
+            _Item(
+                now_s + max(_COPY_LIFETIME_MIN_S, retry_timeout_s),
+                _COPY_SEQUENCE,
+                encode_radio_packet(packet),
+            )
+        )
 
     def pop_copies(self, source: int, now_s: float) -> list[Packet]:
         """Remove the copies of packets from `source`, and return those that have not expired."""

@@ -130,7 +130,7 @@ class OutboundForwarder:
                 if _is_repeatable(packet, payload):
                     mentions = self._list_mentions(packet, payload)
                     self._whitelist.record_mentions(mentions, None, packet.is_emergency, now_s)
-                    self.hold_queue.append_copy(packet, now_s)
+                    self.hold_queue.append_copy(packet, self._attachments.radio.retry_timeout_min_s, now_s)
                 return False
             if not is_from_peer and entry.peer and self._is_for_path_owner(packet.source, payload):
                 content = encode_radio_packet(packet)
@@ -244,7 +244,7 @@ class OutboundForwarder:
             case Member(address=address):
                 is_proof = packet.kind == PacketKind.PROOF
                 if _is_repeatable(packet, payload):
-                    self.hold_queue.append_copy(packet, now_s)
+                    self.hold_queue.append_copy(packet, self._attachments.radio.retry_timeout_min_s, now_s)
                 member_packet = MemberPacket(
                     is_proof,
                     packet.source,

@@ -39,6 +39,7 @@ _IDLE_REQUEST_GAP = 5
 _UNANSWERED_COUNT_MAX = 6
 # A joining handheld announces without a request, but its ATTACH overtakes the announce in relays' queues.
 _JOIN_HOLDOFF_S = 150.0
+_CATCH_UP_S = 30.0  # The messages that waited for a new path would collide with idle handhelds' announces.
 _PENDING_WORK_MASK = LocalEntry(peer=0x1FFF, is_path_requested=True, path_state=0b111).encode()
 _ANNOUNCE = struct.Struct(">I?64s")  # A `StoredAnnounce`.
 
@@ -70,7 +71,7 @@ class PathKeeper:
         self._is_full_check_due = False
         self._sweep_count = 0
         self._sweep_time_s = self._announce_time_s = self._recheck_time_s = math.inf
-        self._requested_at_s = self._holdoff_end_s = -math.inf
+        self._requested_at_s = self._holdoff_end_s = self._catch_up_end_s = -math.inf
         self._unanswered_count = 0
 
     def start_sweeps(self, now_s: float) -> None:
@@ -119,6 +120,8 @@ class PathKeeper:
         announce = StoredAnnounce(reply.emitted_s, False, reply.signature)
         if announce.to_announce(handheld).is_valid():
             self._unanswered_count //= 2
+            if entry.has_traffic and not self._attachments.radio.is_scheduled:
+                self._catch_up_end_s = now_s + _CATCH_UP_S
             if not entry.request_count and self._store.load_announce(handheld) is None:
                 self._holdoff_end_s = now_s + _JOIN_HOLDOFF_S
             self._replicate_announce(handheld, announce, now_s)
@@ -217,7 +220,7 @@ class PathKeeper:
             is_urgent = entry.has_traffic and not is_holdoff
             gap = _ACTIVE_REQUEST_GAP if is_urgent else _IDLE_REQUEST_GAP * (1 + self._unanswered_count)
             due_s = self._requested_at_s + gap * self._reply_airtime_s
-            is_busy = is_holdoff or self._attachments.is_radio_congested()
+            is_busy = is_holdoff or now_s < self._catch_up_end_s or self._attachments.is_radio_congested()
             if now_s < due_s or (is_busy and not entry.has_traffic):
                 return
             # A relay that has just failed over would take an identical request for a duplicate.
@@ -250,6 +253,8 @@ class PathKeeper:
                 is_deferred = self._publication.is_enabled and not announce.is_published
                 self._send_announce(handheld, announce, is_deferred or not is_due, now_s)
                 self._publication.record_sent_announce(handheld)
+                if is_due:
+                    self.handle_new_path(handheld.short_address, now_s)
             entry.is_path_requested = False
             self._set_state(address, entry, PathState.REPROBE_DUE if is_due else entry.path_state, now_s)
         if candidates:
@@ -276,6 +281,7 @@ class PathKeeper:
     def _publish_announce(self, handheld: Member, now_s: float) -> None:
         if announce := self._store.load_announce(handheld):
             self._send_announce(handheld, announce, False, now_s)
+            self.handle_new_path(handheld.short_address, now_s)
             self._replicate_announce(handheld, announce._replace(is_published=True), now_s)
 
     def _send_announce(
@@ -284,8 +290,7 @@ class PathKeeper:
         # A hub does not rebroadcast a path response, so only a plain announce reaches other hubs.
         self.announce_count += 1
         packet = announce.to_announce(handheld).to_packet(ANNOUNCE_HOP_COUNT, is_path_response)
-        if self._channel.session.send_announce(packet, now_s) and not is_path_response:
-            self.handle_new_path(handheld.short_address, now_s)
+        self._channel.session.send_announce(packet, now_s)
 
     def _replicate_announce(self, handheld: Member, announce: StoredAnnounce, now_s: float) -> None:
         self._store.save_announce(handheld, announce)

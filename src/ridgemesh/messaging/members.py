@@ -2,16 +2,20 @@
 
 from collections.abc import Sequence
 from functools import lru_cache, partial
+from itertools import islice, product
+from operator import add
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.envelope import EnvelopeCipher
 from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
 from ridgemesh.crypto.proof import compute_message_id, create_proof, get_signed_bytes, parse_proof
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
+from ridgemesh.messaging.congestion import TIMEOUT_MIN_S
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.fragments import AttemptPlanner, ReassemblyTable
 from ridgemesh.messaging.model import Content, Location, OutboxMessage, PendingReason
 from ridgemesh.messaging.outbox import Outbox
+from ridgemesh.messaging.proof_batches import ProofBatches
 from ridgemesh.messaging.records import (
     CREATED_AT_S_MAX,
     ID_PREFIX_BYTES,
@@ -31,6 +35,7 @@ from ridgemesh.messaging.store import EncodedMessage, VerifiedProof
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 _CIPHER_CACHE_SIZE = 1024
+_COMBINATION_COUNT_MAX = 64  # Beyond this, the retries of a batch get single proofs.
 _LATE_PROOF_CANDIDATE_COUNT_MAX = 64  # The 7-bit reference selects about this many of 8,000 failures.
 
 
@@ -69,6 +74,7 @@ class MemberExchange:
         self._context = context
         self._outbox = outbox
         self._reassemblies = ReassemblyTable(context.profile.reassembly_count_max)
+        self.proof_batches = ProofBatches()
         self._get_cipher = lru_cache(_CIPHER_CACHE_SIZE)(partial(EnvelopeCipher, context.identity))
 
     def create_record(self, content: Content, is_emergency: bool, fix_time_s: float | None) -> MessageRecord:
@@ -135,32 +141,57 @@ class MemberExchange:
             self._receive_report(sender, record, now_s)
             return None
         if isinstance(record, MessageRecord):
-            message_id = self._save_message(sender, record, b"", now_s)
-            return self._create_proof_packet(sender, message_id, record.variant, record.is_emergency)
+            message_id, is_new = self._save_message(sender, record, b"", now_s)
+            # The sender may have the proof of a duplicate, and then could not verify one that includes it.
+            if is_new and not record.is_emergency and self._has_scheduled_senders:
+                self.proof_batches.add_message(sender.short_address, message_id, now_s)
+                return None
+            return self.create_proof_packet(
+                sender.short_address, [message_id], record.variant, record.is_emergency
+            )
         return self._receive_fragment_or_query(sender, record, packet.is_emergency, now_s)
 
+    @property
+    def _has_scheduled_senders(self) -> bool:
+        """Whether this is a backbone endpoint whose messages have waited for slots, and so share frames."""
+        return (
+            not self._context.profile.is_radio and self._context.network.retry_timeout_min_s > TIMEOUT_MIN_S
+        )
+
     def receive_proof(self, packet: Packet, now_s: float) -> None:
-        """Verify `packet` against each unproven message with its reference. A duplicate matches none."""
+        """Verify `packet` against the unproven messages with its references. A duplicate matches none."""
         context = self._context
-        reference, signature = parse_proof(packet.payload)
+        references, signature = parse_proof(packet.payload)
         # A gateway omits the source of a proof that it passes to the radio.
         source = context.roster.get_member(packet.source) if context.roster else None
         recipient = source.address if source else None
-        transfers = self._outbox.find_transfers((bytes([reference]), bytes([reference + 1])))
-        candidates = [message for message, _ in transfers if recipient in (None, message.recipient)]
-        if not self._apply_proof(candidates, signature, now_s):
-            failures = context.store.list_unproven_failures(
-                reference, reference + 1, recipient, _LATE_PROOF_CANDIDATE_COUNT_MAX
-            )
-            self._apply_proof(failures, signature, now_s)
+        pending = [self._list_pending_candidates(reference, recipient) for reference in references]
+        if not self._apply_proof(pending, signature, now_s):
+            failures = [
+                context.store.list_unproven_failures(
+                    reference, reference + 1, recipient, _LATE_PROOF_CANDIDATE_COUNT_MAX
+                )
+                for reference in references
+            ]
+            if any(failures):
+                self._apply_proof(list(map(add, failures, pending)), signature, now_s)
 
-    def _apply_proof(self, candidates: list[OutboxMessage], signature: bytes, now_s: float) -> bool:
-        for message in candidates:
-            recipient = self._context.find_member(message.recipient)
-            signed_bytes = get_signed_bytes(message.message_id)
-            if recipient and verify_signature(recipient.public_key, signature, signed_bytes):
+    def _list_pending_candidates(self, reference: int, recipient: bytes | None) -> list[OutboxMessage]:
+        transfers = self._outbox.find_transfers((bytes([reference]), bytes([reference + 1])))
+        return [message for message, _ in transfers if recipient in (None, message.recipient)]
+
+    def _apply_proof(self, candidates: list[list[OutboxMessage]], signature: bytes, now_s: float) -> bool:
+        """Complete the messages, one from each list in `candidates`, that `signature` proves."""
+        for messages in islice(product(*candidates), max(len(candidates[0]), _COMBINATION_COUNT_MAX)):
+            recipient = self._context.find_member(messages[0].recipient)
+            if recipient is None or any(message.recipient != recipient.address for message in messages):
+                continue
+            message_ids = [message.message_id for message in messages]
+            signed_bytes = get_signed_bytes(*message_ids)
+            if verify_signature(recipient.public_key, signature, signed_bytes):
                 proof = VerifiedProof(signature, signed_bytes, recipient.public_key[KEY_BYTES:])
-                self._outbox.complete_message(message.message_id, proof, now_s)
+                for message_id in dict.fromkeys(message_ids):
+                    self._outbox.complete_message(message_id, proof, now_s)
                 return True
         return False
 
@@ -188,7 +219,9 @@ class MemberExchange:
         if not requests_reply:
             return None
         if message_id:
-            return self._create_proof_packet(sender, message_id, record.round_number, is_emergency)
+            return self.create_proof_packet(
+                sender.short_address, [message_id], record.round_number, is_emergency
+            )
         reassembly = self._reassemblies.get_reassembly(sender.short_address, record.id_prefix)
         report = ReportRecord(
             record.id_prefix, record.round_number, reassembly.received_mask if reassembly else 0
@@ -201,27 +234,28 @@ class MemberExchange:
         plaintext = reassembly.join_fragments() if reassembly else None
         if plaintext is None:
             return None
-        message_id = self._save_message(sender, parse_message_record(plaintext), id_prefix, now_s)
+        message_id, _ = self._save_message(sender, parse_message_record(plaintext), id_prefix, now_s)
         self._reassemblies.remove_reassembly(sender.short_address, id_prefix)
         return message_id
 
-    def _save_message(self, sender: Member, record: MessageRecord, id_prefix: bytes, now_s: float) -> bytes:
+    def _save_message(
+        self, sender: Member, record: MessageRecord, id_prefix: bytes, now_s: float
+    ) -> tuple[bytes, bool]:
+        """Return the message's id, and whether it was new."""
         context = self._context
         message_id = compute_message_id(
             sender.address, context.identity.address, encode_canonical_message(record)
         )
         if not message_id.startswith(id_prefix):
             raise MalformedPacketError(f"fragments with {id_prefix=} form message {message_id.hex()}")
-        if context.accept_message(
+        if is_new := context.accept_message(
             message_id, sender.address, record.content, record.created_at_s, record.is_emergency
         ):
             self._outbox.record_contact(sender.address, now_s)
-        return message_id
+        return message_id, is_new
 
-    def _create_proof_packet(
-        self, sender: Member, message_id: bytes, variant: int, is_emergency: bool
+    def create_proof_packet(
+        self, sender: int, message_ids: Sequence[bytes], variant: int = 0, is_emergency: bool = False
     ) -> Packet:
-        proof = create_proof(self._context.identity, message_id, variant)
-        return Packet(
-            PacketKind.PROOF, self._context.short_address, sender.short_address, proof, is_emergency
-        )
+        proof = create_proof(self._context.identity, *message_ids, variant=variant)
+        return Packet(PacketKind.PROOF, self._context.short_address, sender, proof, is_emergency)

@@ -32,6 +32,7 @@ IDEMPOTENCY_KEY_BYTES_MAX = 256
 
 _REPLY_COUNT_MAX = 256
 _REPLY_LIFETIME_S = 60.0
+_ROUTE_CHANGE_TIMEOUT_S = 8.0  # What is under way on the former route is probably lost.
 
 
 class Messenger:
@@ -164,6 +165,9 @@ class Messenger:
             self._outsiders.receive_payload(payload, now_s)
         self._outbox.resume_key_lookups(now_s)
 
+    def handle_route_change(self, now_s: float) -> None:
+        self._outbox.shorten_timeouts(now_s + _ROUTE_CHANGE_TIMEOUT_S)
+
     def is_key_requested(self, address: bytes) -> bool:
         return self._outsiders.keys.is_requested(address)
 
@@ -173,6 +177,7 @@ class Messenger:
             self._outsiders.get_timer(),
             self.broadcasts.timer_s,
             self.fanout.timer_s,
+            self._members.proof_batches.timer_s,
             self._reply_timer_s,
         )
 
@@ -184,6 +189,8 @@ class Messenger:
                 if now_s < deadline_s and not self.context.offer_packet(packet, now_s)
             }
             self._reply_timer_s = now_s + POLL_INTERVAL_S if self._reply_deadlines_s else math.inf
+        for sender, message_ids in self._members.proof_batches.pop_due_batches(now_s):
+            self._send_reply(self._members.create_proof_packet(sender, message_ids), now_s)
         self.broadcasts.handle_timer(now_s)
         self.fanout.handle_timer(now_s)
         self._outsiders.handle_timer(now_s)

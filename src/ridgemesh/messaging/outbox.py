@@ -222,6 +222,11 @@ class Outbox:
                     flow.resume_at_s = max(now_s, flow.paused_until_s)
                 self.request_dispatch(now_s)
 
+    def shorten_timeouts(self, deadline_s: float) -> None:
+        for entry in self._in_flight.values():
+            entry.deadline_s = min(entry.deadline_s, deadline_s)
+            self._timer_s = min(self._timer_s, deadline_s)
+
     def resume_key_lookups(self, now_s: float) -> None:
         """Check at once for awaited keys, because a scheduled radio holds a slot for the message."""
         for flow in self._flows.values():

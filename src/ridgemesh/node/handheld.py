@@ -28,11 +28,15 @@ class HandheldNode(RadioNode, EndpointNode):
         self._display_name = context.display_name
         self._get_utc_s = context.endpoint.get_utc_s
         self._emission_time_s = 0
+        self._parent = 0
         self._announced_s = -math.inf
         self._announce_reply: Packet | None = None
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
         self.radio.receive_frame(frame, margin_db, now_s)
+        if self.radio.parent != self._parent:
+            self._parent = self.radio.parent
+            self.messenger.handle_route_change(now_s)
         # The first announce shares a frame with the ATTACH, which saves the gateway's request for it.
         if self._announce_reply is None and self.radio.has_uplink:
             self._send_announce(now_s)

@@ -16,6 +16,7 @@ _BEACON = struct.Struct(">4s5sHBBB")  # timebase id, mesh time, boot id, cost, t
 BEACON_BYTES_MIN = _BEACON.size
 _SOLICITATION = struct.Struct(">H4s")
 _TICKS_PER_S = 200
+MESH_TIME_MAX_S = 2**39 / _TICKS_PER_S  # Half of the field's range.
 _COST_STEPS_PER_HOP = 8
 _LOAD_PER_STEP = 2
 _UPLINK_FLAG = 0x80

@@ -109,7 +109,12 @@ class CsmaAccess:
                 persistence = _DENSE_HANDHELD_PERSISTENCE if self._is_handheld else _DENSE_PERSISTENCE
                 self._send_due_items(_DENSE_FRAME_BYTES_MAX, persistence, now_s)
         elif not self._defer_to_congestion(now_s):
-            self._send_due_items(_FRAME_BYTES_MAX, self._persistence, now_s)
+            # A beacon that waited for the channel would give a joining node a time that misses every slot.
+            is_immediate = (
+                self._transceiver.is_scheduled_beacon_due(now_s) and now_s < self._link.packet_due_s
+            )
+            persistence = _IMMEDIATE_PERSISTENCE if is_immediate else self._persistence
+            self._send_due_items(_FRAME_BYTES_MAX, persistence, now_s)
 
     def _get_preemption_due_s(self) -> float:
         """Return when an emergency is due for its first attempt, which does not wait for a dense turn."""

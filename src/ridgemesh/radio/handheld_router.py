@@ -15,15 +15,20 @@ from ridgemesh.radio.tables import AddressTable
 _PEER_COUNT = 64
 _PEER_MARGIN_MIN_DB = 6.0
 _PEER_ATTEMPT_COUNT_MAX = 4
+_SCHEDULED_PEER_ATTEMPT_COUNT_MAX = 2
 # Handhelds that react to one event spread over a window that grows with the roster, up to a limit.
 _WINDOW_MIN_S = 2.0
 _WINDOW_PER_MEMBER_S = 0.25
 _WINDOW_MAX_S = 40.0
+_RESTART_WINDOW_S = 480.0  # A restarted parent reaches an idle child without a route, so slots are spared.
 _LOW_DUTY_CYCLE_JOIN_FACTOR = 1.5
-_SOLICITATION_INTERVAL_WITH_TRAFFIC_S = 20.0
+_SOLICITATION_INTERVAL_WITH_TRAFFIC_S = 17.0  # At the period of a schedule, each would meet the same slot.
 # A clear beacon of an unknown relay suggests a move, so a shorter silence of the parent causes a probe.
 _MOVE_SILENCE_SHARE = 0.4
 _MOVE_LINK_COST_MAX = 2.1
+# Each move breaks slots, so a scheduled handheld with a working parent seldom looks for a better one.
+_SCHEDULED_SELECTION_INTERVAL_MAX_S = 1200.0
+_SERVICE_MARGIN_MIN_DB = 6
 _REJOIN_DELAY_MIN_S = 10.0
 _CONFIRMATION_DELAY_S = 240.0
 _LEASE_REFRESH_INTERVAL_S = 7200.0
@@ -39,7 +44,7 @@ class HandheldRouter(Router):
         self._attach_due_s = math.inf
         self._refresh_due_s = math.inf
         self._silence_timeout_s = self._draw_delay_s(PARENT_SILENCE_TIMEOUT_S, PARENT_SILENCE_TIMEOUT_S + 90)
-        self._move_suspected_s = -math.inf
+        self._move_suspected_s = self._selection_allowed_s = -math.inf
         join_window_s = self._window_s * (_LOW_DUTY_CYCLE_JOIN_FACTOR if context.has_low_duty_cycle else 1)
         self._join_delay = JoinDelay(
             context.own_address, join_window_s, context.time_scale, context.random, now_s
@@ -116,7 +121,9 @@ class HandheldRouter(Router):
             self._peers.put_record((frame.sender,))
 
     def handle_ack_timeout(self, neighbor: int, attempt_count: int, now_s: float) -> None:
-        if attempt_count >= _PEER_ATTEMPT_COUNT_MAX:
+        if attempt_count >= (
+            _SCHEDULED_PEER_ATTEMPT_COUNT_MAX if self.is_scheduled else _PEER_ATTEMPT_COUNT_MAX
+        ):
             self._peers.remove_record(neighbor)
         super().handle_ack_timeout(neighbor, attempt_count, now_s)
 
@@ -149,16 +156,30 @@ class HandheldRouter(Router):
         self._attach_due_s = math.inf
         self._attachment = (parent.address, parent.boot_id)
 
+    def _has_scheduled_service(self) -> bool:
+        parent = self.neighbors.get_parent()
+        if parent is None or parent.is_failing or self._attachment[0] != parent.address:
+            return False
+        return self.is_scheduled and parent.has_uplink and parent.margin_db >= _SERVICE_MARGIN_MIN_DB
+
     def _update_parent(self, now_s: float) -> None:
         previous_parent = self.neighbors.parent
-        self.neighbors.select_parent(now_s)
+        if now_s >= self._selection_allowed_s or not self._has_scheduled_service():
+            self._selection_allowed_s = now_s + self._draw_delay_s(0, _SCHEDULED_SELECTION_INTERVAL_MAX_S)
+            self.neighbors.select_parent(now_s)
         if self.neighbors.parent != previous_parent:
+            self._attach_due_s = math.inf
             self.link.release_waiting_packets(now_s, previous_parent or self._attachment[0])
         parent = self.neighbors.get_parent()
         if parent is None or self._attach_due_s < math.inf:
             return
         if (parent.address, parent.boot_id) != self._attachment:
-            self._attach_due_s = now_s + self._draw_delay_s(0, self._window_s)
+            window_s = self._window_s
+            if parent.is_scheduled and self.link.queue.used_bytes:
+                window_s = 0  # The waiting packets get no slot without a route.
+            elif self.is_scheduled and parent.address == self._attachment[0]:
+                window_s = _RESTART_WINDOW_S
+            self._attach_due_s = now_s + self._draw_delay_s(0, window_s)
         self.timer_s = min(self.timer_s, self._attach_due_s, now_s + self._silence_timeout_s)
 
     def _evaluate_timebase(self, beacon: Beacon, sender: Neighbor, now_s: float) -> bool:
@@ -181,6 +202,9 @@ class HandheldRouter(Router):
         elif self._solicitation_target not in (ANY_RELAY, sender.address) and rank > self._target_rank:
             return
         if self.neighbors.parent:  # A relay is in range, so the backoff of unanswered solicitations ends.
+            self._solicitation_interval_s = min(
+                self._solicitation_interval_s, _REJOIN_DELAY_MIN_S + 2 * self._window_s
+            )
             latest_s = now_s + self._draw_delay_s(
                 _REJOIN_DELAY_MIN_S, 2 * _REJOIN_DELAY_MIN_S + self._window_s
             )

@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection
 from typing import Protocol
 
 from ridgemesh.core.arena import Arena
+from ridgemesh.crypto.proof import count_proven_messages
 from ridgemesh.radio.acks import PendingAcks
 from ridgemesh.radio.frame import Frame, Hop, encode_hop
 from ridgemesh.radio.packet import Packet, PacketKind
@@ -98,7 +99,7 @@ class LinkLayer:
         for packet in packets:
             entries = self.find_packet(packet, is_upward)
             for entry in entries:
-                self._renew_entry(entry, now_s)
+                self.renew_entry(entry, now_s)
             if not entries:
                 missing.append(packet)
         if not missing:
@@ -114,7 +115,7 @@ class LinkLayer:
         self.handle_new_packets(now_s)
         return True
 
-    def _renew_entry(self, entry: QueueEntry, now_s: float) -> None:
+    def renew_entry(self, entry: QueueEntry, now_s: float) -> None:
         """Leave `entry` an attempt and time for it, so that a retry merged into it is not dropped unsent."""
         state, due_s = EntryState(entry.state), entry.due_s
         if state in _KEPT_STATES:
@@ -191,7 +192,7 @@ class LinkLayer:
         if entries[0].state == EntryState.SENT_IN_SLOT:
             slot = (sender, entries[0].due_s)
             sent = self.list_entries(EntryState.SENT_IN_SLOT)
-            # A late copy may answer an earlier frame, which held no packet with fewer attempts.
+            # A late copy may answer an earlier frame. Packets with fewer attempts are probably newer.
             attempt_count = entries[0].attempt_count
             entries = [e for e in sent if (e.next_hop, e.due_s) == slot and e.attempt_count >= attempt_count]
         self.queue.remove_entries(entries)
@@ -204,7 +205,8 @@ class LinkLayer:
         if frame.is_in_slot:  # One acknowledgement stands for the whole frame.
             is_whole = len(accepted) == len(hops)
             accepted = [hop for hop in hops if is_whole and needs_ack_in_slot(hop.packet, hop.next_hop)][:1]
-        is_urgent = not (frame.is_in_slot or self.has_slots_for_acks)
+        # An emergency is repeated until it is acknowledged, and each attempt breaks a slot.
+        is_urgent = not frame.is_in_slot and (hops[0].packet.is_emergency or not self.has_slots_for_acks)
         due_s = now_s + (self.slot_ack_delay_s if frame.is_in_slot else _ACK_DELAY_S * (not is_urgent))
         for packet, _, is_upward in accepted:
             is_repeatable = packet.kind is not PacketKind.ATTACH  # A late copy would match the next ATTACH.
@@ -228,7 +230,7 @@ class LinkLayer:
             and hop.packet.destination == self._own_address
             and not hop.is_upward
         ):
-            self.new_proof_count += 1
+            self.new_proof_count += count_proven_messages(hop.packet.payload)
         # A repeated ATTACH may mean that the handheld left and came back, so it is always processed.
         if hop.packet.kind is not PacketKind.ATTACH:
             self._received.add_key(digest, now_s)

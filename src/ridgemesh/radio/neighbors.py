@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.radio.beacon import DEPTH_MAX, UNKNOWN_TREE_LOAD, Beacon, encode_addresses, parse_addresses
-from ridgemesh.radio.frame import SEQUENCE_MODULUS, ControlType, Frame
+from ridgemesh.radio.frame import SEQUENCE_MODULUS, Frame
 from ridgemesh.radio.tables import AddressTable
 
 _CAPACITY = 20
@@ -20,7 +20,8 @@ _LOAD_COST_MAX = 2.0  # A much longer or weaker path would use more of the share
 _BALANCING_MARGIN_MIN_DB = 7
 _SUBTREE_WEIGHT = 1.3
 # Advertised loads lag behind moves, so a relay that could soon move for load again would oscillate.
-_BALANCING_INTERVAL_S = 7200.0
+_BALANCING_INTERVAL_MIN_S = 300.0
+_BALANCING_INTERVAL_MAX_S = 7200.0
 _SILENT_COST = 8.0
 _FAILURE_COST = 0.5
 _FAILURE_COUNT_TOLERATED = 3
@@ -34,8 +35,11 @@ _LONG_SILENCE_TIMEOUT_S = 130.0
 _LONG_TIMEOUT_DURATION_S = 1800.0
 _MASKED_S_PER_FRAME = 1.5
 _MASKED_MAX_S = 90.0
-_MASKED_S_PER_SLOT = 6.0
-_SCHEDULE_MASKED_MAX_S = 140.0
+_RELAY_SCHEDULE_MASKED_S = 30.0
+_HANDHELD_SCHEDULE_MASKED_S = 60.0
+# Only a parent is probed, so any other silent neighbor may be dead.
+_CANDIDATE_AGE_MAX_S = 60.0
+_FORCED_CANDIDATE_AGE_MAX_S = 500.0
 _HOLD_DURATION_S = 600.0
 _INITIAL_RECEPTION_PERCENT = 70
 _UNKNOWN_MARGIN_DB = -128
@@ -92,7 +96,8 @@ class NeighborTable:
             _RELAY_FAILURE_COUNT_IF_HEARD if can_be_root else _HANDHELD_FAILURE_COUNT_IF_HEARD
         )
         self._silent_before_s = -math.inf
-        self._hold_end_s = -math.inf
+        self._hold_end_s = self._stale_before_s = -math.inf
+        self._avoided_relay = 0
         self._is_held = False
         self._heard_mask = self._dense_mask = 0
         self._masked_s = 0.0
@@ -100,7 +105,7 @@ class NeighborTable:
         self._suspected_s = self._long_timeout_end_s = -math.inf
         self._can_be_root = can_be_root
         self._has_balanced = False
-        self._balanced_s = -math.inf
+        self._balanced_s, self._balancing_interval_s = -math.inf, 0.0
         self.subtree_load = 0  # What this node and its handhelds would add to another tree's load.
         self.parent = 0
         self.uses_turns = False  # Whether channel access follows the `DenseCycle`.
@@ -144,9 +149,6 @@ class NeighborTable:
         elif frame.hops and not frame.is_in_slot:
             # Contention nearby destroys the parent's frames here, so its silence is weaker evidence.
             self._masked_s += _MASKED_S_PER_FRAME * (self._masked_s < _MASKED_MAX_S)
-        elif frame.hops or ControlType.DOWN_SLOT in frame.controls:
-            # A busy schedule delays the parent's frames to this node, and does not protect its others here.
-            self._masked_s += _MASKED_S_PER_SLOT * (self._masked_s < _SCHEDULE_MASKED_MAX_S)
         record = self._table.get_record(frame.sender)
         if record is None:
             return False
@@ -227,7 +229,11 @@ class NeighborTable:
         if parent and self.uses_turns and parent.failure_count <= _DENSE_FAILURE_COUNT_TOLERATED:
             return False
         is_long = self.is_dense or self.uses_turns or (self._can_be_root and now_s < self._long_timeout_end_s)
-        timeout_s = _LONG_SILENCE_TIMEOUT_S if is_long else _SILENCE_TIMEOUT_S + self._masked_s
+        masked_s = self._masked_s
+        if parent and parent.is_scheduled:
+            # A busy schedule delays the parent's frames to this node, and does not protect its others here.
+            masked_s = _RELAY_SCHEDULE_MASKED_S if self._can_be_root else _HANDHELD_SCHEDULE_MASKED_S
+        timeout_s = _LONG_SILENCE_TIMEOUT_S if is_long else _SILENCE_TIMEOUT_S + masked_s
         return parent is None or (parent.is_failing and now_s - parent.heard_s > timeout_s)
 
     def has_alternative_uplink(self) -> bool:
@@ -247,7 +253,10 @@ class NeighborTable:
         )
         if neighbor.heard_s < self._silent_before_s:
             cost += _SILENT_COST
+        if self._avoided_relay in path:
+            cost += _SILENT_COST
         if neighbor.address != self.parent:
+            cost += _SILENT_COST * (neighbor.is_failing or neighbor.heard_s < self._stale_before_s)
             cost += _SILENT_COST if self._is_held else self._switch_cost
             cost += self._compute_load_cost(neighbor)
         return (0 if neighbor.has_uplink else path[-1], cost)
@@ -267,13 +276,19 @@ class NeighborTable:
         is_weak = neighbor.has_signal_reports and neighbor.margin_db < _BALANCING_MARGIN_MIN_DB
         if self._has_balanced:
             return _LOAD_COST_MAX  # It stays in the tree that it chose.
+        if cost > 0 and self._balancing_interval_s:
+            return min(cost, _LOAD_COST_MAX)  # It does not return to the busier tree for a shorter path.
         return 0.0 if is_weak else min(max(cost, -_LOAD_COST_MAX), 0.0)
 
     def select_parent(self, now_s: float) -> None:
         """Take the best parent. After a failure has forced a change, only another failure undoes it soon."""
         parent = self.get_parent()
         self._is_held = now_s < self._hold_end_s and not (parent is None or parent.is_failing)
-        self._has_balanced = now_s < self._balanced_s + _BALANCING_INTERVAL_S
+        self._has_balanced = now_s < self._balanced_s + self._balancing_interval_s
+        is_forced = parent is None or parent.is_failing or not parent.has_uplink
+        age_max_s = _FORCED_CANDIDATE_AGE_MAX_S if is_forced else _CANDIDATE_AGE_MAX_S
+        self._stale_before_s = -math.inf if self.is_dense or self.uses_turns else now_s - age_max_s
+        self._avoided_relay = self._suspect * (now_s < self._suspected_s + _FALSE_SUSPICION_WINDOW_S)
         candidates = [(self.get_rank(neighbor), neighbor.address) for neighbor in self.list_neighbors()]
         best = min([(self._root_rank, 0), *candidates])[1]
         if parent and parent.address != best:
@@ -283,4 +298,9 @@ class NeighborTable:
                 neighbor
             ) < -self._switch_cost / 2:
                 self._balanced_s = now_s
+                # The busy tree that this node leaves masks the new parent.
+                self._long_timeout_end_s = max(self._long_timeout_end_s, now_s + _BALANCING_INTERVAL_MIN_S)
+                self._balancing_interval_s = min(
+                    max(3 * self._balancing_interval_s, _BALANCING_INTERVAL_MIN_S), _BALANCING_INTERVAL_MAX_S
+                )
         self.parent = best

@@ -130,6 +130,10 @@ class RadioNetwork:
         return self._access.is_scheduled
 
     @property
+    def parent(self) -> int:
+        return self._router.neighbors.parent
+
+    @property
     def has_uplink(self) -> bool:
         return self._router.has_uplink
 
@@ -158,7 +162,7 @@ class RadioNetwork:
         """Keep the parts of `packet` that still wait for their first slot from expiring in the queue."""
         for entry in self._find_entries(packet) if self.is_scheduled else ():
             if not entry.attempt_count:
-                self._link.enqueue_packets([self._link.queue.read_packet(entry)], entry.is_upward, now_s)
+                self._link.renew_entry(entry, now_s)
 
     def cancel_packet(self, packet: Packet) -> None:
         self._link.remove_entries(self._find_entries(packet))

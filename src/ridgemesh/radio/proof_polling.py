@@ -9,13 +9,11 @@ from random import Random
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.radio.broadcast import GROUP_BYTES, get_poll_window_s, is_in_group
 from ridgemesh.radio.network import RadioNetwork
-from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.radio.schedule.demands import estimate_reply_bytes
+from ridgemesh.radio.schedule.demands import PROOF_ITEM_BYTES
 from ridgemesh.radio.schedule.gateway import GatewayScheduler
 from ridgemesh.radio.schedule.handheld import HandheldScheduler
 from ridgemesh.radio.schedule.relay import RelayScheduler
 
-_PROOF_ITEM_BYTES = estimate_reply_bytes(Packet(PacketKind.MESSAGE, 0, 0, b""))
 _BATCH_COUNT = 4  # This many proofs fill a relay's upward frame.
 _WAITING_COUNT_MAX = 4  # More would delay the requests of other traffic.
 _START_DELAY_S = 15.0  # The cell's first copy goes first.
@@ -25,7 +23,7 @@ _SCHEDULED_MEMBER_COUNT_MIN = 12  # Contention carries the proofs of a smaller t
 
 def has_proof_slot(radio: RadioNetwork) -> bool:
     """Return whether a handheld holds a grant with room for a proof."""
-    return isinstance(radio.scheduler, HandheldScheduler) and radio.scheduler.has_grant(_PROOF_ITEM_BYTES)
+    return isinstance(radio.scheduler, HandheldScheduler) and radio.scheduler.has_grant(PROOF_ITEM_BYTES)
 
 
 class ProofPoller:
@@ -64,7 +62,7 @@ class ProofPoller:
                 self.timer_s = now_s + _RETRY_INTERVAL_S
                 return
             for member in members[:_BATCH_COUNT]:
-                self._scheduler.demand_slot(member, _PROOF_ITEM_BYTES, now_s)
+                self._scheduler.demand_slot(member, PROOF_ITEM_BYTES, now_s)
         self._polled_address = max(members[:_BATCH_COUNT], default=0)
         self._due_s += self._interval_s
         self.timer_s = max(self._due_s, now_s) if members[_BATCH_COUNT:] else math.inf

@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 
+from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.beacon import (
     ANY_RELAY,
     BEACON_BYTES_MIN,
@@ -38,15 +39,20 @@ _RELAYED_LOAD = 2  # A handheld behind a relay occupies the root's channel for a
 _REPORT_DELAY_S = 3.0
 _REPORT_ADDRESS_COUNT_MAX = 24
 _PARENT_CHECK_INTERVAL_S = 30.0
+_ACTIVE_SILENCE_S = 75.0  # While other nodes in range have traffic.
+_ADDRESSED_SILENCE_S = 30.0
+_PROBE_DELAY_S = 5.0
 _CHILD_ATTEMPT_COUNT_MAX = 5
 _DETACHED_ATTEMPT_COUNT_MAX = 3
-_PARENT_PROBE_FAILURE_COUNT = 2
-_PARENT_PROBE_SILENCE_S = 15.0
+# The failure count and the silence at which a parent is solicited.
+_SOLICITATION_LIMITS = 2, 15.0
+_SCHEDULED_SOLICITATION_LIMITS = 3, 50.0
 _PARENT_FAILURE_COUNT_MAX = 4
 # Giving up the only uplink makes the whole subtree search for another, so it needs a longer silence.
 _SOLE_PARENT_TIMEOUT_S = 100.0
 _REBUILD_DURATION_S = 600.0
 _REJOIN_DURATION_S = 600.0
+_CATCH_UP_S = 8.0  # An earlier beacon would tell the children of a restarted gateway that it has no uplink.
 _REJOIN_BEACON_HOLD_S = 40.0
 _REJOIN_SOLICITATION_DELAY_S = 2.5
 _REJOIN_DELAY_PER_AGE = 0.04
@@ -66,7 +72,9 @@ class RelayRouter(Router):
         super().__init__(context, can_be_root=True)
         self.link.handle_lost_notice = self._record_lost_notice
         self.has_own_uplink = False
-        self._rebuild_end_s = -math.inf
+        self._rebuild_end_s = self._suspected_before_s = -math.inf
+        is_gateway = context.roster.get_role(context.own_address) is Role.GATEWAY
+        self._uplink_expected_s = now_s + _CATCH_UP_S * is_gateway
         self._boot_id = context.random.getrandbits(16)
         self._position = (0, 0, False)  # parent, its boot id, whether an uplink is reachable
         self._best_timebase_id, self._best_timebase_expiry_s = b"", -math.inf
@@ -102,6 +110,15 @@ class RelayRouter(Router):
         delay_s = _REJOIN_SOLICITATION_DELAY_S + age_s / time_scale * _REJOIN_DELAY_PER_AGE
         if self.solicitation_due_s > now_s + 2 * delay_s * time_scale:
             self.solicitation_due_s = now_s + self._draw_delay_s(delay_s, 2 * delay_s)
+
+    def receive_peer_time(self, timebase_id: bytes, mesh_time_s: float, now_s: float) -> None:
+        """Follow the time in a gateway's current message, because trees can share handhelds but no relay."""
+        clock = self._context.clock
+        if timebase_id == clock.timebase_id:
+            clock.advance_to(mesh_time_s, now_s)
+        elif clock.is_superseded_by(timebase_id, mesh_time_s, now_s):
+            clock.adopt_timebase(timebase_id, mesh_time_s, now_s)
+            self._handle_timebase_change(False, now_s)
 
     def get_next_hop(self, destination: int, is_upward: bool) -> int:
         if is_upward:
@@ -191,11 +208,14 @@ class RelayRouter(Router):
             entries = [e for e in self.link.list_entries(EntryState.WAITING) if e.kind != PacketKind.ATTACH]
             self.link.remove_entries([e for e in entries if self.link.get_next_hop(e) == neighbor])
         parent = self.neighbors.get_parent()
+        failure_count, silence_s = (
+            _SCHEDULED_SOLICITATION_LIMITS if self.is_scheduled else _SOLICITATION_LIMITS
+        )
         if (
             parent
             and not self.neighbors.uses_turns  # A solicitation would take the turn of the retransmission.
-            and (parent.address, parent.failure_count) == (neighbor, _PARENT_PROBE_FAILURE_COUNT)
-            and now_s - parent.heard_s > _PARENT_PROBE_SILENCE_S
+            and (parent.address, parent.failure_count) == (neighbor, failure_count)
+            and now_s - parent.heard_s > silence_s
         ):
             # A parent behind a lossy link answers one of these solicitations before it is given up.
             self._schedule_solicitation(neighbor, now_s)
@@ -207,7 +227,9 @@ class RelayRouter(Router):
         self.timer_s = now_s + (_REPORT_DELAY_S if addresses else _PARENT_CHECK_INTERVAL_S)
         parent = self.neighbors.get_parent()
         timeout_s = self._silence_factor * PARENT_SILENCE_TIMEOUT_S
-        if not addresses and not (parent and now_s - parent.heard_s > timeout_s):
+        if not addresses and not (
+            parent and (now_s - parent.heard_s > timeout_s or self._is_suspected(parent))
+        ):
             return
         own_address = self._context.own_address
         report = Packet(PacketKind.ATTACH, own_address, UPLINK_ADDRESS, encode_addresses(addresses))
@@ -219,7 +241,27 @@ class RelayRouter(Router):
             for address in addresses:
                 self.routes.mark_reported(address)
 
+    def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
+        super().observe_frame(frame, margin_db, now_s)
+        if frame.hops and not self.is_scheduled and frame.hops[-1].packet.kind is PacketKind.MESSAGE:
+            is_for_parent = frame.hops[0].next_hop == self.neighbors.parent
+            self._suspect_parent(_ADDRESSED_SILENCE_S if is_for_parent else _ACTIVE_SILENCE_S, now_s)
+
+    def _suspect_parent(self, silence_s: float, now_s: float) -> None:
+        """Probe a parent that stays silent for over `silence_s`, before a message has to wait for that."""
+        if now_s - silence_s > self._suspected_before_s and not self.neighbors.uses_turns:
+            self._suspected_before_s = now_s - silence_s
+            if (parent := self.neighbors.get_parent()) and self._is_suspected(parent):
+                self.timer_s = min(
+                    self.timer_s, now_s + self._draw_delay_s(_PROBE_DELAY_S, 2 * _PROBE_DELAY_S)
+                )
+
+    def _is_suspected(self, parent: Neighbor) -> bool:
+        return parent.heard_s < self._suspected_before_s
+
     def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
+        if solicitation.target == ANY_RELAY:  # The sender may have lost the same parent.
+            self._suspect_parent(_ADDRESSED_SILENCE_S, now_s)
         if (
             solicitation.target in (ANY_RELAY, self._context.own_address)
             and now_s >= self._beacon_held_until_s
@@ -235,9 +277,10 @@ class RelayRouter(Router):
     def is_solicited(self) -> bool:
         return len(self._nonces) > 0
 
-    def measure_beacon_bytes(self) -> int:
+    def measure_beacon_bytes(self, now_s: float) -> int:
         """Include the lost notices, which follow every beacon that is not solicited."""
         variable_bytes = NONCE_BYTES * len(self._nonces) or len(self.lost_notices.encode_item())
+        variable_bytes += NONCE_BYTES * len(self._context.clock.list_handover_nonces(now_s))
         parent = self.neighbors.get_parent()
         variable_bytes += len(encode_addresses(parent.path)) if parent else 0
         return CONTROL_HEADER_BYTES + BEACON_BYTES_MIN + variable_bytes
@@ -361,7 +404,8 @@ class RelayRouter(Router):
 
     def _handle_timebase_change(self, is_move: bool, now_s: float) -> None:
         # The neighbors follow within seconds, so the tree and its routes stay valid.
-        self._beacon_held_until_s = -math.inf
+        self._beacon_held_until_s = self._uplink_expected_s
+        self.beacon_due_s = max(self.beacon_due_s, self._uplink_expected_s)
         self._restart_beacons(now_s)
 
     def _solicit_timebase(self, sender: Neighbor, now_s: float) -> None:

@@ -10,7 +10,6 @@ from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.authentication import FrameAuthenticator, Freshness
 from ridgemesh.radio.beacon import (
-    NONCE_BYTES,
     encode_beacon,
     encode_solicitation,
     parse_beacon,
@@ -103,6 +102,9 @@ class Transceiver:
             due_s = self.updates.due_s
         return due_s if due_s < router.solicitation_due_s else router.solicitation_due_s
 
+    def is_scheduled_beacon_due(self, now_s: float) -> bool:
+        return self._router.is_scheduled and self._router.beacon_due_s <= now_s
+
     def build_frame(self, limit_bytes: int, now_s: float) -> bytes | None:
         """Return a frame of the items that are due, within `limit_bytes`, or None if none can be sent."""
         return self._build_within_duty_cycle(self._assemble_frame, limit_bytes, now_s)
@@ -110,7 +112,7 @@ class Transceiver:
     def build_slot_frame(self, content: SlotContent, limit_bytes: int, now_s: float) -> bytes | None:
         required_bytes = FRAME_OVERHEAD_BYTES + len(content.control_item)
         if content.has_beacon and isinstance(self._router, RelayRouter):
-            required_bytes += self._router.measure_beacon_bytes() + NONCE_BYTES  # A handover nonce.
+            required_bytes += self._router.measure_beacon_bytes(now_s)
         return self._build_within_duty_cycle(
             partial(self._assemble_slot_frame, content), limit_bytes, now_s, required_bytes
         )

@@ -24,7 +24,8 @@ _DOWNWARD_TIMEOUT_CYCLES = 3.2
 _UPWARD_TIMEOUT_CYCLES = 6  # A busy parent may not address a child for several cycles.
 _ACK_DELAY_CYCLES = 2.2
 _REPAIR_CYCLES = 6
-_SILENT_CYCLE_COUNT = 2
+_SILENT_CYCLE_COUNT = 1
+_FAILURES_PER_SILENT_CYCLE = 3
 _UNCONFIRMED_LEAD_MAX_S = 0.03
 _PREEMPTION_COUNT = 3
 _EMERGENCY_WAIT_CYCLES = 0.8
@@ -153,6 +154,8 @@ class Scheduler(ABC):
         self._contention.scheduled_parent = self._neighbors.parent * is_scheduled
 
     def _observe_parent(self, frame: Frame) -> None:
+        if self._unanswered_count > _SILENT_CYCLE_COUNT:
+            self._neighbors.record_success(frame.sender)
         self._unanswered_count = 0
         if frame.is_in_slot and not self.is_scheduled:
             self._neighbors.mark_scheduled(frame.sender)
@@ -167,7 +170,7 @@ class Scheduler(ABC):
         self._unanswered_count += 1
         if self._unanswered_count > _SILENT_CYCLE_COUNT:
             parent = self._neighbors.parent
-            for _ in range(2):
+            for _ in range(_FAILURES_PER_SILENT_CYCLE):
                 self._advertiser.handle_ack_timeout(parent, 0, now_s)
 
     def _is_handheld(self, address: int) -> bool:
@@ -195,9 +198,13 @@ class Scheduler(ABC):
     def _draw_request_offset_s(self) -> float:
         return self._context.random.randrange(self._cycle.request_slot_count) * self._cycle.request_slot_s
 
-    def _encode_request(self, size_bytes: int, missed_frame_mask: int, is_in_slot: bool = False) -> bytes:
+    def _encode_request(
+        self, size_bytes: int, missed_frame_mask: int = 0, direct_bytes: int = 0, is_in_slot: bool = False
+    ) -> bytes:
         new_parent = self._neighbors.parent * (not is_in_slot and self._is_joining())
-        return encode_request(Request(size_bytes, self._get_tree_id(), missed_frame_mask, new_parent))
+        return encode_request(
+            Request(size_bytes, self._get_tree_id(), missed_frame_mask, new_parent, direct_bytes)
+        )
 
     def _is_joining(self) -> bool:
         """Return whether the parent may not know this node."""
@@ -205,8 +212,7 @@ class Scheduler(ABC):
             entry.kind in LINK_STATE_KINDS and entry.is_upward for entry in self._link.queue.list_entries()
         )
 
-    def _transmit_request(self, size_bytes: int, missed_frame_mask: int, now_s: float) -> None:
-        body = self._encode_request(size_bytes, missed_frame_mask)
+    def _transmit_request(self, body: bytes, now_s: float) -> None:
         self._transmit_in_slot(ControlType.REQUEST, body, (), (), 0, now_s)
 
     def _transmit_in_slot(

@@ -80,6 +80,11 @@ class Batch:
         frame.size_bytes += ACK_ITEM_BYTES * (needs_ack_item and not frame.has_ack_item)
         frame.has_ack_item |= needs_ack_item
 
+    def add_direct_slot(self, path: Sequence[int], item_bytes: int) -> None:
+        """Let the handheld at the end of `path` exchange `item_bytes` with another handheld."""
+        self._frames[SlotKind.DIRECT, path[-1]] = _FramePlan(path, HANDHELD_SLOT_BYTES + item_bytes)
+        self._carry_grant(path)
+
     def add_report_grant(self, path: Sequence[int], grant: Grant) -> None:
         self._report_grants.append(grant)
         self._carry_grant(path)
@@ -128,9 +133,10 @@ class Batch:
         grants, bookings = list(self._report_grants), []
         ready_s: dict[int, float] = {}
 
-        def get_order(key: tuple[SlotKind, int]) -> tuple[bool, int]:
+        def get_order(key: tuple[SlotKind, int]) -> tuple[bool, bool, int]:
             depth = len(self._frames[key].sender_path)
-            return (True, -depth) if key[0] == SlotKind.UP else (False, depth)
+            is_upward = key[0] == SlotKind.UP
+            return key[0] == SlotKind.DIRECT, is_upward, -depth if is_upward else depth
 
         for kind, address in sorted(self._frames, key=get_order):
             frame = self._frames[kind, address]

@@ -18,8 +18,9 @@ from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.schedule.items import Demand
 from ridgemesh.radio.tables import RecordList
 
+PROOF_ITEM_BYTES = 71
+
 _CAPACITY = 44
-_PROOF_ITEM_BYTES = 71
 _OUTSIDER_PROOF_ITEM_BYTES = 86
 _OUTSIDER_MESSAGE_BYTES = 286
 _ANNOUNCE_REQUEST_BYTES = 2
@@ -35,7 +36,7 @@ def estimate_reply_bytes(packet: Packet) -> int:
             kind = fragment.kind if fragment.fragment_index == fragment.fragment_count - 1 else kind
     match kind:
         case PacketKind.MESSAGE:
-            return _PROOF_ITEM_BYTES
+            return PROOF_ITEM_BYTES
         case PacketKind.OUTSIDER_DATA | PacketKind.LINK:
             return _OUTSIDER_PROOF_ITEM_BYTES
         case PacketKind.GATEWAY_CONTROL if len(packet.payload) > PUBLIC_KEY_BYTES:

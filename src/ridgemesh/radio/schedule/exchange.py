@@ -1,12 +1,12 @@
 """What gateways whose trees can disturb each other exchange over the backbone. None of them is a master."""
 
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.radio.beacon import encode_addresses, parse_addresses
+from ridgemesh.radio.beacon import MESH_TIME_MAX_S, encode_addresses, parse_addresses
 from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.schedule.calendar import (
     BOOKING,
@@ -22,7 +22,7 @@ from ridgemesh.radio.tables import RecordList
 
 TURN_COUNT = 6  # Neighbors plan in turns, so that each knows the others' latest bookings.
 
-_HEADER = struct.Struct(">4sBB")  # timebase id, message type, length of the relay directory that follows
+_HEADER = struct.Struct(">4sdBB")  # timebase id, mesh time, message type, length of the relay directory
 _STATE = struct.Struct(
     ">BBBQQB"
 )  # pressure, load, turn, the tree's footprint, count of the neighbors that follow
@@ -71,6 +71,7 @@ class ScheduleExchange:
         self._state_count = 0
         self.turn = own_address % TURN_COUNT
         self.port: PeerPort | None = None
+        self.receive_peer_time: Callable[[bytes, float, float], None] = lambda *arguments: None
 
     @property
     def neighbor_load(self) -> float:
@@ -132,15 +133,20 @@ class ScheduleExchange:
     def _send_message(self, message_type: int, body: bytes, others: Sequence[int], now_s: float) -> None:
         if self.port is not None:
             indexes = self._relays.list_indexes()
-            header = _HEADER.pack(self._clock.timebase_id, message_type, len(indexes))
+            header = _HEADER.pack(
+                self._clock.timebase_id, self._clock.get_mesh_time_s(now_s), message_type, len(indexes)
+            )
             for peer in sorted({*self._list_neighbors(), *others} - {self._own_address}):
                 self.port.send_schedule_message(peer, header + encode_addresses(indexes) + body, now_s)
 
     def receive_message(self, peer: int, content: bytes, now_s: float) -> None:
         try:
-            timebase_id, message_type, index_count = _HEADER.unpack_from(content)
+            timebase_id, mesh_time_s, message_type, index_count = _HEADER.unpack_from(content)
+            if not 0 <= mesh_time_s < MESH_TIME_MAX_S:
+                raise MalformedPacketError(f"schedule message has an invalid {mesh_time_s=}")
+            self.receive_peer_time(timebase_id, mesh_time_s, now_s)
             if timebase_id != self._clock.timebase_id:
-                return  # No relay links the two trees, and their times cannot be compared.
+                return  # The peer will join this timebase.
             end = _HEADER.size + 2 * index_count
             translator = IdTranslator(parse_addresses(content[_HEADER.size : end]), self._relays)
             if message_type == _STATE_MESSAGE:

@@ -120,6 +120,9 @@ class GrantExecutor(Scheduler):
             )
             if kind == SlotKind.UP and next_hop == address:
                 self._expect_frame(grant, now_s)
+            elif kind == SlotKind.DIRECT:
+                demand = Demand(address, items.DIRECT_DEPTH, 0)
+                self._demands.mark_served(demand, self._get_local_time_s(start_s, now_s))
             elif is_own and kind != SlotKind.UP:
                 expiry_s = self._get_local_time_s(start_s, now_s) + 2 * LATENESS_MAX_S
                 waiting = [

@@ -25,6 +25,8 @@ _LEVEL_COUNT = HANDHELD_LINK_COUNT + 1
 _FROM_HANDHELD_FLAG = 1
 _TO_RELAY_FLAG = 2
 _FOREIGN_FLAG = 4
+_DIRECT_FLAG = 8
+_DIRECT_HARMFUL_DB = 15  # Handhelds in range of each other almost always capture over a weaker relay.
 FOOTPRINT_FORMAT = f"B{_LEVEL_COUNT}sBQ"
 
 
@@ -46,6 +48,9 @@ class Footprint(NamedTuple):
     def _breaks(self, other: "Footprint") -> bool:
         if not self.flags & _FROM_HANDHELD_FLAG:
             return bool(other.harmful_relays >> self.sender_levels[0] // 4 & 1)
+        if self.flags & _DIRECT_FLAG and not other.flags & _TO_RELAY_FLAG:
+            # The other frame is for handhelds of the same cell, which may be nearby.
+            return self.sender_levels[0] == other.sender_levels[0]
         weakest = other.harmful_level
         return bool(other.flags & _TO_RELAY_FLAG) and any(
             weakest <= level <= weakest | 3 for level in self.sender_levels
@@ -152,11 +157,19 @@ def _encode_level(relay_id: int, margin_db: float) -> int:
 def compute_footprint(
     sender: Survey, receivers: Sequence[Survey], relays: RelayDirectory, capture_db: float
 ) -> Footprint:
-    """Return the footprint of a frame between a node and its parent or children."""
+    """Return the footprint of a frame between a node and its parent or children.
+
+    A handheld's frame without `receivers` is for another handheld.
+    """
     flags = harmful_level = harmful_relays = 0
     if relays.roster.get_role(sender.address) is Role.HANDHELD:
         flags = _FROM_HANDHELD_FLAG
         margins = [(relays.get_id(sender.parent), MARGIN_DB_MAX), *relays.list_margins(sender)]
+        if not receivers:
+            flags |= _DIRECT_FLAG
+            harmful_relays = relays.compute_heard_mask(sender, _DIRECT_HARMFUL_DB)
+            if sender.is_assumed or sender.parent_margin_db >= _DIRECT_HARMFUL_DB:
+                harmful_relays |= 1 << margins[0][0]
     else:
         margins = [(relays.get_id(sender.address), MARGIN_DB_MAX)]
         harmful_relays = 1 << margins[0][0]

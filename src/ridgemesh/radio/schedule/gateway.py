@@ -18,7 +18,7 @@ from ridgemesh.radio.schedule.items import MISSING_PROOF_DEPTH, Demand, Grant, S
 from ridgemesh.radio.schedule.load import LoadMonitor
 from ridgemesh.radio.schedule.planner import PLAN_LEAD_S, GatewayTables, Planner
 from ridgemesh.radio.schedule.relay import RelayScheduler
-from ridgemesh.radio.schedule.survey import SignalLog, Survey, create_assumed_survey
+from ridgemesh.radio.schedule.survey import SignalLog, Survey
 
 _TURN_S = 0.2  # Longer than the backbone takes from one gateway to another.
 _PLAN_INTERVAL_S = TURN_COUNT * _TURN_S
@@ -39,12 +39,12 @@ class GatewayScheduler(RelayScheduler):
     ) -> None:
         super().__init__(context, router, signals, tables)
         self.schedule_exchange = tables.schedule_exchange
+        self.schedule_exchange.receive_peer_time = router.receive_peer_time
         self._load = LoadMonitor(self._cycle)
         self._planner = Planner(context, router, tables, self)
         self._pressure = 0
         self._scheduled_until_s = -math.inf
         self._cycle_count = 0
-        self._query_allowed_s = -math.inf
         self._cycle_due_s = -math.inf
         self._plan_due_s = -math.inf
         self._beacon_booked_until_s = -math.inf
@@ -75,23 +75,11 @@ class GatewayScheduler(RelayScheduler):
             return []
         return path
 
-    def repair_route(self, address: int, now_s: float) -> list[int]:
-        """Assume a lost survey if only one parent is possible, or else ask for it. Return the path."""
-        parent = self._router.routes.get_next_hop(address)
-        if self._router.routes.is_confirmed_child(address):
-            self._subtree.assume_survey(address)
-        relays = (survey for survey in self._surveys.list_surveys() if not self._is_handheld(survey.address))
-        if (
-            self._router.routes.is_attached(address)
-            and parent != address
-            and all(relay.parent != parent for relay in relays)
-        ):
-            self._surveys.put_survey(
-                create_assumed_survey(address, parent), is_handheld=True, needs_report=False
-            )
-        elif self._router.routes.is_attached(address) and now_s >= self._query_allowed_s:
-            self._query_allowed_s = now_s + self._cycle.period_s
-            self._subtree.query_survey(address, now_s)
+    def repair_route(self, address: int) -> list[int]:
+        """Assume a lost survey, and return the path."""
+        if self._router.routes.is_attached(address):
+            self._surveys.remove_survey(address)  # Routing does not follow it.
+        self._subtree.find_path(address)
         return self.get_route(address)
 
     def _read_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
@@ -103,14 +91,13 @@ class GatewayScheduler(RelayScheduler):
                         self._tables.report_slots.request_renewal(frame.sender)
                 elif self._neighbors.is_full and self._context.roster.get_role(frame.sender) is Role.GATEWAY:
                     self._record_load(packet.destination, packet.kind, now_s)  # It shares this channel.
-        if self._cycle_count < _STATE_CYCLES and not self._load.is_busy:
-            self._resume_schedule(frame.sender, now_s)
         super()._read_frame(frame, size_bytes, now_s)
+        if frame.is_in_slot:
+            self._resume_schedule(now_s)
 
-    def _resume_schedule(self, sender: int, now_s: float) -> None:
+    def _resume_schedule(self, now_s: float) -> None:
         """After a restart among scheduled relays, schedule until the load has been measured again."""
-        neighbor = self._neighbors.get_neighbor(sender)
-        if neighbor and neighbor.is_scheduled:
+        if self._cycle_count < _STATE_CYCLES and not self._load.is_busy:
             self._load.resume_schedule(now_s)
             self._timer_s = self._cycle_due_s = now_s
 
@@ -139,6 +126,10 @@ class GatewayScheduler(RelayScheduler):
         super()._add_demand(demand, now_s, is_remainder)
 
     def _run_schedule(self, now_s: float) -> None:
+        if self._cycle_count < _STATE_CYCLES and any(
+            n.is_scheduled for n in self._neighbors.list_neighbors()
+        ):
+            self._resume_schedule(now_s)
         if self._is_root and now_s >= self._cycle_due_s:
             self._cycle_due_s = now_s + self._cycle.period_s
             self._run_cycle(now_s)
@@ -219,7 +210,7 @@ class GatewayScheduler(RelayScheduler):
                 self._get_survey(own_address), _BEACON_HARMFUL_DB
             )
             footprint = footprint._replace(harmful_relays=footprint.harmful_relays | harmful_relays)
-        size_bytes = EMPTY_SLOT_BYTES + self._router.measure_beacon_bytes() * has_beacon
+        size_bytes = EMPTY_SLOT_BYTES + self._router.measure_beacon_bytes(now_s) * has_beacon
         mesh_time_s = self._clock.get_mesh_time_s(now_s)
         start_s = calendar.find_start_s(footprint, size_bytes, mesh_time_s + PLAN_LEAD_S)
         self._beacon_booked_until_s = self._get_local_time_s(start_s, now_s) + 1

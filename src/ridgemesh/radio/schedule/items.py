@@ -15,7 +15,8 @@ DEMAND_BYTES = _DEMAND.size
 GRANT_BYTES = _GRANT.size
 TIMESTAMP_BYTES = 1
 TICK_S = 0.01
-HOLDER_DEPTH_MAX = 6
+HOLDER_DEPTH_MAX = 5
+DIRECT_DEPTH = 6  # Asks for a direct slot.
 MISSING_PROOF_DEPTH = 7  # Passes on a `missed_frame_mask`, which takes the place of the size.
 TREE_ID_MODULUS = 16
 PROOF_FRAME_MODULUS = 4
@@ -34,6 +35,7 @@ class SlotKind(IntEnum):
     LOCAL = 2  # Sends to its own handhelds.
     REPORT = 3  # Sends to its parent in every cycle; the start is an offset in the cycle.
     BEACON = 4  # A gateway's; never granted.
+    DIRECT = 5  # Sends a message to another handheld, which answers in the same slot.
 
 
 class Request(NamedTuple):
@@ -41,6 +43,7 @@ class Request(NamedTuple):
     tree_id: int
     missed_frame_mask: int  # A bit for the number of each frame that may have held an awaited proof.
     new_parent: int = 0  # The relay that has not acknowledged the sender's ATTACH.
+    direct_bytes: int = 0  # The size of a direct slot, which is requested besides `size_bytes`.
 
 
 class Demand(NamedTuple):
@@ -100,20 +103,25 @@ def compute_clock_lead_s(timestamp: int, mesh_time_s: float) -> float:
 
 
 def encode_request(request: Request) -> bytes:
-    flags = request.missed_frame_mask * TREE_ID_MODULUS
-    return _REQUEST.pack(
-        encode_size(request.size_bytes), flags | request.tree_id
-    ) + request.new_parent.to_bytes(2 * bool(request.new_parent))
+    flags = request.missed_frame_mask * TREE_ID_MODULUS | request.tree_id
+    return (
+        _REQUEST.pack(encode_size(request.size_bytes), flags)
+        + encode_size(request.direct_bytes).to_bytes(bool(request.direct_bytes))
+        + request.new_parent.to_bytes(2 * bool(request.new_parent))
+    )
 
 
 def parse_request(body: bytes) -> Request | None:
-    if len(body) not in (REQUEST_BYTES, REQUEST_BYTES + 2):
+    """The length of `body` tells which of the optional fields are present."""
+    if not REQUEST_BYTES <= len(body) <= REQUEST_BYTES + 3:
         return None
+    parent_offset = REQUEST_BYTES + (len(body) - REQUEST_BYTES) % 2
     return Request(
         decode_size(body[0]),
         body[1] % TREE_ID_MODULUS,
         body[1] // TREE_ID_MODULUS,
-        int.from_bytes(body[REQUEST_BYTES:]),
+        int.from_bytes(body[parent_offset:]),
+        decode_size(int.from_bytes(body[REQUEST_BYTES:parent_offset])),
     )
 
 

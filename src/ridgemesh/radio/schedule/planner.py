@@ -19,7 +19,7 @@ from ridgemesh.radio.schedule.demands import PendingDemand, estimate_reply_bytes
 from ridgemesh.radio.schedule.exchange import ScheduleExchange
 from ridgemesh.radio.schedule.executor import HELD_GRANT_COUNT, RelayTables
 from ridgemesh.radio.schedule.footprint import Footprint, RelayDirectory
-from ridgemesh.radio.schedule.items import Grant, SlotKind
+from ridgemesh.radio.schedule.items import DIRECT_DEPTH, Grant, SlotKind
 from ridgemesh.radio.schedule.report_slots import ReportSlots
 from ridgemesh.radio.schedule.survey import TREE_RELAY_COUNT
 from ridgemesh.radio.tables import AddressTable
@@ -71,7 +71,7 @@ class Tree(Protocol):
 
     def get_route(self, address: int) -> list[int]: ...
 
-    def repair_route(self, address: int, now_s: float) -> list[int]: ...
+    def repair_route(self, address: int) -> list[int]: ...
 
     def get_footprint(self, sender: int, receivers: Sequence[int]) -> Footprint: ...
 
@@ -131,8 +131,12 @@ class Planner:
         for _, address, item in sorted(ranked, key=lambda unit: unit[0]):
             path = self._tree.get_route(address)
             if not path and item is not None and now_s - item.due_s > self._cycle.period_s / 4:
-                path = self._tree.repair_route(address, now_s)
-            if path and isinstance(item, PendingDemand) and item.holder_depth >= len(path) - 1:
+                path = self._tree.repair_route(address)
+            if (
+                path
+                and isinstance(item, PendingDemand)
+                and len(path) - 1 <= item.holder_depth != DIRECT_DEPTH
+            ):
                 demands.remove_records([item])  # The holder is not on the path.
             elif path:
                 branches[self._get_branch(path)].append(_Work(path, item))
@@ -157,7 +161,8 @@ class Planner:
         return (
             isinstance(item, PendingDemand)
             and self._is_handheld(item.address)
-            and not (item.holder_depth or item.attempt_count)
+            and item.holder_depth in (0, DIRECT_DEPTH)
+            and not item.attempt_count
         )
 
     def _get_rank(self, item: QueueEntry | PendingDemand, now_s: float) -> float:
@@ -236,13 +241,16 @@ class Planner:
         if isinstance(item, QueueEntry):
             reply_bytes = estimate_reply_bytes(self._router.link.queue.read_packet(item))
             return measure_item_bytes(item), reply_bytes * self._is_handheld(path[-1])
-        if item is None:
+        if item is None or item.holder_depth == DIRECT_DEPTH:
             return 0, 0
         return (item.size_bytes, 0) if item.holder_depth else (0, item.size_bytes or _POLL_BYTES)
 
     def _add_work(self, batch: Batch, work: _Work) -> None:
         path, item = work
         downward_bytes, upward_bytes = self._measure_work(work)
+        if isinstance(item, PendingDemand) and item.holder_depth == DIRECT_DEPTH:
+            batch.add_direct_slot(path, item.size_bytes)
+            return
         if isinstance(item, PendingDemand) and not item.holder_depth:
             batch.add_upward(path, upward_bytes, is_repetition=item.attempt_count > 0)
             return

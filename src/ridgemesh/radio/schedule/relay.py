@@ -33,6 +33,8 @@ _BACKLOG_BYTES_MAX = 400
 _BEACON_WAIT_CYCLES = 4  # For spare room in a slot, before it demands its own.
 _UNSURVEYED_WAIT_CYCLES = 3
 _UNSURVEYED_ATTEMPT_COUNT = 2
+_RESTART_LEASE_CYCLES = 4
+_PARENT_SILENCE_CYCLES = 1.6
 _SURVEY_INTERVAL_S = 60.0
 _SURVEY_REFRESH_ROUNDS = 30
 
@@ -56,7 +58,7 @@ class RelayScheduler(GrantExecutor):
 
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
         if entry.digest == self._own_survey_digest and not self._has_lease:
-            return _UNSURVEYED_WAIT_CYCLES * self._cycle.period_s
+            return _UNSURVEYED_WAIT_CYCLES * self._cycle.period_s * (entry.attempt_count > 0)
         if entry.is_upward or (entry.kind != PacketKind.ATTACH and self._surveys.get_path(entry.destination)):
             return math.inf
         return self._get_unsurveyed_wait_s(entry)
@@ -75,9 +77,6 @@ class RelayScheduler(GrantExecutor):
                 is_addressed = True
                 if packet.kind is PacketKind.SURVEY and is_upward:
                     self._subtree.store_surveys(packet.payload, now_s)
-                    self._timer_s = now_s
-                elif packet.kind is PacketKind.SURVEY and packet.payload:
-                    self._subtree.answer_query(int.from_bytes(packet.payload[:2]), now_s)
                     self._timer_s = now_s
                 elif packet.kind is PacketKind.SURVEY:
                     self._signals.has_changed = True  # The parent asks for it.
@@ -142,7 +141,7 @@ class RelayScheduler(GrantExecutor):
             return
         is_own = self._router.routes.is_attached(frame.sender)
         if not self.is_scheduled:
-            if is_own:
+            if is_own or self._is_child(frame.sender):
                 self._router.request_beacon(now_s)
             return
         # Requests collide differently at each relay, so any relay of the tree passes one on.
@@ -159,6 +158,8 @@ class RelayScheduler(GrantExecutor):
             )
         if request.size_bytes:
             self._add_demand(Demand(frame.sender, 0, request.size_bytes), now_s, frame.is_in_slot)
+        if request.direct_bytes:
+            self._add_demand(Demand(frame.sender, items.DIRECT_DEPTH, request.direct_bytes), now_s)
 
     def _has_reported(self, now_s: float) -> bool:
         """Return whether the next report is a cycle away, by when the request has probably been served."""
@@ -200,7 +201,9 @@ class RelayScheduler(GrantExecutor):
         entries = [entry for hop in hops for entry in self._link.find_packet(hop.packet, hop.is_upward)]
         waiting = [entry for entry in self._link.list_entries(EntryState.WAITING) if entry not in entries]
         self.accept_batch(grants, entries + waiting, now_s)
+        self._subtree.check_grants(grants)
         served = {(g.address, 0) for g in grants if g.kind == SlotKind.UP and g.size_bytes > ACK_SLOT_BYTES}
+        served.update((g.address, items.DIRECT_DEPTH) for g in grants if g.kind == SlotKind.DIRECT)
         self._demands.remove_records(
             [record for record in self._demands.list_waiting() if record[:2] in served]
         )
@@ -212,6 +215,8 @@ class RelayScheduler(GrantExecutor):
         if self.is_scheduled and now_s >= self._poll_due_s:
             self._poll_due_s = now_s + POLL_INTERVAL_CYCLES * self._cycle.period_s
             self._poll_children(now_s)
+            if not self._router.routes.list_attached():
+                self._lease_end_s = now_s  # The gateway frees the slot without notice.
         mesh_time_s = self._clock.get_mesh_time_s(now_s)
         start_s = min(self._use_grants(mesh_time_s, now_s), self._use_report_slot(mesh_time_s, now_s))
         self._timer_s = min(self._get_local_time_s(start_s, now_s), now_s + self._cycle.period_s)
@@ -228,8 +233,12 @@ class RelayScheduler(GrantExecutor):
     def _follow_parent(self, now_s: float) -> None:
         attachment, tree_id = self._get_attachment(), self._get_tree_id()
         self._subtree.remove_obsolete_packets()
-        if (attachment, tree_id) != (self._attachment, self._tree_id):
+        if (attachment[0], tree_id) != (self._attachment[0], self._tree_id):
             self._lease_end_s = now_s
+        elif (
+            attachment != self._attachment
+        ):  # The slot stays in use until a restarted parent assigns another.
+            self._lease_end_s = min(self._lease_end_s, now_s + _RESTART_LEASE_CYCLES * self._cycle.period_s)
         self._tree_id = tree_id
         if (
             not attachment[0]
@@ -263,6 +272,14 @@ class RelayScheduler(GrantExecutor):
                     packet = self._create_survey_packet(encode_survey(survey))
                     self._own_survey_digest = compute_digest(packet, is_upward=True)
                     self._signals.has_changed = not self._link.enqueue_packets([packet], True, now_s)
+        self._report_surveys(now_s)
+
+    def _report_surveys(self, now_s: float) -> None:
+        if self.is_scheduled:
+            for record in self._demands.list_waiting():
+                self._subtree.release_survey(record.address)
+            for entry in self._link.queue.list_entries():
+                self._subtree.release_survey(entry.source if entry.is_upward else entry.destination)
         self._subtree.report_surveys(now_s)
 
     def _has_schedule(self, now_s: float) -> bool:
@@ -308,7 +325,7 @@ class RelayScheduler(GrantExecutor):
         size_bytes += self._measure_overdue_beacon_bytes(now_s)
         if size_bytes or self._link.acks.has_unsent_ack(self._neighbors.parent):
             self._count_unanswered_cycle(now_s)
-            self._transmit_request(max(size_bytes, 1), 0, now_s)
+            self._transmit_request(self._encode_request(max(size_bytes, 1)), now_s)
 
     def _send_upward(self, size_bytes: int, is_report: bool, now_s: float) -> None:
         """Send demands and packets. Demands go first in a report, and fill spare room otherwise."""
@@ -337,7 +354,9 @@ class RelayScheduler(GrantExecutor):
         used_bytes += len(demands) * items.DEMAND_BYTES
         size_bytes = min(max(size_bytes, used_bytes + 1), size_bytes + OVERRUN_BYTES)
         is_idle = not (demands or entries or self._link.acks.has_unsent_ack(parent.address))
-        has_room = (is_report and is_idle) or used_bytes + self._router.measure_beacon_bytes() <= size_bytes
+        has_room = (is_report and is_idle) or used_bytes + self._router.measure_beacon_bytes(
+            now_s
+        ) <= size_bytes
         has_beacon = has_room and self._router.beacon_due_s <= now_s
         body = self._create_timestamp(now_s) + items.encode_demands(demands)
         if not self._transmit_in_slot(
@@ -351,7 +370,11 @@ class RelayScheduler(GrantExecutor):
                 record
                 for record in self._demands.list_waiting()
                 if (is_report or record.demand in demands)
-                and (record.holder_depth or not record.size_bytes or not self._is_child(record.address))
+                and (
+                    record.holder_depth not in (0, items.DIRECT_DEPTH)
+                    or not record.size_bytes
+                    or not self._is_child(record.address)
+                )
             ]
         )
         if is_report and (self._unanswered_count or any(not self._is_overheard(d.address) for d in demands)):
@@ -359,7 +382,13 @@ class RelayScheduler(GrantExecutor):
 
     def _measure_overdue_beacon_bytes(self, now_s: float) -> int:
         is_overdue = now_s > self._router.beacon_due_s + _BEACON_WAIT_CYCLES * self._cycle.period_s
-        return self._router.measure_beacon_bytes() if is_overdue else 0
+        return self._router.measure_beacon_bytes(now_s) if is_overdue else 0
+
+    def _is_parent_silent(self, now_s: float) -> bool:
+        """A scheduled parent with handhelds below it sends in every cycle."""
+        parent = self._neighbors.get_parent()
+        timeout_s = _PARENT_SILENCE_CYCLES * self._cycle.period_s
+        return parent is not None and self._has_lease and now_s - parent.heard_s > timeout_s
 
     def _is_overheard(self, address: int) -> bool:
         return self._is_handheld(address) and not self._router.routes.is_attached(address)
@@ -373,7 +402,7 @@ class RelayScheduler(GrantExecutor):
         for entry in upward_entries:
             sizes[self._context.own_address, 0] += measure_item_bytes(entry)
         for entry in self._link.list_entries(EntryState.WAITING):
-            if not entry.is_upward and self._subtree.find_path(entry.destination, now_s):
+            if not entry.is_upward and self._subtree.find_path(entry.destination):
                 sizes[entry.destination, min(depth, items.HOLDER_DEPTH_MAX)] += measure_item_bytes(entry)
                 if self._is_handheld(entry.destination) and (
                     reply_bytes := estimate_reply_bytes(self._link.queue.read_packet(entry))
@@ -384,4 +413,6 @@ class RelayScheduler(GrantExecutor):
             sizes[record[:2]] = max(sizes[record[:2]], record.size_bytes)
         if beacon_bytes := self._measure_overdue_beacon_bytes(now_s):
             sizes[self._context.own_address, 0] += beacon_bytes
+        if self._is_parent_silent(now_s):
+            sizes[self._context.own_address, 0] += 0  # Asks for a poll.
         return [Demand(*key, min(size, _BACKLOG_BYTES_MAX)) for key, size in sizes.items()]

@@ -2,7 +2,9 @@
 
 import math
 import struct
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from enum import IntEnum
 from typing import Any, NamedTuple
 
 from ridgemesh.core.arena import Arena
@@ -22,7 +24,16 @@ _EXTENSION_COUNT = 20
 _HEADER = struct.Struct(">HHBB")  # node, parent, parent's margin, link count
 _LINK_LIFETIME_S = 3600  # A link of under 3 dB loses most frames but still interferes.
 _MARGIN_CHANGE_DB = 3
-_UNREPORTED_FLAG = 0x80
+_STATE_MASK = 0xC0
+
+
+class ReportState(IntEnum):
+    """Whether the parent has a stored survey. It shares a byte with the margin."""
+
+    REPORTED = 0
+    DEFERRED = 0x40  # The parent knows only the path.
+    DUE = 0x80
+    PATH_DUE = 0xC0  # It becomes DEFERRED.
 
 
 class Survey(NamedTuple):
@@ -47,13 +58,28 @@ def encode_survey(survey: Survey) -> bytes:
     return _HEADER.pack(*survey[:3], len(survey.links)) + encode_addresses(survey.links)
 
 
+def encode_surveys(surveys: Iterable[Survey]) -> bytes:
+    """The assumed surveys of one parent share a record, with address 0 and the children as its links."""
+    records = []
+    children = defaultdict(list)
+    for survey in surveys:
+        if survey.is_assumed:
+            children[survey.parent].append(survey.address)
+        else:
+            records.append(survey)
+    records += (Survey(0, parent, 0, tuple(addresses)) for parent, addresses in children.items())
+    return b"".join(map(encode_survey, records))
+
+
 def parse_surveys(payload: bytes) -> Iterator[Survey]:
     while len(payload) >= _HEADER.size:
         address, parent, margin_db, link_count = _HEADER.unpack_from(payload)
         end = _HEADER.size + 2 * link_count
-        yield Survey(
-            address, parent, min(margin_db, MARGIN_DB_MAX), parse_addresses(payload[_HEADER.size : end])
-        )
+        links = parse_addresses(payload[_HEADER.size : end])
+        if address:
+            yield Survey(address, parent, min(margin_db, MARGIN_DB_MAX), links)
+        else:
+            yield from (create_assumed_survey(child, parent) for child in links)
         payload = payload[end:]
 
 
@@ -124,7 +150,9 @@ class SurveyTable:
         record = self._get_record(address)
         return None if record is None else self._decode_record(record)
 
-    def put_survey(self, survey: Survey, is_handheld: bool, needs_report: bool) -> None:
+    def put_survey(
+        self, survey: Survey, is_handheld: bool, state: ReportState = ReportState.REPORTED
+    ) -> None:
         self.remove_survey(survey.address)
         if self._relays.is_full and not is_handheld:
             departed = [record[0] for record in self._relays if not self.get_path(record[0])]
@@ -132,10 +160,14 @@ class SurveyTable:
                 self._relays.remove_record(departed[0])
         # An evicted relay would cut off its subtree, so a further one keeps only its strongest links.
         table = self._handhelds if is_handheld or self._relays.is_full else self._relays
-        flags = survey.parent_margin_db | _UNREPORTED_FLAG * needs_report
+        flags = survey.parent_margin_db | state
         table.put_record((survey.address, survey.parent, flags, encode_addresses(survey.links)))
         if table is self._handhelds and (extension := survey.links[HANDHELD_LINK_COUNT:]):
             self._extensions.put_record((survey.address, encode_addresses(extension)))
+
+    def is_deferred(self, address: int) -> bool:
+        record = self._get_record(address)
+        return record is not None and record[2] & _STATE_MASK == ReportState.DEFERRED
 
     def remove_survey(self, address: int) -> None:
         self._relays.remove_record(address)
@@ -145,12 +177,12 @@ class SurveyTable:
     def list_handheld_parents(self) -> list[tuple[int, int]]:
         return [(record[0], record[1]) for record in self._handhelds]
 
-    def list_surveys(self, is_unreported: bool = False) -> list[Survey]:
+    def list_surveys(self, state: ReportState | None = None) -> list[Survey]:
         records = (record for table in (self._relays, self._handhelds) for record in table)
         return [
             self._decode_record(record)
             for record in records
-            if not is_unreported or record[2] & _UNREPORTED_FLAG
+            if state is None or record[2] & _STATE_MASK == state
         ]
 
     def get_path(self, address: int) -> list[int]:
@@ -167,7 +199,7 @@ class SurveyTable:
         address, parent, flags, links = record
         if extension := self._extensions.get_record(address):
             links += extension[1]
-        return Survey(address, parent, flags & ~_UNREPORTED_FLAG, tuple(filter(None, parse_addresses(links))))
+        return Survey(address, parent, flags & ~_STATE_MASK, tuple(filter(None, parse_addresses(links))))
 
     def _get_record(self, address: int) -> tuple[Any, ...] | None:
         return self._relays.get_record(address) or self._handhelds.get_record(address)

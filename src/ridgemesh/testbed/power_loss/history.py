@@ -48,8 +48,8 @@ def _evaluate_proof(event: _Event, shown: _Event | None) -> _Conditions:
     yield "P1: proven message is in the inbox", shown
     yield "P1: recipient signed the proof", verify_signature(public_key, signature, signed_bytes)
     if Role.OUTSIDER not in (SCENARIO.roles[recipient], SCENARIO.roles[event["node"]]):
-        expected_bytes = get_signed_bytes(bytes.fromhex(event["message_id"]))
-        yield "P1: proof names the message", signed_bytes == expected_bytes
+        is_named = bytes.fromhex(event["message_id"]) in signed_bytes
+        yield "P1: proof names the message", is_named and signed_bytes.startswith(get_signed_bytes())
 
 
 def _evaluate_event(
