@@ -13,6 +13,7 @@ from ridgemesh.backbone.packet import (
     compute_link_id,
     create_path_request,
 )
+from ridgemesh.gateway.entries import EntryKind
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX
 from ridgemesh.testbed.flash import SimulatedFlash
@@ -62,6 +63,21 @@ def test_largest_payload_is_forwarded_through_a_challenge():
     rig.coordinator.send_message(handheld, b"\x7e" * PAYLOAD_BYTES_MAX)
     rig.advance_time(2)
     assert server.list_messages() == [b"\x7e" * PAYLOAD_BYTES_MAX]
+
+
+@pytest.mark.parametrize("delay_s", [0.3, 0.4, 0.5, 0.7, 1, 1.5])
+def test_forwarded_packet_outlasts_the_catch_up_of_the_serving_gateway(delay_s):
+    rig, _, handheld = create_attached_rig()
+    server = rig.gateways[1]
+    server.attach_handheld(handheld)
+    rig.advance_time(5)
+    server.crash_node()
+    server.flash = SimulatedFlash()
+    server.start_node()
+    rig.advance_time(delay_s)
+    rig.coordinator.send_message(handheld, b"reply")
+    rig.advance_time(10)
+    assert server.list_messages() == [b"reply"]
 
 
 @pytest.mark.parametrize("has_moved_before_crash", [False, True])
@@ -169,3 +185,16 @@ def test_announce_requests_of_two_gateways_differ():
     rig.advance_time(12)
     (first_request,), (second_request,) = (g.list_payloads(payloads.AnnounceRequest) for g in (first, second))
     assert first_request != second_request
+
+
+def test_gateways_that_have_conceded_a_handheld_to_each_other_still_deliver():
+    rig, owner, handheld = create_attached_rig()
+    server, address = rig.gateways[1], rig.identities[handheld].address
+    server.attach_handheld(handheld)
+    rig.advance_time(5)
+    entry = server.boundary.whitelist.get_local(address)
+    entry.is_attached, entry.peer = False, owner.short_address
+    server.boundary.whitelist.update_entry(EntryKind.LOCAL, address, entry, server.now_s)
+    rig.coordinator.send_message(handheld, b"reply")
+    rig.advance_time(2)
+    assert server.list_messages() == [b"reply"]

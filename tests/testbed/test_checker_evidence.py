@@ -7,8 +7,11 @@ from support.simulation import create_scenario_document
 
 from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
+from ridgemesh.core.arena import Arena
 from ridgemesh.radio import frame, payloads
+from ridgemesh.radio.authentication import FrameAuthenticator
 from ridgemesh.radio.beacon import Beacon, encode_beacon
+from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.queue import compute_digest
 from ridgemesh.testbed.checker.boundary import BoundaryChecker
@@ -107,6 +110,18 @@ class Script:
             self._create_packet("handheld0", "coordinator0", b"x"), self._addresses["gateway0"], True
         )
         self._receive_frame("relay0", other + frame.encode_hop(hop, self._addresses["relay0"], None))
+
+    def attach_handheld(self, at_s, gateway_beacon, timebase_id):
+        self._scheduler.run_until(at_s)
+        item = frame.encode_control(frame.ControlType.BEACON, encode_beacon(gateway_beacon))
+        self._checker.record_transmission("gateway0", self._create_frame("gateway0", item))
+        packet = self._create_packet("handheld0", "coordinator0", b"x")
+        item = frame.encode_hop(frame.Hop(packet, self._addresses["gateway0"], True), packet.source, None)
+        clock = MeshClock(Random(0), True, at_s)
+        clock.adopt_timebase(timebase_id, gateway_beacon.mesh_time_s, at_s)
+        authenticator = FrameAuthenticator(self._district.district_key, clock, Arena(4096), 1)
+        sealed = authenticator.seal_frame(frame.encode_header(packet.source, 0) + item, at_s)
+        self._checker.record_reception("gateway0", sealed)
 
     def count_outcomes(self):
         self._scheduler.run_until(1000)
@@ -305,3 +320,13 @@ def test_return_to_the_uplink_covers_no_later_copy(script):
     script.forward_reply("gateway0", "gateway1")
     script.receive_reply(2)
     assert script.count_outcomes() == {"forwarded": 1, "dropped": 1}
+
+
+@pytest.mark.parametrize(("timebase_id", "expected_outcome"), [(b"base", "dropped"), (b"past", "no_replica")])
+def test_lost_entry_must_return_with_a_handheld_frame_of_the_same_timebase(
+    script, timebase_id, expected_outcome
+):
+    script.lose_every_copy(1)
+    script.attach_handheld(2, Beacon(b"base", 0, 1, 0, 0, True, False, False, (), (bytes(4),)), timebase_id)
+    script.receive_reply(3)
+    assert script.count_outcomes() == {expected_outcome: 1}

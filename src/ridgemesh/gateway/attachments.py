@@ -137,7 +137,7 @@ class Attachments:
             if server == own_short_address:
                 self._send_moved(owner, handheld, entry.peer, entry, now_s)
             else:
-                self._record_server(handheld, entry, server, now_s)
+                self.record_server(handheld, entry, server, now_s)
         elif server == own_short_address:
             if entry.lifetime_ticks - owner_lifetime_ticks >= LOCAL_REFRESH_TICKS:
                 self._send_moved(owner, handheld, server, entry, now_s)  # Renews the owner's lease.
@@ -151,7 +151,7 @@ class Attachments:
             or entry.request_count >= _DISPUTE_REQUEST_COUNT
             or self.radio.has_departed(handheld.short_address)
         ):
-            self._record_server(handheld, entry, server, now_s)
+            self.record_server(handheld, entry, server, now_s)
         elif entry.path_state in (PathState.PROBE_SENT, PathState.REPROBE_SENT):
             entry.path_state = PathState.REQUEST_DUE
             self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
@@ -163,9 +163,9 @@ class Attachments:
         entry.lifetime_ticks = min(max(entry.lifetime_ticks, lifetime_ticks), LOCAL_LIFETIME_TICKS)
         if peer == server and not entry.is_attached and entry.peer != server:
             self._send_moved(entry.peer, handheld, server, entry, now_s)  # Tells the previous server.
-        self._record_server(handheld, entry, server, now_s)
+        self.record_server(handheld, entry, server, now_s)
 
-    def _record_server(self, handheld: Member, entry: LocalEntry, server: int, now_s: float) -> None:
+    def record_server(self, handheld: Member, entry: LocalEntry, server: int, now_s: float) -> None:
         if not self._channel.is_gateway(server):
             return
         entry.is_attached = server == self._channel.own_short_address

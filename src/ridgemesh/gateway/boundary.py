@@ -215,6 +215,10 @@ class Boundary:
         if self.updates:
             self.updates.handle_uplink_ready(now_s)
         self._replicator.handle_uplink_ready(now_s)
+        for body in self._outbound.hold_queue.pop_early_bodies():
+            self._receive_packet(
+                BackbonePacket(PacketType.DATA, self._identity.address, body).encode(), now_s
+            )
         self._advance_phase(now_s)
 
     def _advance_phase(self, now_s: float) -> None:
@@ -295,6 +299,10 @@ class Boundary:
         decoded = channel.codec.decode_body(packet.destination, packet.body)
         if decoded is None or decoded[0].source not in (CONTROL_SOURCE, decoded[1].origin):
             return Verdict.UNAUTHENTICATED
+        if not self._session.is_ready and decoded[0].payload[:1] == bytes([PeerMessage.FORWARD_INBOUND]):
+            # The hub already routes to this address, but a challenge needs the hub's id.
+            is_held = self._outbound.hold_queue.append_early_body(packet.body)
+            return Verdict.CHALLENGED if is_held else Verdict.RADIO_UNAVAILABLE
         verdict = channel.check_replay(packet, *decoded, now_s)
         if verdict is not Verdict.ADMITTED:
             return verdict
@@ -318,7 +326,14 @@ class Boundary:
         elif message_type == PeerMessage.SCHEDULE:
             self._schedule_exchange.receive_message(peer, content, now_s)
         elif message_type == PeerMessage.FORWARD_INBOUND:
-            return self._inbound.receive_forwarded_packet(parse_radio_packet(content), now_s)
+            verdict = self._inbound.receive_forwarded_packet(peer, parse_radio_packet(content), now_s)
+            if verdict is Verdict.UNLISTED and self.phase is Phase.CATCHING_UP:
+                # The packet circulates until the restored whitelist can judge it, and so needs no queue.
+                self._channel.send_message(peer, PeerMessage.RETURN_INBOUND, content, now_s)
+                return Verdict.CHALLENGED
+            return verdict
+        elif message_type == PeerMessage.RETURN_INBOUND:
+            return self._inbound.receive_returned_packet(parse_radio_packet(content), now_s)
         elif message_type == PeerMessage.FORWARD_OUTBOUND:
             packet = parse_radio_packet(content)
             self._inbound.retries.observe_outbound_packet(packet)

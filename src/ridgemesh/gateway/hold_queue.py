@@ -1,4 +1,4 @@
-"""Radio packets that wait for replication, and copies of sent ones whose answers may lack a hub path."""
+"""Packets that wait for replication or the uplink, and copies of those whose answers may lack a hub path."""
 
 import math
 import struct
@@ -13,6 +13,7 @@ REPLICATION_TIMEOUT_S = 1.0
 
 _COPY_LIFETIME_MIN_S = 30.0
 _COPY_SEQUENCE = 0  # Replication sequences start at 1.
+_EARLY_SEQUENCE = 0xFFFF_FFFF
 _HEADER = struct.Struct(">dIH")  # deadline, replication sequence, size of the encoded packet
 
 
@@ -20,6 +21,10 @@ class _Item(NamedTuple):
     deadline_s: float
     sequence: int
     data: bytes
+
+    @property
+    def awaits_replication(self) -> bool:
+        return self.sequence not in (_COPY_SEQUENCE, _EARLY_SEQUENCE)
 
 
 class HoldQueue:
@@ -47,7 +52,7 @@ class HoldQueue:
         if self._deadline_s == math.inf:
             return None
         items = self._load_items()
-        item = next(item for item in items if item.sequence != _COPY_SEQUENCE)
+        item = next(item for item in items if item.awaits_replication)
         if now_s < item.deadline_s and not is_replicated(item.sequence):
             return None
         items.remove(item)
@@ -75,6 +80,15 @@ class HoldQueue:
         self._store_items([item for item in items if item not in copies])
         return [packet for item, packet in copies.items() if now_s < item.deadline_s]
 
+    def append_early_body(self, body: bytes) -> bool:
+        """Hold a peer's packet that arrived before the uplink was ready. Return False if it does not fit."""
+        return self._append_item(_Item(math.inf, _EARLY_SEQUENCE, body))
+
+    def pop_early_bodies(self) -> list[bytes]:
+        items = self._load_items()
+        self._store_items([item for item in items if item.sequence != _EARLY_SEQUENCE])
+        return [item.data for item in items if item.sequence == _EARLY_SEQUENCE]
+
     def _append_item(self, new_item: _Item) -> bool:
         items = self._load_items()
         copies = [item for item in items if item.sequence == _COPY_SEQUENCE]
@@ -100,5 +114,5 @@ class HoldQueue:
             return False
         self._buffer[: len(data)] = data
         self._used_bytes = len(data)
-        self._deadline_s = next((i.deadline_s for i in items if i.sequence != _COPY_SEQUENCE), math.inf)
+        self._deadline_s = next((i.deadline_s for i in items if i.awaits_replication), math.inf)
         return True

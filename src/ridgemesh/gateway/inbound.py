@@ -88,12 +88,21 @@ class InboundForwarder:
         entry = self._whitelist.get_local(packet.destination)
         return self._receive_for_handheld(packet, entry, now_s) if entry else Verdict.UNLISTED
 
-    def receive_forwarded_packet(self, packet: Packet, now_s: float) -> Verdict:
+    def receive_forwarded_packet(self, owner: int, packet: Packet, now_s: float) -> Verdict:
         """Handle a packet that the path's owner has admitted. Its destination passes the whitelist again."""
         entry = self._get_local_entry(packet.destination)
+        handheld = self._channel.roster.get_member(packet.destination)
+        if handheld and entry and not entry.is_attached and entry.peer == owner:
+            # Each of the two has conceded the handheld to the other.
+            self._attachments.record_server(handheld, entry, self._channel.own_short_address, now_s)
         if entry is None or not entry.is_attached:
             return Verdict.UNLISTED
         return self._attachments.send_to_handheld(packet, entry, now_s)
+
+    def receive_returned_packet(self, packet: Packet, now_s: float) -> Verdict:
+        """Forward again a packet that reached the serving gateway before that had caught up."""
+        entry = self._get_local_entry(packet.destination)
+        return self._attachments.send_to_handheld(packet, entry, now_s) if entry else Verdict.UNLISTED
 
     def _receive_path_request(self, packet: BackbonePacket, now_s: float) -> Verdict:
         address = packet.body[:ADDRESS_BYTES]

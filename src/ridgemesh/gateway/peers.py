@@ -46,6 +46,7 @@ class PeerMessage(IntEnum):
     ANNOUNCE_QUERY = 9
     FORWARD_INBOUND = 10
     FORWARD_OUTBOUND = 11
+    RETURN_INBOUND = 12
     SCHEDULE = 32
 
 

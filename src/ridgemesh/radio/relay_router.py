@@ -152,6 +152,12 @@ class RelayRouter(Router):
             return True
         # A packet that turns here would restore a detached route only up to this node, and end its notices.
         needs_report = self.routes.is_detached(packet.source) and self.routes.is_attached(packet.destination)
+        if (
+            self.has_own_uplink
+            and self._is_handheld(packet.source)
+            and not self.routes.get_next_hop(packet.source)
+        ):
+            needs_report, self.timer_s = True, now_s  # The whitelist sees no fragment or packet that turns.
         self._learn_routes([packet.source], sender, needs_report, now_s)
         return self._forward_upward(packet, now_s)
 

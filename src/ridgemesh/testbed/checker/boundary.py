@@ -3,12 +3,17 @@
 import math
 from collections import Counter, deque
 from contextlib import suppress
+from random import Random
 from typing import Any
 
 from ridgemesh.backbone.packet import BackbonePacket
+from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.key_chain import derive_district_key
 from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.authentication import FrameAuthenticator, Freshness
 from ridgemesh.radio.beacon import Beacon, parse_beacon
+from ridgemesh.radio.clock import MeshClock, compute_time_scale
 from ridgemesh.radio.frame import ACK_BYTES, ControlType, Frame, parse_frame
 from ridgemesh.radio.payloads import PathAnnounce, PathRequest
 from ridgemesh.radio.queue import compute_digest
@@ -44,23 +49,33 @@ class _GatewayObserver:
         self.nonce_exchanged_at_s = -math.inf
         self._short_address = context.district.short_addresses[name]
         self._beacons: dict[int, Beacon] = {}  # The latest, by sender.
+        district, time_scale = context.district, compute_time_scale(context.scenario.radio)
+        self._clock = MeshClock(Random(0), False, 0)  # It follows the gateway's own beacons.
+        self._authenticator = FrameAuthenticator(district.district_key, self._clock, Arena(4096), time_scale)
+        self._authenticator.set_district_keys(
+            [district.district_key, derive_district_key(district.authority, 1)]
+        )
         # By next hop and ack: the time of the latest transmission, and the contents that the ack covers.
         self.unacknowledged_contents: dict[tuple[int, bytes], tuple[float, list[bytes]]] = {}
 
     def record_beacon(self, frame: Frame, now_s: float) -> None:
         if body := frame.controls.get(ControlType.BEACON):
             beacon = self._beacons[frame.sender] = parse_beacon(body)
+            if frame.sender == self._short_address:
+                self._clock.adopt_timebase(beacon.timebase_id, beacon.mesh_time_s, now_s)
             if beacon.nonces:
                 self.nonce_exchanged_at_s = now_s
 
-    def can_learn_from(self, sender: int) -> bool:
+    def can_learn_from(self, sender: int, frame_bytes: bytes, now_s: float) -> bool:
         """A gateway without its uplink is only a relay, and none can verify a frame of another timebase."""
         own = self._beacons.get(self._short_address)
-        return own is None or (
-            own.has_uplink
-            and not own.ancestors
-            and self._beacons.get(sender, own).timebase_id == own.timebase_id
-        )
+        if own is None:
+            return True
+        if own.ancestors or not own.has_uplink:
+            return False
+        if sender in self._beacons:
+            return self._beacons[sender].timebase_id == own.timebase_id
+        return self._authenticator.check_frame(frame_bytes, now_s) is Freshness.CURRENT
 
 
 class BoundaryChecker:
@@ -118,14 +133,14 @@ class BoundaryChecker:
             for ack in frame.acks:
                 if transmission := gateway.unacknowledged_contents.pop((frame.sender, ack), None):
                     gateway.replies.record_ack(*transmission)
+            attached = []
             for hop in frame.hops:
                 local_addresses = list_local_addresses(hop.packet)
                 gateway.leaks.mentioned_short_addresses.update(local_addresses)
                 if is_verifiable and hop.next_hop == self._context.district.short_addresses[name]:
                     route = Route(name, frame.sender, self._context.scheduler.now_s)
                     self._routes.update(dict.fromkeys(local_addresses, route))
-                    if gateway.can_learn_from(frame.sender):
-                        gateway.replies.record_attachments(local_addresses)
+                    attached += local_addresses
                 if packet := gateway.received_fragments.add_packet(hop.packet):
                     gateway.received_payloads.add(packet.payload)
                     if isinstance(payload := decode_payload(packet), PathRequest):
@@ -134,6 +149,8 @@ class BoundaryChecker:
                         gateway.leaks.record_reply_address(address)
                         gateway.replies.record_reply_address(address, packet.source)
                 gateway.received_payloads.add(hop.packet.payload)
+            if attached and gateway.can_learn_from(frame.sender, frame_bytes, self._context.scheduler.now_s):
+                gateway.replies.record_attachments(attached)
 
     def record_transmission(self, name: str, frame: bytes) -> None:
         airtime_s = self._context.scenario.radio.get_airtime_s(len(frame))
