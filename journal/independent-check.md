@@ -279,6 +279,36 @@ In scripted cases, the P5 check calls a dropped reply `congested` after a gatewa
 transmitted before the restart count as backlog, although the queue was emptied. And the refusal counter's reset to 0 counts
 as a refusal, which is older than `58b2308`. With both closed, the quick checker and promise tests still pass.
 
+## Fifth check
+
+A fifth model, which wrote none of the code, checked `007f350` and found no violation of P1-P5. Two districts of 2 gateways,
+2 relays, 42 handhelds, 2 coordinators and an outsider ran as real processes, at 600 messages/h plus a burst to a coordinator
+and a text to a teammate every 20 s. Faults were kills of each member role, pauses, uplink outages, moves and floods.
+A separate script checked the traces for P1, P2 and P4; P3 and P5 rest on the promise checker.
+
+| Real processes | Kills | Frames in slots | Accepted | Proven | Failed at an expiry of 10-60 s | Pending |
+| --- | --- | --- | --- | --- | --- | --- |
+| 390 s | 13 | 0 of 836 | 80 | 56 | 15 | 9 |
+| The first 505 s of a longer run | 18 | 309 of 1,152 | 164 | 56 | 30 | 78 |
+
+Neither had stored a shared proof. In a simulation of the longer run, all 45 messages with one passed. A SIGKILL before each SQL
+statement of the migration (13) and of a batched group message (51) left no partial result. In 12 simulations with 15% of the
+received frames mutated but still authenticated, no node raised an exception or was reset as stalled.
+
+| Finding | Evidence |
+| --- | --- |
+| Reordered answers to challenges lower the answer counter, so replays pass | On the replay window alone, 17 packets were admitted 137 times |
+| Direct slots delay teammates' messages in overload with faults | Simulated, six seeds, on time of 198: 153 at `22837c2`, 82 now, 164 without direct slots and with four attempts to a peer. Capacity was not measured. |
+| A delayed peer message sets a restarted gateway's clock behind, which extends the 28 s of radio replay | On the clock and authenticator alone, a delay of 29 s made a frame of 54 s current |
+
+| Changed check | Verdict, from reading |
+| --- | --- |
+| Forwarded packets count as backlog without a contact | Looser, justified: they occupy the queue, and the other conditions stay |
+| A packet returned to the uplink clears no later copy | Stricter |
+| Packets dropped at a full socket are not observed | Justified: the node never got them, and the report counts them |
+| The power-loss check finds the id within the signed bytes | Looser, as shared proofs require; no condition was removed |
+| The test of moves for load | It follows the documented intervals, but not up to their limit of two hours |
+
 ## Open
 
 - That congestion after restarts makes the power-loss benchmark fail its liveness check on the default radio.
