@@ -36,6 +36,7 @@ class ReplayWindows:
         origin, session_id, clock_offset_ticks, highest_counter, bitmap, answer_counter = window
         observed_offset_ticks = convert_to_ticks(now_s) - stamp.clock_ticks & _UINT32_MASK
         is_known_session = (origin, session_id) == (stamp.origin, stamp.session_id)
+        follows_latest_answer = 0 < stamp.counter - answer_counter & _UINT16_MASK <= _UINT16_MASK // 2
         if is_known_session:
             distance = highest_counter - stamp.counter
             if distance < 0:
@@ -43,9 +44,7 @@ class ReplayWindows:
                 bitmap = bitmap << min(-distance, _WINDOW_BITS) & _UINT16_MASK | 1
             elif distance >= _WINDOW_BITS or bitmap >> distance & 1:
                 # Later packets overtake a challenged one, but the answers to challenges keep their order.
-                if not (
-                    has_fresh_nonce and 0 < stamp.counter - answer_counter & _UINT16_MASK <= _UINT16_MASK // 2
-                ):
+                if not (has_fresh_nonce and follows_latest_answer):
                     return Verdict.REPLAYED
             else:
                 bitmap |= 1 << distance
@@ -53,7 +52,10 @@ class ReplayWindows:
             highest_counter, bitmap = stamp.counter, _UINT16_MASK
         clock_error_ticks = observed_offset_ticks - clock_offset_ticks + _CLOCK_TOLERANCE_TICKS & _UINT32_MASK
         if has_fresh_nonce:
-            clock_offset_ticks, answer_counter = observed_offset_ticks, stamp.counter & _UINT16_MASK
+            clock_offset_ticks = observed_offset_ticks
+            # A lower `answer_counter` would admit replays of the later answers.
+            if follows_latest_answer or stamp.counter == highest_counter:
+                answer_counter = stamp.counter & _UINT16_MASK
         elif not is_known_session or clock_error_ticks > 2 * _CLOCK_TOLERANCE_TICKS:
             return Verdict.CHALLENGED
         if not verify_origin():
