@@ -36,3 +36,9 @@ def test_message_takes_the_tree_if_the_recipient_has_left():
     simulation.apply_event("set_links", node=recipient, links=create_chain(recipient.name, "gateway0"))
     assert_delivered(simulation, sender, recipient)
     simulation.assert_promises_kept()
+
+
+def test_message_contends_if_no_slot_is_granted():
+    simulation, sender, recipient = create_pair(12)
+    simulation.gateways[0].node.radio.scheduler._planner.plan_branches = lambda now_s: []
+    assert_delivered(simulation, sender, recipient, 60)

@@ -34,7 +34,7 @@ _PROMPT_REQUEST_COUNT = 4  # Later requests back off, because the gateway is ove
 _BACKOFF_CYCLES_MAX = 16
 _BACKOFF_STEP_CYCLES = 2
 _JOIN_WAIT_CYCLES = 4
-_DIRECT_WAIT_CYCLES = 4
+_DIRECT_WAIT_S = 50.0  # The link layer keeps a pending message's age under 75 s, on any radio.
 _PROOF_QUERY_COUNT = 4
 _PROOF_REPAIR_CYCLES = 2.5
 _PROOF_WAIT_CYCLES = 2.6
@@ -77,7 +77,7 @@ class HandheldScheduler(Scheduler):
             return cycle_count * self._cycle.period_s if attaches else math.inf
         if self._link.get_next_hop(entry) == self._neighbors.parent:
             return math.inf
-        return _DIRECT_WAIT_CYCLES * self._cycle.period_s * may_use_direct_slot(entry)
+        return _DIRECT_WAIT_S * may_use_direct_slot(entry)
 
     def _has_unsent_attach(self) -> bool:
         entries = self._link.queue.list_entries()
