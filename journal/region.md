@@ -99,7 +99,7 @@ Both had 40,000 messages/h, lost the machine with the active hub, and had a 120 
 | Violations | One, P5, of 20,151 replies | One, P5, of 16,738 replies |
 | Largest lag of a shard's event loop | 10.3 s | 2.2 s |
 
-### Open P5 reports
+### P5 reports
 
 - Run 1: the reply arrived during the partition. One untested guess is that the shard had written it to a socket which the
   gateway then closed unread, to retry the first hub.
@@ -108,6 +108,26 @@ Both had 40,000 messages/h, lost the machine with the active hub, and had a 120 
 - Simulated, 08ba652, `--scales 10 --load 3000`: at 2,295.79 s, `gateway29` refused an outsider's reply as
   `radio_unavailable`. Its queue held 16 packets 6 s earlier, but the checker's `congested` rule did not match. A retry was
   transmitted 95 s later. The rule was left as it is.
+
+A third run (`22837c2`, with the gateways logging every verdict) had no report. Of the packets for handhelds that passed the
+filter, 171 were dropped, all by a radio queue of at least 1,200 bytes. The same kind of report then appeared in a simulated
+district after a failover, with 1,457 bytes queued. Half of that was outsiders' fragments. The checker did not count what a path's
+owner had forwarded unless it had seen the contact, and now does. This fits runs 1 and 2, whose reports also followed failovers,
+but cannot be proven for them. The testbed also counted packets that it had itself dropped at a full socket.
+
+The log showed a real defect instead: 117 replication messages were rejected as replays, apparently because later packets had
+overtaken them during their challenge. A member's reply could be lost in the same way, and the checker would have counted
+the challenge as forwarding it. With both corrected, 3,000 fault schedules had five reports:
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 642 | A forwarded reply was judged during catch-up | It returns to the path's owner until catch-up ends |
+| 1150 | It arrived before the hub's id was known, so it could not be challenged | It is held |
+| 1229 | Two gateways had conceded a handheld to each other | The one that gets a forwarded packet takes it |
+| 2193 | A lone fragment did not list its sender | The root reports each route that it learns |
+| 423 | The checker took a frame of a former timebase for an attachment | It verifies the tag |
+
+Seeds 1,001 to 4,000 then had none.
 
 ## Idle memory
 
