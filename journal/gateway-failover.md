@@ -1,6 +1,6 @@
 # Restarts and failover in a whole district
 
-All figures are simulated, one run per seed, on seeds used for tuning.
+All figures are simulated, one run per seed, on seeds used for tuning unless stated otherwise.
 
 ## Problem
 
@@ -23,6 +23,9 @@ a dead gateway had a median time to proof of 320-420 s for 10 minutes at 4,000/h
 
 On 14 seeds with `--faults` at 4,000/h, the mean on-time share was 88.6% before, 90.8% with the first five changes in
 their first form, and 91.4-92.2% in the last three versions. The changes were not measured apart.
+
+On the unused seeds 331-345, the on-time share of messages from the affected handhelds rose from 59 to 73% at 1,000/h, and
+from 29 to 35% at 4,000/h. For messages to them it rose from 58 to 79%, and from 39 to 45%.
 
 ## Wrong guesses
 

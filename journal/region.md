@@ -14,6 +14,7 @@ shared AMD EPYC machine.
 | The reworked schedule, which finds neighbors by radio (08ba652) | 86.8% | 4.3% | 500 | 953 |
 | Stable routes and repaired surveys (8245515) | 89.2% | 4.1% | 472 | 1,108 |
 | 59acbda | 90.7% | 4.1% | 477 | 1,002 |
+| [Direct slots](direct-slots.md), batched proofs and faster recovery (f57619f) | 93.8% | 4.1% | 509 | 1,001 |
 
 The changes within a row were not measured apart.
 

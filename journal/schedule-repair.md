@@ -72,7 +72,20 @@ That does not explain the two reports on real machines.
 
 ## Measured commits
 
-The manual's capacity, overload and real-process figures are from `0de20b2`. Later radio changes apply only under a
-duty cycle limit. With `--faults` at 4,000/h, `6dcc2f2` had 77-81% on seeds 316-320.
+The manual's capacity, overload and real-process figures are from `f57619f`, which adds [direct slots](direct-slots.md) and
+[faster recovery](gateway-failover.md). Each search began 500/h or 1,000/h above the earlier capacity. Frame logs or parent
+changes of seeds 302, 305, 314, 315 and 318 were read before that, but led to no change.
+
+| | `0de20b2` | `f57619f` |
+| --- | --- | --- |
+| Capacity of seeds 301-315: worst, median, mean, best | 2,000, 4,500, 4,200, at least 6,500/h | 2,500, 4,500, 4,700, 7,000/h |
+| Those that pass at 4,000/h | 12 | 11 |
+| Seeds 316-325 for an hour at 4,000/h: passing, worst | 4, 94.3% | 6, 91.1% |
+| Seeds 316-320 with `--faults` (77-81% at `6dcc2f2`) | 81-87% | 83-91% |
+| Text burst: seeds within 20 minutes, late proofs of all seven | 5, 52 | 3, 53 |
+| Call-out shown within 180 s, of 14 seeds | 14 | 13 |
+| Dense at 750/h during the joins | 83, 93, 86% | 39, 86, 91% |
+
+On real processes, `0de20b2` had 99.3% on seed 301 at 4,000/h (95.1% simulated), and 100% on seed 122 at 5,000/h.
 
 Seeds up to 144 were used in tuning, and 201-214 for call-outs.
