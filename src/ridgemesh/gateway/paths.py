@@ -39,7 +39,7 @@ _IDLE_REQUEST_GAP = 5
 _UNANSWERED_COUNT_MAX = 6
 # A joining handheld announces without a request, but its ATTACH overtakes the announce in relays' queues.
 _JOIN_HOLDOFF_S = 150.0
-_CATCH_UP_S = 30.0  # The messages that waited for a new path would collide with idle handhelds' announces.
+_IDLE_REQUEST_DELAY_S = 30.0  # Idle handhelds' announces would hit the messages that awaited a path.
 _PENDING_WORK_MASK = LocalEntry(peer=0x1FFF, is_path_requested=True, path_state=0b111).encode()
 _ANNOUNCE = struct.Struct(">I?64s")  # A `StoredAnnounce`.
 
@@ -71,7 +71,7 @@ class PathKeeper:
         self._is_full_check_due = False
         self._sweep_count = 0
         self._sweep_time_s = self._announce_time_s = self._recheck_time_s = math.inf
-        self._requested_at_s = self._holdoff_end_s = self._catch_up_end_s = -math.inf
+        self._requested_at_s = self._holdoff_end_s = self._idle_request_allowed_s = -math.inf
         self._unanswered_count = 0
 
     def start_sweeps(self, now_s: float) -> None:
@@ -121,7 +121,7 @@ class PathKeeper:
         if announce.to_announce(handheld).is_valid():
             self._unanswered_count //= 2
             if entry.has_traffic and not self._attachments.radio.is_scheduled:
-                self._catch_up_end_s = now_s + _CATCH_UP_S
+                self._idle_request_allowed_s = now_s + _IDLE_REQUEST_DELAY_S
             if not entry.request_count and self._store.load_announce(handheld) is None:
                 self._holdoff_end_s = now_s + _JOIN_HOLDOFF_S
             self._replicate_announce(handheld, announce, now_s)
@@ -220,7 +220,9 @@ class PathKeeper:
             is_urgent = entry.has_traffic and not is_holdoff
             gap = _ACTIVE_REQUEST_GAP if is_urgent else _IDLE_REQUEST_GAP * (1 + self._unanswered_count)
             due_s = self._requested_at_s + gap * self._reply_airtime_s
-            is_busy = is_holdoff or now_s < self._catch_up_end_s or self._attachments.is_radio_congested()
+            is_busy = (
+                is_holdoff or now_s < self._idle_request_allowed_s or self._attachments.is_radio_congested()
+            )
             if now_s < due_s or (is_busy and not entry.has_traffic):
                 return
             # A relay that has just failed over would take an identical request for a duplicate.

@@ -15,7 +15,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import PUBLIC_KEY_BYTES
 from ridgemesh.radio.fragments import split_fragment
 from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.radio.schedule.items import Demand
+from ridgemesh.radio.schedule.items import DIRECT_DEPTH, Demand
 from ridgemesh.radio.tables import RecordList
 
 PROOF_ITEM_BYTES = 71
@@ -64,6 +64,10 @@ class PendingDemand(NamedTuple):
     @property
     def demand(self) -> Demand:
         return Demand(*self[:3])
+
+    @property
+    def is_downward(self) -> bool:
+        return self.holder_depth not in (0, DIRECT_DEPTH)
 
     @property
     def key(self) -> tuple[float, ...]:

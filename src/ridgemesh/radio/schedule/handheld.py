@@ -72,9 +72,9 @@ class HandheldScheduler(Scheduler):
     def _get_slot_wait_s(self, entry: QueueEntry) -> float:
         # Until its ATTACH and survey arrive, the gateway may have no path along which to grant a slot.
         if entry.kind in LINK_STATE_KINDS:
-            attaches = [other for other in self._link.queue.list_entries() if other.kind == PacketKind.ATTACH]
+            is_joining = any(other.kind == PacketKind.ATTACH for other in self._link.queue.list_entries())
             cycle_count = _JOIN_WAIT_CYCLES * (not self._has_unsent_attach())
-            return cycle_count * self._cycle.period_s if attaches else math.inf
+            return cycle_count * self._cycle.period_s if is_joining else math.inf
         if self._link.get_next_hop(entry) == self._neighbors.parent:
             return math.inf
         return _DIRECT_WAIT_S * may_use_direct_slot(entry)

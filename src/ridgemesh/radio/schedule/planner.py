@@ -135,7 +135,8 @@ class Planner:
             if (
                 path
                 and isinstance(item, PendingDemand)
-                and len(path) - 1 <= item.holder_depth != DIRECT_DEPTH
+                and item.is_downward
+                and item.holder_depth >= len(path) - 1
             ):
                 demands.remove_records([item])  # The holder is not on the path.
             elif path:
@@ -161,8 +162,7 @@ class Planner:
         return (
             isinstance(item, PendingDemand)
             and self._is_handheld(item.address)
-            and item.holder_depth in (0, DIRECT_DEPTH)
-            and not item.attempt_count
+            and not (item.is_downward or item.attempt_count)
         )
 
     def _get_rank(self, item: QueueEntry | PendingDemand, now_s: float) -> float:

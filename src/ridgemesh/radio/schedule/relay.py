@@ -235,9 +235,8 @@ class RelayScheduler(GrantExecutor):
         self._subtree.remove_obsolete_packets()
         if (attachment[0], tree_id) != (self._attachment[0], self._tree_id):
             self._lease_end_s = now_s
-        elif (
-            attachment != self._attachment
-        ):  # The slot stays in use until a restarted parent assigns another.
+        elif attachment != self._attachment:
+            # The slot stays in use until a restarted parent assigns another.
             self._lease_end_s = min(self._lease_end_s, now_s + _RESTART_LEASE_CYCLES * self._cycle.period_s)
         self._tree_id = tree_id
         if (
@@ -354,9 +353,8 @@ class RelayScheduler(GrantExecutor):
         used_bytes += len(demands) * items.DEMAND_BYTES
         size_bytes = min(max(size_bytes, used_bytes + 1), size_bytes + OVERRUN_BYTES)
         is_idle = not (demands or entries or self._link.acks.has_unsent_ack(parent.address))
-        has_room = (is_report and is_idle) or used_bytes + self._router.measure_beacon_bytes(
-            now_s
-        ) <= size_bytes
+        beacon_bytes = self._router.measure_beacon_bytes(now_s)
+        has_room = (is_report and is_idle) or used_bytes + beacon_bytes <= size_bytes
         has_beacon = has_room and self._router.beacon_due_s <= now_s
         body = self._create_timestamp(now_s) + items.encode_demands(demands)
         if not self._transmit_in_slot(
@@ -370,11 +368,7 @@ class RelayScheduler(GrantExecutor):
                 record
                 for record in self._demands.list_waiting()
                 if (is_report or record.demand in demands)
-                and (
-                    record.holder_depth not in (0, items.DIRECT_DEPTH)
-                    or not record.size_bytes
-                    or not self._is_child(record.address)
-                )
+                and (record.is_downward or not record.size_bytes or not self._is_child(record.address))
             ]
         )
         if is_report and (self._unanswered_count or any(not self._is_overheard(d.address) for d in demands)):
@@ -414,5 +408,5 @@ class RelayScheduler(GrantExecutor):
         if beacon_bytes := self._measure_overdue_beacon_bytes(now_s):
             sizes[self._context.own_address, 0] += beacon_bytes
         if self._is_parent_silent(now_s):
-            sizes[self._context.own_address, 0] += 0  # Asks for a poll.
+            sizes.setdefault((self._context.own_address, 0), 0)  # Asks for a poll.
         return [Demand(*key, min(size, _BACKLOG_BYTES_MAX)) for key, size in sizes.items()]
