@@ -289,16 +289,18 @@ A separate script checked the traces for P1, P2 and P4; P3 and P5 rest on the pr
 | Real processes | Kills | Frames in slots | Accepted | Proven | Failed at an expiry of 10-60 s | Pending |
 | --- | --- | --- | --- | --- | --- | --- |
 | 390 s | 13 | 0 of 836 | 80 | 56 | 15 | 9 |
-| The first 505 s of a longer run | 18 | 309 of 1,152 | 164 | 56 | 30 | 78 |
+| 1,170 s | 28 | 807 of 2,325 | 243 | 189 | 52 | 2 |
 
-Neither had stored a shared proof. In a simulation of the longer run, all 45 messages with one passed. A SIGKILL before each SQL
+In the longer run, the median time to proof was 314 s and the maximum 1,042 s. Its two pending messages came from one handheld
+and had not expired. Only that run had shared proofs: all 31 messages with one passed, as did 45 in its simulation.
+A SIGKILL before each SQL
 statement of the migration (13) and of a batched group message (51) left no partial result. In 12 simulations with 15% of the
 received frames mutated but still authenticated, no node raised an exception or was reset as stalled.
 
 | Finding | Evidence |
 | --- | --- |
 | Reordered answers to challenges lower the answer counter, so replays pass | On the replay window alone, 17 packets were admitted 137 times |
-| Direct slots delay teammates' messages in overload with faults | Simulated, six seeds, on time of 198: 153 at `22837c2`, 82 now, 164 without direct slots and with four attempts to a peer. Capacity was not measured. |
+| Direct slots delay teammates' messages in overload with faults | Simulated, six seeds, on time of 198: 153 at `22837c2`, 82 at `007f350`, 164 without direct slots and with four attempts to a peer. Capacity was not measured. |
 | A delayed peer message sets a restarted gateway's clock behind, which extends the 28 s of radio replay | On the clock and authenticator alone, a delay of 29 s made a frame of 54 s current |
 
 | Changed check | Verdict, from reading |
@@ -308,6 +310,37 @@ received frames mutated but still authenticated, no node raised an exception or 
 | Packets dropped at a full socket are not observed | Justified: the node never got them, and the report counts them |
 | The power-loss check finds the id within the signed bytes | Looser, as shared proofs require; no condition was removed |
 | The test of moves for load | It follows the documented intervals, but not up to their limit of two hours |
+
+### Repeat after the last fixes
+
+A sixth model, which wrote none of the code, checked `f57619f`. There the replay counter patch is applied, and a direct message
+contends after 50 s without a slot: 145 of 198 are on time in the simulated comparison above.
+
+Two districts of the same size ran with new seeds, and were checked as above. Neither violated P1-P5, and nothing stayed pending.
+
+| Real processes | Seed 9772, 1,320 s | Seed 9773, 1,290 s |
+| --- | --- | --- |
+| Messages/h, and interval of the added sends, until 720 s | 600, 20 s | 400, 35 s |
+| Kills | 27 | 7, and no pause or outage |
+| Frames: all, in slots, in direct slots | 2,292, 926, 30 | 1,241, 471, 23 |
+| Accepted | 228 | 138 |
+| Proven, and of those by a shared proof | 183, 33 | 133, 25 |
+| Failed at an expiry of 10-60 s | 45 | 5 |
+| Time to proof of those proven: median, maximum | 68 s, 1,027 s | 31 s, 271 s |
+
+600 new simulated fault schedules (seeds 9001-9600) had no violation either, under the checker's earlier, stricter attachment rule.
+The changes since `007f350` were read, and suspicions were tested in simulation:
+
+| Change | Finding |
+| --- | --- |
+| Early bodies in the hold queue | **A regression of P5.** A reconnecting gateway holds forwarded replies even if its replay window could admit them. It dropped 4 of 8 replies of 64 bytes, one of 560 bytes, and one of 5 bytes that other peer messages overtook. `007f350` admitted all. Holding only packets that need a challenge corrects all three cases. |
+| RETURN_INBOUND | Catch-up bounds the loop, but nothing paces it. With silent replicas, one packet was returned 8 times at a link latency of 80 ms, and 625 times in 2.5 s at 1 ms. |
+| Mutual concession | No defect found. A move back that overtook a forwarded packet left one serving gateway. |
+| Route reports | No defect found, from reading. |
+| The checker counts a handheld's frame as an attachment only if its tag verifies | Justified: in schedule 423 the restarted gateway had a new timebase and rejected that frame. It accepted the handheld's next attachment 172 s after the boot. |
+| The strictness of that rule | Slightly too loose: the checker learns a gateway's timebase only from its next beacon. In the 600 schedules it ignored 17 of 26,774 frames that a gateway accepted, which hid no violation. Counting the gateway's acknowledgements too covers all 17 within 1.3 s, and schedule 423 still passes. |
+
+Both corrections were proposed, and are not part of `f57619f`.
 
 ## Open
 
