@@ -198,3 +198,25 @@ def test_gateways_that_have_conceded_a_handheld_to_each_other_still_deliver():
     rig.coordinator.send_message(handheld, b"reply")
     rig.advance_time(2)
     assert server.list_messages() == [b"reply"]
+
+
+@pytest.mark.parametrize("sizes", [[5], [64] * 8, [PAYLOAD_BYTES_MAX]])
+def test_forwarded_packets_are_admitted_while_the_serving_gateway_reconnects(sizes):
+    rig, owner, handheld = create_attached_rig()
+    server = rig.gateways[1]
+    server.attach_handheld(handheld)
+    rig.advance_time(5)
+    rig.assert_reachable(handheld)
+    server.radio_packets.clear()
+    server.close_connection()
+    server.boundary.handle_uplink_closed(server.now_s)
+    while not server.boundary.session.is_connected:
+        rig.advance_time(0.01)
+    expected = [bytes([index]) * size for index, size in enumerate(sizes)]
+    for payload in expected:
+        rig.coordinator.send_message(handheld, payload)
+    rig.advance_time(0.24)
+    for other in rig.handhelds[1:]:  # Their replication advances the server's replay window.
+        owner.attach_handheld(other)
+    rig.advance_time(10)
+    assert server.list_messages() == expected

@@ -299,11 +299,12 @@ class Boundary:
         decoded = channel.codec.decode_body(packet.destination, packet.body)
         if decoded is None or decoded[0].source not in (CONTROL_SOURCE, decoded[1].origin):
             return Verdict.UNAUTHENTICATED
-        if not self._session.is_ready and decoded[0].payload[:1] == bytes([PeerMessage.FORWARD_INBOUND]):
+        verdict = channel.check_replay(packet, *decoded, now_s)
+        is_forwarded = decoded[0].payload[:1] == bytes([PeerMessage.FORWARD_INBOUND])
+        if verdict is Verdict.CHALLENGED and is_forwarded and not self._session.is_ready:
             # The hub already routes to this address, but a challenge needs the hub's id.
             is_held = self._outbound.hold_queue.append_early_body(packet.body)
             return Verdict.CHALLENGED if is_held else Verdict.RADIO_UNAVAILABLE
-        verdict = channel.check_replay(packet, *decoded, now_s)
         if verdict is not Verdict.ADMITTED:
             return verdict
         if decoded[0].service == Service.GROUP:
