@@ -26,7 +26,7 @@ from ridgemesh.testbed.checker.decoding import (
     list_local_addresses,
 )
 from ridgemesh.testbed.checker.leaks import LeakChecker
-from ridgemesh.testbed.checker.replies import Arrival, ReplyChecker, Route
+from ridgemesh.testbed.checker.replies import ACK_DELAY_MAX_S, Arrival, ReplyChecker, Route
 from ridgemesh.testbed.load import compute_marker
 from ridgemesh.testbed.scenario import FloodEvent
 
@@ -57,6 +57,8 @@ class _GatewayObserver:
         )
         # By next hop and ack: the time of the latest transmission, and the contents that the ack covers.
         self.unacknowledged_contents: dict[tuple[int, bytes], tuple[float, list[bytes]]] = {}
+        # By ack: the arrival time and the handhelds of a packet that `can_learn_from` could not verify.
+        self.unverified_attachments: dict[bytes, tuple[float, list[int]]] = {}
 
     def record_beacon(self, frame: Frame, now_s: float) -> None:
         if body := frame.controls.get(ControlType.BEACON):
@@ -65,6 +67,14 @@ class _GatewayObserver:
                 self._clock.adopt_timebase(beacon.timebase_id, beacon.mesh_time_s, now_s)
             if beacon.nonces:
                 self.nonce_exchanged_at_s = now_s
+
+    def record_sent_acks(self, frame: Frame, now_s: float) -> None:
+        """An ack shows that the gateway verified a frame, in a timebase that no beacon has shown yet."""
+        own = self._beacons.get(self._short_address)
+        for ack in frame.acks:
+            received_at_s, handhelds = self.unverified_attachments.pop(ack, (-math.inf, []))
+            if own and own.has_uplink and not own.ancestors and now_s <= received_at_s + ACK_DELAY_MAX_S:
+                self.replies.record_attachments(handhelds)
 
     def can_learn_from(self, sender: int, frame_bytes: bytes, now_s: float) -> bool:
         """A gateway without its uplink is only a relay, and none can verify a frame of another timebase."""
@@ -151,6 +161,10 @@ class BoundaryChecker:
                 gateway.received_payloads.add(hop.packet.payload)
             if attached and gateway.can_learn_from(frame.sender, frame_bytes, self._context.scheduler.now_s):
                 gateway.replies.record_attachments(attached)
+            elif attached:
+                for packet, _, is_upward in frame.hops:
+                    ack = compute_digest(packet, is_upward)[:ACK_BYTES]
+                    gateway.unverified_attachments[ack] = self._context.scheduler.now_s, attached
 
     def record_transmission(self, name: str, frame: bytes) -> None:
         airtime_s = self._context.scenario.radio.get_airtime_s(len(frame))
@@ -164,6 +178,7 @@ class BoundaryChecker:
         try:
             parsed_frame = parse_frame(frame)
             gateway.record_beacon(parsed_frame, self._context.scheduler.now_s)
+            gateway.record_sent_acks(parsed_frame, self._context.scheduler.now_s)
             slot_contents: dict[int, list[bytes]] = {}  # By next hop, whose one ack covers them all.
             for item, next_hop, is_upward in parsed_frame.hops:
                 gateway.replies.record_hop(next_hop, item.payload)
