@@ -128,7 +128,8 @@ the challenge as forwarding it. With both corrected, 3,000 fault schedules had f
 | 2193 | A lone fragment did not list its sender | The root reports each route that it learns |
 | 423 | The checker took a frame of a former timebase for an attachment | It verifies the tag |
 
-Seeds 1,001 to 4,000 then had none.
+Seeds 1,001 to 4,000 then had none. A fourth run on 13 machines (`f57619f`) had no report either, and 57.1% on time between
+surviving nodes. Its testbed dropped 12 packets at gateways' sockets, so that too may explain runs 1 and 2.
 
 ## Idle memory
 
