@@ -340,7 +340,8 @@ The changes since `007f350` were read, and suspicions were tested in simulation:
 | The checker counts a handheld's frame as an attachment only if its tag verifies | Justified: in schedule 423 the restarted gateway had a new timebase and rejected that frame. It accepted the handheld's next attachment 172 s after the boot. |
 | The strictness of that rule | Slightly too loose: the checker learns a gateway's timebase only from its next beacon. In the 600 schedules it ignored 17 of 26,774 frames that a gateway accepted, which hid no violation. Counting the gateway's acknowledgements too covers all 17 within 1.3 s, and schedule 423 still passes. |
 
-Both corrections are part of `c1b5077`.
+Both corrections are part of `c1b5077`. The code's author then reran the two scenarios and the script on real processes at that
+commit: no violation, 318 of 366 messages proven, and the others reported as failed at an expiry of 10-60 s.
 
 ## Open
 
