@@ -99,6 +99,9 @@ class OutboundForwarder:
                 keepalive = payloads.LinkData(link_id, Context.KEEPALIVE, KEEPALIVE_REQUEST)
                 self._channel.session.send_packet(create_link_packet(keepalive, link_id, 0))
 
+    def _store_copy(self, packet: Packet, now_s: float) -> None:
+        self.hold_queue.append_copy(packet, self._attachments.radio.retry_timeout_min_s, now_s)
+
     def _repeat_messages(self, source: int, now_s: float) -> None:
         """Have coordinators prove again the recent messages of `source`, which had no hub path."""
         for packet in self.hold_queue.pop_copies(source, now_s):
@@ -130,7 +133,7 @@ class OutboundForwarder:
                 if _is_repeatable(packet, payload):
                     mentions = self._list_mentions(packet, payload)
                     self._whitelist.record_mentions(mentions, None, packet.is_emergency, now_s)
-                    self.hold_queue.append_copy(packet, self._attachments.radio.retry_timeout_min_s, now_s)
+                    self._store_copy(packet, now_s)
                 return False
             if not is_from_peer and entry.peer and self._is_for_path_owner(packet.source, payload):
                 content = encode_radio_packet(packet)
@@ -244,7 +247,7 @@ class OutboundForwarder:
             case Member(address=address):
                 is_proof = packet.kind == PacketKind.PROOF
                 if _is_repeatable(packet, payload):
-                    self.hold_queue.append_copy(packet, self._attachments.radio.retry_timeout_min_s, now_s)
+                    self._store_copy(packet, now_s)
                 member_packet = MemberPacket(
                     is_proof,
                     packet.source,
