@@ -1,4 +1,5 @@
 import asyncio
+import io
 import json
 import os
 import signal
@@ -15,6 +16,7 @@ from ridgemesh.daemon.hub_server import HubServer
 from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.run import open_cluster
+from ridgemesh.testbed.fading import FIELD_FADING
 from ridgemesh.testbed.scenario import parse_scenario
 
 
@@ -49,6 +51,25 @@ def test_command_reports_skipped_failed_and_pending_messages(tmp_path):
     report, _ = replay_scenario(tmp_path, 6, events)
     assert report["messages"] == {"measured": 2, "delivered": 0, "failed": 1, "pending": 1, "skipped": 2}
     assert report["process_count"] == len(ROLES) - 1
+
+
+@pytest.mark.slow
+def test_trace_has_faded_signal_reports():
+    fading = FIELD_FADING._asdict() | {"handheld_shadowing_db": 0}
+    document = create_document(
+        999, [create_send(1, "team", "base")], links=[["team", "gate", 12, 0, 60, 0]], fading=fading
+    )
+    document["radio"] = document["radio"] | {"bitrate_bps": 100_000, "preamble_s": 0.005, "latency_s": 0.01}
+    trace_file = io.StringIO()
+
+    async def deliver_message():
+        async with open_cluster(parse_scenario(document), trace_file) as cluster:
+            await wait_for_deliveries(cluster, 1)
+
+    asyncio.run(deliver_message())
+    reports = [json.loads(line).get("margins_db", {}) for line in trace_file.getvalue().splitlines()]
+    assert {report["team"] for report in reports if "team" in report} == {31}
+    assert {report["gate"] for report in reports if "gate" in report} - {12, 31}
 
 
 def test_events_are_recorded_once_across_kills_through_an_external_hub():

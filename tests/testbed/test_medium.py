@@ -1,54 +1,7 @@
-from random import Random
-
 import pytest
+from support.channel import FRAME, OTHER_FRAME, Channel
 
-from ridgemesh.core.ports import RadioParameters
-from ridgemesh.testbed.medium import Link, Medium
-from ridgemesh.testbed.scheduler import VirtualScheduler
-
-FRAME = bytes(105)  # One second of airtime.
-OTHER_FRAME = b"x" * 105
-
-
-class RecordingHost:
-    def __init__(self, scheduler):
-        self.scheduler = scheduler
-        self.frames, self.margins_db, self.arrival_times_s, self.ready_times_s = [], [], [], []
-
-    def receive_frame(self, frame, margin_db):
-        self.frames.append(frame)
-        self.margins_db.append(margin_db)
-        self.arrival_times_s.append(self.scheduler.now_s)
-
-    def handle_ready(self):
-        self.ready_times_s.append(self.scheduler.now_s)
-
-
-class Channel:
-    """Modems a, b and c, which transmit as soon as the channel is clear."""
-
-    def __init__(self, *links, is_plain_tnc=False, **parameters):
-        self.scheduler = VirtualScheduler()
-        self.start_times_s = {name: [] for name in "abc"}
-        self.medium = Medium(
-            RadioParameters(**parameters),
-            "abc",
-            [Link(*link) for link in links],
-            self.scheduler,
-            Random(1),
-            is_plain_tnc=is_plain_tnc,
-            record_transmission=lambda name, _: self.start_times_s[name].append(self.scheduler.now_s),
-        )
-        self.modems = self.medium.modems
-        self.hosts = {name: RecordingHost(self.scheduler) for name in "abc"}
-        for name, modem in self.modems.items():
-            modem.power_on(self.hosts[name])
-            modem.configure_access(255, 0.1, False)
-
-    def transmit_frames(self, *submissions):
-        for time_s, name, frame in submissions:
-            self.scheduler.call_at(time_s, self.modems[name].transmit_frame, frame)
-        self.scheduler.run_until(1e6)
+from ridgemesh.testbed.medium import Link
 
 
 def test_rule_1_airtime_and_mtu():
@@ -158,3 +111,9 @@ def test_set_links_applies_to_frame_on_air_and_later_frames():
     channel.transmit_frames((0, "a", FRAME), (0.6, "c", FRAME), (5, "a", OTHER_FRAME))
     assert channel.start_times_s["c"] == [pytest.approx(1)]
     assert (channel.hosts["b"].frames, channel.hosts["c"].frames) == ([], [OTHER_FRAME])
+
+
+def test_each_direction_has_its_own_margin_and_loss():
+    channel = Channel(("a", "b", 20, 0), ("b", "a", 7, 0), ("a", "c", 20, 1), ("c", "a", 9, 0))
+    channel.transmit_frames((0, "a", FRAME), (2, "b", FRAME), (4, "c", FRAME))
+    assert [channel.hosts[name].margins_db for name in "abc"] == [[7, 9], [20], []]

@@ -31,6 +31,10 @@ SMALL_OPTIONS = "--seed 5 --relays 6 --gateways 2 --handhelds 20 --outsiders 3 -
     [
         ("", "925781e1f14ce95a"),
         (SMALL_OPTIONS, "b322ac07f208e50a"),
+        (f"{SMALL_OPTIONS} --moves", "2e36ae580eda949e"),
+        (f"{SMALL_OPTIONS} --fading", "2e6fb596707611ee"),
+        (f"{SMALL_OPTIONS} --field", "ec18e2fa4da87a3f"),
+        pytest.param("--field", "c85ca30508ab7be7", marks=pytest.mark.slow),
         ("--seed 6 --relays 5 --gateways 5 --handhelds 7 --outsiders 0 --dense", "a66f232ee4e9fa17"),
     ],
 )
@@ -68,6 +72,14 @@ def test_generator_refuses_more_gateways_than_relays():
         ({"links": [["handheld0", "coordinator0", 9, 0]]}, "links[0].b is 'coordinator0'"),
         ({"links": [["handheld0", "gateway0", 9, 2]]}, "links[0].loss is 2, expected a number from 0 to 1"),
         ({"links": [["handheld0", "gateway0", 9, 0], ["gateway0", "handheld0", 8, 0]]}, "links[1] repeats"),
+        ({"links": [["handheld0", "gateway0", 9, 0, 9]]}, "expected [a, b, margin_db, loss] or"),
+        ({"links": [["handheld0", "gateway0", 9, 0, 9, 2]]}, "links[0].reverse_loss is 2"),
+        (
+            {"links": [["handheld0", "gateway0", 9, 0, 8, 0], ["gateway0", "handheld0", 8, 0]]},
+            "links[1] repeats",
+        ),
+        ({"fading": {}}, "scenario.fading.relay_shadowing_db is missing"),
+        ({"extra_preamble_s": -1}, "scenario.extra_preamble_s is -1"),
         ({"events": [SEND, SEND | {"to": "nobody"}]}, "events[1].to is 'nobody'"),
         ({"events": [SEND | {"location": {}}]}, "exactly one of text and location"),
         ({"events": [CRASH | {"disk": "empty"}]}, "events[0].disk is 'empty', expected one of keep"),

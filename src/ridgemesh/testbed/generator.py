@@ -11,6 +11,7 @@ from random import Random
 from typing import Any
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.testbed.fading import FIELD_FADING
 from ridgemesh.testbed.scenario import FORMAT_VERSION, Scenario, parse_scenario
 from ridgemesh.testbed.shapes import TeamMovement, load_prose
 from ridgemesh.testbed.terrain import (
@@ -72,6 +73,11 @@ class GeneratorOptions:
     drain: int = _define_option(600, "Seconds after the last send.", 0)
     dense: bool = _define_option(False, "Every relay hears every other relay.")
     faults: bool = _define_option(False, "Inject a fault every 240 s.")
+    moves: bool = _define_option(False, "Every second team walks at 3 km/h.")
+    fading: bool = _define_option(
+        False, "Signal levels vary, interference adds up, transmissions start late."
+    )
+    field: bool = _define_option(False, "Both --moves and --fading.")
     duty_cycle: float = _define_option(100.0, "Each radio's airtime limit, in percent of any hour.")
     chain_length: int = _define_option(0, "Put relays in valleys, this many in a row behind a gateway.", 0)
     team_size: int = _define_option(6, "Handhelds per team.", 1)
@@ -93,6 +99,8 @@ class GeneratorOptions:
             raise InputError(f"gateways={self.gateways} exceeds relays={self.relays}, which includes them")
         if self.faults and not self.gateways:
             raise InputError("faults requires at least one gateway, but gateways=0")
+        if self.moving_teams and (self.moves or self.field):
+            raise InputError(f"moving_teams={self.moving_teams} cannot be combined with moves or field")
         if self.overload > 100:
             raise InputError(f"overload={self.overload} exceeds the maximum of 100")
         if self.chain_length and self.relays > self.gateways * (self.chain_length + 1):
@@ -184,6 +192,9 @@ class _Generator:
             events += self._generate_text_burst(shape_random)
         if texts := options.list_prose_texts():
             events = [e | {"text": shape_random.choice(texts)} if "text" in e else e for e in events]
+        if options.moves or options.field:
+            end_s = self._end_s + options.drain
+            moves = self._movement.generate_field_events(Random(options.seed), self._teams[::2], end_s)
         return sorted(events + moves, key=lambda event: event["at_s"])
 
     def _generate_text_burst(self, random: Random) -> list[JsonObject]:
@@ -294,6 +305,7 @@ def generate_scenario(options: GeneratorOptions) -> JsonObject:
     """Return the contents of a scenario file."""
     generator = _Generator(options)
     settings = deepcopy(DEFAULT_SETTINGS)
+    state_budget_bytes = settings.pop("state_budget_bytes")
     if options.duty_cycle != 100:
         settings["radio"]["duty_cycle_percent"] = options.duty_cycle
     return {
@@ -303,6 +315,8 @@ def generate_scenario(options: GeneratorOptions) -> JsonObject:
         "duration_s": options.duration,
         "drain_s": options.drain,
         **settings,
+        **({"fading": FIELD_FADING._asdict()} if options.fading or options.field else {}),
+        "state_budget_bytes": state_budget_bytes,
         "nodes": generator.list_nodes(),
         "links": generator.compute_links(),
         "events": generator.generate_events(),

@@ -1,15 +1,18 @@
 """The radio model: one shared half-duplex channel and a KISS modem for each radio node.
 
-docs/testbed.md states its five rules. Every capacity figure rests on them.
+docs/testbed.md states its five rules and how fading changes them. Every capacity figure rests on them.
 """
 
+import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 from typing import NamedTuple, Protocol
 
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.testbed.fading import FadingParameters, Shadowing, compute_loss
 from ridgemesh.testbed.scheduler import Scheduler
 
 QUEUE_FRAMES_MAX = 8
@@ -23,12 +26,21 @@ _DELIVERY_INTERVAL_MIN_S = 1e-6  # A real-time scheduler may reorder callbacks w
 
 
 class Link(NamedTuple):
-    """A symmetric radio link between the nodes named `a` and `b`."""
+    """The radio link from node `a` to node `b`, and also back unless a link from `b` to `a` is listed."""
 
     a: str
     b: str
     margin_db: float
     loss: float
+
+
+def index_links(links: Iterable[Link]) -> dict[tuple[str, str], Link]:
+    """Return the link that applies to each direction, by the names of the sender and the receiver."""
+    directions = {}
+    for link in links:
+        directions[link.a, link.b] = link
+        directions.setdefault((link.b, link.a), link)
+    return directions
 
 
 class ModemHost(Protocol):
@@ -41,13 +53,22 @@ class ModemHost(Protocol):
         """Handle the report that a frame has left."""
 
 
+class _Path(NamedTuple):
+    """One direction of a link."""
+
+    margin_db: float
+    loss: float
+    shadowing: Shadowing | None
+
+
 @dataclass(slots=True, eq=False)
 class _Signal:
     """One transmission as it arrives at one linked modem."""
 
     sensed_at_s: float
     end_s: float
-    margin_db: float
+    level_db: float  # The margin, with the slow offset and `frame_offset_db`.
+    frame_offset_db: float
     loss: float
     failure: str | None
 
@@ -72,7 +93,7 @@ class Modem:
         self.persistence = DEFAULT_PERSISTENCE
         self.slot_s = DEFAULT_SLOT_S
         self.full_duplex = False
-        self.links: dict[Modem, Link] = {}
+        self.links: dict[Modem, _Path] = {}
         self.counters: defaultdict[str, int] = defaultdict(int)
         self._medium = medium
         self._scheduler = medium.scheduler
@@ -120,7 +141,10 @@ class Modem:
         else:
             self._queue.append(bytes(frame))
             if len(self._queue) == 1:
-                self._schedule_access(0)
+                fading = self._medium.fading
+                self._schedule_access(
+                    self._medium.random.random() * fading.transmit_jitter_s if fading else 0
+                )
 
     def _schedule_access(self, delay_s: float) -> None:
         self._scheduler.call_at(
@@ -150,30 +174,47 @@ class Modem:
         for signal in self._signals:
             if signal.end_s > now_s:
                 signal.failure = signal.failure or "half_duplex"
-        for receiver, link in self.links.items():
-            receiver._add_signal(transmission, link, now_s)
+        draw_frame_offset_db = self._medium.draw_frame_offset_db
+        for receiver, path in self.links.items():
+            receiver._add_signal(transmission, path, draw_frame_offset_db(), now_s)
         self.counters["transmitted"] += 1
         self._scheduler.call_at(transmission.end_s, self._end_transmission, transmission)
         self._medium.record_transmission(self.name, frame)
 
-    def _add_signal(self, transmission: _Transmission, link: Link, now_s: float) -> _Signal:
+    def _add_signal(
+        self, transmission: _Transmission, path: _Path, frame_offset_db: float, now_s: float
+    ) -> _Signal:
+        margin_db, loss, shadowing = path
+        if shadowing:
+            margin_db += shadowing.get_offset_db(transmission.start_s)
+            loss = compute_loss(margin_db)
         failure = None
         if self._host is None:
             failure = "powered_off"
         elif self._transmission and self._transmission.end_s > now_s:
             failure = "half_duplex"
-        for other in self._signals:
-            if other.end_s > now_s:
-                capture_db = self._parameters.capture_db - _MARGIN_TOLERANCE_DB
-                if link.margin_db - other.margin_db < capture_db:
-                    failure = failure or "collision"
-                if other.margin_db - link.margin_db < capture_db:
-                    other.failure = other.failure or "collision"
         sensed_at_s = transmission.start_s + self._parameters.sense_delay_s
-        signal = _Signal(sensed_at_s, transmission.end_s, link.margin_db, link.loss, failure)
+        level_db = margin_db + frame_offset_db
+        signal = _Signal(sensed_at_s, transmission.end_s, level_db, frame_offset_db, loss, failure)
         self._signals.append(signal)
+        if len(self._signals) > 1:
+            self._mark_collisions(now_s)
         transmission.signals[self] = signal
         return signal
+
+    def _mark_collisions(self, now_s: float) -> None:
+        """Apply the capture rule. Interference rises only when a signal is added, so that is sufficient."""
+        for signal in self._signals:
+            if signal.failure or signal.end_s <= now_s:
+                continue
+            levels_db = [s.level_db for s in self._signals if s is not signal and s.end_s > now_s]
+            if not levels_db:
+                continue
+            interference_db = max(levels_db)
+            if self._medium.fading and len(levels_db) > 1:
+                interference_db += 10 * math.log10(sum(10 ** ((x - interference_db) / 10) for x in levels_db))
+            if signal.level_db - interference_db < self._parameters.capture_db - _MARGIN_TOLERANCE_DB:
+                signal.failure = "collision"
 
     def _update_signals(self) -> None:
         """Apply changed links to the frame on the air. A new neighbor has missed its start."""
@@ -184,9 +225,10 @@ class Modem:
         for receiver, signal in previous_signals.items():
             receiver._signals.remove(signal)
             receiver._resume_access()
-        for receiver, link in self.links.items():
-            signal = receiver._add_signal(transmission, link, self._scheduler.now_s)
+        for receiver, path in self.links.items():
             previous = previous_signals.get(receiver)
+            frame_offset_db = previous.frame_offset_db if previous else self._medium.draw_frame_offset_db()
+            signal = receiver._add_signal(transmission, path, frame_offset_db, self._scheduler.now_s)
             signal.failure = signal.failure or (previous.failure if previous else "link_loss")
 
     def _end_transmission(self, transmission: _Transmission) -> None:
@@ -194,11 +236,13 @@ class Modem:
             return
         self._transmission = None
         frame, end_s = transmission.frame, min(transmission.end_s, self._scheduler.now_s)
+        margins_db: dict[str, float] = {}
         outcomes = {
-            receiver.name: receiver._finish_reception(frame, signal)
+            receiver.name: receiver._finish_reception(frame, signal, margins_db)
             for receiver, signal in transmission.signals.items()
         }
         self._medium.record_outcomes(self.name, frame, transmission.start_s, end_s, outcomes)
+        self._medium.record_signal_reports(self.name, frame, transmission.start_s, margins_db)
         if self._host is None:
             return
         self._queue.popleft()
@@ -207,8 +251,8 @@ class Modem:
         if not self._medium.is_plain_tnc:
             self._host.handle_ready()
 
-    def _finish_reception(self, frame: bytes, signal: _Signal) -> str:
-        """Schedule the delivery of `frame` unless it was lost, and return the outcome."""
+    def _finish_reception(self, frame: bytes, signal: _Signal, margins_db: dict[str, float]) -> str:
+        """Return the outcome. If `frame` is decoded, schedule its delivery and add to `margins_db`."""
         self._signals.remove(signal)
         if self._is_deferring:
             self._resume_access()
@@ -218,7 +262,8 @@ class Modem:
             self.counters[outcome] += 1
             return outcome
         self.counters["received"] += 1
-        margin_db = None if self._medium.is_plain_tnc else _quantize_margin_db(signal.margin_db)
+        margins_db[self.name] = reported_db = _quantize_margin_db(signal.level_db, self._medium.fading)
+        margin_db = None if self._medium.is_plain_tnc else reported_db
         delivery_s = signal.end_s + self._parameters.latency_s + random.random() * self._parameters.jitter_s
         if delivery_s <= self._last_delivery_s:  # A serial line does not reorder frames.
             delivery_s = self._last_delivery_s + _DELIVERY_INTERVAL_MIN_S
@@ -232,8 +277,10 @@ class Modem:
             self._host.receive_frame(frame, margin_db)
 
 
-def _quantize_margin_db(margin_db: float) -> float:
-    return int(margin_db * 4) / 4 if margin_db < REPORTED_MARGIN_DB_MAX else float(REPORTED_MARGIN_DB_MAX)
+def _quantize_margin_db(level_db: float, fading: FadingParameters | None) -> float:
+    if level_db < 0 and fading:
+        return 0.0
+    return int(level_db * 4) / 4 if level_db < REPORTED_MARGIN_DB_MAX else float(REPORTED_MARGIN_DB_MAX)
 
 
 def _ignore_frame(name: str, frame: bytes, *details: object) -> None:
@@ -245,8 +292,10 @@ class Medium:
 
     `record_transmission(name, frame)` is called when a frame starts, and `record_reception(name, frame)`
     just before a host gets one. `record_outcomes(name, frame, start_s, end_s, outcomes)` is called when a
-    frame ends, with the outcome at each neighbor.
-    With `is_plain_tnc`, modems send neither READY nor signal reports.
+    frame ends, with the outcome at each neighbor, and then `record_signal_reports(name, frame, start_s,
+    margins_db)`, with the signal report of each neighbor that decoded it.
+    With `is_plain_tnc`, modems send their hosts neither READY nor signal reports.
+    With `fading`, pairs that include one of `handheld_names` get `handheld_shadowing_db`.
     """
 
     def __init__(
@@ -258,9 +307,12 @@ class Medium:
         random: Random,
         *,
         is_plain_tnc: bool = False,
+        fading: FadingParameters | None = None,
+        handheld_names: Collection[str] = (),
         record_transmission: Callable[[str, bytes], None] = _ignore_frame,
         record_reception: Callable[[str, bytes], None] = _ignore_frame,
         record_outcomes: Callable[[str, bytes, float, float, dict[str, str]], None] = _ignore_frame,
+        record_signal_reports: Callable[[str, bytes, float, dict[str, float]], None] = _ignore_frame,
     ) -> None:
         self.parameters: RadioParameters = parameters
         self.scheduler: Scheduler = scheduler
@@ -269,6 +321,13 @@ class Medium:
         self.record_transmission = record_transmission
         self.record_reception = record_reception
         self.record_outcomes = record_outcomes
+        self.record_signal_reports = record_signal_reports
+        self.fading = fading
+        self.draw_frame_offset_db: Callable[[], float] = (
+            partial(random.gauss, 0.0, fading.frame_fading_db) if fading else lambda: 0.0
+        )
+        self._handheld_names = frozenset(handheld_names)
+        self._shadowing_seed = random.getrandbits(64) if fading else 0
         self.modems = {name: Modem(self, name) for name in names}
         self._add_links(links)
 
@@ -284,6 +343,15 @@ class Medium:
             sender._update_signals()
 
     def _add_links(self, links: Iterable[Link]) -> None:
-        for link in links:
-            a, b = self.modems[link.a], self.modems[link.b]
-            a.links[b] = b.links[a] = link
+        for (sender, receiver), link in index_links(links).items():
+            a, b = self.modems[sender], self.modems[receiver]
+            shadowing = b.links[a].shadowing if a in b.links else self._create_shadowing({sender, receiver})
+            a.links[b] = _Path(link.margin_db, link.loss, shadowing)
+
+    def _create_shadowing(self, names: set[str]) -> Shadowing | None:
+        if (fading := self.fading) is None:
+            return None
+        deviation_db = (
+            fading.handheld_shadowing_db if names & self._handheld_names else fading.relay_shadowing_db
+        )
+        return Shadowing(f"{self._shadowing_seed}/{sorted(names)}", deviation_db, fading.shadowing_period_s)

@@ -1,7 +1,9 @@
 """The parts of a run that exist once, however many machines host its nodes."""
 
+from dataclasses import replace
 from typing import Any, TextIO
 
+from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import RADIO_ROLES
 from ridgemesh.testbed.district import District, create_random
 from ridgemesh.testbed.medium import Medium
@@ -24,17 +26,22 @@ class RunMonitor:
     ) -> None:
         self.scenario = scenario
         self.scheduler = scheduler
-        self.recorder = Recorder(scenario, district, scheduler, trace_file)
+        # The medium and the measurements use the true airtime; nodes get `scenario.radio`.
+        radio = replace(scenario.radio, preamble_s=scenario.radio.preamble_s + scenario.extra_preamble_s)
+        self.recorder = Recorder(replace(scenario, radio=radio), district, scheduler, trace_file)
         self.medium = Medium(
-            scenario.radio,
+            radio,
             scenario.get_names(*RADIO_ROLES),
             scenario.links,
             scheduler,
             create_random(scenario.seed, "medium"),
             is_plain_tnc=is_plain_tnc,
+            fading=scenario.fading,
+            handheld_names=scenario.get_names(Role.HANDHELD),
             record_transmission=self.recorder.record_transmission,
             record_reception=self.recorder.boundary.record_reception,
             record_outcomes=self.recorder.airtime.record_frame,
+            record_signal_reports=self.recorder.record_signal_reports,
         )
 
     def apply_event(self, event: Event) -> None:

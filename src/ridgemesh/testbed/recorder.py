@@ -144,6 +144,12 @@ class Recorder:
         for byte_class, size_bytes in sizes.items():
             self.class_airtimes_s[byte_class] += 8 * size_bytes / self._scenario.radio.bitrate_bps
 
+    def record_signal_reports(
+        self, name: str, frame: bytes, start_s: float, margins_db: dict[str, float]
+    ) -> None:
+        """Record the end of a frame of node `name`. `margins_db` has the nodes that decoded it."""
+        self._write_trace(name, "received", start_s=round(start_s, 6), margins_db=margins_db)
+
     def record_status(self, name: str, status: dict[str, Any], heap_growth_bytes: int | None = None) -> None:
         """Take a relay's or gateway's counters and check P3, with `heap_growth_bytes` if it is measured."""
         state_bytes, budget_bytes = status["state"]["allocated_bytes"], self._scenario.state_budget_bytes

@@ -9,7 +9,7 @@ from typing import Any
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.testbed.checker.messages import MessageRecord
-from ridgemesh.testbed.medium import Medium
+from ridgemesh.testbed.medium import Medium, index_links
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.scenario import Scenario, SendEvent
 
@@ -27,8 +27,8 @@ def compute_time_to_proof_s(record: MessageRecord) -> float:
 
 def count_gateway_hops(scenario: Scenario) -> dict[str, int]:
     """Return each reachable radio's distance from the nearest gateway, in usable links at the start."""
-    pairs = [(link.a, link.b) for link in scenario.links if link.loss <= USABLE_LINK_LOSS_MAX]
-    pairs += [(b, a) for a, b in pairs]
+    links = index_links(scenario.links)
+    pairs = [(a, b) for a, b in links if max(links[a, b].loss, links[b, a].loss) <= USABLE_LINK_LOSS_MAX]
     hop_counts: dict[str, int] = {}
     frontier = dict.fromkeys(scenario.get_names(Role.GATEWAY), 0)
     while frontier:
@@ -53,8 +53,9 @@ def assign_neighborhoods(scenario: Scenario) -> dict[str, str]:
     """Return, for each handheld in coverage, the relay or gateway that it hears best at the start."""
     return {
         handheld: router
-        for link in sorted(scenario.links, key=lambda link: link.margin_db)
-        for handheld, router in ((link.a, link.b), (link.b, link.a))
+        for (router, handheld), _ in sorted(
+            index_links(scenario.links).items(), key=lambda item: item[1].margin_db
+        )
         if scenario.roles[handheld] is Role.HANDHELD and scenario.roles[router] in ROUTER_ROLES
     }
 

@@ -13,6 +13,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
 from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, ROUTER_ROLES, UPLINK_ROLES
+from ridgemesh.testbed.fading import FadingParameters
 from ridgemesh.testbed.json_reader import ObjectReader
 from ridgemesh.testbed.medium import Link
 
@@ -20,6 +21,9 @@ FORMAT_VERSION = 1
 FILE_BYTES_MAX = 256 * 2**20
 PACKET_RATE_MAX = 1_000_000
 DESTINATION_COUNT_MAX = 1_000_000
+FADING_DEVIATION_DB_MAX = 100
+
+_LINK_FIELDS = (*Link._fields, "reverse_margin_db", "reverse_loss")
 
 
 Disk = Literal["keep", "empty", "stale"]
@@ -109,6 +113,8 @@ class Scenario:
     links: list[Link]
     events: list[Event]
     coordinates: dict[str, tuple[float, float]] = field(default_factory=dict)  # `lat`, `lon`; for display.
+    fading: FadingParameters | None = None
+    extra_preamble_s: float = 0  # Added to the airtime of every frame. Nodes are configured without it.
 
     @property
     def end_s(self) -> float:
@@ -131,22 +137,41 @@ def _read_node(
     return name
 
 
+def _parse_link(item: object, path: str, roles: Mapping[str, Role]) -> tuple[Link, Link]:
+    """Return both directions of an entry of `links`."""
+    if not isinstance(item, list | tuple) or len(item) not in (len(Link._fields), len(_LINK_FIELDS)):
+        raise InputError(
+            f"{path} is {item!r:.60}, expected [a, b, margin_db, loss] or [{', '.join(_LINK_FIELDS)}]"
+        )
+    entry = ObjectReader(dict(zip(_LINK_FIELDS, item, strict=False)), path)
+    a, b = _read_node(entry, "a", roles, RADIO_ROLES), _read_node(entry, "b", roles, RADIO_ROLES)
+    if a == b:
+        raise InputError(f"{path} links {a!r} to itself")
+    forward = reverse = _read_link_values(entry, "margin_db", "loss")
+    if len(item) == len(_LINK_FIELDS):
+        reverse = _read_link_values(entry, "reverse_margin_db", "reverse_loss")
+    return Link(a, b, *forward), Link(b, a, *reverse)
+
+
+def _read_link_values(entry: ObjectReader, margin_key: str, loss_key: str) -> tuple[float, float]:
+    return entry.read_number(margin_key, -32, 1000), entry.read_number(loss_key, 0, 1)
+
+
 def _parse_links(reader: ObjectReader, roles: Mapping[str, Role], node: str | None = None) -> list[Link]:
     """Read `links`, each of which must include `node` if that is given."""
-    links: dict[frozenset[str], Link] = {}
+    links: list[Link] = []
+    pairs: dict[tuple[str, str], tuple[Link, Link]] = {}
     for item, path in reader.read_items("links"):
-        if not isinstance(item, list | tuple) or len(item) != len(Link._fields):
-            raise InputError(f"{path} is {item!r:.60}, expected [a, b, margin_db, loss]")
-        entry = ObjectReader(dict(zip(Link._fields, item, strict=True)), path)
-        a, b = (_read_node(entry, key, roles, RADIO_ROLES) for key in "ab")
-        link = Link(a, b, entry.read_number("margin_db", -32, 1000), entry.read_number("loss", 0, 1))
-        if a == b:
-            raise InputError(f"{path} links {a!r} to itself")
+        forward, reverse = _parse_link(item, path, roles)
+        a, b = forward.a, forward.b
         if node not in (None, a, b):
             raise InputError(f"{path} links {a!r} and {b!r}, expected one of them to be {node!r}")
-        if links.setdefault(frozenset((a, b)), link)[2:] != link[2:]:
+        if (a, b) not in pairs:
+            pairs[a, b], pairs[b, a] = (forward, reverse), (reverse, forward)
+            links += [forward] if forward[2:] == reverse[2:] else [forward, reverse]
+        elif pairs[a, b] != (forward, reverse):
             raise InputError(f"{path} repeats the link between {a!r} and {b!r} with other values")
-    return list(links.values())
+    return links
 
 
 def _parse_content(reader: ObjectReader) -> str | dict[str, float]:
@@ -222,6 +247,16 @@ def _parse_radio(reader: ObjectReader) -> RadioParameters:
     return RadioParameters(**values)
 
 
+def _parse_fading(reader: ObjectReader) -> FadingParameters:
+    return FadingParameters(
+        reader.read_number("relay_shadowing_db", 0, FADING_DEVIATION_DB_MAX),
+        reader.read_number("handheld_shadowing_db", 0, FADING_DEVIATION_DB_MAX),
+        reader.read_number("shadowing_period_s", 0.001),
+        reader.read_number("frame_fading_db", 0, FADING_DEVIATION_DB_MAX),
+        reader.read_number("transmit_jitter_s"),
+    )
+
+
 def parse_scenario(document: object) -> Scenario:
     """Validate a decoded scenario file. An `InputError` names the first invalid field."""
     reader = ObjectReader(document, "scenario")
@@ -250,6 +285,10 @@ def parse_scenario(document: object) -> Scenario:
             for index, (item, _) in enumerate(reader.read_items("events"))
         ],
         coordinates=_parse_coordinates(reader),
+        fading=_parse_fading(reader.read_object("fading")) if reader.has_value("fading") else None,
+        extra_preamble_s=reader.read_number("extra_preamble_s")
+        if reader.has_value("extra_preamble_s")
+        else 0,
     )
 
 

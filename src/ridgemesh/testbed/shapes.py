@@ -17,6 +17,8 @@ from ridgemesh.testbed.terrain import (
 
 MOVE_INTERVAL_S = 300
 WALKING_SPEED_KM_H = 4
+FIELD_MOVE_INTERVAL_S = 120
+FIELD_STEP_KM = 0.1
 _HEADING_ATTEMPT_COUNT = 8
 
 
@@ -26,7 +28,7 @@ def load_prose() -> dict[str, list[str]]:
 
 
 class TeamMovement:
-    """Moves teams in straight lines, turning where a member would leave the relays' coverage."""
+    """Moves teams, turning where a member would leave the relays' coverage."""
 
     def __init__(self, terrain: Terrain, relays: dict[str, Point], handhelds: dict[str, Point]) -> None:
         self._terrain = terrain
@@ -39,26 +41,51 @@ class TeamMovement:
     def generate_events(
         self, random: Random, teams: list[list[str]], start_s: int, end_s: int
     ) -> list[dict[str, Any]]:
-        """Return `set_links` events. The steps of `teams` are spread evenly over each interval."""
+        """Return `set_links` events of straight walks. Steps are spread evenly over each interval."""
+        step_km = WALKING_SPEED_KM_H * MOVE_INTERVAL_S / 3600
         headings = [random.uniform(0, math.tau) for _ in teams]
         events: list[dict[str, Any]] = []
         for interval_start_s in range(start_s, end_s, MOVE_INTERVAL_S):
             for index, team in enumerate(teams):
                 at_s = round(interval_start_s + MOVE_INTERVAL_S * index / len(teams), 2)
                 for _ in range(_HEADING_ATTEMPT_COUNT):
-                    if self._move_team(team, headings[index], at_s):
-                        events += [
-                            {"at_s": at_s, "type": "set_links", "node": name, "links": self._list_links(name)}
-                            for name in team
-                        ]
+                    east_km, north_km = (
+                        step_km * math.sin(headings[index]),
+                        step_km * math.cos(headings[index]),
+                    )
+                    if self._move_team(team, east_km, north_km, at_s):
+                        events += self._create_events(team, at_s)
                         break
                     headings[index] = random.uniform(0, math.tau)
         return events
 
-    def _move_team(self, team: list[str], heading: float, at_s: float) -> bool:
+    def generate_field_events(
+        self, random: Random, teams: list[list[str]], end_s: int
+    ) -> list[dict[str, Any]]:
+        """Return the `set_links` events of `--moves`: shorter steps, with a heading that drifts."""
+        headings = [random.uniform(0, math.tau) for _ in teams]
+        events: list[dict[str, Any]] = []
+        for start_s in range(FIELD_MOVE_INTERVAL_S, end_s - FIELD_MOVE_INTERVAL_S, FIELD_MOVE_INTERVAL_S):
+            for index, team in enumerate(teams):
+                at_s = round(start_s + FIELD_MOVE_INTERVAL_S * index / len(teams), 2)
+                for attempt_index in range(_HEADING_ATTEMPT_COUNT):
+                    heading = headings[index] = headings[index] + random.gauss(
+                        0, 2.0 if attempt_index else 0.2
+                    )
+                    east_km, north_km = FIELD_STEP_KM * math.cos(heading), FIELD_STEP_KM * math.sin(heading)
+                    if self._move_team(team, east_km, north_km, at_s):
+                        break
+                events += self._create_events(team, at_s)
+        return events
+
+    def _create_events(self, team: list[str], at_s: float) -> list[dict[str, Any]]:
+        return [
+            {"at_s": at_s, "type": "set_links", "node": name, "links": self._list_links(name)}
+            for name in team
+        ]
+
+    def _move_team(self, team: list[str], east_km: float, north_km: float, at_s: float) -> bool:
         """Move `team` by one step and return True, unless that would take a member out of coverage."""
-        step_km = WALKING_SPEED_KM_H * MOVE_INTERVAL_S / 3600
-        east_km, north_km = step_km * math.sin(heading), step_km * math.cos(heading)
         points = [(x + east_km, y + north_km) for x, y in map(self.get_point, team)]
         relays = list(self._relays.values())
         if not all(

@@ -7,6 +7,8 @@ from itertools import product
 from random import Random
 from typing import Any
 
+from ridgemesh.testbed.fading import compute_loss
+
 Point = tuple[float, float]  # Kilometers east and north of the origin.
 
 KM2_PER_RELAY = 36.0
@@ -89,7 +91,7 @@ def iterate_nearby_pairs(points: list[Point]) -> Iterator[tuple[int, int]]:
 
 def create_link(name_a: str, name_b: str, margin_db: float) -> list[Any]:
     """Return an entry of a scenario's `links`."""
-    return [name_a, name_b, round(margin_db, 1), round(0.03 + 0.87 * math.exp(-margin_db / 2.5), 3)]
+    return [name_a, name_b, round(margin_db, 1), round(compute_loss(margin_db), 3)]
 
 
 def compute_coordinates(point: Point) -> dict[str, float]:
