@@ -78,7 +78,7 @@ def test_cot_over_tcp_carries_positions_an_sos_and_its_cancellation(
     assert cancellation.find("detail/emergency").get("cancel") == "true"
 
 
-def test_cot_over_udp_omits_strangers_stale_fixes_and_alerts_without_a_position(tmp_path, hub_port):
+def test_cot_over_udp_omits_strangers_and_stale_fixes_but_not_an_sos_without_a_position(tmp_path, hub_port):
     with socket.socket(type=socket.SOCK_DGRAM) as server:
         server.bind(("127.0.0.1", 0))
         server.settimeout(TIMEOUT_S)
@@ -98,8 +98,15 @@ def test_cot_over_udp_omits_strangers_stale_fixes_and_alerts_without_a_position(
                 )
             )
             add_inbox_messages(directory, [("Team 1", time.time(), Location(3, 3))])
-            events = [fromstring(server.recv(65_536)) for _ in range(2)]
+            events = [fromstring(server.recv(65_536)) for _ in range(3)]
+    assert [event.find("detail/contact").get("callsign") for event in events[:2]] == [
+        "Team 1-Alert (NO POSITION)",
+        "Team 1-Alert",
+    ]
+    assert events[0].get("uid") == events[1].get("uid")
+    assert events[0].find("point").get("ce") == "9999999.0"
     assert [(event.get("type"), event.find("point").get("lat")) for event in events] == [
+        ("b-a-o-tbl", "0.000000"),
         ("b-a-o-tbl", "3.000000"),
         ("a-f-G-U-C", "3.000000"),
     ]

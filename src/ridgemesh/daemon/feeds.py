@@ -69,6 +69,7 @@ class CotFeed:
         self._scheme, _, target = url.partition("://")
         self._address = parse_tcp_address(target)
         self._positions = MemberPositions(messenger.context)
+        self._context = messenger.context
         self._sos = SosService(messenger)
         self._connection = Reconnector(f"Cursor on Target feed {url}")
         self._sent_count = 0
@@ -130,13 +131,14 @@ class CotFeed:
         positions = self._positions.read_positions()
         events: dict[Hashable, Callable[[], bytes]] = {}
         alerts = [alert for alert in self._sos.list_alerts() if _is_alert_current(alert, utc_s)]
+        self._alerts_without_position = 0
         for alert in alerts:
-            # An event requires a point, and 0, 0 would be taken for one.
-            if entry := positions.get(self._sos.get_author(alert.message)):
+            if author := self._context.find_member(self._sos.get_author(alert.message)):
+                fix = positions[author.address][1] if author.address in positions else None
                 notice = get_notice(alert.message)
-                state = (*entry, notice.notice_id, notice.text, alert.cancellation is not None)
+                state = author, fix, notice.notice_id, notice.text, alert.cancellation is not None
                 events[state] = partial(encode_alert, *state, utc_s)
-        self._alerts_without_position = len(alerts) - len(events)
+                self._alerts_without_position += fix is None
         for member, position in positions.values():
             if utc_s < position.fixed_at_s + STALE_AFTER_S:
                 events[position] = partial(encode_position, member, position)

@@ -4,6 +4,7 @@ from xml.etree.ElementTree import Element, SubElement, tostring
 
 from ridgemesh.crypto.roster import Member
 from ridgemesh.feeds.text import format_utc, replace_invalid_characters
+from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.positions import Position
 
 STALE_AFTER_S = 1800
@@ -12,18 +13,28 @@ _POSITION_TYPE = "a-f-G-U-C"
 _ALERT_TYPE = "b-a-o-tbl"
 _CANCELLATION_TYPE = "b-a-o-can"
 _UNKNOWN_VALUE = "9999999.0"
+_UNKNOWN_LOCATION = Location(0, 0)  # An event requires a point.
 
 
 def _get_uid(member: Member) -> str:
     return f"ridgemesh-{member.address.hex()}"
 
 
+def _describe_fix(position: Position | None) -> str:
+    if position is None:
+        return "NO POSITION: the sender has no fix, and this point is not their location"
+    altitude_m = position.location.altitude_m
+    altitude = f", {altitude_m:.0f} m above sea level" if altitude_m else ""
+    return f"fix at {format_utc(position.fixed_at_s)}{altitude}"
+
+
 def _encode_event(
-    uid: str, event_type: str, position: Position, time_s: float, detail: Element, text: str = ""
+    uid: str, event_type: str, position: Position | None, time_s: float, detail: Element, text: str = ""
 ) -> bytes:
-    location, start, stale = position.location, format_utc(time_s), format_utc(time_s + STALE_AFTER_S)
+    location, how = (position.location, "m-g") if position else (_UNKNOWN_LOCATION, "h-g-i-g-o")
+    start, stale = format_utc(time_s), format_utc(time_s + STALE_AFTER_S)
     event = Element(
-        "event", version="2.0", uid=uid, type=event_type, how="m-g", time=start, start=start, stale=stale
+        "event", version="2.0", uid=uid, type=event_type, how=how, time=start, start=start, stale=stale
     )
     # `hae` is the height above the ellipsoid, which differs from our altitude by up to 100 m.
     SubElement(
@@ -35,9 +46,7 @@ def _encode_event(
         ce=str(location.accuracy_m or _UNKNOWN_VALUE),
         le=_UNKNOWN_VALUE,
     )
-    altitude = f", {location.altitude_m:.0f} m above sea level" if location.altitude_m else ""
-    remarks = SubElement(detail, "remarks")
-    remarks.text = f"{text} [fix at {format_utc(position.fixed_at_s)}{altitude}]".lstrip()
+    SubElement(detail, "remarks").text = f"{text} [{_describe_fix(position)}]".lstrip()
     event.append(detail)
     return replace_invalid_characters(tostring(event, "unicode")).encode()
 
@@ -49,14 +58,15 @@ def encode_position(member: Member, position: Position) -> bytes:
 
 
 def encode_alert(
-    member: Member, position: Position, notice_id: bytes, text: str, is_cancelled: bool, utc_s: float
+    member: Member, position: Position | None, notice_id: bytes, text: str, is_cancelled: bool, utc_s: float
 ) -> bytes:
     """Encode an SOS or its cancellation. Both have the same uid."""
     detail = Element("detail")
     SubElement(detail, "link", uid=_get_uid(member), type=_POSITION_TYPE, relation="p-p")
-    SubElement(detail, "contact", callsign=f"{member.call_sign}-Alert")
+    suffix = "" if position else " (NO POSITION)"
+    SubElement(detail, "contact", callsign=f"{member.call_sign}-Alert{suffix}")
     attributes = {"cancel": "true"} if is_cancelled else {"type": "911 Alert"}
-    SubElement(detail, "emergency", attributes).text = member.call_sign
+    SubElement(detail, "emergency", attributes).text = member.call_sign + suffix
     uid = f"{_get_uid(member)}-{notice_id.hex()}-9-1-1"
     return _encode_event(
         uid, _CANCELLATION_TYPE if is_cancelled else _ALERT_TYPE, position, utc_s, detail, text
