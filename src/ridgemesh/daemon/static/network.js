@@ -6,10 +6,12 @@ import { compareNames, formatAge, matchesQuery } from "./format.js";
 
 const STATES = {
   silent: { rank: 0, tone: "danger", label: "Silent" },
+  no_modem: { rank: 1, tone: "danger", label: "No radio" },
   no_uplink: { rank: 1, tone: "danger", label: "No uplink" },
-  congested: { rank: 2, tone: "warning", label: "Congested" },
-  up: { rank: 3, tone: "success", label: "Up" },
-  unknown: { rank: 4, tone: "neutral", label: "No report yet" },
+  unconfirmed: { rank: 2, tone: "warning", label: "Behind a failed node" },
+  congested: { rank: 3, tone: "warning", label: "Congested" },
+  up: { rank: 4, tone: "success", label: "Up" },
+  unknown: { rank: 5, tone: "neutral", label: "No report yet" },
 };
 
 function describeRouter({ call_sign: callSign, role, state, silent_s: silentS, report }, nowS) {
