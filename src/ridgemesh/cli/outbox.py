@@ -1,12 +1,12 @@
 """`ridgemesh outbox`."""
 
-from functools import partial
 from pathlib import Path
 
 import click
 
+from ridgemesh.cli.listing import print_newest_messages
 from ridgemesh.cli.node_options import all_option, json_option, limit_option, node_option
-from ridgemesh.cli.output import format_outbox_message, print_newest_messages
+from ridgemesh.cli.output import format_outbox_message
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.messaging.model import MessageStatus
 
@@ -23,5 +23,11 @@ from ridgemesh.messaging.model import MessageStatus
 @json_option
 def command(directory: Path, status: str | None, limit: int, should_list_all: bool, as_json: bool) -> None:
     """List sent messages and their states, oldest first."""
-    list_messages = partial(NodeClient(directory).list_outbox, status=status)
-    print_newest_messages(list_messages, None if should_list_all else limit, format_outbox_message, as_json)
+    print_newest_messages(
+        NodeClient(directory),
+        "outbox",
+        None if should_list_all else limit,
+        format_outbox_message,
+        as_json,
+        status,
+    )

@@ -11,7 +11,7 @@ from microdot import Request, Response
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.events import EventBroker, Subscription
-from ridgemesh.daemon.http_server import HttpServer, create_error_response
+from ridgemesh.daemon.http_server import METRICS_PATH, HttpServer, create_error_response
 from ridgemesh.daemon.mailbox import Mailbox
 from ridgemesh.daemon.schema import API_PREFIX, KEEPALIVE_INTERVAL_S, OutboxRecord
 from ridgemesh.daemon.validation import (
@@ -50,7 +50,7 @@ class NodeApi:
         self._mailbox = mailbox
         self._broker = broker
         server.get(f"{API_PREFIX}/status")(self._get_status)
-        server.get(f"{API_PREFIX}/metrics")(self._get_metrics)
+        server.get(METRICS_PATH)(self._get_metrics)
         server.get(f"{API_PREFIX}/inbox")(self._list_inbox)
         server.get(f"{API_PREFIX}/outbox")(self._list_outbox)
         server.post(f"{API_PREFIX}/outbox")(self._send_message)

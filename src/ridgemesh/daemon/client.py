@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPResponse
+from itertools import islice
 from pathlib import Path
 from typing import Any, Literal, cast
 from urllib.parse import quote, urlencode
@@ -34,6 +35,7 @@ from ridgemesh.daemon.schema import (
     OutboxRecord,
     SendRequest,
 )
+from ridgemesh.daemon.tokens import derive_metrics_token
 from ridgemesh.messaging.model import TEXT_BYTES_MAX, MessageStatus
 from ridgemesh.node.layout import NodeLayout, read_api_token
 
@@ -48,8 +50,15 @@ class ResponseLostError(NodeUnavailableError):
     """The node did not answer a request that it may have executed."""
 
 
+def _quote_text(text: str) -> str:
+    try:
+        return quote(text, safe="")
+    except UnicodeEncodeError as error:
+        raise InputError(f"{text!r:.80} is not valid Unicode") from error
+
+
 def _join_path(*segments: str) -> str:
-    return "".join(f"/{quote(segment, safe='')}" for segment in segments)
+    return "".join(f"/{_quote_text(segment)}" for segment in segments)
 
 
 class NodeClient:
@@ -70,9 +79,13 @@ class NodeClient:
     def get_status(self) -> dict[str, Any]:
         return dict(self._request_json("GET", "/status"))
 
+    def get_metrics_token(self) -> str:
+        """Return the token that can read only the metrics. The node need not be running."""
+        return derive_metrics_token(read_api_token(self._layout))
+
     def explain_admission(self, address: str) -> dict[str, Any]:
         """Return whether a gateway admits `address`, a call sign or a hexadecimal hash, and why."""
-        return dict(self._request_json("GET", f"/admission?{urlencode({'address': address})}"))
+        return dict(self._request_json("GET", f"/admission?address={_quote_text(address)}"))
 
     def list_health_records(self) -> list[dict[str, Any]]:
         """Return what a coordinator knows of each relay and gateway."""
@@ -103,11 +116,27 @@ class NodeClient:
 
     def list_inbox(self, limit: int | None = None) -> list[InboxRecord]:
         """Return the newest `limit` messages, or all, oldest first."""
-        return self._list_messages("/inbox", limit, {})
+        return list(islice(self._generate_messages("inbox"), limit))[::-1]
 
     def list_outbox(self, limit: int | None = None, status: str | None = None) -> list[OutboxRecord]:
         """Return the newest `limit` messages, or all, oldest first."""
-        return self._list_messages("/outbox", limit, {"status": status} if status else {})
+        return list(islice(self._generate_messages("outbox", status=status), limit))[::-1]
+
+    def stream_messages(
+        self, mailbox: Literal["inbox", "outbox"], limit: int | None = None, status: str | None = None
+    ) -> tuple[Iterator[Any], bool]:
+        """Return an iterator over the newest `limit` messages, or all, and whether older ones are omitted.
+
+        It yields the oldest first, holds one page in memory, and omits messages that are saved meanwhile.
+        """
+        newest_first = self._generate_messages(mailbox, status=status)
+        newest = next(newest_first, None)
+        if newest is None:
+            return iter(()), False
+        older_messages = enumerate(newest_first, 1) if limit else ()
+        omitted_row_id = next((message["row_id"] for index, message in older_messages if index == limit), 0)
+        bounds = {"after_row_id": omitted_row_id, "before_row_id": newest["row_id"] + 1}
+        return self._generate_messages(mailbox, status=status, **bounds), omitted_row_id > 0
 
     def list_members(self) -> list[MemberRecord]:
         return self._get_list("/members", "members")
@@ -199,15 +228,15 @@ class NodeClient:
                 if line.startswith(b"data:") and line.endswith(b"\n")
             )
 
-    def _list_messages(self, path: str, limit: int | None, parameters: dict[str, Any]) -> list[Any]:
-        messages: list[Any] = []
-        while page_size := PAGE_SIZE_MAX if limit is None else min(PAGE_SIZE_MAX, limit - len(messages)):
-            page = self._get_list(path, "messages", **parameters, limit=page_size)
-            messages += page
-            if len(page) < page_size:
-                break
-            parameters = {**parameters, "before_row_id": page[-1]["row_id"]}
-        return messages[::-1]
+    def _generate_messages(self, mailbox: str, **parameters: object) -> Iterator[Any]:
+        """Yield the messages of every page: newest first, or oldest first if `after_row_id` is given."""
+        cursor_name = "after_row_id" if "after_row_id" in parameters else "before_row_id"
+        while True:
+            page = self._get_list(f"/{mailbox}", "messages", **parameters, limit=PAGE_SIZE_MAX)
+            yield from page
+            if len(page) < PAGE_SIZE_MAX:
+                return
+            parameters[cursor_name] = page[-1]["row_id"]
 
     def _get_list(self, path: str, field_name: str, **parameters: object) -> list[Any]:
         query = urlencode({name: value for name, value in parameters.items() if value is not None})
@@ -232,6 +261,10 @@ class NodeClient:
         port = read_port(self._layout.api_port)
         if port is None:
             raise NodeUnavailableError(f"node is not running; start it with: ridgemesh run {directory}")
+        if not port:
+            raise NodeUnavailableError(
+                f"node is running but cannot write {self._layout.api_port}; free some space on its disk"
+            )
         token = read_api_token(self._layout)
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         try:

@@ -12,6 +12,7 @@ from microdot import Request, Response
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.daemon.http_server import HttpServer
 from ridgemesh.daemon.schema import API_PREFIX, STATIC_PREFIX
+from ridgemesh.daemon.validation import INTEGER_RANGE, parse_integers
 from ridgemesh.node.config import NodeConfig
 
 ZOOM_MAX = 24
@@ -38,7 +39,7 @@ class Console:
         server.get(f"{STATIC_PREFIX}<path:name>")(self._get_static_file)
         server.get(f"{API_PREFIX}/tiles")(self._get_tile_source)
         if config.tile_file:
-            server.get(f"{API_PREFIX}/tiles/<int:zoom>/<int:column>/<int:row>")(self._get_tile)
+            server.get(f"{API_PREFIX}/tiles/<zoom>/<column>/<row>")(self._get_tile)
 
     async def _get_static_file(self, request: Request, name: str = "index.html") -> Response:
         path = self._static_paths.get(name)
@@ -67,21 +68,26 @@ class Console:
                     "SELECT (SELECT min(zoom_level) FROM tiles), (SELECT max(zoom_level) FROM tiles),"
                     " (SELECT substr(tile_data, 1, 2) FROM tiles)"
                 ).fetchone()
+                file_status = self._tile_path.stat()
             if first_bytes not in _TILE_CONTENT_TYPES:
                 raise InputError(f"console.tile_file {self._tile_path} has no PNG, JPEG or WebP tiles")
-            source["file"] = {"zoom_min": zoom_min, "zoom_max": zoom_max}
+            # The console adds `version` to each tile's URL, so that a new file invalidates its cache.
+            version = f"{file_status.st_ctime_ns}-{file_status.st_size}"
+            source["file"] = {"zoom_min": zoom_min, "zoom_max": zoom_max, "version": version}
         return source
 
-    async def _get_tile(self, request: Request, zoom: int, column: int, row: int) -> Response:
+    async def _get_tile(self, request: Request, **segments: str) -> Response:
+        ranges = dict.fromkeys(segments, INTEGER_RANGE)
+        zoom, column, row = parse_integers(segments, **ranges).values()
         tile = None
-        if 0 <= zoom <= ZOOM_MAX and 0 <= column < 2**zoom and 0 <= row < 2**zoom:
+        if zoom <= ZOOM_MAX and column < 2**zoom and row < 2**zoom:
             with self._open_tile_file() as database:
                 query = (
                     "SELECT tile_data FROM tiles WHERE zoom_level = ? AND tile_column = ? AND tile_row = ?"
                 )
                 # MBTiles numbers rows from the south, and web maps from the north.
                 tile = database.execute(query, (zoom, column, 2**zoom - 1 - row)).fetchone()
-        if tile is None:
+        if tile is None or not isinstance(tile[0], bytes):
             return Response(status_code=HTTPStatus.NO_CONTENT.value)
         content_type = _TILE_CONTENT_TYPES.get(tile[0][:2], "application/octet-stream")
         return Response(
@@ -93,7 +99,7 @@ class Console:
         try:
             with closing(sqlite3.connect(f"{self._tile_path.as_uri()}?mode=ro", uri=True)) as database:
                 yield database
-        except sqlite3.Error as error:
+        except (sqlite3.Error, OSError) as error:
             raise InputError(
                 f"console.tile_file {self._tile_path} is not a readable MBTiles file: {error}"
             ) from error

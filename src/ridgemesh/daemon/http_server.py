@@ -10,11 +10,13 @@ from typing import Any, cast
 from microdot import Microdot, Request, Response
 
 from ridgemesh.core.errors import InputError, NotFoundError, StorageError
-from ridgemesh.daemon.schema import API_HOST, REQUEST_BODY_BYTES_MAX, STATIC_PREFIX
+from ridgemesh.daemon.schema import API_HOST, API_PREFIX, REQUEST_BODY_BYTES_MAX, STATIC_PREFIX
+from ridgemesh.daemon.tokens import derive_metrics_token
 
 CONNECTION_COUNT_MAX = 64
 REQUEST_HEAD_BYTES_MAX = 16_384
 REQUEST_TIMEOUT_S = 30
+METRICS_PATH = f"{API_PREFIX}/metrics"
 
 Request.max_content_length = Request.max_body_length = REQUEST_BODY_BYTES_MAX
 Request.max_readline = REQUEST_HEAD_BYTES_MAX
@@ -65,6 +67,7 @@ class _RequestReader:
 class HttpServer(Microdot):
     """Requires `token` on every route but the console's static files, which contain no node data.
 
+    `METRICS_PATH` also accepts the metrics token.
     Handlers must be coroutines: microdot runs others in a thread.
     """
 
@@ -73,13 +76,15 @@ class HttpServer(Microdot):
         # Called once, at the first request for an unregistered path, so that unused routes cost no memory.
         self.register_deferred_routes: Callable[[], None] | None = None
         self._token = token.encode()
+        self._metrics_token = derive_metrics_token(token).encode()
         self._listeners: list[asyncio.Server] = []
         self._timeouts: dict[asyncio.StreamWriter, asyncio.TimerHandle] = {}
         self.before_request(self._authenticate_request)
         for status, message in (
             (
                 HTTPStatus.BAD_REQUEST,
-                f"request is malformed or its head exceeds {REQUEST_HEAD_BYTES_MAX} bytes",
+                "request is not valid HTTP, its query is not percent-encoded UTF-8, "
+                f"or its head exceeds {REQUEST_HEAD_BYTES_MAX} bytes",
             ),
             (HTTPStatus.NOT_FOUND, not_found_message),
             (HTTPStatus.METHOD_NOT_ALLOWED, "method is not allowed on this resource"),
@@ -108,8 +113,13 @@ class HttpServer(Microdot):
         if request.path == "/" or request.path.startswith(STATIC_PREFIX):
             return None
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        if scheme.lower() == "bearer" and hmac.compare_digest(token.strip().encode(), self._token):
+        credential = token.strip().encode() if scheme.lower() == "bearer" else b""
+        if hmac.compare_digest(credential, self._token):
             return None
+        if hmac.compare_digest(credential, self._metrics_token):
+            if request.path == METRICS_PATH:
+                return None
+            return create_error_response(HTTPStatus.FORBIDDEN, f"this token can read only {METRICS_PATH}")
         response = create_error_response(
             HTTPStatus.UNAUTHORIZED, "expected 'Authorization: Bearer TOKEN' with the content of api.token"
         )
@@ -149,9 +159,21 @@ class HttpServer(Microdot):
                 message = f"the API has {CONNECTION_COUNT_MAX} open connections, which is its limit"
                 await create_error_response(HTTPStatus.SERVICE_UNAVAILABLE, message).write(writer)
             else:
-                await super().handle_request(cast(asyncio.StreamReader, _RequestReader(reader)), writer)
-        except (ConnectionError, asyncio.CancelledError):
+                await self._answer_request(reader, writer)
+        except (OSError, asyncio.CancelledError):
             pass  # The client left, or the process is stopping.
         finally:
             self._timeouts.pop(writer).cancel()
             writer.transport.abort()
+
+    async def _answer_request(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """Replaces microdot's `handle_request`, which prints a traceback for each malformed request."""
+        limited_reader = cast(asyncio.StreamReader, _RequestReader(reader))
+        try:
+            request = await Request.create(self, limited_reader, writer, writer.get_extra_info("peername"))
+        except (ValueError, IndexError, asyncio.IncompleteReadError):
+            request = None  # `dispatch_request` answers with status 400.
+        response = await cast(Any, self).dispatch_request(request)
+        await response.write(writer)
+        writer.close()
+        await writer.wait_closed()

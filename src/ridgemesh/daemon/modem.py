@@ -46,6 +46,10 @@ class KissModem:
         self._access_commands = b""
         self._margin_db: float | None = None
 
+    @property
+    def is_connected(self) -> bool:
+        return self.connection.is_connected
+
     def transmit_frame(self, frame: bytes) -> None:
         self._write_bytes(encode_kiss_frame(KissCommand.DATA, self._encapsulation.wrap_frame(frame)))
 

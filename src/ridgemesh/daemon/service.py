@@ -8,12 +8,13 @@ import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 from random import SystemRandom
 from typing import TYPE_CHECKING, Any, Protocol, cast
 
+from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.api import NodeApi
 from ridgemesh.daemon.driver import NodeDriver
@@ -24,7 +25,7 @@ from ridgemesh.daemon.mailbox import Mailbox
 from ridgemesh.daemon.membership_api import register_membership_routes
 from ridgemesh.daemon.modem import KissModem
 from ridgemesh.daemon.operations_api import register_operations_routes
-from ridgemesh.daemon.port_file import publish_port
+from ridgemesh.daemon.port_file import PortFile
 from ridgemesh.daemon.schema import API_HOST
 from ridgemesh.daemon.tasks import wait_for_first, wait_for_stop_signal
 from ridgemesh.daemon.uplink import TcpUplink
@@ -33,7 +34,12 @@ from ridgemesh.node.base import EndpointPorts, NodeContext
 from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES
 from ridgemesh.node.directory import ProvisionedNode, generate_api_token, load_node, lock_directory
 from ridgemesh.node.factory import create_node
-from ridgemesh.node.files import convert_storage_errors, sync_directory, write_private_file
+from ridgemesh.node.files import (
+    check_private_mode,
+    convert_storage_errors,
+    sync_directory,
+    write_private_file,
+)
 from ridgemesh.node.layout import read_api_token
 
 # Modules that only some nodes use are imported where they are needed, to keep an idle node small.
@@ -44,6 +50,7 @@ if TYPE_CHECKING:
 # Thread stacks count against the memory limit. Threads serve only the watchdog and blocking I/O.
 THREAD_STACK_BYTES = 2**20
 RESOLVER_THREAD_COUNT = 4
+PORT_FILE_RETRY_INTERVAL_S = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -85,9 +92,9 @@ class NodeService:
                 if not layout.api_token.exists():
                     write_private_file(layout.api_token, generate_api_token())
                 sync_directory(layout.directory)
-            server = HttpServer(
-                read_api_token(layout), f"this {config.role.name.lower()} has no such resource"
-            )
+            token = read_api_token(layout)
+            check_private_mode(layout.api_token, "delete it to get a new token, or run chmod 600 on it")
+            server = HttpServer(token, f"this {config.role.name.lower()} has no such resource")
 
             context = self._open_context(resources)
             resources.callback(self._driver.stop_node)
@@ -103,13 +110,16 @@ class NodeService:
                 server, self._driver, context.membership.roster if context.membership else None
             )
             resources.callback(server.stop_listening)
-            port = await server.start_listening(config.api_port)
+            port_file = PortFile(layout.api_port, layout.state_directory / "previous.port")
+            resources.callback(port_file.close)
+            port = await _start_api_listener(server, config.api_port, port_file.read_previous_port())
             if config.listen is not None:
                 await server.start_listening(config.listen.port, config.listen.host, "console.listen")
             try:
-                resources.enter_context(publish_port(layout.api_port, port))
+                port_file.publish_port(port)
             except OSError as error:  # A full disk must not keep a relay from forwarding.
-                _logger.error("cannot write %s, so commands cannot find the API: %s", layout.api_port, error)
+                _logger.error("cannot write %s: %s; retrying", layout.api_port, error)
+                resources.callback(asyncio.create_task(_retry_publication(port_file, port)).cancel)
             address = context.identity.address.hex()
             _logger.info("%s %s is running; API on %s:%d", config.role.name.lower(), address, API_HOST, port)
             clients = [client for client in (self._modem, *self._integrations.values()) if client]
@@ -201,6 +211,22 @@ class NodeService:
         daemon |= {name: integration.get_status() for name, integration in self._integrations.items()}
         call_sign = member.call_sign if member else None
         return {"call_sign": call_sign, **self._driver.node.get_status(now_s), "daemon": daemon}
+
+
+async def _start_api_listener(server: HttpServer, configured_port: int, previous_port: int) -> int:
+    """Without a `configured_port`, prefer `previous_port`, so that open consoles reconnect."""
+    if not configured_port:
+        with suppress(InputError):
+            return await server.start_listening(previous_port)
+    return await server.start_listening(configured_port)
+
+
+async def _retry_publication(port_file: PortFile, port: int) -> None:
+    while True:
+        await asyncio.sleep(PORT_FILE_RETRY_INTERVAL_S)
+        with suppress(OSError):
+            port_file.publish_port(port)
+            return
 
 
 def configure_logging() -> None:

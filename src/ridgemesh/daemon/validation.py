@@ -2,7 +2,8 @@
 
 import json
 import re
-from typing import Any
+import sys
+from typing import Any, cast
 
 from microdot import Request
 
@@ -22,6 +23,9 @@ _TYPE_DESCRIPTIONS = {
 
 
 def get_query_parameters(request: Request) -> dict[str, str]:
+    for name in request.args:
+        if len(cast(Any, request.args).getlist(name)) > 1:
+            raise InputError(f"query parameter {name!r:.80} is given more than once")
     return {name: request.args[name] for name in request.args}
 
 
@@ -62,6 +66,17 @@ def parse_body(request: Request, **field_types: type) -> dict[str, Any]:
             raise InputError(f"unknown field {name!r:.80}, expected one of {', '.join(field_types)}")
         if type(value) is not field_type and (type(value), field_type) != (int, float):
             raise InputError(f"{name} is {value!r:.80}, expected {_TYPE_DESCRIPTIONS[field_type]}")
-        if isinstance(value, str) and re.search("[\ud800-\udfff]", value):
-            raise InputError(f"{name} is not valid Unicode")
+        items = [*value, *value.values()] if field_type is dict else value if field_type is list else [value]
+        for item in items:
+            _check_scalar(name, item)
     return values
+
+
+def _check_scalar(name: str, value: object) -> None:
+    """Refuse what JSON can express but UTF-8, floating-point arithmetic or a flat field cannot."""
+    if isinstance(value, dict | list):
+        raise InputError(f"{name} contains a nested object or array")
+    if isinstance(value, str) and re.search("[\ud800-\udfff]", value):
+        raise InputError(f"{name} is not valid Unicode")
+    if isinstance(value, int | float) and not abs(value) <= sys.float_info.max:
+        raise InputError(f"{name}={value!r:.80} is not a finite number")

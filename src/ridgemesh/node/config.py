@@ -225,13 +225,30 @@ def _flatten_document(document: dict[str, Any]) -> Iterator[tuple[str, Any]]:
             yield name, value
 
 
+def _check_value(key: str, value: object) -> None:
+    """Refuse values that no setting takes and that cannot be printed, or passed to the operating system."""
+    for item in value if isinstance(value, list) else [value]:
+        if isinstance(item, list | dict):
+            raise InputError(f"{key:.80}: the value is a nested array or table")
+        if isinstance(item, int) and item.bit_length() > 63:
+            raise InputError(f"{key:.80}: the integer exceeds 64 bits")
+        if isinstance(item, str) and (match := re.search("[\x00-\x1f\ud800-\udfff]", item.strip())):
+            raise InputError(f"{key:.80}: the value contains the invalid character {match[0]!r}")
+
+
 def _parse_document(text: str) -> dict[str, Any]:
     try:
-        return dict(_flatten_document(tomllib.loads(text)))
+        document = dict(_flatten_document(tomllib.loads(text)))
     except (tomllib.TOMLDecodeError, RecursionError) as error:
         names = sorted(unicodedata.name(character).lower() for character in set(text) & set(_TYPOGRAPHIC))
         hint = f"; the file contains these word processor characters: {', '.join(names)}" if names else ""
         raise InputError(f"invalid TOML: {error}{hint}") from error
+    except ValueError as error:  # From Python's limit on the digits of an integer, without a position.
+        line = max(text.splitlines(), key=lambda line: sum(map(str.isdigit, line)))
+        raise InputError(f"invalid TOML: an integer exceeds 64 bits in the line {line[:40]!r}...") from error
+    for key, value in document.items():
+        _check_value(key, value)
+    return document
 
 
 def parse_config(text: str) -> NodeConfig:
