@@ -70,6 +70,37 @@ def test_newest_location_goes_first_and_none_is_discarded(network, sender, recip
     assert recipient.list_event_contents("shown") == [contents[index] for index in (3, 1, 0, 2)]
 
 
+@pytest.mark.parametrize("has_route", [False, True])
+@pytest.mark.parametrize("report_recipients", [[1], [2, 3]])
+def test_text_goes_ahead_of_a_backlog_of_positions(report_recipients, has_route):
+    network = MemberNetwork(member_count=4)
+    sender, recipient = network.endpoints[:2]
+    sender.has_route = has_route
+    network.drop_packets(lambda packet: network.now_s <= 3300)
+    for index in range(110):
+        for endpoint_index in report_recipients:
+            sender.send_message(network.endpoints[endpoint_index], Location(46, 7, index), expiry_s=7200)
+        network.advance_time(30)
+    sender.has_route = True
+    while not all(network.endpoints[index].events for index in report_recipients):
+        network.advance_time(1)
+    sender.send_message(recipient, "Found him")
+    network.advance_time(10)
+    assert "Found him" in sender.list_event_contents("delivered")
+    network.advance_time(3000)
+    assert len(sender.list_event_contents("delivered")) == 1 + 110 * len(report_recipients)
+
+
+def test_resend_pending_repeats_an_attempt_without_a_timeout(network, sender, recipient):
+    network.drop_packets(lambda packet: network.now_s < 1)
+    message = sender.send_message(recipient, "text")
+    network.advance_time(1)
+    sender.messenger.resend_pending(recipient.identity.address, network.now_s)
+    network.advance_time(4)
+    assert sender.get_message_status(message) == "delivered"
+    assert sender.messenger.get_status(network.now_s)["timeouts"] == 0
+
+
 def test_proof_waits_for_queue_room(network, sender, recipient):
     recipient.has_queue_room = False
     message = sender.send_message(recipient, "text")

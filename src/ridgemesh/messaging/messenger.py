@@ -168,6 +168,10 @@ class Messenger:
     def handle_route_change(self, now_s: float) -> None:
         self._outbox.shorten_timeouts(now_s + _ROUTE_CHANGE_TIMEOUT_S)
 
+    def resend_pending(self, address: bytes, now_s: float) -> None:
+        """Retry the messages to `address` at once, because a new path to it is known."""
+        self._outbox.restart_attempts(address, now_s)
+
     def is_key_requested(self, address: bytes) -> bool:
         return self._outsiders.keys.is_requested(address)
 

@@ -16,6 +16,7 @@ import math
 from collections import Counter, deque
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from itertools import takewhile
 from typing import Any, Protocol
 
 from ridgemesh.core.errors import StorageError
@@ -67,6 +68,7 @@ class _Entry:
     flow: "_Flow"
     dispatch_order: float
     is_repair: bool = False  # It follows a broadcast.
+    is_backlog: bool = False  # A position report that a newer one has overtaken.
     has_awaited_route: bool = False
     window: _Window | None = None  # None while waiting.
     unsent_packets: list[Packet] = field(default_factory=list)
@@ -75,6 +77,10 @@ class _Entry:
     first_sent_at_s: float | None = None
     timeout_count: int = 0
     flow_timeout_count: int = 0  # The flow's count when the attempt started.
+
+
+def _is_position_report(entry: _Entry) -> bool:
+    return isinstance(entry.message.content, Location)
 
 
 @dataclass(slots=True, eq=False)
@@ -105,13 +111,24 @@ class _Flow:
         return bool(self.waiting) and self.in_flight_count < in_flight_max
 
     def add_entry(self, entry: _Entry) -> None:
-        """Queue `entry` last, unless it is a location: the newest location goes first."""
-        if not isinstance(entry.message.content, Location):
-            self.waiting.append(entry)
+        """Queue `entry`. The order is the newest position report, all other content, then the backlog."""
+        if not _is_position_report(entry):
+            self.insert_entry(entry)
             return
-        if self.waiting and isinstance(self.waiting[0].message.content, Location):
-            self.waiting.rotate(-1)
+        current_entries = takewhile(lambda other: not other.is_backlog or other.timeout_count, self.waiting)
+        for older_entry in list(filter(_is_position_report, current_entries)):
+            older_entry.is_backlog = True
+            self.waiting.remove(older_entry)
+            self.waiting.append(older_entry)
         self.waiting.appendleft(entry)
+
+    def insert_entry(self, entry: _Entry) -> None:
+        """Queue `entry` last, but ahead of the backlog unless it belongs to it."""
+        backlog = takewhile(lambda other: other.is_backlog and not entry.is_backlog, reversed(self.waiting))
+        self.waiting.insert(len(self.waiting) - sum(1 for _ in backlog), entry)
+
+    def get_dispatch_key(self) -> tuple[bool, bool, float]:
+        return not self.is_emergency, self.waiting[0].is_backlog, self.waiting[0].dispatch_order
 
     def record_proof(self, proof_time_s: float, now_s: float) -> None:
         self.proof_count += 1
@@ -222,6 +239,17 @@ class Outbox:
                     flow.resume_at_s = max(now_s, flow.paused_until_s)
                 self.request_dispatch(now_s)
 
+    def restart_attempts(self, address: bytes, now_s: float) -> None:
+        """Repeat the attempts in flight to `address` at once, without counting a timeout."""
+        if (address, False) not in self._flows and (address, True) not in self._flows:
+            return
+        for entry in reversed(list(self._in_flight.values())):
+            if entry.message.recipient == address:
+                entry.first_sent_at_s = None
+                self._detach_entry(entry, now_s)
+                entry.flow.waiting.appendleft(entry)
+        self.record_contact(address, now_s)
+
     def shorten_timeouts(self, deadline_s: float) -> None:
         for entry in self._in_flight.values():
             entry.deadline_s = min(entry.deadline_s, deadline_s)
@@ -290,7 +318,7 @@ class Outbox:
 
     def _dispatch_flows(self, now_s: float) -> None:
         flows = [flow for flow in self._flows.values() if flow.waiting and flow.resume_at_s <= now_s]
-        flows.sort(key=lambda flow: (not flow.is_emergency, flow.waiting[0].dispatch_order))
+        flows.sort(key=_Flow.get_dispatch_key)
         for flow in flows:
             flow.reason = PendingReason.QUEUED
         while flows:  # Round robin: one attempt per flow in each pass.
@@ -392,7 +420,7 @@ class Outbox:
             flow.waiting.appendleft(entry)
         else:  # A message that is never proven must not block later ones.
             entry.dispatch_order = now_s + _SHUFFLE_INTERVAL_S
-            flow.waiting.append(entry)
+            flow.insert_entry(entry)
         backoff_s = self._congestion.draw_backoff_s(flow.timeout_count, flow.is_emergency)
         flow.defer_attempts(PendingReason.RETRY_BACKOFF, now_s + backoff_s)
 
