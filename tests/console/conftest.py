@@ -9,10 +9,11 @@ from unittest.mock import patch
 
 import pytest
 from playwright.sync_api import expect
-from support.browser import LAPTOP, launch_chromium
-from support.processes import TIMEOUT_S, wait_until
+from support.browser import LAPTOP, PHONE, launch_chromium
+from support.processes import TIMEOUT_S, bind_socket, provision_member, start_command, wait_until
 
 from ridgemesh.crypto.roster import create_member
+from ridgemesh.daemon.client import NodeClient
 from ridgemesh.testbed.cluster.run import open_cluster
 from ridgemesh.testbed.generator import DEFAULT_SETTINGS
 from ridgemesh.testbed.scenario import FORMAT_VERSION, parse_scenario
@@ -66,6 +67,31 @@ def cluster():
         yield cluster
 
 
+@pytest.fixture(params=[PHONE, LAPTOP], ids=["phone", "laptop"])
+def device(request):
+    return request.param
+
+
+@pytest.fixture
+def start_node(tmp_path):
+    """Yield a function that runs a member in `tmp_path / call_sign` and returns its process and client.
+
+    Without `port`, its hub or modem refuses connections.
+    """
+    with ExitStack() as resources:
+
+        def start_process(call_sign, port=None, **settings):
+            directory = tmp_path / call_sign
+            if not directory.exists():
+                port = port or resources.enter_context(bind_socket()).getsockname()[1]
+                provision_member(directory, call_sign, port, **settings)
+            process, client = resources.enter_context(start_command("run", directory)), NodeClient(directory)
+            wait_until(client.is_running)
+            return process, client
+
+        yield start_process
+
+
 @pytest.fixture(scope="session")
 def browser():
     with launch_chromium() as browser:
@@ -79,7 +105,7 @@ def open_console(browser):
     with ExitStack() as pages:
 
         def open_page(client, device=LAPTOP, **options):
-            page = pages.enter_context(browser.new_page(**device, **options))
+            page = pages.enter_context(browser.new_context(**device, **options)).new_page()
             page.set_default_timeout(2000 * TIMEOUT_S)
             page.on("pageerror", lambda error: errors.append(error.stack))
             page.on(

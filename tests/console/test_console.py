@@ -1,15 +1,14 @@
 """Sign-in, paging, map tiles and coordinate formats, against one node process."""
 
 import sqlite3
-from contextlib import ExitStack, closing
+import time
+from contextlib import closing
 from random import Random
 
 import mgrs
 import pytest
 from playwright.sync_api import expect
-from support.processes import bind_socket, provision_member, start_command, wait_until
-
-from ridgemesh.daemon.client import NodeClient
+from support.processes import bind_socket
 
 pytestmark = pytest.mark.browser
 
@@ -18,19 +17,15 @@ SUMMIT_TILE = (15, 17097, 11584)  # Zoom, column and row from the north.
 
 
 @pytest.fixture
-def start_coordinator(tmp_path):
-    """Yield a function that runs a coordinator at `SUMMIT` and returns its process and client."""
-    with ExitStack() as resources:
+def start_coordinator(start_node):
+    """Return a function that runs a coordinator at `SUMMIT` and returns its process and client."""
 
-        def start_process(**settings):
-            hub_port = resources.enter_context(bind_socket()).getsockname()[1]
-            client = NodeClient(provision_member(tmp_path / "node", "Base", hub_port, **settings))
-            process = resources.enter_context(start_command("run", tmp_path / "node"))
-            wait_until(client.is_running)
-            client.send_message({"to": "Air Desk", "location": SUMMIT})
-            return process, client
+    def start_process(**settings):
+        process, client = start_node("Base", **settings)
+        client.send_message({"to": "Air Desk", "location": SUMMIT, "fix_time_s": time.time()})
+        return process, client
 
-        yield start_process
+    return start_process
 
 
 @pytest.fixture
@@ -51,11 +46,12 @@ def test_sign_in_requires_the_token_and_a_stopped_node_is_reported(start_coordin
     page.get_by_label("Token").press("Enter")
     expect(page.get_by_role("dialog")).to_contain_text("The token is not valid.")
     page.get_by_role("button", name="Close").click()
-    page.get_by_label("Token").fill((tmp_path / "node" / "api.token").read_text())
+    page.get_by_label("Token").fill((tmp_path / "Base" / "api.token").read_text())
     page.get_by_label("Token").press("Enter")
     expect(page.locator("#call-sign")).to_have_text("Base")
     process.kill()
     expect(page.locator("#connection-error")).to_contain_text("not up to date")
+    expect(page.locator("#link-state")).to_have_text("Node not responding")
 
 
 def test_long_lists_and_conversations_load_further_pages(start_coordinator, open_console):
@@ -81,7 +77,7 @@ def test_map_shows_the_tile_file_and_reports_a_missing_one(
     expect(page.locator("main")).to_contain_text("map.mbtiles is not a readable MBTiles file")
     expect(page.locator("a.row")).to_contain_text("Base (you)")
     zoom, column, row = SUMMIT_TILE
-    with closing(sqlite3.connect(tmp_path / "node" / "map.mbtiles")) as database, database:
+    with closing(sqlite3.connect(tmp_path / "Base" / "map.mbtiles")) as database, database:
         database.execute("CREATE TABLE tiles (zoom_level, tile_column, tile_row, tile_data)")
         database.execute(
             "INSERT INTO tiles VALUES (?, ?, ?, ?)", (zoom, column, 2**zoom - 1 - row, tile_image)
@@ -89,6 +85,12 @@ def test_map_shows_the_tile_file_and_reports_a_missing_one(
     page.reload()
     expect(page.locator(".leaflet-tile-loaded")).to_have_js_property("naturalWidth", 256)
     expect(page.locator(".leaflet-control-attribution")).to_contain_text("<b>Survey</b>")
+    with closing(sqlite3.connect(tmp_path / "Base" / "map.mbtiles")) as database, database:
+        new_image = page.screenshot(clip={"x": 0, "y": 0, "width": 128, "height": 128}, caret="initial")
+        database.execute("UPDATE tiles SET tile_data = ?", (new_image,))
+    page.get_by_role("link", name="Teams").click()
+    page.get_by_role("link", name="Map").click()
+    expect(page.locator(".leaflet-tile-loaded")).to_have_js_property("naturalWidth", 128)
 
 
 def test_map_requests_the_tile_url_without_the_token(start_coordinator, open_console, tile_image):

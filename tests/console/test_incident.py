@@ -4,22 +4,9 @@ import time
 
 import pytest
 from playwright.sync_api import expect
-from support.browser import PHONE
+from support.browser import PHONE, click_button, click_link, send_text
 
 pytestmark = pytest.mark.browser
-
-
-def click_link(page, name):
-    page.get_by_role("link", name=name).first.click()
-
-
-def click_button(page, name):
-    page.get_by_role("button", name=name, exact=True).first.click()
-
-
-def send_text(page, text):
-    page.get_by_label("Message", exact=True).fill(text)
-    click_button(page, "Send")
 
 
 def test_map_shows_newest_position_age_track_and_overdue_team(cluster, open_console, save_screenshot):
@@ -102,7 +89,6 @@ def test_message_fails_at_expiry_and_is_resent(cluster, open_console, save_scree
     click_button(page, "Options")
     page.get_by_label("Expiry").evaluate("select => select.add(new Option('Try for 3 s', 3, true, true))")
     send_text(page, "Radio check")
-    click_button(page, "Options")
     expect(page.locator(".message")).to_contain_text("FailedNo confirmation in time")
     cluster.clients["Ridge 2"].send_message({"to": "Base", "text": "Climbing to the saddle for coverage"})
     expect(page.locator(".message").first).to_contain_text("PendingNo route yet")
@@ -113,7 +99,7 @@ def test_message_fails_at_expiry_and_is_resent(cluster, open_console, save_scree
     click_link(page, "Back")
     save_screenshot(page, "phone-messages")
     click_link(page, "Not delivered")
-    expect(page.locator(".message", has_text="To Base")).to_have_count(3)
+    expect(page.locator(".message", has_text="To Base")).to_have_count(2)
 
 
 def test_callout_alerts_the_team_and_lists_the_missing_member(cluster, open_console, save_screenshot):

@@ -24,3 +24,16 @@ def launch_chromium():
         playwright.chromium.launch(executable_path=executable_path, args=arguments) as browser,
     ):
         yield browser
+
+
+def click_link(page, name):
+    page.get_by_role("link", name=name).first.click()
+
+
+def click_button(page, name):
+    page.get_by_role("button", name=name, exact=True).first.click()
+
+
+def send_text(page, text):
+    page.get_by_label("Message", exact=True).fill(text)
+    click_button(page, "Send")

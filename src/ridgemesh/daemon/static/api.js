@@ -39,20 +39,6 @@ export function requestRefresh() {
   dispatchEvent(new Event("refresh"));
 }
 
-/** Return a function that posts to `path`. A retry of a failed request reuses its idempotency key. */
-export function createSender(path) {
-  let previous = null;
-  return async (body, volatileFields = {}) => {
-    const fingerprint = JSON.stringify(body);
-    if (previous?.fingerprint !== fingerprint) {
-      previous = { fingerprint, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
-    }
-    const result = await postJson(path, { ...body, ...volatileFields, idempotency_key: previous.key });
-    previous = null;
-    return result;
-  };
-}
-
 /** Request a refresh whenever the event stream delivers data, reconnecting forever. */
 export async function watchEvents() {
   for (;;) {

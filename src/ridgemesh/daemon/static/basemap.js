@@ -15,7 +15,8 @@ const FileTileLayer = L.GridLayer.extend({
   createTile({ x, y, z }, done) {
     const image = createElement("img", { alt: "" });
     const loadTile = async () => {
-      image.src = URL.createObjectURL(await (await sendRequest(`/tiles/${z}/${x}/${y}`)).blob());
+      const response = await sendRequest(`/tiles/${z}/${x}/${y}?version=${this.options.version}`);
+      image.src = URL.createObjectURL(await response.blob());
       await image.decode().finally(() => URL.revokeObjectURL(image.src));
     };
     loadTile().then(
@@ -80,6 +81,7 @@ export async function addTiles(map) {
   if (url) L.tileLayer(url, { maxZoom: ZOOM_MAX }).addTo(map);
   if (file)
     new FileTileLayer({
+      version: file.version,
       minZoom: file.zoom_min - 2,
       minNativeZoom: file.zoom_min,
       maxNativeZoom: file.zoom_max,

@@ -41,11 +41,15 @@ export function createDeliveryState(delivery) {
   return [createChip(tone, label), explanation && createElement("small", {}, explanation)];
 }
 
-/** Return a Resend button, or null if `delivery` cannot or need not be resent. */
-export function createResendButton(delivery) {
+export function isResendable(delivery) {
   const isLocationReport = delivery.location && !delivery.notice;
   const isSettled = delivery.is_resent || delivery.proof || delivery.proven_at_s;
-  if (delivery.status !== "failed" || isSettled || isLocationReport) return null;
+  return delivery.status === "failed" && !isSettled && !isLocationReport;
+}
+
+/** Return a Resend button, or null if `delivery` cannot or need not be resent. */
+export function createResendButton(delivery) {
+  if (!isResendable(delivery)) return null;
   return createButton("button", "Resend", () => postJson(`/outbox/${delivery.message_id}/resend`));
 }
 

@@ -89,6 +89,14 @@ export function createForm(selector, action, ...children) {
   return createElement(selector, { submit }, ...children);
 }
 
+/** Return a button that copies the text of `element`. A plain HTTP page has no `navigator.clipboard`. */
+export function createCopyButton(element) {
+  return createButton("button", "Copy", () => {
+    getSelection().selectAllChildren(element);
+    document.execCommand("copy");
+  });
+}
+
 export function createChip(tone, ...children) {
   return createElement(`span.chip.${tone}`, {}, ...children);
 }

@@ -38,9 +38,13 @@ export function formatName(record) {
 
 export const compareNames = new Intl.Collator([], { numeric: true }).compare;
 
-/** Return whether one of `names` contains `query`, ignoring letter case and separators. */
+/** Return whether one of `names` contains `query`, ignoring letter case, accents and separators. */
 export function matchesQuery(query, ...names) {
-  const normalizeName = (name) => (name ?? "").toLowerCase().replace(/[\s_-]/g, "");
+  const normalizeName = (name) =>
+    (name ?? "")
+      .normalize("NFKD")
+      .toLowerCase()
+      .replace(/[\s_\p{Mark}-]/gu, "");
   return !query || names.some((name) => normalizeName(name).includes(normalizeName(query)));
 }
 

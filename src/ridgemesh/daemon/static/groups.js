@@ -1,6 +1,6 @@
 // The Call-outs view: one message to a team or to everyone, and the members whose proof is missing.
 
-import { createSender, getJson, postJson } from "./api.js";
+import { getJson, postJson, requestRefresh } from "./api.js";
 import { createDeliveryRow } from "./delivery.js";
 import {
   createAge,
@@ -14,10 +14,12 @@ import {
   renderList,
   renderTruncatedList,
 } from "./dom.js";
+import { Draft } from "./drafts.js";
 import { compareNames, formatGroupTitle, formatName, formatTime, matchesQuery } from "./format.js";
 
+const PAGE_SIZE = 20;
+
 function createComposer(members) {
-  const sendGroupMessage = createSender("/groups");
   const teamSizes = new Map();
   for (const { team } of members) if (team) teamSizes.set(team, (teamSizes.get(team) ?? 0) + 1);
   const teams = [...teamSizes.keys()].sort(compareNames);
@@ -35,8 +37,10 @@ function createComposer(members) {
     "aria-label": "Message",
   });
   const callout = createElement("input", { type: "checkbox", checked: "" });
+  const draft = new Draft("group", { text, target, callout });
   const submitMessage = async () => {
-    const group = await sendGroupMessage({
+    if (!text.value.trim()) throw new Error("The message is blank.");
+    const group = await draft.submit("/groups", {
       ...JSON.parse(target.value),
       text: text.value,
       is_callout: callout.checked,
@@ -73,7 +77,7 @@ function createSummary({ group, failedCount }) {
   );
 }
 
-function createDeliveryCard(id, title) {
+function createDeliveryCard(id, title, state) {
   const [heading, rows] = [createElement("h2"), createElement("div")];
   const element = createElement("section.card.stack", { id, hidden: "" }, heading, rows);
   const renderDeliveries = (deliveries, query) => {
@@ -81,19 +85,19 @@ function createDeliveryCard(id, title) {
     heading.textContent = `${title} (${deliveries.length})`;
     renderTruncatedList(
       rows,
-      deliveries.filter((delivery) => matchesQuery(query, formatName(delivery))),
+      deliveries.filter((item) => matchesQuery(query, formatName(item), state.teamNames.get(item.address))),
       createDeliveryRow,
     );
   };
   return { element, renderDeliveries };
 }
 
-function createProgress(noticeId) {
+function createProgress(noticeId, state) {
   let deliveries = [];
   const summary = createElement("div");
   const [missing, reached] = [
-    createDeliveryCard("missing", "Missing"),
-    createDeliveryCard("reached", "Reached"),
+    createDeliveryCard("missing", "Missing", state),
+    createDeliveryCard("reached", "Reached", state),
   ];
   const renderCards = () => {
     missing.renderDeliveries(
@@ -137,22 +141,39 @@ function createGroupRow(group, selectedId) {
   );
 }
 
+let pageCount = 1; // Outlives a view, so that selecting an old message keeps it in the list.
+
+async function fetchGroups() {
+  const groups = [];
+  for (let index = 0; index < pageCount && groups.length === index * PAGE_SIZE; index++) {
+    groups.push(...(await getJson(`/groups?limit=${PAGE_SIZE}&offset=${groups.length}`)).groups);
+  }
+  return groups;
+}
+
 export function createView(selection, state) {
-  const list = createElement("div.scroll", { "data-empty": "Nothing sent yet." });
+  const list = createElement("div", { "data-empty": "Nothing sent yet." });
   const newLink = createElement("a.button.primary", { href: "#groups/new" }, "New call-out or team message");
-  const detail = selection && selection !== "new" ? createProgress(selection) : createComposer(state.members);
+  const detail =
+    selection && selection !== "new" ? createProgress(selection, state) : createComposer(state.members);
+  const olderButton = createButton("button.more", "Show older", () => {
+    pageCount++;
+    requestRefresh();
+  });
+  olderButton.hidden = true;
   return {
     elements: [
       createElement(
         "section.pane.sidebar",
         {},
         createElement("div.toolbar", {}, createElement("div.pane", {}, newLink)),
-        list,
+        createElement("div.scroll", {}, list, olderButton),
       ),
       createElement("section.pane.detail", {}, ...detail.elements),
     ],
     async refreshView() {
-      const [{ groups }] = await Promise.all([getJson("/groups"), detail.refreshView()]);
+      const [groups] = await Promise.all([fetchGroups(), detail.refreshView()]);
+      olderButton.hidden = groups.length < pageCount * PAGE_SIZE;
       renderList(list, groups, (group) => createGroupRow(group, selection));
     },
   };

@@ -7,6 +7,7 @@
 import { renderAlerts, startAlarm } from "./alerts.js";
 import { AuthenticationError, getJson, requestRefresh, saveToken, waitForDelay, watchEvents } from "./api.js";
 import { createChip, createElement, createForm, updateAges } from "./dom.js";
+import { countNewFailures, fetchFailures } from "./failures.js";
 import { compareNames, formatName, setNodeTime } from "./format.js";
 import * as groups from "./groups.js";
 import * as map from "./map.js";
@@ -65,27 +66,46 @@ async function fetchMembers() {
   );
 }
 
+/** The header's link state follows this request alone, so that no other failure leaves it stale. */
+async function fetchStatus() {
+  let linkState = ["danger", "Node not responding"];
+  try {
+    const status = await getJson("/status");
+    linkState = describeLink(status);
+    return status;
+  } catch (error) {
+    if (error instanceof AuthenticationError) linkState = ["neutral", "Signed out"];
+    throw error;
+  } finally {
+    document.querySelector("#link-state").replaceChildren(createChip(...linkState));
+  }
+}
+
 async function refreshState() {
-  const [status, { alerts }, urgent, { conversations, unread_count: unreadCount }, teamList, members] =
-    await Promise.all([
-      ...["/status", "/sos", "/urgent", "/conversations", "/teams"].map(getJson),
-      state.members ?? fetchMembers(),
-    ]);
+  const [status, { alerts }, urgent, conversationList, teamList, members, failures] = await Promise.all([
+    fetchStatus(),
+    ...["/sos", "/urgent", "/conversations", "/teams"].map(getJson),
+    state.members ?? fetchMembers(),
+    fetchFailures(),
+  ]);
   const isRosterChanged =
     state.status && state.status.membership?.roster_number !== status.membership?.roster_number;
   state.members = isRosterChanged ? await fetchMembers() : members;
   Object.assign(state, {
+    teamNames: new Map(state.members.map(({ address, team }) => [address, team])),
     status,
     alerts,
     urgentMessages: urgent.messages,
-    conversations,
-    unreadCount,
+    conversations: conversationList.conversations,
+    unreadCount: conversationList.unread_count,
+    failures,
     teams: teamList.teams,
   });
   setNodeTime(status.daemon.utc_s);
 }
 
-function describeLink({ daemon, radio }) {
+function describeLink({ daemon, radio, membership }) {
+  if (membership?.is_revoked) return ["danger", "Revoked"];
   if (!radio) return daemon.is_hub_connected ? ["success", "Connected"] : ["danger", "No hub"];
   if (!daemon.is_modem_connected) return ["danger", "No radio"];
   return radio.has_uplink ? ["success", "Connected"] : ["danger", "No gateway"];
@@ -99,7 +119,7 @@ function renderHeader() {
   const openAlertCount = renderAlerts(state);
   document.title = `${openAlertCount ? "SOS! " : ""}${unreadCount ? `(${unreadCount}) ` : ""}${formatName(status)} · ridgemesh`;
   document.querySelector("#call-sign").textContent = formatName(status);
-  document.querySelector("#link-state").replaceChildren(createChip(...describeLink(status)));
+  document.querySelector("#failed-count").textContent = countNewFailures(state.failures) || "";
   document.querySelector("#unread-count").textContent = unreadCount > 99 ? "99+" : unreadCount || "";
   document.querySelector("#overdue-count").textContent = overdueCount || "";
   document.querySelector('nav a[href="#network"]').hidden = status.role !== "coordinator";

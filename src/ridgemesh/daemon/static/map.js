@@ -14,29 +14,23 @@ import {
   createAge,
   createButton,
   createChip,
+  createCopyButton,
   createElement,
   createLine,
   createSearchInput,
+  renderList,
   renderTruncatedList,
 } from "./dom.js";
 import { compareNames, formatName, getAgeS, matchesQuery } from "./format.js";
+import { getLatLng, MarkerLayer } from "./markers.js";
 
 const FRESH_AGE_MAX_S = 600;
 const STALE_AGE_MIN_S = 3600;
 const TRACK_DURATION_S = 86_400;
 const TRACK_POINT_COUNT_MAX = 2000;
-const LABEL_COUNT_MAX = 60;
-const LABEL_SIZE_PX = { x: 170, y: 26 };
+const OVERVIEW_AGE_MAX_S = 86_400;
+const VIEWPORT_STORAGE_KEY = "map-viewport";
 const FIT_OPTIONS = { paddingTopLeft: [70, 40], paddingBottomRight: [150, 40], maxZoom: 15, animate: false };
-const TONE_COLORS = {
-  danger: "#c1121f",
-  info: "#0b57b8",
-  success: "#1a8a43",
-  warning: "#d98a00",
-  neutral: "#6b7886",
-};
-
-const getLatLng = ({ location }) => L.latLng(location.lat, location.lon);
 
 function getTone(position) {
   if (position.hasSos) return "danger";
@@ -51,7 +45,7 @@ function formatRange(from, to) {
   return `${distanceKm.toFixed(distanceKm < 10 ? 2 : 0)} km at ${computeBearing(from.location, to.location)}° true`;
 }
 
-/** Add the fields that markers and rows show. The selected member is first, then members with an SOS. */
+/** Add the fields that markers and rows show. Members with an SOS are first. */
 function annotatePositions(positions, state, selectedAddress) {
   const sosAddresses = new Set(state.alerts.filter(isAlertCurrent).map((alert) => alert.address));
   const ownPosition = positions.find(({ address }) => address === state.status.address);
@@ -73,12 +67,22 @@ function annotatePositions(positions, state, selectedAddress) {
   };
   return positions
     .map(annotatePosition)
-    .sort(
-      (left, right) =>
-        right.isSelected - left.isSelected ||
-        right.hasSos - left.hasSos ||
-        compareNames(left.name, right.name),
-    );
+    .sort((left, right) => right.hasSos - left.hasSos || compareNames(left.name, right.name));
+}
+
+function moveToFront(positions, address) {
+  return [...positions].sort((left, right) => (right.address === address) - (left.address === address));
+}
+
+/** Return the positions of the current search. A fix from an earlier one can be far away. */
+function selectOverview(positions) {
+  const current = positions.filter((item) => item.hasSos || getAgeS(item.fixed_at_s) < OVERVIEW_AGE_MAX_S);
+  return current.length ? current : positions;
+}
+
+function createCoordinateBar(text) {
+  const coordinates = createElement("p", {}, text);
+  return createElement("div.toolbar.line", {}, coordinates, createCopyButton(coordinates));
 }
 
 function createPositionRow(position) {
@@ -90,7 +94,11 @@ function createPositionRow(position) {
   ];
   return createElement(
     "a.row",
-    { href: position.isSelected ? "#map" : `#map/${position.address}`, "aria-current": position.isSelected },
+    {
+      href: position.isSelected ? "#map" : `#map/${position.address}`,
+      "aria-current": position.isSelected,
+      click: (event) => event.detail > 1 && event.preventDefault(), // A double click must not deselect.
+    },
     createLine(
       createElement("strong", {}, position.name),
       createChip(position.tone, createAge(position.fixed_at_s)),
@@ -103,11 +111,11 @@ function createPositionRow(position) {
 class MapView {
   #state;
   #selectedAddress;
+  #firstRowAddress; // Selected without a row. Existing rows never move under the pointer.
   #shouldFitBounds = true;
   #positions = [];
   #map = null;
-  #markers = new Map();
-  #labels = L.layerGroup();
+  #markers = null;
   #track = L.polyline([], {
     renderer: L.svg({ pane: "track" }),
     className: "track",
@@ -118,12 +126,13 @@ class MapView {
   #container = createElement("div", { id: "map" });
   #tileError = createElement("p.banner.warning");
   #selectionError = createElement("p.banner.warning");
+  #coordinateBar = createElement("div");
   #list = createElement("div.scroll", { "data-empty": "No positions." });
   #search = createSearchInput("Find", () => this.#renderRows());
 
   constructor(selectedAddress, state) {
     this.#state = state;
-    this.#selectedAddress = selectedAddress;
+    this.#selectedAddress = this.#firstRowAddress = selectedAddress;
     const change = () => {
       saveCoordinateFormat(formatSelect.value);
       requestRefresh();
@@ -131,7 +140,7 @@ class MapView {
     const options = Object.entries(COORDINATE_FORMATS).map(([format, label]) => new Option(label, format));
     const formatSelect = createElement("select", { "aria-label": "Coordinate format", change }, ...options);
     formatSelect.value = getCoordinateFormat();
-    const fitButton = createButton("button", "All", () => this.#fitPositions(this.#positions));
+    const fitButton = createButton("button", "All", () => this.#fitPositions(selectOverview(this.#positions)));
     const toolbar = createElement("div.toolbar", {}, this.#search, formatSelect, fitButton);
     const sidebar = createElement(
       "div.pane.sidebar",
@@ -140,13 +149,18 @@ class MapView {
       this.#tileError,
       this.#selectionError,
       this.#list,
+      this.#coordinateBar,
     );
     this.elements = [createElement("section.pane.map-view", {}, this.#container, sidebar)];
   }
 
   changeSelection(address) {
     this.#selectedAddress = address;
-    this.#shouldFitBounds = true;
+    this.#shouldFitBounds = Boolean(address);
+    if (!address) return;
+    const row = this.#list.querySelector(`[href="#map/${address}"]`);
+    if (row) return row.scrollIntoView({ block: "nearest" });
+    this.#firstRowAddress = address;
     this.#list.scrollTo(0, 0);
   }
 
@@ -160,10 +174,11 @@ class MapView {
     this.#positions = annotatePositions(positions, this.#state, address);
     this.#selectionError.textContent =
       address && !selected ? "That member has sent no position to this node." : "";
-    if (this.#shouldFitBounds) this.#fitPositions(selected ? [selected, ...track] : positions);
+    if (this.#shouldFitBounds)
+      this.#fitPositions(selected ? [selected, ...track] : selectOverview(this.#positions));
     this.#track.setLatLngs(track.map(getLatLng));
-    this.#renderMarkers();
-    this.#renderLabels();
+    this.#markers.renderPositions(moveToFront(this.#positions, address));
+    renderList(this.#coordinateBar, selected ? [formatCoordinates(selected.location)] : [], createCoordinateBar);
     this.#renderRows();
   }
 
@@ -178,9 +193,9 @@ class MapView {
   }
 
   #createMap() {
-    // One canvas draws thousands of markers quickly. The tolerance enlarges their touch targets.
+    // One canvas draws thousands of markers quickly.
     const map = L.map(this.#container, {
-      renderer: L.canvas({ tolerance: 14 }),
+      renderer: L.canvas(),
       minZoom: 1,
       maxZoom: ZOOM_MAX,
       zoomAnimation: false,
@@ -188,60 +203,38 @@ class MapView {
     });
     map.attributionControl.setPrefix("Leaflet");
     map.createPane("track").style.zIndex = 300; // Between the tiles and the markers.
+    map.createPane("labels").style.zIndex = 350;
     addGraticule(map);
-    map.setView([20, 0], 2).on("moveend", () => this.#renderLabels());
-    for (const component of [L.control.scale(), this.#track, this.#labels]) component.addTo(map);
+    this.#restoreViewport(map);
+    this.#markers = new MarkerLayer(map);
+    for (const component of [L.control.scale(), this.#track]) component.addTo(map);
     addTiles(map).catch((error) => (this.#tileError.textContent = `No map tiles: ${error.message}`));
     const observer = new ResizeObserver(() => map.invalidateSize());
     observer.observe(this.#container);
     return map.on("unload", () => observer.disconnect());
   }
 
+  /** Keep the center and zoom that the user chose across a change of view and a reload. */
+  #restoreViewport(map) {
+    const viewport = JSON.parse(sessionStorage.getItem(VIEWPORT_STORAGE_KEY));
+    this.#shouldFitBounds = !viewport || Boolean(this.#selectedAddress);
+    map.setView(...(viewport ?? [[20, 0], 2]));
+    map.on("zoomend dragend", () =>
+      sessionStorage.setItem(VIEWPORT_STORAGE_KEY, JSON.stringify([map.getCenter(), map.getZoom()])),
+    );
+  }
+
   #fitPositions(positions) {
     if (!positions.length) return;
     this.#map.fitBounds(L.latLngBounds(positions.map(getLatLng)), FIT_OPTIONS);
+    sessionStorage.removeItem(VIEWPORT_STORAGE_KEY);
     this.#shouldFitBounds = false;
   }
 
-  #renderMarkers() {
-    for (const position of this.#positions) {
-      const { address } = position;
-      if (!this.#markers.has(address)) {
-        const marker = L.circleMarker(getLatLng(position), { color: "#fff", weight: 2, fillOpacity: 1 });
-        this.#markers.set(
-          address,
-          marker.on("click", () => (location.hash = `map/${address}`)).addTo(this.#map),
-        );
-      }
-      const isProminent = position.isSelected || position.hasSos;
-      const marker = this.#markers.get(address).setLatLng(getLatLng(position));
-      marker.setStyle({ fillColor: TONE_COLORS[position.tone], radius: isProminent ? 12 : 8 });
-      if (isProminent) marker.bringToFront();
-    }
-  }
-
-  /** Label the visible markers in list order, skipping those whose label would overlap an earlier one. */
-  #renderLabels() {
-    const bounds = this.#map.getBounds();
-    const labelledPoints = [];
-    this.#labels.clearLayers();
-    for (const position of this.#positions) {
-      if (labelledPoints.length === LABEL_COUNT_MAX) break;
-      const latLng = getLatLng(position);
-      const point = this.#map.latLngToContainerPoint(latLng);
-      const overlapsLabel = ({ x, y }) =>
-        Math.abs(x - point.x) < LABEL_SIZE_PX.x && Math.abs(y - point.y) < LABEL_SIZE_PX.y;
-      if (!bounds.contains(latLng) || labelledPoints.some(overlapsLabel)) continue;
-      labelledPoints.push(point);
-      const content = createElement("span", {}, `${position.name} · `, createAge(position.fixed_at_s));
-      this.#labels.addLayer(
-        L.tooltip(latLng, { content, permanent: true, direction: "right", offset: [10, 0] }),
-      );
-    }
-  }
-
   #renderRows() {
-    const positions = this.#positions.filter((position) => matchesQuery(this.#search.value, position.name));
+    const positions = moveToFront(this.#positions, this.#firstRowAddress).filter(({ name, address }) =>
+      matchesQuery(this.#search.value, name, this.#state.teamNames.get(address)),
+    );
     renderTruncatedList(this.#list, positions, createPositionRow);
   }
 }

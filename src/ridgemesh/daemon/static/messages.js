@@ -1,6 +1,7 @@
 // The Messages view: the conversation list, one conversation, and the list of undelivered messages.
 
-import { createSender, getJson, postJson, requestRefresh } from "./api.js";
+import { getJson, postJson, requestRefresh } from "./api.js";
+import { createComposer } from "./composer.js";
 import { formatCoordinates } from "./coordinates.js";
 import { createDeliveryState, createResendButton } from "./delivery.js";
 import {
@@ -9,24 +10,17 @@ import {
   createChip,
   createDetailToolbar,
   createElement,
-  createForm,
   createLine,
   createSearchInput,
   renderList,
   renderTruncatedList,
 } from "./dom.js";
+import { countNewFailures, markFailuresListed } from "./failures.js";
 import { compareNames, formatLabel, formatName, formatTime, matchesQuery } from "./format.js";
 
 const PAGE_SIZE = 50;
 const DELAY_NOTE_MIN_S = 120;
-const EXPIRY_OPTIONS_S = {
-  "1 min": 60,
-  "10 min": 600,
-  "1 hour": 3600,
-  "6 hours": 21_600,
-  "24 hours": 86_400,
-};
-const EXPIRY_DEFAULT_S = 3600;
+const READABLE_HEIGHT_MIN_PX = 32;
 
 function createMessage(message, heading) {
   const isSent = "recipient" in message;
@@ -49,6 +43,7 @@ function createMessage(message, heading) {
     ),
     createResendButton(message),
   );
+  if (!isSent) element.dataset.rowId = message.row_id;
   element.classList.toggle("sent", isSent);
   element.classList.toggle("emergency", message.is_emergency && (message.notice?.kind ?? "sos") === "sos");
   return element;
@@ -67,66 +62,43 @@ async function fetchConversation(address, pageCount) {
   return messages;
 }
 
-function createComposer(address, handleSent) {
-  const sendMessage = createSender("/outbox");
-  const draftKey = `draft:${address}`;
-  const saveDraft = () => sessionStorage.setItem(draftKey, text.value);
-  const submitOnEnter = (event) => {
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-    event.preventDefault();
-    form.requestSubmit();
+/**
+ * Return a function that marks messages as read: those present when the conversation was opened, and each
+ * later one once it and all that arrived before it have been visible in `scroller`.
+ */
+function createReadMarker(address, scroller) {
+  let readRowId = null;
+  const displayedElements = new WeakSet();
+  const getRowId = (element) => Number(element.dataset.rowId);
+  const listUnreadElements = () =>
+    [...scroller.querySelectorAll("[data-row-id]")]
+      .filter((element) => getRowId(element) > readRowId)
+      .sort((left, right) => getRowId(left) - getRowId(right));
+  const recordDisplayedElements = () => {
+    const viewport = scroller.getBoundingClientRect();
+    for (const element of listUnreadElements()) {
+      const { top, bottom } = element.getBoundingClientRect();
+      const visibleHeightPx = Math.min(bottom, viewport.bottom) - Math.max(top, viewport.top);
+      if (readRowId === null || visibleHeightPx >= READABLE_HEIGHT_MIN_PX) displayedElements.add(element);
+    }
   };
-  const text = createElement(
-    "textarea",
-    {
-      rows: 1,
-      placeholder: "Message",
-      "aria-label": "Message",
-      enterkeyhint: "send",
-      input: saveDraft,
-      keydown: submitOnEnter,
-    },
-    sessionStorage.getItem(draftKey),
-  );
-  const expiryOptions = Object.entries(EXPIRY_OPTIONS_S).map(
-    ([label, expiryS]) => new Option(`Try for ${label}`, expiryS),
-  );
-  const expiry = createElement("select", { "aria-label": "Expiry" }, ...expiryOptions);
-  expiry.value = EXPIRY_DEFAULT_S;
-  const emergency = createElement("input", { type: "checkbox" });
-  const options = createElement(
-    "div.toolbar.composer",
-    { hidden: "" },
-    expiry,
-    createElement("label.line", {}, emergency, "Emergency"),
-  );
-  const submitMessage = async () => {
-    const submittedText = text.value;
-    if (!submittedText.trim()) return;
-    await sendMessage({
-      to: address,
-      text: submittedText,
-      expiry_s: Number(expiry.value),
-      is_emergency: emergency.checked,
-    });
-    text.value = text.value.replace(submittedText, ""); // Keep what was typed during the request.
-    emergency.checked = false;
-    saveDraft();
-    handleSent();
+  scroller.addEventListener("scroll", recordDisplayedElements);
+  return async () => {
+    if (!scroller.isConnected || document.hidden) return;
+    recordDisplayedElements();
+    let rowId = (readRowId ??= 0);
+    for (const element of listUnreadElements()) {
+      if (!displayedElements.has(element)) break;
+      rowId = getRowId(element);
+    }
+    if (rowId > readRowId) await postJson(`/conversations/${address}/read`, { row_id: rowId });
+    readRowId = rowId;
   };
-  const form = createForm(
-    "form.toolbar.composer",
-    submitMessage,
-    text,
-    createElement("button.primary", {}, "Send"),
-  );
-  return { form, options };
 }
 
 function createConversation(address, state) {
   const peer = [...state.conversations, ...state.members].find((item) => item.address === address) ?? { address };
   let pageCount = 1;
-  let readRowId = 0;
   const thread = createElement("div.thread");
   const olderButton = createButton("button", "Show older messages", () => {
     pageCount++;
@@ -134,8 +106,8 @@ function createConversation(address, state) {
   });
   olderButton.hidden = true;
   const scroller = createElement("div.scroll.thread", {}, thread, olderButton);
-  const { form, options } = createComposer(address, () => scroller.scrollTo(0, 0));
-  const optionsButton = createButton("button", "Options", () => options.toggleAttribute("hidden"));
+  const { form, options, optionsButton } = createComposer(address, () => scroller.scrollTo(0, 0));
+  const markRead = createReadMarker(address, scroller);
   return {
     elements: [createDetailToolbar("#messages", formatName(peer), optionsButton), scroller, options, form],
     async refreshView() {
@@ -143,27 +115,23 @@ function createConversation(address, state) {
       thread.dataset.empty = "No messages yet.";
       renderList(thread, messages, createMessage);
       olderButton.hidden = messages.length < pageCount * PAGE_SIZE;
-      const rowId = messages.find((message) => "sender" in message)?.row_id;
-      if (rowId > readRowId && thread.isConnected && !document.hidden) {
-        await postJson(`/conversations/${address}/read`, { row_id: rowId });
-        readRowId = rowId;
-      }
+      await markRead();
     },
   };
 }
 
-function createUndeliveredList() {
+function createUndeliveredList(state) {
   const list = createElement("div.scroll.thread", { "data-empty": "No message is pending or failed." });
   return {
     elements: [createDetailToolbar("#messages", "Not delivered"), list],
     async refreshView() {
-      const pages = await Promise.all(
-        ["pending", "failed"].map((status) => getJson(`/outbox?status=${status}`)),
-      );
-      const messages = pages
-        .flatMap((page) => page.messages)
-        .sort((left, right) => right.row_id - left.row_id);
+      const pending = (await getJson("/outbox?status=pending")).messages;
+      const messages = [...pending, ...state.failures].sort((left, right) => right.row_id - left.row_id);
       renderList(list, messages, (message) => createMessage(message, `To ${formatName(message)}`));
+      if (list.isConnected && !document.hidden && countNewFailures(state.failures)) {
+        markFailuresListed(state.failures);
+        requestRefresh();
+      }
     },
   };
 }
@@ -198,11 +166,11 @@ function listContacts(state, query) {
   if (/^[0-9a-f]{32}$/.test(typedAddress)) {
     return [contacts.find(({ address }) => address === typedAddress) ?? { address: typedAddress }];
   }
-  return contacts.filter((contact) => matchesQuery(query, formatName(contact)));
+  return contacts.filter((contact) => matchesQuery(query, formatName(contact), state.teamNames.get(contact.address)));
 }
 
 function createDetail(selection, state) {
-  if (selection === "undelivered") return createUndeliveredList();
+  if (selection === "undelivered") return createUndeliveredList(state);
   if (selection) return createConversation(selection, state);
   return {
     elements: [createElement("div.pane", { "data-empty": "Choose a conversation." })],
@@ -217,19 +185,20 @@ export function createView(selection, state) {
     renderTruncatedList(list, listContacts(state, search.value), (contact) =>
       createContactRow(contact, selection),
     );
-  const createUndeliveredRow = (pendingCount) =>
+  const createUndeliveredRow = ([pendingCount, failedCount]) =>
     createElement(
       "a.row",
       { href: "#messages/undelivered", "aria-current": selection === "undelivered" },
       createLine(
         createElement("p", {}, "Not delivered"),
         pendingCount && createChip("warning", `${pendingCount} pending`),
+        failedCount && createChip("danger", `${failedCount} failed`),
         "›",
       ),
     );
   const search = createSearchInput("Find a call sign or address", renderContacts);
   const renderSidebar = () => {
-    renderList(undeliveredLink, [state.status.messages.pending], createUndeliveredRow);
+    renderList(undeliveredLink, [[state.status.messages.pending, state.failures.length]], createUndeliveredRow);
     renderContacts();
   };
   const detail = createDetail(selection, state);

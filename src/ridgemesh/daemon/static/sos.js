@@ -1,14 +1,18 @@
 // The SOS view: the send button, and the sent and received alerts.
 
 import { createAlertActions, createAlertPosition, isAlertCurrent } from "./alerts.js";
-import { createSender, getJson, postJson, requestRefresh } from "./api.js";
+import { getJson, postJson, requestRefresh } from "./api.js";
 import { formatCoordinates } from "./coordinates.js";
 import { createDeliveryRow } from "./delivery.js";
 import { createAge, createButton, createChip, createElement, createLine, renderList } from "./dom.js";
+import { Draft } from "./drafts.js";
 import { formatName, formatTime, getAgeS } from "./format.js";
 
 const FRESH_FIX_AGE_MAX_S = 60;
+const REPEAT_INTERVAL_MIN_S = 60;
+const RETRY_AGE_MAX_S = 600;
 const BROWSER_ACCURACY_MAX_M = 500;
+const DEFAULT_HINT = "One tap alerts every coordinator.";
 const STATE_CHIPS = {
   open: ["danger", "Not acknowledged"],
   acknowledged: ["success", "Acknowledged"],
@@ -44,7 +48,7 @@ function createAlertCard(alert) {
 }
 
 export function createView(selection, state) {
-  const sendAlert = createSender("/sos");
+  let sentAlert = null; // `state.alerts` has it only after the next refresh.
   let nodePosition = null;
   let browserFix = null;
   let watchId = null;
@@ -79,12 +83,30 @@ export function createView(selection, state) {
   }
 
   async function submitAlert() {
-    await sendAlert({ text: text.value }, { location: getBrowserLocation() });
-    text.value = "";
+    const isRecent = (alert, ageMaxS) =>
+      alert.is_own && alert.state !== "cancelled" && Math.abs(getAgeS(alert.created_at_s)) < ageMaxS;
+    const previousAlert =
+      state.alerts.find((alert) => alert.is_own && (!sentAlert || alert.notice_id === sentAlert.notice_id)) ??
+      sentAlert;
+    if (previousAlert && isRecent(previousAlert, REPEAT_INTERVAL_MIN_S) && !text.value.trim()) {
+      hint.textContent = "Your SOS is already active. To send another now, add a text.";
+      return;
+    }
+    const sendAlert = () => draft.submit("/sos", { text: text.value, location: getBrowserLocation() });
+    const submittedText = text.value;
+    sentAlert = await sendAlert();
+    if (!isRecent(sentAlert, RETRY_AGE_MAX_S)) {
+      // The draft's key belonged to an earlier emergency, whose response was lost.
+      text.value = submittedText;
+      sentAlert = await sendAlert();
+    }
+    hint.textContent = DEFAULT_HINT;
   }
 
   const label = "What happened? (optional)";
   const text = createElement("input", { placeholder: label, "aria-label": label });
+  const draft = new Draft("sos", { text });
+  const hint = createElement("p", {}, DEFAULT_HINT);
   const position = createElement("small", { id: "sos-position" });
   const list = createElement("div.stack");
   const sendButton = createButton("button.sos-button", "Send SOS", submitAlert);
@@ -93,7 +115,7 @@ export function createView(selection, state) {
     {},
     sendButton,
     text,
-    createElement("div", {}, createElement("p", {}, "One tap alerts every coordinator."), position),
+    createElement("div", {}, hint, position),
   );
   return {
     elements: [createElement("section.scroll", {}, createElement("div.page.stack", {}, composer, list))],

@@ -1,0 +1,64 @@
+// The form below a conversation.
+
+import { createButton, createElement, createForm } from "./dom.js";
+import { Draft } from "./drafts.js";
+
+const EXPIRY_OPTIONS_S = {
+  "1 min": 60,
+  "10 min": 600,
+  "1 hour": 3600,
+  "6 hours": 21_600,
+  "24 hours": 86_400,
+};
+const EXPIRY_DEFAULT_S = 3600;
+
+function submitOnEnter(event) {
+  // A touch keyboard has no other way to start a new line.
+  if (event.key !== "Enter" || event.shiftKey || event.isComposing || matchMedia("(pointer: coarse)").matches)
+    return;
+  event.preventDefault();
+  event.currentTarget.form.requestSubmit();
+}
+
+export function createComposer(address, handleSent) {
+  const text = createElement("textarea", {
+    rows: 1,
+    placeholder: "Message",
+    "aria-label": "Message",
+    keydown: submitOnEnter,
+  });
+  const expiryOptions = Object.entries(EXPIRY_OPTIONS_S).map(
+    ([label, expiryS]) => new Option(`Try for ${label}`, expiryS),
+  );
+  const expiry = createElement("select", { "aria-label": "Expiry" }, ...expiryOptions);
+  expiry.value = EXPIRY_DEFAULT_S;
+  const emergency = createElement("input", { type: "checkbox" });
+  const draft = new Draft(address, { text, expiry, emergency });
+  const options = createElement(
+    "div.toolbar.composer",
+    {},
+    expiry,
+    createElement("label.line", {}, emergency, "Emergency"),
+  );
+  /** An option that differs from its default stays visible. */
+  const showOptions = (isRequested) => {
+    options.hidden = !isRequested && !emergency.checked && Number(expiry.value) === EXPIRY_DEFAULT_S;
+  };
+  const submitMessage = async () => {
+    if (!text.value.trim()) return;
+    await draft.submit("/outbox", {
+      to: address,
+      text: text.value,
+      expiry_s: Number(expiry.value),
+      is_emergency: emergency.checked,
+    });
+    showOptions(false);
+    handleSent();
+  };
+  showOptions(false);
+  return {
+    form: createForm("form.toolbar.composer", submitMessage, text, createElement("button.primary", {}, "Send")),
+    options,
+    optionsButton: createButton("button", "Options", () => showOptions(options.hidden)),
+  };
+}
