@@ -6,6 +6,7 @@ import pytest
 from playwright.sync_api import expect
 from support.browser import click_button, click_link
 from support.inboxes import add_inbox_messages
+from support.processes import create_identity
 
 from ridgemesh.messaging.model import Location
 
@@ -47,10 +48,12 @@ def test_labelled_dot_selects_its_member_and_counts_those_beneath(open_map, save
 
 def test_double_click_selects_the_clicked_row(open_map):
     page = open_map(("Air Desk", 0, 46.55), ("Team 1", 0, 46.56))
-    page.locator("a.row", has_text="Team 1").dblclick(delay=200)
-    with page.expect_response("**/api/v1/positions"):
-        pass
-    expect(page.locator("a.row[aria-current=true]")).to_contain_text("Team 1")
+    page.locator("a.row", has_text="Team 1").hover()
+    for click_count in 1, 2:
+        page.mouse.down(click_count=click_count)
+        page.mouse.up(click_count=click_count)
+        expect(page.locator("a.row[aria-current=true]")).to_contain_text("Team 1")
+    assert page.evaluate("location.hash") == f"#map/{create_identity('Team 1').address.hex()}"
 
 
 def test_overview_omits_an_old_fix_and_a_chosen_zoom_is_kept(open_map):

@@ -103,8 +103,8 @@ class NodeClient:
         """Return once the message is committed to the outbox."""
         return cast(OutboxRecord, self._post_json("/outbox", request))
 
-    def apply_membership_item(self, item: Literal["update", "key"], data: bytes) -> None:
-        """Return once the node has stored the next signed roster update, or its wrapped district key."""
+    def apply_membership_item(self, item: Literal["update", "key", "abandonment"], data: bytes) -> None:
+        """Return once the node has stored a signed roster update or abandonment, or its district key."""
         self._post_json(f"/membership/{item}", {"hex": data.hex()})
 
     def get_outbox_message(self, message_id: str) -> OutboxRecord:
