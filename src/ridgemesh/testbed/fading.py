@@ -5,6 +5,7 @@ from hashlib import blake2b
 from statistics import NormalDist
 from typing import NamedTuple
 
+_TOTAL_LOSS_MARGIN_DB = -2.5 * math.log(0.97 / 0.87)  # Where the formula of `compute_loss` reaches 1.
 _QUARTER_TURN = math.pi / 2
 _STANDARD_NORMAL = NormalDist()
 
@@ -24,7 +25,7 @@ FIELD_FADING = FadingParameters(1.5, 3.0, 120, 2.0, 0.02)
 
 def compute_loss(margin_db: float) -> float:
     """Return the probability that a link with `margin_db` loses a frame."""
-    return min(1.0, 0.03 + 0.87 * math.exp(-margin_db / 2.5)) if margin_db > -1 else 1.0
+    return 0.03 + 0.87 * math.exp(-margin_db / 2.5) if margin_db > _TOTAL_LOSS_MARGIN_DB else 1.0
 
 
 class Shadowing:
@@ -44,7 +45,7 @@ class Shadowing:
         self._start_db = self._end_db = 0.0
 
     def get_offset_db(self, time_s: float) -> float:
-        index, fraction = divmod(time_s / self._period_s + self._phase, 1)
+        index, fraction = divmod(time_s / self._period_s + self._phase, 1.0)
         if index != self._period_index:
             self._start_db = self._end_db if index == self._period_index + 1 else self._draw_offset_db(index)
             self._end_db, self._period_index = self._draw_offset_db(index + 1), index

@@ -53,12 +53,7 @@ class ModemHost(Protocol):
         """Handle the report that a frame has left."""
 
 
-class _Path(NamedTuple):
-    """One direction of a link."""
-
-    margin_db: float
-    loss: float
-    shadowing: Shadowing | None
+_Path = tuple[float, float, Shadowing | None]  # The margin, loss and slow offset of a link's direction.
 
 
 @dataclass(slots=True, eq=False)
@@ -87,6 +82,8 @@ class Modem:
     `counters` holds the outcome of each frame that reached it (`received`, `collision`, `half_duplex`,
     `link_loss`, `powered_off`) or that its host submitted (`transmitted`, `oversized`, `queue_full`).
     """
+
+    is_connected = True
 
     def __init__(self, medium: "Medium", name: str) -> None:
         self.name = name
@@ -174,33 +171,35 @@ class Modem:
         for signal in self._signals:
             if signal.end_s > now_s:
                 signal.failure = signal.failure or "half_duplex"
-        draw_frame_offset_db = self._medium.draw_frame_offset_db
-        for receiver, path in self.links.items():
-            receiver._add_signal(transmission, path, draw_frame_offset_db(), now_s)
+        self._add_signals(transmission, {})
         self.counters["transmitted"] += 1
         self._scheduler.call_at(transmission.end_s, self._end_transmission, transmission)
         self._medium.record_transmission(self.name, frame)
 
-    def _add_signal(
-        self, transmission: _Transmission, path: _Path, frame_offset_db: float, now_s: float
-    ) -> _Signal:
-        margin_db, loss, shadowing = path
-        if shadowing:
-            margin_db += shadowing.get_offset_db(transmission.start_s)
-            loss = compute_loss(margin_db)
-        failure = None
-        if self._host is None:
-            failure = "powered_off"
-        elif self._transmission and self._transmission.end_s > now_s:
-            failure = "half_duplex"
-        sensed_at_s = transmission.start_s + self._parameters.sense_delay_s
-        level_db = margin_db + frame_offset_db
-        signal = _Signal(sensed_at_s, transmission.end_s, level_db, frame_offset_db, loss, failure)
-        self._signals.append(signal)
-        if len(self._signals) > 1:
-            self._mark_collisions(now_s)
-        transmission.signals[self] = signal
-        return signal
+    def _add_signals(self, transmission: _Transmission, previous_signals: dict["Modem", _Signal]) -> None:
+        """Add the frame's signal at each neighbor. Those in `previous_signals` keep their frame offset."""
+        now_s, start_s, end_s = self._scheduler.now_s, transmission.start_s, transmission.end_s
+        sensed_at_s = start_s + self._parameters.sense_delay_s
+        draw_frame_offset_db = self._medium.draw_frame_offset_db
+        for receiver, (margin_db, loss, shadowing) in self.links.items():
+            if shadowing is not None:
+                margin_db += shadowing.get_offset_db(start_s)
+                loss = compute_loss(margin_db)
+            failure = None
+            if receiver._host is None:
+                failure = "powered_off"
+            elif receiver._transmission is not None and receiver._transmission.end_s > now_s:
+                failure = "half_duplex"
+            offset_db = (
+                previous_signals[receiver].frame_offset_db
+                if receiver in previous_signals
+                else draw_frame_offset_db()
+            )
+            signal = _Signal(sensed_at_s, end_s, margin_db + offset_db, offset_db, loss, failure)
+            transmission.signals[receiver] = signal
+            receiver._signals.append(signal)
+            if len(receiver._signals) > 1:
+                receiver._mark_collisions(now_s)
 
     def _mark_collisions(self, now_s: float) -> None:
         """Apply the capture rule. Interference rises only when a signal is added, so that is sufficient."""
@@ -225,10 +224,9 @@ class Modem:
         for receiver, signal in previous_signals.items():
             receiver._signals.remove(signal)
             receiver._resume_access()
-        for receiver, path in self.links.items():
+        self._add_signals(transmission, previous_signals)
+        for receiver, signal in transmission.signals.items():
             previous = previous_signals.get(receiver)
-            frame_offset_db = previous.frame_offset_db if previous else self._medium.draw_frame_offset_db()
-            signal = receiver._add_signal(transmission, path, frame_offset_db, self._scheduler.now_s)
             signal.failure = signal.failure or (previous.failure if previous else "link_loss")
 
     def _end_transmission(self, transmission: _Transmission) -> None:
@@ -345,8 +343,8 @@ class Medium:
     def _add_links(self, links: Iterable[Link]) -> None:
         for (sender, receiver), link in index_links(links).items():
             a, b = self.modems[sender], self.modems[receiver]
-            shadowing = b.links[a].shadowing if a in b.links else self._create_shadowing({sender, receiver})
-            a.links[b] = _Path(link.margin_db, link.loss, shadowing)
+            shadowing = b.links[a][-1] if a in b.links else self._create_shadowing({sender, receiver})
+            a.links[b] = link.margin_db, link.loss, shadowing
 
     def _create_shadowing(self, names: set[str]) -> Shadowing | None:
         if (fading := self.fading) is None:

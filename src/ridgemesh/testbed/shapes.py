@@ -12,6 +12,7 @@ from ridgemesh.testbed.terrain import (
     RELAY_MAST_M,
     Point,
     Terrain,
+    compute_range_km,
     create_link,
 )
 
@@ -33,9 +34,10 @@ class TeamMovement:
     def __init__(self, terrain: Terrain, relays: dict[str, Point], handhelds: dict[str, Point]) -> None:
         self._terrain = terrain
         self._relays = relays
+        self._latest_points = dict(handhelds)
         self._tracks = {name: [(0.0, point)] for name, point in handhelds.items()}
 
-    def get_point(self, name: str, at_s: float = math.inf) -> Point:
+    def get_point(self, name: str, at_s: float) -> Point:
         return next(point for start_s, point in reversed(self._tracks[name]) if start_s <= at_s)
 
     def generate_events(
@@ -86,7 +88,7 @@ class TeamMovement:
 
     def _move_team(self, team: list[str], east_km: float, north_km: float, at_s: float) -> bool:
         """Move `team` by one step and return True, unless that would take a member out of coverage."""
-        points = [(x + east_km, y + north_km) for x, y in map(self.get_point, team)]
+        points = [(x + east_km, y + north_km) for x, y in (self._latest_points[name] for name in team)]
         relays = list(self._relays.values())
         if not all(
             self._terrain.is_covered(p, HANDHELD_MAST_M, relays, COVERAGE_MARGIN_DB_MIN) for p in points
@@ -94,16 +96,17 @@ class TeamMovement:
             return False
         for name, point in zip(team, points, strict=True):
             self._tracks[name].append((at_s, point))
+            self._latest_points[name] = point
         return True
 
     def _list_links(self, name: str) -> list[list[Any]]:
-        point = self.get_point(name)
-        peers = [(peer, peer_point, RELAY_MAST_M) for peer, peer_point in self._relays.items()]
-        peers += [
-            (peer, track[-1][1], HANDHELD_MAST_M) for peer, track in self._tracks.items() if peer != name
-        ]
-        return [
-            create_link(name, peer, margin_db)
-            for peer, peer_point, mast_m in peers
-            if (margin_db := self._terrain.get_margin_db(point, HANDHELD_MAST_M, peer_point, mast_m)) >= 0
-        ]
+        point, links = self._latest_points[name], []
+        for peers, mast_m in (self._relays, RELAY_MAST_M), (self._latest_points, HANDHELD_MAST_M):
+            range_km = compute_range_km(HANDHELD_MAST_M, mast_m)
+            links += [
+                create_link(name, peer, margin_db)
+                for peer, peer_point in peers.items()
+                if math.dist(point, peer_point) <= range_km and peer != name
+                if (margin_db := self._terrain.get_margin_db(point, HANDHELD_MAST_M, peer_point, mast_m)) >= 0
+            ]
+        return links

@@ -132,7 +132,16 @@ class SimulatedHost:
             self._scheduler.call_at(due_s, self._handle_timer, timer_s)
 
     def receive_frame(self, frame: bytes, margin_db: float | None) -> None:
-        self._call_node("receive_radio_frame", frame, margin_db)
+        # Most inputs are frames, so a running node gets them without `_call_node`'s dynamic dispatch.
+        if self.node is None or self._paused_inputs is not None:
+            self._call_node("receive_radio_frame", frame, margin_db)
+            return
+        try:
+            self.node.receive_radio_frame(frame, margin_db, self.now_s)
+        except Exception as error:
+            self._annotate_error(error)
+            raise
+        self.schedule_timer()
 
     def handle_ready(self) -> None:
         self._call_node("handle_modem_ready")
@@ -182,11 +191,12 @@ class SimulatedHost:
             try:
                 getattr(self.node, method_name)(*args, self.now_s)
             except Exception as error:
-                error.add_note(
-                    f"in node {self.name} at {self._scheduler.now_s:.3f} s, seed {self._scenario.seed}"
-                )
+                self._annotate_error(error)
                 raise
             self.schedule_timer()
+
+    def _annotate_error(self, error: Exception) -> None:
+        error.add_note(f"in node {self.name} at {self._scheduler.now_s:.3f} s, seed {self._scenario.seed}")
 
     def _handle_timer(self, timer_s: float) -> None:
         if timer_s != self._timer_s or self.node is None:

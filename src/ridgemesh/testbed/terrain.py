@@ -3,7 +3,9 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import product
+from functools import lru_cache
+from itertools import pairwise, product
+from operator import add
 from random import Random
 from typing import Any
 
@@ -19,37 +21,60 @@ COVERAGE_MARGIN_DB_MIN = 6.0
 
 _MARGINS_AT_1_KM_DB = (14, 31, 38)  # By the number of relays among the two ends.
 _PATH_LOSS_DB_PER_DECADE = 35
-_RANGE_KM_MAX = 10 ** (max(_MARGINS_AT_1_KM_DB) / _PATH_LOSS_DB_PER_DECADE)
 _GRID_SIZE = 64
+_SITE_CACHE_SIZE = 4096
 _VALLEY_SPACING_KM = 6.5  # On level ground a relay hears the next at 9.5 dB, and not the one after it.
-_PROFILE_SEGMENT_COUNT = 16
+# The points of a path's profile, coarse to fine, so that an obstruction is found early.
+_PROFILE_FRACTIONS = tuple(step / 16 for step in (8, 4, 12, 2, 14, 6, 10, 1, 15, 3, 13, 5, 11, 7, 9))
 _ORIGIN_LAT, _ORIGIN_LON = 46.8, -121.9
+
+
+def _get_margin_at_1_km_db(mast_a_m: float, mast_b_m: float) -> float:
+    return _MARGINS_AT_1_KM_DB[(mast_a_m == RELAY_MAST_M) + (mast_b_m == RELAY_MAST_M)]
+
+
+def compute_range_km(mast_a_m: float, mast_b_m: float) -> float:
+    """Return the distance beyond which no two radios with these masts have a link."""
+    return math.pow(10, _get_margin_at_1_km_db(mast_a_m, mast_b_m) / _PATH_LOSS_DB_PER_DECADE)
+
+
+_RANGE_KM_MAX = compute_range_km(RELAY_MAST_M, RELAY_MAST_M)
 
 
 class Terrain:
     """Ridged value noise with knife-edge path loss."""
 
     def __init__(self, random: Random) -> None:
-        self._grid = [[random.random() for _ in range(_GRID_SIZE)] for _ in range(_GRID_SIZE)]
+        grid = [[random.random() for _ in range(_GRID_SIZE)] for _ in range(_GRID_SIZE)]
+        edges = [list(pairwise(column + column[:1])) for column in grid]
+        self._corners: list[list[tuple[float, ...]]] = [
+            list(map(add, west, east)) for west, east in pairwise(edges + edges[:1])
+        ]
+        self._get_site_elevation_m = lru_cache(_SITE_CACHE_SIZE)(self.get_elevation_m)
 
     def get_elevation_m(self, point: Point) -> float:
         x, y = point
-        ridge_height = 1 - abs(2 * self._get_noise(x / 7, y / 7) - 1)
-        return 900 + 1100 * ridge_height + 350 * self._get_noise(x / 2.5 + 31, y / 2.5 + 17)
+        ridge_height = 1.0 - abs(2.0 * self._get_noise(x / 7.0, y / 7.0) - 1.0)
+        return 900.0 + 1100.0 * ridge_height + 350.0 * self._get_noise(x / 2.5 + 31.0, y / 2.5 + 17.0)
 
     def get_margin_db(self, a: Point, mast_a_m: float, b: Point, mast_b_m: float) -> float:
+        """Return the link's margin. A negative result means that there is no link, and is not exact."""
         distance_km = max(math.dist(a, b), 0.02)
-        relay_count = (mast_a_m == RELAY_MAST_M) + (mast_b_m == RELAY_MAST_M)
-        margin_db = _MARGINS_AT_1_KM_DB[relay_count] - _PATH_LOSS_DB_PER_DECADE * math.log10(distance_km)
+        margin_db = _get_margin_at_1_km_db(mast_a_m, mast_b_m) - _PATH_LOSS_DB_PER_DECADE * math.log10(
+            distance_km
+        )
         if margin_db < 0:
             return margin_db
-        top_a_m, top_b_m = self.get_elevation_m(a) + mast_a_m, self.get_elevation_m(b) + mast_b_m
-        obstruction_m = max(
-            self.get_elevation_m((a[0] + (b[0] - a[0]) * fraction, a[1] + (b[1] - a[1]) * fraction))
-            - (top_a_m + (top_b_m - top_a_m) * fraction)
-            for fraction in (step / _PROFILE_SEGMENT_COUNT for step in range(1, _PROFILE_SEGMENT_COUNT))
-        )
-        return margin_db - 10 * math.log10(1 + (max(obstruction_m, 0) / 12) ** 2)
+        (x, y), top_m = a, self._get_site_elevation_m(a) + mast_a_m
+        east_km, north_km, rise_m = b[0] - x, b[1] - y, self._get_site_elevation_m(b) + mast_b_m - top_m
+        obstruction_m = loss_db = 0.0
+        for fraction in _PROFILE_FRACTIONS:
+            point = x + east_km * fraction, y + north_km * fraction
+            if (height_m := self.get_elevation_m(point) - (top_m + rise_m * fraction)) > obstruction_m:
+                obstruction_m, loss_db = height_m, 10 * math.log10(1 + (height_m / 12) ** 2)
+                if loss_db > margin_db:
+                    break
+        return margin_db - loss_db
 
     def is_covered(self, point: Point, mast_m: float, relay_points: list[Point], margin_db: float) -> bool:
         nearby_points = (p for p in relay_points if math.dist(point, p) <= _RANGE_KM_MAX)
@@ -58,9 +83,10 @@ class Terrain:
     def _get_noise(self, x: float, y: float) -> float:
         column, row = math.floor(x), math.floor(y)
         u, v = x - column, y - row
-        west, east = self._grid[column % _GRID_SIZE], self._grid[(column + 1) % _GRID_SIZE]
-        south, north = (west[r % _GRID_SIZE] * (1 - u) + east[r % _GRID_SIZE] * u for r in (row, row + 1))
-        return south * (1 - v) + north * v
+        southwest, northwest, southeast, northeast = self._corners[column % _GRID_SIZE][row % _GRID_SIZE]
+        return (southwest * (1.0 - u) + southeast * u) * (1.0 - v) + (
+            northwest * (1.0 - u) + northeast * u
+        ) * v
 
 
 class ValleyTerrain(Terrain):

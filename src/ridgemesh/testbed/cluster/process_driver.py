@@ -4,6 +4,7 @@ import asyncio
 import resource
 import shutil
 import sqlite3
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack, suppress
@@ -240,6 +241,7 @@ class ProcessDriver:
             request["text"] = event.content
         else:
             request["location"] = event.content
+            request["fix_time_s"] = time.time()
         if message := await self._submit_request(event, lambda client: client.send_message(request)):
             self.runner.recorder.record_submission(event, bytes.fromhex(message["message_id"]))
 
