@@ -29,6 +29,9 @@ class RadioParameters:
 class ModemPort(Protocol):
     """A KISS modem."""
 
+    @property
+    def is_connected(self) -> bool: ...
+
     def transmit_frame(self, frame: bytes) -> None:
         """Append `frame` to the modem's queue. It cannot be withdrawn."""
 
