@@ -7,7 +7,7 @@ from collections import Counter
 
 from ridgemesh.core.result_cache import enable_result_caches
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, encode_revocation
-from ridgemesh.node.updates.updater import MessageType
+from ridgemesh.node.updates.messages import MessageType
 from ridgemesh.radio.frame import ControlType, parse_frame
 from ridgemesh.testbed.authority import publish_changes
 from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario

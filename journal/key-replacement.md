@@ -18,8 +18,8 @@ form a hash chain, which does that in no extra bytes, and lets every node derive
 exchange. The group key is derived from the district key and a secret that relays lack, so relays distribute it
 without knowing it. The price is that a revoked handheld and an unrevoked captured relay together yield it.
 
-An update's signature is that of the resulting roster. A node's stored roster thus stays one signed file, and a
-diverged authority backup is detected with no further mechanism.
+An update's signature is that of the resulting roster. A node's stored roster thus stays one signed file. We
+believed that this also detected a diverged authority backup; it [did not](forks-and-duplicates.md).
 
 ## Rebuild or update in place
 
@@ -45,6 +45,17 @@ locations became shorter, the last configuration had none late on this seed.
 The first guess was that a few minutes would do, since the frames need only about a second for each handheld. But
 handhelds are hidden from each other: their requests collided with messages, and retrying sooner made it worse. A
 longer transition costs little, because the roster update, which stops unmodified devices, does not wait for it.
+
+## A device that is added during the transition
+
+A lost radio's replacement held only the new key, and heard nothing for the 30 minutes in which the district sent with
+the old one. A new relay also granted its key as "the only one accepted", which cut off its neighbors.
+
+| Option | Drawback |
+| --- | --- |
+| Accept the three earlier keys for 30 minutes after the first boot | Every new relay reopens keys that were retired months ago, and the window can end before the publication. |
+| Provision the previous key, and catch up as if off | An isolated new device uses a key that the revoked one holds. |
+| Provision the new key with "phase unknown", and ask a peer (chosen) | One request and one grant for each added device. |
 
 ## Faults found
 

@@ -1,42 +1,30 @@
 """The commands of docs/provisioning.md."""
 
 import re
-import shlex
 import shutil
-import subprocess
 import textwrap
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing
 from pathlib import Path
+from random import Random
 
 import pytest
-from click.testing import CliRunner
-from support.processes import assert_text_is_delivered, bind_socket, start_command, wait_until
+from support.commands import ROSTER, read_tree, run_directory, run_hub, run_line
+from support.processes import assert_text_is_delivered, bind_socket, wait_until
 from support.serial_devices import SerialTnc
 
-from ridgemesh.cli.main import main
+from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError
-from ridgemesh.daemon.client import NodeClient
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import InboxMessage, Location
 from ridgemesh.messaging.store import MessageStore
+from ridgemesh.node.base import NodeContext
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.names import resolve_address
+from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.provisioning.update_file import read_update_file
 
-ROSTER = (
-    "call sign,role,team\nAlpha 1,handheld,Alpha\nLost,handheld,ALPHA\nNorth,gateway,\nBase,coordinator,\n"
-)
-
-
-def run_line(command_line, expected_status=0):
-    result = CliRunner().invoke(main, shlex.split(command_line), catch_exceptions=False)
-    assert result.exit_code == expected_status, result.output
-    return result.output
-
-
-def read_tree():
-    return {path: path.read_bytes() for path in Path().rglob("*") if path.is_file()}
+REPORT_TO = "--set position.gpsd=127.0.0.1:2947 --set position.report_to"
 
 
 def join_by_card(call_sign, role, options=""):
@@ -45,18 +33,6 @@ def join_by_card(call_sign, role, options=""):
     (join_line,) = re.findall("ridgemesh (join .*)", run_line("district add d --card mail.txt"))
     join_line = join_line.replace("KEY_FILE ", "own.key d/").replace("DIRECTORY", f"d/nodes/{call_sign}")
     run_line(f"{join_line} {options}")
-
-
-@pytest.fixture(autouse=True)
-def enter_working_directory(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    Path("roster.csv").write_text(ROSTER)
-
-
-@pytest.fixture
-def nodes_directory():
-    run_line("provision roster.csv d --hub 127.0.0.1:4242 --set radio.bitrate_bps=1200")
-    return Path("d/nodes")
 
 
 def test_provisioned_nodes_load_and_hold_only_their_own_secrets(nodes_directory):
@@ -81,6 +57,14 @@ def test_setting_with_a_supplementary_character_survives_provisioning():
         ("provision roster.csv d --hub 127.0.0.1:1", "not an empty directory"),
         ("provision roster.csv e", "requires --hub"),
         ("provision roster.csv e --hub 127.0.0.1:1 --set radio.bitrate=1", "radio.bitrate_bps"),
+        (f"provision roster.csv e --hub 127.0.0.1:1 {REPORT_TO}=Bsae", "similar call signs: Base"),
+        (f"provision roster.csv e --hub 127.0.0.1:1 {REPORT_TO}=north", "'North' is a gateway"),
+        ("district install d lost --to d/out", "is inside the district directory"),
+        ("district install d lost --to roster.csv", "cannot provision roster.csv/lost"),
+        ("district install d lost bsae --to usb", "similar call signs: Base"),
+        ("district install d --to usb", "expected either CALL_SIGN or --all"),
+        ("district backup d d/copy", "is inside the district directory"),
+        ("district merge d roster.csv", "is not a roster file"),
         ("district revoke d lost alpha1", "similar call signs: Alpha 1"),
         (f"district revoke d {'ab' * 16}", "is not in the roster"),
         ("district add d conflict.csv", "'Lost' is already a member"),
@@ -94,6 +78,32 @@ def test_refused_command_changes_nothing(nodes_directory, command_line, expected
     expected_files = read_tree()
     assert expected_message in run_line(command_line, expected_status=2)
     assert read_tree() == expected_files
+
+
+@pytest.mark.parametrize("recipient", ["BASE", "Command", "ab" * 16])
+def test_valid_report_recipient_is_provisioned(recipient):
+    run_line(f"provision roster.csv d --hub 127.0.0.1:1 {REPORT_TO}={recipient}")
+    assert load_node(Path("d/nodes/lost")).config.report_to == recipient
+
+
+def test_report_recipient_is_checked_for_later_members():
+    run_line(f"provision roster.csv d --hub 127.0.0.1:1 {REPORT_TO}=Base")
+    run_line("district revoke d base")
+    Path("new.csv").write_text("call sign,role\nNew,handheld\n")
+    expected_files = read_tree()
+    assert "'Base' is revoked" in run_line("district add d new.csv", expected_status=2)
+    assert read_tree() == expected_files
+    with pytest.raises(AssertionError, match="report_to: 'Typo' is not a known call sign"):
+        join_by_card("guest", "handheld", f"{REPORT_TO}=Typo")
+
+
+def test_revocation_survives_a_restart(nodes_directory):
+    run_line("district revoke d lost")
+    node = load_node(nodes_directory / "lost")
+    context = NodeContext(node.config.role, node.identity, Random(1), node.membership)
+    updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), 0)
+    updater.apply_update(read_update_file(Path("d/district.update")).roster.get_update(2), 0)
+    assert load_node(nodes_directory / "lost").membership.is_revoked
 
 
 def test_revoked_call_sign_can_be_issued_again_and_its_old_key_opens_nothing(nodes_directory):
@@ -163,14 +173,6 @@ def test_change_made_on_a_restored_backup_is_reported(nodes_directory):
     assert "is not running" in run_line("publish backup/district.update -n d/nodes/guest", expected_status=2)
 
 
-@contextmanager
-def run_directory(name):
-    with start_command("run", f"d/nodes/{name}"):
-        client = NodeClient(Path("d/nodes", name))
-        wait_until(client.is_running)
-        yield client
-
-
 def wait_for_key(client):
     wait_until(lambda: client.get_status()["membership"]["key_epoch"] == 1, timeout_s=600)
 
@@ -178,8 +180,7 @@ def wait_for_key(client):
 @pytest.mark.slow
 def test_changes_spread_between_real_processes(tmp_path):
     with ExitStack() as stack:
-        hub = stack.enter_context(start_command("hub", "--listen", "127.0.0.1:0", stderr=subprocess.PIPE))
-        hub_address = re.search(r"127\.0\.0\.1:\d+", hub.stderr.readline())[0]
+        hub_address = stack.enter_context(run_hub())
         gateway_tnc, handheld_tnc = (
             stack.enter_context(SerialTnc(tmp_path / name)) for name in ("tnc0", "tnc1")
         )

@@ -5,52 +5,28 @@ from dataclasses import replace
 from random import Random
 
 import pytest
-from support.simulation import create_chain, create_simulation
+from support.membership import (
+    assert_text_is_delivered,
+    boot_as,
+    create_addition,
+    create_district,
+    list_frames,
+    list_outdated_nodes,
+    revoke_node,
+)
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.key_chain import KeyGrant, derive_district_key, wrap_grant
-from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, create_member, encode_addition, encode_revocation
+from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, create_member, encode_addition
 from ridgemesh.messaging.model import MessageStatus
-from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S, MessageType, UpdateMessage
+from ridgemesh.node.config import ModemAddress, NodeConfig
+from ridgemesh.node.directory import load_node, provision_node
+from ridgemesh.node.updates.messages import MessageType
+from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S
+from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 from ridgemesh.radio.frame import ControlType, parse_frame
 from ridgemesh.testbed.authority import publish_changes
-
-LINKS = [
-    *create_chain("gateway0", "relay0", "relay1", "handheld0", loss=0.05),
-    *create_chain("relay1", "handheld1", loss=0.05),
-    *create_chain("gateway1", "handheld2", loss=0.05),
-]
-
-
-def create_district(seed=1, links=LINKS, **options):
-    return create_simulation(seed, links=links, backbone={"announces_per_s": 0.1}, **options)
-
-
-def revoke_node(simulation, node, publisher=None):
-    host = (publisher or simulation.coordinators[0]).host
-    publish_changes(
-        simulation.district, host, encode_revocation(node.host.membership.short_address), KEY_REPLACEMENT
-    )
-
-
-def create_addition(role, call_sign="Ü" * 24):
-    return encode_addition(
-        create_member(0, generate_identity(Random(call_sign)).public_key, role, call_sign, "t" * 48)
-    )
-
-
-def list_outdated_nodes(simulation, key_epoch=1):
-    return [node for node in simulation.nodes.values() if node.host.membership.key_epoch < key_epoch]
-
-
-def assert_text_is_delivered(simulation, sender, recipient):
-    message_id = sender.send_text(recipient.address, "Segment 3 clear")
-    simulation.wait_until(lambda: sender.get_status(message_id) is MessageStatus.DELIVERED, timeout_s=900)
-
-
-def list_frames(simulation):
-    return [bytes.fromhex(line["frame"]) for line in simulation.read_trace("transmitted")]
 
 
 def test_district_without_updates_sends_no_update_frame():
@@ -165,6 +141,44 @@ def test_relay_that_restarts_during_the_transition_forwards_and_retires_the_old_
     assert not relay.get_node_status()["membership"]["accepts_old_key"]
 
 
+def provision_replacement(simulation, node, directory):
+    """Add a member as `district add` does, publish it, and run it on the computer of `node`."""
+    role, identity, host = node.host.role, generate_identity(Random(0)), simulation.coordinators[0].host
+    addition = encode_addition(create_member(0, identity.public_key, role, "Replacement"))
+    publish_changes(simulation.district, host, addition)
+    roster = host.membership.roster
+    update_file = parse_update_file(encode_update_file(simulation.district.authority, roster))
+    config = NodeConfig(role, ModemAddress("kiss+tcp", "127.0.0.1:1"))
+    provision_node(directory, config, identity, update_file.unwrap_credentials(identity, len(roster)))
+    simulation.restart_node(node)
+    boot_as(node, identity, load_node(directory).membership)
+
+
+@pytest.mark.parametrize("name", ["handheld1", "relay1"])
+@pytest.mark.parametrize(
+    ("key_age_s", "key_epoch"),
+    [(60, 1), (60, 3), (60, 5), (KEY_SWITCH_AGE_S + 60, 1), (KEY_RETIREMENT_AGE_S + 60, 1)],
+)
+def test_device_added_after_a_revocation_gets_a_route_and_accepts_the_keys_that_its_peers_do(
+    tmp_path, name, key_age_s, key_epoch
+):
+    simulation = create_district()
+    node, (base,) = simulation.nodes[name], simulation.coordinators
+    simulation.crash_node(node)
+    revoke_node(simulation, node)
+    publish_changes(simulation.district, base.host, *[KEY_REPLACEMENT] * (key_epoch - 1))
+    simulation.advance_time(key_age_s)
+    provision_replacement(simulation, node, tmp_path / "new")
+    membership = node.host.membership
+    assert membership.list_district_keys() == [base.host.membership.district_key]
+
+    simulation.wait_until(lambda: node.get_node_status()["radio"]["has_uplink"], timeout_s=420)
+    simulation.wait_until(lambda: node.node.updater.version == base.node.updater.version, timeout_s=660)
+    assert membership.list_district_keys() == base.host.membership.list_district_keys()
+    assert load_node(tmp_path / "new").membership.list_district_keys() == membership.list_district_keys()
+    assert_text_is_delivered(simulation, simulation.handhelds[0], base)
+
+
 def test_update_is_applied_only_after_it_is_stored():
     class FullDisk:
         def save_roster(self, data):
@@ -206,7 +220,7 @@ def test_update_or_key_that_the_authority_did_not_issue_is_refused():
             forger.identity, updater.identity.public_key, KeyGrant(granted_key, 1), granted_nonce
         )
         updater.receive_response(
-            forger.membership.short_address, UpdateMessage(MessageType.KEY_GRANT, (2, 1), payload), 0
+            forger.membership.short_address, forger.create_message(MessageType.KEY_GRANT, payload), 0
         )
         assert updater.version == (2, expected_epoch)
 
@@ -219,11 +233,12 @@ def test_malformed_update_frames_do_not_block_a_later_update():
             [
                 0,
                 random.randrange(9),
-                random.randrange(5),
+                random.randrange(len(MessageType) + 1),
                 0,
                 random.randrange(4),
                 0,
                 0,
+                *random.choice([relay.host.membership.roster.get_fingerprint(), bytes(3)]),
                 0,
                 2,
                 random.randrange(2),

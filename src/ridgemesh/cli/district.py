@@ -7,22 +7,41 @@ import click
 from ridgemesh.node.files import read_text_file
 from ridgemesh.provisioning.cards import CARD_PREFIX, parse_card
 from ridgemesh.provisioning.district import Applicant, District, open_district
+from ridgemesh.provisioning.installation import (
+    back_up_district,
+    index_node_directories,
+    install_node,
+    remove_node_directories,
+    select_node_directories,
+)
 from ridgemesh.provisioning.spreadsheet import read_spreadsheet
-from ridgemesh.provisioning.update_file import compute_district_id
+from ridgemesh.provisioning.update_file import compute_district_id, describe_roster
 
 _directory_argument = click.argument("directory", type=click.Path(path_type=Path))
+_call_signs_argument = click.argument("call_signs", metavar="[CALL_SIGN]...", nargs=-1)
+_all_option = click.option("--all", "is_all", is_flag=True, help="Every device whose keys are still here.")
 
 
 @click.group("district")
 def command() -> None:
-    """List, add or revoke members, on the authority's computer."""
+    """List, add, install or revoke members, on the authority's computer."""
 
 
 def _print_publish_step(district: District) -> None:
-    roster = district.roster
-    click.echo(f"The district has roster {roster.number} and key epoch {roster.key_epoch}.")
+    click.echo(f"The district has {describe_roster(district.roster)}.")
     click.echo(f"Copy {district.layout.update_file} to any running member, and run there:")
     click.echo(f"  ridgemesh publish {district.layout.update_file.name} --node DIRECTORY")
+
+
+def _select_directories(district: District, call_signs: list[str], is_all: bool) -> list[Path]:
+    if is_all == bool(call_signs):
+        raise click.UsageError("expected either CALL_SIGN or --all")
+    return select_node_directories(district, call_signs)
+
+
+def _print_remaining_count(district: District) -> None:
+    count = len(index_node_directories(district.layout))
+    click.echo(f"Devices whose keys are still in {district.layout.directory}: {count}")
 
 
 @command.command("list")
@@ -83,4 +102,65 @@ def replace_key(directory: Path) -> None:
     """Replace the district key without revoking a member."""
     with open_district(directory) as district:
         district.replace_key()
+    _print_publish_step(district)
+
+
+@command.command("install")
+@_directory_argument
+@_call_signs_argument
+@_all_option
+@click.option(
+    "--to",
+    "parent_directory",
+    required=True,
+    type=click.Path(path_type=Path),
+    help="Where to put the node directories, such as the device's mounted card or a USB stick.",
+)
+def install_devices(directory: Path, call_signs: list[str], is_all: bool, parent_directory: Path) -> None:
+    """Move devices' directories, with their secrets, out of the district directory."""
+    with open_district(directory) as district:
+        for node_directory in _select_directories(district, call_signs, is_all):
+            destination = install_node(district.layout, node_directory, parent_directory)
+            click.echo(f"Moved {node_directory} to {destination}")
+        _print_remaining_count(district)
+
+
+@command.command("remove-secrets")
+@_directory_argument
+@_call_signs_argument
+@_all_option
+def remove_secrets(directory: Path, call_signs: list[str], is_all: bool) -> None:
+    """Delete the originals of directories that were copied to their devices by hand."""
+    with open_district(directory) as district:
+        remove_node_directories(_select_directories(district, call_signs, is_all))
+        _print_remaining_count(district)
+
+
+@command.command("backup")
+@_directory_argument
+@click.argument("destination", type=click.Path(path_type=Path))
+def create_backup(directory: Path, destination: Path) -> None:
+    """Copy the district without any device's keys. DESTINATION must be absent or empty."""
+    with open_district(directory) as district:
+        back_up_district(district.layout, destination)
+    click.echo(f"{destination} has {describe_roster(district.roster)}. Keep it offline.")
+
+
+@command.command("merge")
+@_directory_argument
+@click.argument("roster_path", metavar="ROSTER_FILE", type=click.Path(path_type=Path))
+def merge_roster(directory: Path, roster_path: Path) -> None:
+    """Take in a node's roster.bin, after a backup was restored or a fork was reported."""
+    with open_district(directory) as district:
+        number = district.roster.number
+        result = district.merge_roster(roster_path)
+    if district.roster.number == number:
+        click.echo(f"The district already has every change of {roster_path}.")
+    for member in result.readded_members:
+        click.echo(f"{member.call_sign} was added again: stop that device, and publish on its directory too.")
+    for member in result.dropped_members:
+        click.echo(
+            f"{member.call_sign} was added in both histories. The device with address "
+            f"{member.address.hex()} is no longer a member; add it under another call sign."
+        )
     _print_publish_step(district)

@@ -27,8 +27,9 @@ def command(spreadsheet: Path, directory: Path, hubs: list[str], modem: str, ass
     summary = ", ".join(f"{role.name.lower()}s: {count}" for role, count in sorted(role_counts.items()))
     team_count = len({member.team for member in roster} - {""})
     click.echo(f"Created the district ({summary}; teams: {team_count}).")
-    click.echo(
-        f"Copy each directory in {layout.nodes_directory} to its device, then: ridgemesh run DIRECTORY"
-    )
+    click.echo(f"Move each directory in {layout.nodes_directory} to its device, and start it there:")
+    click.echo(f"  ridgemesh district install {directory} CALL_SIGN --to PATH")
+    click.echo("  ridgemesh run DIRECTORY")
     click.echo("To try them on this computer without radios, first run: ridgemesh channel")
-    click.echo(f"Keep {directory} offline and backed up: {layout.authority_key.name} controls the district.")
+    click.echo(f"Keep {directory} offline: {layout.authority_key.name} controls the district. Back it up:")
+    click.echo(f"  ridgemesh district backup {directory} PATH")

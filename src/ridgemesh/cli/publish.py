@@ -14,27 +14,40 @@ from ridgemesh.daemon.client import NodeClient
 @node_option
 def command(update_path: Path, directory: Path) -> None:
     """Spread a roster update through the district from a running node."""
-    from ridgemesh.node.directory import load_node
-    from ridgemesh.provisioning.update_file import read_update_file
+    from ridgemesh.node.directory import load_node, replace_credentials
+    from ridgemesh.provisioning.merge import find_abandonment, is_ancestor, is_included
+    from ridgemesh.provisioning.update_file import describe_roster, read_update_file
 
-    update_file, membership = read_update_file(update_path), load_node(directory).membership
-    roster = update_file.roster
+    update_file, node = read_update_file(update_path), load_node(directory)
+    roster, membership = update_file.roster, node.membership
     if membership is None or membership.roster.authority_public_key != roster.authority_public_key:
         raise InputError(f"the node in {directory} is not a member of the district of {update_path}")
-    if membership.roster.number > roster.number:
+    node_roster = membership.roster
+    if node_roster.number > roster.number and is_included(roster, node_roster):
+        raise InputError(f"{update_path} has roster {roster.number}, but the node has {node_roster.number}")
+    abandonment = find_abandonment(node_roster, roster)
+    if not (abandonment or is_ancestor(node_roster, roster)):
         raise InputError(
-            f"{update_path} has roster {roster.number}, but the node has {membership.roster.number}"
+            f"{update_path} conflicts with the node's roster {node_roster.number}; take a copy of "
+            f"{node.layout.roster} to the authority, run `ridgemesh district merge DIRECTORY "
+            f"{node.layout.roster.name}`, and publish the result"
         )
-    if roster.get_update(membership.roster.number) != membership.roster.get_update(membership.roster.number):
-        raise InputError(
-            f"{update_path} conflicts with the node's roster {membership.roster.number}; delete the district "
-            "directory's roster.bin, copy the node's in its place, then repeat the change"
-        )
-    if roster.get_member(membership.short_address) is None:
+    member = roster.find_member(node.identity.address)
+    if member is None:
         raise InputError(f"{update_path} revokes this node; publish it on another")
 
+    if abandonment and not node_roster.undo_changes(abandonment).get_member(membership.short_address):
+        # The node was added in the abandoned history, and cannot change its short address while it runs.
+        try:
+            replace_credentials(node, update_file.unwrap_credentials(node.identity, member.short_address))
+        except InputError as error:
+            raise InputError(f"stop the node, because its whole roster must be replaced: {error}") from error
+        click.echo(f"The directory has {describe_roster(roster)}. Start the node.")
+        return
     client = NodeClient(directory)
+    if abandonment:
+        client.apply_membership_item("abandonment", abandonment)
     for number in range(client.get_status()["membership"]["roster_number"] + 1, roster.number + 1):
         client.apply_membership_item("update", roster.get_update(number) or b"")
-    client.apply_membership_item("key", update_file.get_wrapped_grant(membership.short_address))
-    click.echo(f"The node has roster {roster.number} and key epoch {roster.key_epoch}, and passes them on.")
+    client.apply_membership_item("key", update_file.get_wrapped_grant(member.short_address))
+    click.echo(f"The node has {describe_roster(roster)}, and passes them on.")

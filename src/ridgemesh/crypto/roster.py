@@ -1,13 +1,17 @@
 """The district's member list, signed by its authority and readable in place from a mapped file.
 
 An update is one change followed by the signature of the roster that results. Each roster logs its changes
-with the preceding signatures, so any holder can produce the updates that lead to it.
+with the preceding signatures, so any holder can produce the updates that lead to it, and undo them.
+
+An authority that was restored from a backup can sign two histories. It then continues one of them, and signs
+an abandonment of each roster of the other, which lets the holder return to the last common roster.
 """
 
 import re
 import struct
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
+from copy import copy
 from enum import IntEnum
 from mmap import mmap
 from typing import NamedTuple
@@ -23,8 +27,12 @@ from ridgemesh.crypto.identity import (
 from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
 
 FORMAT_VERSION = 1
-MEMBER_COUNT_MAX = 8000  # Short addresses have 13 bits; 0 and the values above this are reserved.
+MERGED_FORMAT_VERSION = 2  # From the first abandonment on, their count and list follow the index.
+# Short addresses have 13 bits. 0 and the values above this, such as 0x1FFF for `command`, are reserved.
+MEMBER_COUNT_MAX = 8000
+ROSTER_NUMBER_MAX = 0xFFFF
 NAME_BYTES_MAX = 48
+FINGERPRINT_BYTES = 3
 
 _MAGIC = b"ridgemesh roster"
 _HEADER = struct.Struct(">16sBHHH")  # magic, format version, roster number, key epoch, member count
@@ -32,7 +40,11 @@ _RECORD = struct.Struct(f">16s64sB?{NAME_BYTES_MAX}s{NAME_BYTES_MAX}s")
 _ROLE_OFFSET = 80
 _CALL_SIGN_FIELD = struct.Struct(f"{_ROLE_OFFSET + 2}x{NAME_BYTES_MAX}s{NAME_BYTES_MAX}x")
 _INDEX_ENTRY = struct.Struct(">16sH")  # address, short address; sorted
-_LOG_ENTRY = struct.Struct(">BH64s")  # change type, short address or 0, signature of the preceding roster
+# change type, 1-based index of the member or abandonment or else 0, signature of the preceding roster
+_LOG_ENTRY = struct.Struct(">BH64s")
+_COUNT = struct.Struct(">H")
+_ABANDONMENT = struct.Struct(">HH64s")  # abandoned roster's number, last common number, signature
+_ABANDONMENT_DOMAIN = b"ridgemesh abandonment 1"
 _ADDITION = struct.Struct(">B64sBB")  # change type, public key, role, call sign size; both names follow
 
 UPDATE_BYTES_MAX = _ADDITION.size + 2 * NAME_BYTES_MAX + SIGNATURE_BYTES
@@ -42,6 +54,7 @@ class ChangeType(IntEnum):
     ADDITION = 1
     REVOCATION = 2
     KEY_REPLACEMENT = 3
+    ABANDONMENT = 4
 
 
 KEY_REPLACEMENT = bytes([ChangeType.KEY_REPLACEMENT])
@@ -104,6 +117,10 @@ def encode_revocation(short_address: int) -> bytes:
     return bytes([ChangeType.REVOCATION]) + short_address.to_bytes(2)
 
 
+def encode_abandonment(abandonment: bytes) -> bytes:
+    return bytes([ChangeType.ABANDONMENT]) + abandonment
+
+
 def _encode_record(member: Member) -> bytes:
     names = member.call_sign.encode(), member.team.encode()
     return _RECORD.pack(member.address, member.public_key, member.role, member.is_revoked, *names)
@@ -131,22 +148,30 @@ class Roster:
     def __init__(self, data: bytes | mmap, authority_public_key: bytes) -> None:
         if len(data) < _HEADER.size + SIGNATURE_BYTES or data[: len(_MAGIC)] != _MAGIC:
             raise InputError("roster is truncated or is not a roster file")
-        version = _HEADER.unpack_from(data)[1]
-        if version != FORMAT_VERSION:
-            raise InputError(f"roster has format version {version}, expected {FORMAT_VERSION}")
+        _, version, _, _, member_count = _HEADER.unpack_from(data)
+        if version not in (FORMAT_VERSION, MERGED_FORMAT_VERSION):
+            raise InputError(
+                f"roster has format version {version}, expected {FORMAT_VERSION} or {MERGED_FORMAT_VERSION}"
+            )
         if not verify_signature(authority_public_key, data[-SIGNATURE_BYTES:], data[:-SIGNATURE_BYTES]):
             raise InputError("roster is corrupt or was not signed by this district's authority")
+        if member_count > MEMBER_COUNT_MAX:
+            raise InputError(f"roster has {member_count} members, exceeding {MEMBER_COUNT_MAX}")
         self.authority_public_key = authority_public_key
         self.replace_data(data)
 
     def replace_data(self, data: bytes | mmap) -> None:
         """Become the verified roster `data`."""
-        _, _, number, key_epoch, member_count = _HEADER.unpack_from(data)
+        _, version, number, key_epoch, member_count = _HEADER.unpack_from(data)
         self.number: int = number
         self.key_epoch: int = key_epoch
         self._member_count: int = member_count
         self._index_offset = _get_record_offset(member_count + 1)
-        self._log_offset: int = self._index_offset + member_count * _INDEX_ENTRY.size
+        self._index_end: int = self._index_offset + member_count * _INDEX_ENTRY.size
+        self._abandonment_count, self._log_offset = 0, self._index_end
+        if version == MERGED_FORMAT_VERSION:
+            (self._abandonment_count,) = _COUNT.unpack_from(data, self._index_end)
+            self._log_offset += _COUNT.size + self._abandonment_count * _ABANDONMENT.size
         self._data = data
 
     def __bytes__(self) -> bytes:
@@ -214,18 +239,89 @@ class Roster:
 
     def get_update(self, number: int) -> bytes | None:
         """Return the update that leads to roster `number`, or None if this roster's log lacks it."""
-        log_end = len(self._data) - SIGNATURE_BYTES
-        offset = log_end - (self.number - number + 1) * _LOG_ENTRY.size
-        if not self._log_offset <= offset < log_end:
+        entry = self._read_log_entry(number)
+        if entry is None:
             return None
-        change_type, short_address, _ = _LOG_ENTRY.unpack_from(self._data, offset)
-        signature = self._data[offset : offset + 2 * _LOG_ENTRY.size][-SIGNATURE_BYTES:]
+        (change_type, index, _), signature = entry, self.get_signature(number)
         if change_type == ChangeType.ADDITION:
-            return encode_addition(self.read_record(short_address)) + signature
-        return (encode_revocation(short_address) if short_address else KEY_REPLACEMENT) + signature
+            return encode_addition(self.read_record(index)) + signature
+        if change_type == ChangeType.ABANDONMENT:
+            return encode_abandonment(self._read_abandonment(index)) + signature
+        return (encode_revocation(index) if index else KEY_REPLACEMENT) + signature
+
+    def get_signature(self, number: int) -> bytes:
+        """Return the signature of roster `number` of this history, or no bytes if the log lacks it."""
+        if number == self.number:
+            return self._data[-SIGNATURE_BYTES:]
+        entry = self._read_log_entry(number + 1)
+        return entry[2] if entry else b""
+
+    def get_fingerprint(self, number: int | None = None) -> bytes:
+        """Return what distinguishes roster `number`, by default this one, from that of another history."""
+        return self.get_signature(self.number if number is None else number)[:FINGERPRINT_BYTES]
+
+    def get_last_merge_number(self) -> int:
+        """Return the number of the roster that added the last abandonment, or 0."""
+        change_types = self._read_change_types()
+        index = change_types.rfind(ChangeType.ABANDONMENT)
+        return 0 if index < 0 else self.number - len(change_types) + index + 1
+
+    def list_abandonments(self, number: int | None = None) -> list[bytes]:
+        """Return the abandonments of other histories' rosters: all, or those of rosters with `number`."""
+        abandonments = map(self._read_abandonment, range(1, self._abandonment_count + 1))
+        return [item for item in abandonments if number in (None, _ABANDONMENT.unpack(item)[0])]
+
+    def sign_abandonment(self, authority: Identity, number: int, common_number: int) -> bytes:
+        """Return the permission to return from this history's roster `number` to `common_number`."""
+        signature = authority.sign(self._encode_abandoned_roster(number, common_number))
+        return _ABANDONMENT.pack(number, common_number, signature)
+
+    def verify_abandonment(self, abandonment: bytes) -> range:
+        """Return the numbers of the rosters that `abandonment` undoes in this history, if it is valid."""
+        if len(abandonment) == _ABANDONMENT.size:
+            number, common_number, signature = _ABANDONMENT.unpack(abandonment)
+            signed_bytes = self._encode_abandoned_roster(number, common_number)
+            if verify_signature(self.authority_public_key, signature, signed_bytes):
+                return range(common_number + 1, number + 1)
+        return range(0)
+
+    def undo_changes(self, abandonment: bytes) -> "Roster":
+        """Return the roster that `abandonment` leads back to, or raise `MalformedPacketError`."""
+        numbers = self.verify_abandonment(abandonment)
+        if self.number not in numbers:
+            raise MalformedPacketError(f"the authority has not abandoned this history's roster {self.number}")
+        roster = copy(self)
+        for _ in numbers:
+            roster._undo_change()
+        return roster
+
+    def _undo_change(self) -> None:
+        entry = self._read_log_entry(self.number)
+        assert entry is not None, f"roster {self.number} has no predecessor"
+        change_type, index, signature = entry
+        body = bytearray(self._data[: -SIGNATURE_BYTES - _LOG_ENTRY.size])
+        _, version, number, key_epoch, member_count = _HEADER.unpack_from(body)
+        match change_type:
+            case ChangeType.KEY_REPLACEMENT:
+                key_epoch -= 1
+            case ChangeType.REVOCATION:
+                body[_get_record_offset(index) + _ROLE_OFFSET + 1] = False
+            case ChangeType.ADDITION:
+                member_count -= 1
+                offset = self._get_index_entry_offset(self.read_record(index).address)
+                del body[offset : offset + _INDEX_ENTRY.size]
+                del body[_get_record_offset(index) : self._index_offset]
+            case ChangeType.ABANDONMENT if index > 1:
+                del body[self._log_offset - _ABANDONMENT.size : self._log_offset]
+                _COUNT.pack_into(body, self._index_end, index - 1)
+            case ChangeType.ABANDONMENT:
+                version = FORMAT_VERSION
+                del body[self._index_end : self._log_offset]
+        _HEADER.pack_into(body, 0, _MAGIC, version, number - 1, key_epoch, member_count)
+        self.replace_data(bytes(body) + signature)
 
     def has_revocation_since_key_replacement(self) -> bool:
-        change_types = self._data[self._log_offset : -SIGNATURE_BYTES : _LOG_ENTRY.size]
+        change_types = self._read_change_types()
         return change_types.rfind(ChangeType.REVOCATION) > change_types.rfind(ChangeType.KEY_REPLACEMENT)
 
     def apply_update(self, update: bytes) -> bytes:
@@ -242,18 +338,24 @@ class Roster:
 
     def _apply_change(self, change: bytes) -> bytes:
         body = bytearray(self._data[:-SIGNATURE_BYTES])
-        key_epoch, member_count = self.key_epoch, self._member_count
-        short_address = int.from_bytes(change[1:3])
+        _, version, number, key_epoch, member_count = _HEADER.unpack_from(body)
+        if number == ROSTER_NUMBER_MAX:
+            raise MalformedPacketError(f"a district is limited to {ROSTER_NUMBER_MAX} rosters")
+        index = int.from_bytes(change[1:3])
         if change == KEY_REPLACEMENT:
             key_epoch += 1
-        elif change == encode_revocation(short_address) and self.get_role(short_address):
-            body[_get_record_offset(short_address) + _ROLE_OFFSET + 1] = True
+        elif change == encode_revocation(index) and self.get_role(index):
+            body[_get_record_offset(index) + _ROLE_OFFSET + 1] = True
         elif change.startswith(bytes([ChangeType.ADDITION])):
-            short_address = member_count = member_count + 1
-            member = parse_addition(change, short_address)
-            offset = self._index_offset + self._search_index(member.address) * _INDEX_ENTRY.size
-            body[offset:offset] = _INDEX_ENTRY.pack(member.address, short_address)
+            index = member_count = member_count + 1
+            member = parse_addition(change, index)
+            offset = self._get_index_entry_offset(member.address)
+            body[offset:offset] = _INDEX_ENTRY.pack(member.address, index)
             body[self._index_offset : self._index_offset] = _encode_record(member)
+        elif len(change) == 1 + _ABANDONMENT.size and change[0] == ChangeType.ABANDONMENT:
+            version, index = MERGED_FORMAT_VERSION, self._abandonment_count + 1
+            earlier_abandonments = body[self._index_end + _COUNT.size : self._log_offset]
+            body[self._index_end : self._log_offset] = _COUNT.pack(index) + earlier_abandonments + change[1:]
         else:
             raise MalformedPacketError(f"change {change[:3].hex()} does not apply to roster {self.number}")
         if key_epoch > KEY_EPOCH_MAX or member_count > MEMBER_COUNT_MAX:
@@ -261,11 +363,30 @@ class Roster:
                 f"a district is limited to {MEMBER_COUNT_MAX} members, revoked ones included, "
                 f"and {KEY_EPOCH_MAX} key replacements"
             )
-        _HEADER.pack_into(body, 0, _MAGIC, FORMAT_VERSION, self.number + 1, key_epoch, member_count)
-        return bytes(body) + _LOG_ENTRY.pack(change[0], short_address, self._data[-SIGNATURE_BYTES:])
+        _HEADER.pack_into(body, 0, _MAGIC, version, number + 1, key_epoch, member_count)
+        return bytes(body) + _LOG_ENTRY.pack(change[0], index, self._data[-SIGNATURE_BYTES:])
+
+    def _read_log_entry(self, number: int) -> tuple[int, int, bytes] | None:
+        """Return the entry of the change that led to roster `number`."""
+        log_end = len(self._data) - SIGNATURE_BYTES
+        offset = log_end - (self.number - number + 1) * _LOG_ENTRY.size
+        return _LOG_ENTRY.unpack_from(self._data, offset) if self._log_offset <= offset < log_end else None
+
+    def _read_change_types(self) -> bytes:
+        return self._data[self._log_offset : -SIGNATURE_BYTES : _LOG_ENTRY.size]
+
+    def _read_abandonment(self, index: int) -> bytes:
+        end = self._index_end + _COUNT.size + index * _ABANDONMENT.size
+        return self._data[end - _ABANDONMENT.size : end]
+
+    def _encode_abandoned_roster(self, number: int, common_number: int) -> bytes:
+        return _ABANDONMENT_DOMAIN + _ABANDONMENT.pack(number, common_number, self.get_signature(number))
+
+    def _get_index_entry_offset(self, address: bytes) -> int:
+        return self._index_offset + self._search_index(address) * _INDEX_ENTRY.size
 
     def _search_index(self, address: bytes) -> int:
-        data, offsets = self._data, range(self._index_offset, self._log_offset, _INDEX_ENTRY.size)
+        data, offsets = self._data, range(self._index_offset, self._index_end, _INDEX_ENTRY.size)
         return bisect_left(offsets, address, key=lambda offset: data[offset : offset + ADDRESS_BYTES])
 
     def _find_short_address(self, address: bytes) -> int:

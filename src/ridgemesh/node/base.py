@@ -30,6 +30,9 @@ class MembershipStore(Protocol):
 
     def save_district_key(self, key: bytes, epoch: int, base_epoch: int) -> None: ...
 
+    def save_revocation(self, update: bytes) -> None:
+        """Record that `update` revoked this node."""
+
 
 @dataclass(slots=True)
 class Membership:
@@ -42,6 +45,9 @@ class Membership:
     key_epoch: int = 0  # That of `district_key`.
     base_epoch: int = 0  # That of the oldest key that is still accepted.
     store: MembershipStore | None = None  # The simulator keeps this object instead.
+    # False until a peer says whether the district still uses keys before the provisioned `district_key`.
+    is_key_age_known: bool = True
+    is_revoked: bool = False
 
     @property
     def group_key(self) -> bytes:

@@ -25,6 +25,7 @@ from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
 
 _DISTRICT_KEY = struct.Struct(">32sHH")  # key, its epoch, oldest accepted epoch
+_UNKNOWN_EPOCH = 0xFFFF  # The offline authority cannot know which earlier keys are still in use.
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,6 +55,11 @@ def _format_district_key(key: bytes, epoch: int, base_epoch: int) -> bytes:
     return format_key("district", _DISTRICT_KEY.pack(key, epoch, base_epoch)).encode()
 
 
+def _format_provisioned_key(credentials: DistrictCredentials) -> bytes:
+    epoch = credentials.key_epoch
+    return _format_district_key(credentials.district_key, epoch, _UNKNOWN_EPOCH if epoch else 0)
+
+
 def _map_file(path: Path) -> mmap.mmap:
     with path.open("rb") as file:
         return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
@@ -74,6 +80,10 @@ class _DirectoryStore:
         with convert_storage_errors(f"write {self.layout.district_key}"):
             write_private_file(self.layout.district_key, _format_district_key(key, epoch, base_epoch))
 
+    def save_revocation(self, update: bytes) -> None:
+        with convert_storage_errors(f"write {self.layout.revocation}"):
+            write_private_file(self.layout.revocation, update)
+
 
 def format_node_files(
     layout: NodeLayout, config: NodeConfig, identity: Identity, credentials: DistrictCredentials | None
@@ -84,9 +94,8 @@ def format_node_files(
         layout.api_token: generate_api_token(),
     }
     if credentials is not None:
-        epoch = credentials.key_epoch
         contents |= {
-            layout.district_key: _format_district_key(credentials.district_key, epoch, epoch),
+            layout.district_key: _format_provisioned_key(credentials),
             layout.authority_key: format_key("authority", credentials.authority_public_key).encode(),
             layout.roster: credentials.roster,
         }
@@ -125,6 +134,14 @@ def provision_node(
         ).items():
             write_private_file(path, data, is_durable)
         load_node(staging_directory)
+
+
+def replace_credentials(node: ProvisionedNode, credentials: DistrictCredentials) -> None:
+    """Give the stopped `node` the roster and key of `credentials`, and keep its identity and messages."""
+    layout = node.layout
+    with lock_directory(layout.directory), convert_storage_errors(f"write to {layout.directory}"):
+        write_private_file(layout.roster, credentials.roster)
+        write_private_file(layout.district_key, _format_provisioned_key(credentials))
 
 
 @contextmanager
@@ -173,5 +190,14 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity) -> Memb
         district_key = derive_earlier_key(district_key, key_epoch - roster.key_epoch)
         key_epoch = base_epoch = roster.key_epoch
     group_secret = read_key_file(layout.group_secret, "group") if role in ENDPOINT_ROLES else b""
-    store = _DirectoryStore(layout)
-    return Membership(roster, district_key, member.short_address, group_secret, key_epoch, base_epoch, store)
+    return Membership(
+        roster,
+        district_key,
+        member.short_address,
+        group_secret,
+        key_epoch,
+        min(base_epoch, key_epoch),
+        _DirectoryStore(layout),
+        is_key_age_known=base_epoch != _UNKNOWN_EPOCH,
+        is_revoked=layout.revocation.exists(),
+    )

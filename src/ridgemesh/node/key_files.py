@@ -4,7 +4,7 @@ from hashlib import sha256
 from pathlib import Path
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.node.files import read_text_file
+from ridgemesh.node.files import check_private_mode, read_text_file
 
 KEY_FORMAT_VERSION = 1
 
@@ -16,8 +16,8 @@ def format_key(kind: str, key: bytes) -> str:
 
 def read_key_file(path: Path, kind: str, is_secret: bool = True) -> bytes:
     words = read_text_file(path).lower().split()
-    if is_secret and (mode := path.stat().st_mode & 0o777) & 0o077:
-        raise InputError(f"{path} has mode {mode:o}, which lets other users access it; run chmod 600 on it")
+    if is_secret:
+        check_private_mode(path)
     try:
         key = bytes.fromhex(words[2])
     except (IndexError, ValueError):

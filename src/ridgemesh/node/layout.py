@@ -19,6 +19,7 @@ class NodeLayout:
         self.api_token = directory / "api.token"
         # Written by the running node.
         self.api_port = directory / "api.port"
+        self.revocation = directory / "revocation.bin"
         self.state_directory = directory / "state"
         self.database = self.state_directory / "messages.sqlite"
         self.flash = self.state_directory / "flash.bin"

@@ -36,6 +36,8 @@ from ridgemesh.node.files import (
 from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.names import normalize_name, resolve_address
+from ridgemesh.provisioning.merge import MergeResult, merge_rosters
+from ridgemesh.provisioning.recipients import check_report_recipient
 from ridgemesh.provisioning.spreadsheet import RosterRow
 from ridgemesh.provisioning.update_file import encode_update_file
 
@@ -43,8 +45,18 @@ _UNIT_NAME = "ridgemesh@.service"
 _KEY_KIND = "authority-private"
 
 
+@contextmanager
+def _convert_malformed_errors() -> Iterator[None]:
+    try:
+        yield
+    except MalformedPacketError as error:
+        raise InputError(str(error)) from error
+
+
 class DistrictLayout:
     def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.service_unit = directory / _UNIT_NAME
         self.authority_key = directory / "authority.key"
         self.roster = directory / "roster.bin"
         self.settings = directory / "settings.toml"
@@ -70,11 +82,13 @@ class District:
     def add_members(self, applicants: Sequence[Applicant]) -> list[tuple[Member, Path | None]]:
         """Add those of `applicants` that are not yet members. Return them with their node directories."""
         members, identities = self._create_members(applicants)
-        configs = {role: self._read_config(role) for role in sorted({member.role for member in identities})}
         if len(self.roster):
-            self._commit_changes(list(map(encode_addition, members)))
+            roster = self._sign_changes(list(map(encode_addition, members)))
         else:
-            self._commit_roster(Roster(sign_roster(self._authority, 1, members), self._authority.public_key))
+            roster = Roster(sign_roster(self._authority, 1, members), self._authority.public_key)
+        roles = sorted({member.role for member in identities})
+        configs = {role: self._read_config(role, roster) for role in roles}
+        self._commit_roster(roster)
         # The roster goes first: a failure may leave a member to revoke, never two rosters with one number.
         with convert_storage_errors(f"write to {self.layout.nodes_directory}"):
             directories = self._write_nodes(identities, configs)
@@ -82,13 +96,21 @@ class District:
 
     def replace_key(self, revoked_names: Sequence[str] = ()) -> list[Member]:
         """Revoke members, then start a new key epoch. Return the members that this call revoked."""
-        matches = set(map(self._resolve_member, revoked_names))
+        matches = set(map(self.resolve_member, revoked_names))
         members = sorted(member for member in matches if not member.is_revoked)
         changes = [encode_revocation(member.short_address) for member in members]
-        self._commit_changes([*changes, KEY_REPLACEMENT] if members or not matches else [])
+        self._commit_roster(self._sign_changes([*changes, KEY_REPLACEMENT] if members or not matches else []))
         return members
 
-    def _resolve_member(self, name: str) -> Member:
+    def merge_roster(self, path: Path) -> MergeResult:
+        """Take in the changes of a node's roster file that this directory lacks."""
+        other = load_roster(path, self._authority.public_key)
+        with _convert_malformed_errors():
+            result = merge_rosters(self._authority, self.roster, other)
+        self._commit_roster(result.roster)
+        return result
+
+    def resolve_member(self, name: str) -> Member:
         member = self.roster.find_record(resolve_address(name, self.roster))
         if member is None:
             raise InputError(f"address {name} is not in the roster")
@@ -126,23 +148,24 @@ class District:
                 identities[member] = identity
         return members, identities
 
-    def _read_config(self, role: Role) -> NodeConfig:
+    def _read_config(self, role: Role, roster: Roster) -> NodeConfig:
         try:
-            return parse_shared_config(read_text_file(self.layout.settings), role)
+            config = parse_shared_config(read_text_file(self.layout.settings), role)
+            check_report_recipient(config, roster)
+            return config
         except InputError as error:
             raise InputError(f"{self.layout.settings.name}: {error}") from error
 
-    def _commit_changes(self, changes: Sequence[bytes]) -> None:
+    def _sign_changes(self, changes: Sequence[bytes]) -> Roster:
         roster = copy(self.roster)
-        try:
+        with _convert_malformed_errors():
             for change in changes:
                 roster.sign_change(self._authority, change)
-            self._commit_roster(roster)
-        except MalformedPacketError as error:
-            raise InputError(str(error)) from error
+        return roster
 
     def _commit_roster(self, roster: Roster) -> None:
-        update_file = encode_update_file(self._authority, roster)
+        with _convert_malformed_errors():  # A contact card can hold an invalid X25519 key.
+            update_file = encode_update_file(self._authority, roster)
         for path, data in (self.layout.roster, bytes(roster)), (self.layout.update_file, update_file):
             with convert_storage_errors(f"write {path}"):
                 write_private_file(path, data)
@@ -199,7 +222,7 @@ def create_district(directory: Path, rows: Sequence[RosterRow], settings: str) -
         layout = DistrictLayout(staging_directory)
         write_private_file(layout.authority_key, format_key(_KEY_KIND, authority.private_key).encode())
         write_private_file(layout.settings, settings.encode())
-        (staging_directory / _UNIT_NAME).write_bytes(files(__package__).joinpath(_UNIT_NAME).read_bytes())
+        layout.service_unit.write_bytes(files(__package__).joinpath(_UNIT_NAME).read_bytes())
         district = District(layout, authority, Roster(sign_roster(authority, 0, []), authority.public_key))
         district.add_members(list(map(Applicant, rows)))
     return district.roster

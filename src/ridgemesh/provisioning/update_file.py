@@ -53,6 +53,11 @@ def compute_district_id(roster: Roster) -> str:
     return compute_identity_hash(roster.authority_public_key).hex()
 
 
+def describe_roster(roster: Roster) -> str:
+    fingerprint = roster.get_fingerprint().hex()
+    return f"roster {roster.number} and key epoch {roster.key_epoch} (fingerprint {fingerprint})"
+
+
 def encode_update_file(authority: Identity, roster: Roster) -> bytes:
     grant = KeyGrant(derive_district_key(authority, roster.key_epoch), roster.key_epoch)
     group_secret, roster_bytes = derive_group_secret(authority), bytes(roster)

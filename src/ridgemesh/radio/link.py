@@ -12,7 +12,7 @@ from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.queue import EntryState, PacketQueue, QueueEntry, compute_digest
 from ridgemesh.radio.tables import RecentKeys
 
-_QUEUE_BYTES_MIN = 2000
+_QUEUE_BYTES_MIN = 1850
 _QUEUE_BYTES_MAX = 6000  # More would hold packets for longer than their senders wait.
 _DUPLICATE_COUNT = 64
 _DUPLICATE_LIFETIME_S = 25.0

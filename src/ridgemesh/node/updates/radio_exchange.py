@@ -9,19 +9,14 @@ import math
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.base import NodeContext
-from ridgemesh.node.updates.updater import (
-    KEY_SWITCH_AGE_S,
-    MembershipUpdater,
-    MessageType,
-    UpdateMessage,
-    parse_message,
-)
+from ridgemesh.node.updates.messages import MessageType, UpdateMessage, parse_message
+from ridgemesh.node.updates.updater import KEY_SWITCH_AGE_S, MembershipUpdater
 from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.frame import TAG_BYTES, ControlType, Frame, encode_control, encode_header
 
 _NO_ADDRESS = 0
 _ADDRESS_BYTES = 2
-_CHUNK_BYTES = 77  # Fills the smallest MTU.
+_CHUNK_BYTES = 74  # Fills the smallest MTU.
 _ADVERTISEMENT_INTERVAL_MIN_S = 8.0
 _ADVERTISEMENT_INTERVAL_MAX_S = 600.0
 _TRANSITION_INTERVAL_S = 120.0  # The longest interval while the old key is still in use.
@@ -36,10 +31,20 @@ _BACKOFF_EXPONENT_MAX = 3
 _RESPONSE_TIMEOUT_S = 6.0
 _FAILURE_PENALTY_DB = 3.0
 _REQUESTS_PER_SERVER = 6
+_REPORT_DELAY_MIN_S = 5.0
+_REPORT_DELAY_MAX_S = 15.0
+_REPORT_GAP_S = 45.0  # With the delay, it limits frames of reports to 1.5% of a node's time.
+_REPORT_TAG_BYTES = 4
+_HOP_DELAY_MAX_S = 3.0
+
+
+def _append_report_tag(district_key: bytes, reports: bytes) -> bytes:
+    """Reports are not signed, so unlike other messages they need a key that revoked members lack."""
+    return reports + hmac.digest(district_key, b"ridgemesh reports 1" + reports, "sha256")[:_REPORT_TAG_BYTES]
 
 
 class RadioExchange:
-    """Implements `UpdateExchange` in a fixed number of scalars. It is silent until the first update."""
+    """Implements `UpdateExchange` in a fixed number of scalars. It is silent until an update or report."""
 
     def __init__(self, context: NodeContext, updater: MembershipUpdater, now_s: float) -> None:
         self.due_s = math.inf
@@ -52,13 +57,15 @@ class RadioExchange:
         self._advertised_version = (1, 0)
         self._advertisement_interval_s = _ADVERTISEMENT_INTERVAL_MAX_S
         self._advertisement_due_s = self._request_due_s = self._response_due_s = math.inf
-        self._trigger_allowed_s = self._response_allowed_s = now_s
+        self._reports_due_s = math.inf
+        self._trigger_allowed_s = self._response_allowed_s = self._reports_allowed_s = now_s
         self._server = _NO_ADDRESS
         self._server_margin_db = 0.0
         self._is_key_obsolete = False  # A neighbor sends with a key that this node lacks.
         self._request_count = 0  # Since the last useful response.
         self._pending_request: tuple[int, UpdateMessage] | None = None
         updater.listeners.append(self._handle_change)
+        updater.alerts.listeners.append(self._schedule_reports)
         if not self._is_handheld:
             self._handle_change(now_s)
 
@@ -72,6 +79,8 @@ class RadioExchange:
                 self._response_allowed_s = now_s + airtime_s / _RESPONSE_AIRTIME_SHARE
         elif self._request_due_s <= now_s:
             target, message = self._server, self._take_request(now_s)
+        elif self._reports_due_s <= now_s:
+            target, message = _NO_ADDRESS, self._take_reports(now_s)
         else:
             target, message = _NO_ADDRESS, self._take_advertisement(now_s)
         self._update_due_time()
@@ -86,27 +95,82 @@ class RadioExchange:
         except MalformedPacketError:
             return
         is_addressed = int.from_bytes(body[:_ADDRESS_BYTES]) == self._membership.short_address
-        if updater.is_behind(message):
+        if message.message_type == MessageType.REPORTS:
+            self._receive_reports(frame.sender, message.payload, now_s)
+        elif message.message_type == MessageType.CONFLICT:
+            self._receive_conflict(frame.sender, message, is_addressed, margin_db or 0.0, now_s)
+        elif updater.is_forked(message):
+            self._receive_forked_message(frame.sender, message, is_addressed, now_s)
+        elif updater.is_behind(message):
             self._receive_newer_message(frame.sender, message, is_addressed, margin_db or 0.0, now_s)
         elif message.version == updater.version:
             if self._is_handheld:  # Another node in range serves this version.
                 self._advertisement_due_s = math.inf
         elif message.message_type == MessageType.ADVERTISEMENT:
             self.handle_stale_neighbor(frame.sender, now_s)
-        elif message.message_type == MessageType.REQUEST and is_addressed and not self._pending_request:
-            self._pending_request = frame.sender, message
-            self._response_due_s = max(now_s, self._response_allowed_s)
+        elif message.message_type == MessageType.REQUEST and is_addressed:
+            self._schedule_response(frame.sender, message, now_s)
         self._update_due_time()
 
     def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
         roster = self._membership.roster
-        if roster.number > 1 and roster.get_role(sender) and not self._updater.is_revoked:
+        if roster.number > 1 and roster.get_role(sender) and not self._updater.is_excluded:
             delay_s = (
                 self._draw_delay_s(10, 60) if self._is_handheld else self._draw_delay_s(0, _ROUTER_WINDOW_S)
             )
             due_s = max(now_s + delay_s, self._trigger_allowed_s)
             self._advertisement_due_s = min(self._advertisement_due_s, due_s)
             self._update_due_time()
+
+    def handle_own_address_frame(self, now_s: float) -> None:
+        """Handle a fresh, authenticated frame that has this node's address but came from another radio."""
+        self._updater.alerts.report_duplicate(now_s)
+
+    def _schedule_response(self, requester: int, request: UpdateMessage, earliest_s: float) -> None:
+        if not self._pending_request:
+            self._pending_request = requester, request
+            self._response_due_s = max(earliest_s, self._response_allowed_s)
+
+    def _receive_forked_message(
+        self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
+    ) -> None:
+        self._updater.handle_forked_peer(sender, message, now_s)
+        if is_addressed:
+            self._schedule_response(sender, message, now_s)
+        elif message.message_type == MessageType.ADVERTISEMENT and message.version < self._updater.version:
+            self.handle_stale_neighbor(sender, now_s)
+
+    def _receive_conflict(
+        self, sender: int, message: UpdateMessage, is_addressed: bool, margin_db: float, now_s: float
+    ) -> None:
+        is_undone = self._updater.receive_conflict(message, now_s)
+        if is_undone or is_addressed:
+            self._server, self._request_due_s, self._request_count = _NO_ADDRESS, math.inf, 0
+        if is_undone:
+            self._receive_newer_message(sender, message, is_addressed, margin_db, now_s)
+
+    def _receive_reports(self, sender: int, payload: bytes, now_s: float) -> None:
+        reports = payload[:-_REPORT_TAG_BYTES]
+        if self._membership.roster.get_role(sender) and any(
+            hmac.compare_digest(payload, _append_report_tag(key, reports))
+            for key in self._updater.list_district_keys()
+        ):
+            delay_s = _HOP_DELAY_MAX_S * self._time_scale
+            self._updater.alerts.receive_reports(reports, delay_s, now_s, is_from_radio=True)
+
+    def _schedule_reports(self, now_s: float) -> None:
+        if self._reports_due_s == math.inf and self._updater.alerts.has_radio_reports():
+            delay_s = self._draw_delay_s(_REPORT_DELAY_MIN_S, _REPORT_DELAY_MAX_S)
+            self._reports_due_s = max(now_s, self._reports_allowed_s) + delay_s
+            self._update_due_time()
+
+    def _take_reports(self, now_s: float) -> UpdateMessage | None:
+        updater = self._updater
+        reports = updater.alerts.take_radio_reports(now_s)
+        self._reports_due_s, self._reports_allowed_s = math.inf, now_s + _REPORT_GAP_S * self._time_scale
+        self._schedule_reports(now_s)
+        payload = _append_report_tag(updater.list_district_keys()[0], reports)
+        return updater.create_message(MessageType.REPORTS, payload) if reports else None
 
     def _receive_newer_message(
         self, sender: int, message: UpdateMessage, is_addressed: bool, margin_db: float, now_s: float
@@ -125,7 +189,9 @@ class RadioExchange:
         if (
             is_advertisement
             and not self._is_key_obsolete
-            and int.from_bytes(message.payload) > updater.version[1]
+            and not self._membership.base_epoch
+            <= int.from_bytes(message.payload)
+            <= self._membership.key_epoch
         ):
             self._is_key_obsolete, self._request_due_s = True, math.inf
         if self._request_due_s == math.inf:
@@ -152,7 +218,7 @@ class RadioExchange:
         )
         self._trigger_allowed_s = now_s + _TRIGGER_INTERVAL_S * self._time_scale
         payload = self._updater.send_epoch.to_bytes(2)
-        return UpdateMessage(MessageType.ADVERTISEMENT, self._updater.version, payload)
+        return self._updater.create_message(MessageType.ADVERTISEMENT, payload)
 
     def _handle_change(self, now_s: float) -> None:
         is_new = self._updater.version != self._advertised_version
@@ -176,7 +242,9 @@ class RadioExchange:
         return self._random.uniform(minimum_s, maximum_s) * self._time_scale
 
     def _update_due_time(self) -> None:
-        self.due_s = min(self._advertisement_due_s, self._request_due_s, self._response_due_s)
+        self.due_s = min(
+            self._advertisement_due_s, self._request_due_s, self._response_due_s, self._reports_due_s
+        )
 
     def _encode_frame(self, target: int, message: UpdateMessage) -> bytes:
         item = encode_control(ControlType.UPDATE, target.to_bytes(_ADDRESS_BYTES) + message.encode())

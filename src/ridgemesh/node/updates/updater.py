@@ -4,14 +4,22 @@ import hmac
 import math
 import struct
 from collections.abc import Callable
-from enum import IntEnum
-from typing import Any, NamedTuple
+from typing import Any
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.key_chain import KeyGrant, derive_earlier_key, unwrap_grant, wrap_grant
 from ridgemesh.crypto.roster import UPDATE_BYTES_MAX, encode_revocation
 from ridgemesh.node.base import NodeContext
+from ridgemesh.node.updates.alerts import AlertTable
+from ridgemesh.node.updates.messages import (
+    CHUNK_HEADER,
+    CONFLICT_HEADER,
+    NONCE_BYTES,
+    REQUEST,
+    MessageType,
+    UpdateMessage,
+)
 
 # Counted from the publication of a key. Nodes send with the old key while the new one spreads, and then
 # accept the old one for as long again, so that a node that restarted meanwhile needs no stored clock.
@@ -19,37 +27,6 @@ KEY_SWITCH_AGE_S = 1800
 KEY_RETIREMENT_AGE_S = 2 * KEY_SWITCH_AGE_S
 
 _OLD_KEY_COUNT_MAX = 3
-_NONCE_BYTES = 4
-_HEADER = struct.Struct(">BHH")
-_REQUEST = struct.Struct(f">B{_NONCE_BYTES}s")  # offset in the next update, nonce
-_CHUNK_HEADER = struct.Struct(">HBB")  # number of the resulting roster, offset, size of the whole update
-
-
-class MessageType(IntEnum):
-    ADVERTISEMENT = 0
-    REQUEST = 1
-    UPDATE_CHUNK = 2
-    KEY_GRANT = 3
-
-
-class UpdateMessage(NamedTuple):
-    """`version` is the sender's roster number and the epoch of its newest key."""
-
-    message_type: int
-    version: tuple[int, int]
-    payload: bytes
-
-    def encode(self) -> bytes:
-        return _HEADER.pack(self.message_type, *self.version) + self.payload
-
-
-def parse_message(data: bytes) -> UpdateMessage:
-    if len(data) < _HEADER.size or (
-        data[0] == MessageType.REQUEST and len(data) != _HEADER.size + _REQUEST.size
-    ):
-        raise MalformedPacketError(f"update message has an invalid size of {len(data)} bytes")
-    message_type, roster_number, key_epoch = _HEADER.unpack_from(data)
-    return UpdateMessage(message_type, (roster_number, key_epoch), data[_HEADER.size :])
 
 
 class MembershipUpdater:
@@ -59,18 +36,19 @@ class MembershipUpdater:
     every revocation that precedes it, and can be trusted to pass it on.
     """
 
-    STATE_BYTES = UPDATE_BYTES_MAX
+    STATE_BYTES = UPDATE_BYTES_MAX + AlertTable.STATE_BYTES
 
     def __init__(self, context: NodeContext, arena: Arena, now_s: float) -> None:
         assert context.membership is not None
         membership = self.membership = context.membership
         self.identity = context.identity
         self.listeners: list[Callable[[float], None]] = []
-        self.is_revoked = False
-        self.timer_s = math.inf
+        self.alerts = AlertTable(membership, arena, context.random, now_s)
+        self._key_timer_s = math.inf
         self.random = context.random
         self._nonce = b""
-        self._buffer = arena.allocate_buffer("roster_update", self.STATE_BYTES)
+        self._buffer = arena.allocate_buffer("roster_update", UPDATE_BYTES_MAX)
+        self._undone_signature = b""  # That of the first roster of the history that this node has left.
         self._received_bytes = 0
         self._last_error: str | None = None
         first_key = derive_earlier_key(membership.district_key, membership.key_epoch)
@@ -78,46 +56,94 @@ class MembershipUpdater:
         self._key_published_s = now_s - KEY_SWITCH_AGE_S
         self.send_epoch = membership.key_epoch
         if membership.base_epoch < membership.key_epoch:
-            self.timer_s = self._key_published_s + KEY_RETIREMENT_AGE_S
+            self._key_timer_s = self._key_published_s + KEY_RETIREMENT_AGE_S
+        self.timer_s = self._key_timer_s
+        self.alerts.listeners.append(self._update_timer)
+        self.listeners.append(self.alerts.remove_obsolete_reports)
+        self.listeners.append(self._update_timer)
 
     @property
     def version(self) -> tuple[int, int]:
-        return self.membership.roster.number, self.membership.key_epoch
+        """A key of unknown age does not count, so the node requests a grant and gives none."""
+        membership = self.membership
+        return membership.roster.number, membership.key_epoch if membership.is_key_age_known else 0
+
+    @property
+    def is_excluded(self) -> bool:
+        """Whether the district's current roster lacks this node's short address, which ends its updates."""
+        return self.membership.is_revoked or self.alerts.is_abandoned
 
     def subscribe_to_keys(self, set_district_keys: Callable[[list[bytes]], None]) -> None:
         """Call `set_district_keys` now and after each change. The first key is the one to send with."""
-        self.listeners.append(lambda now_s: set_district_keys(self._list_district_keys()))
-        set_district_keys(self._list_district_keys())
+        self.listeners.append(lambda now_s: set_district_keys(self.list_district_keys()))
+        set_district_keys(self.list_district_keys())
+
+    def list_district_keys(self) -> list[bytes]:
+        """Return the accepted keys, starting with the one to send with."""
+        keys = self.membership.list_district_keys()
+        return keys if self.send_epoch == self.membership.key_epoch else keys[::-1]
 
     def compute_tag(self, data: bytes) -> bytes:
         """Return a tag that members of every epoch can verify. It excludes only strangers."""
         return hmac.digest(self._tag_key, data, "sha256")
 
     def is_behind(self, message: UpdateMessage) -> bool:
-        return message.version > self.version and not self.is_revoked
+        return message.version > self.version and not self.is_excluded
+
+    def is_forked(self, message: UpdateMessage) -> bool:
+        """Return whether the sender's roster is not newer than this node's, and is not in its history."""
+        return self._differs_from_history(message.version[0], message.fingerprint)
+
+    def create_message(self, message_type: MessageType, payload: bytes) -> UpdateMessage:
+        return UpdateMessage(message_type, self.version, payload, self.membership.roster.get_fingerprint())
 
     def create_request(self) -> UpdateMessage:
         """Ask for the rest of the next update or, if there is none, for the newest key."""
-        self._nonce = self._nonce or self.random.randbytes(_NONCE_BYTES)
-        payload = _REQUEST.pack(self._received_bytes, self._nonce)
-        return UpdateMessage(MessageType.REQUEST, self.version, payload)
+        self._nonce = self._nonce or self.random.randbytes(NONCE_BYTES)
+        payload = REQUEST.pack(self._received_bytes, self._nonce)
+        return self.create_message(MessageType.REQUEST, payload)
 
     def create_response(
         self, requester: int, request: UpdateMessage, chunk_bytes: int, now_s: float
     ) -> UpdateMessage | None:
         """Return what `requester` lacks next, or None. Only a member that is not revoked gets a key."""
         membership, number = self.membership, request.version[0] + 1
-        offset, nonce = _REQUEST.unpack(request.payload)
+        if self.is_forked(request):
+            return self._create_conflict(request.version[0])
+        if request.message_type != MessageType.REQUEST:
+            return None
+        offset, nonce = REQUEST.unpack(request.payload)
         if update := membership.roster.get_update(number):
-            payload = _CHUNK_HEADER.pack(number, offset, len(update)) + update[offset : offset + chunk_bytes]
-            return UpdateMessage(MessageType.UPDATE_CHUNK, self.version, payload)
+            payload = CHUNK_HEADER.pack(number, offset, len(update)) + update[offset : offset + chunk_bytes]
+            return self.create_message(MessageType.UPDATE_CHUNK, payload)
         member = membership.roster.get_member(requester)
         if member is None or request.version >= self.version:
             return None
         age_s = min(round(now_s - self._key_published_s), KEY_RETIREMENT_AGE_S)
         grant = KeyGrant(membership.district_key, membership.key_epoch, membership.base_epoch, age_s)
         payload = wrap_grant(self.identity, member.public_key, grant, nonce)
-        return UpdateMessage(MessageType.KEY_GRANT, self.version, payload)
+        return self.create_message(MessageType.KEY_GRANT, payload)
+
+    def handle_forked_peer(self, peer: int, message: UpdateMessage, now_s: float) -> None:
+        """Raise the alert for a `message` that `is_forked`, unless `create_response` can repair the peer."""
+        roster = self.membership.roster
+        is_peer_revoked = peer <= len(roster) and roster.get_role(peer) is None
+        if not (is_peer_revoked or self.is_excluded or roster.list_abandonments(message.version[0])):
+            self.alerts.report_fork(now_s)
+
+    def receive_conflict(self, message: UpdateMessage, now_s: float) -> bool:
+        """Handle a CONFLICT, whichever node it answers. Return whether it undid this node's roster."""
+        roster = self.membership.roster
+        number, fingerprint = CONFLICT_HEADER.unpack_from(message.payload)
+        if self.is_excluded or number != roster.number or not self._differs_from_history(number, fingerprint):
+            return False
+        try:
+            return self.apply_abandonment(message.payload[CONFLICT_HEADER.size :], now_s)
+        except MalformedPacketError:
+            self.alerts.report_fork(now_s)
+        except StorageError as error:
+            self._last_error = str(error)
+        return False
 
     def receive_response(self, sender: int, message: UpdateMessage, now_s: float) -> bool:
         """Handle a chunk, or a key grant addressed to this node. Return whether it was of use."""
@@ -138,25 +164,50 @@ class MembershipUpdater:
         data = membership.roster.apply_update(update)
         # A revoked node keeps its last roster, so that it still starts and its user can read the inbox.
         if update.startswith(encode_revocation(membership.short_address)):
-            self.is_revoked = True
+            membership.is_revoked = True
+            if membership.store:
+                membership.store.save_revocation(update)
             return
-        membership.roster.replace_data(membership.store.save_roster(data) if membership.store else data)
-        self._received_bytes = 0
+        if self._undone_signature and update.endswith(self._undone_signature):
+            raise MalformedPacketError("update belongs to a history that the authority has abandoned")
+        self._replace_roster(data)
         self._notify_listeners(now_s)
+
+    def apply_abandonment(self, abandonment: bytes, now_s: float) -> bool:
+        """Return to the common roster, or raise as `apply_update` does. Return False if it lacks the node."""
+        membership = self.membership
+        common_roster = membership.roster.undo_changes(abandonment)
+        if len(common_roster) < membership.short_address:
+            self.alerts.report_abandonment(now_s)
+            return False
+        self._undone_signature = membership.roster.get_signature(common_roster.number + 1)
+        self._replace_roster(bytes(common_roster))
+        membership.is_key_age_known = False  # The node lacks revocations now, so it must not grant its key.
+        self._notify_listeners(now_s)
+        return True
 
     def apply_authority_grant(self, wrapped_grant: bytes, now_s: float) -> None:
         """Apply this node's key from an update file, or raise as `apply_update` does."""
         authority_public_key = self.membership.roster.authority_public_key
-        self._apply_grant(unwrap_grant(self.identity, authority_public_key, wrapped_grant), now_s)
+        grant = unwrap_grant(self.identity, authority_public_key, wrapped_grant)
+        if grant.epoch == self.membership.key_epoch:
+            # The key that a node was provisioned with may be old. The second phase works at any age.
+            grant = grant._replace(age_s=KEY_SWITCH_AGE_S)
+        else:
+            grant = grant._replace(base_epoch=self.send_epoch)
+        self._apply_grant(grant, now_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
+        self.alerts.remove_obsolete_reports(now_s)
+        if now_s < self._key_timer_s:
+            return
         membership = self.membership
         self.send_epoch = membership.key_epoch
-        self.timer_s = self._key_published_s + KEY_RETIREMENT_AGE_S
-        if now_s >= self.timer_s:
-            self.timer_s = math.inf
+        self._key_timer_s = self._key_published_s + KEY_RETIREMENT_AGE_S
+        if now_s >= self._key_timer_s:
+            self._key_timer_s = math.inf
             membership.base_epoch = membership.key_epoch
             try:
                 self._save_key(membership.district_key, membership.key_epoch, membership.base_epoch)
@@ -169,15 +220,32 @@ class MembershipUpdater:
         return {
             "short_address": membership.short_address,
             "roster_number": membership.roster.number,
+            "roster_fingerprint": membership.roster.get_fingerprint().hex(),
             "key_epoch": membership.key_epoch,
             "accepts_old_key": membership.base_epoch < membership.roster.key_epoch,
-            "is_revoked": self.is_revoked,
+            "is_revoked": membership.is_revoked,
             "last_update_error": self._last_error,
+            "alerts": self.alerts.list_alerts(),
         }
 
+    def _differs_from_history(self, number: int, fingerprint: bytes) -> bool:
+        return self.membership.roster.get_fingerprint(number) not in (b"", fingerprint)
+
+    def _create_conflict(self, number: int) -> UpdateMessage:
+        roster = self.membership.roster
+        # Several abandoned histories can have a roster `number`. The peer's retries try the others.
+        abandonment = self.random.choice(roster.list_abandonments(number) or [b""])
+        header = CONFLICT_HEADER.pack(number, roster.get_fingerprint(number))
+        return self.create_message(MessageType.CONFLICT, header + abandonment)
+
+    def _replace_roster(self, data: bytes) -> None:
+        membership = self.membership
+        membership.roster.replace_data(membership.store.save_roster(data) if membership.store else data)
+        self._received_bytes = 0
+
     def _receive_chunk(self, payload: bytes, now_s: float) -> bool:
-        number, offset, size_bytes = _CHUNK_HEADER.unpack_from(payload)
-        data = payload[_CHUNK_HEADER.size :]
+        number, offset, size_bytes = CHUNK_HEADER.unpack_from(payload)
+        data = payload[CHUNK_HEADER.size :]
         end = offset + len(data)
         if number != self.membership.roster.number + 1:
             return False
@@ -193,18 +261,18 @@ class MembershipUpdater:
 
     def _apply_grant(self, grant: KeyGrant, now_s: float) -> bool:
         membership = self.membership
-        if not membership.key_epoch < grant.epoch <= membership.roster.key_epoch:
+        if not max(self.version[1] + 1, membership.key_epoch) <= grant.epoch <= membership.roster.key_epoch:
             return False
         if derive_earlier_key(grant.key, grant.epoch - membership.key_epoch) != membership.district_key:
             raise MalformedPacketError(f"key of epoch {grant.epoch} is not in the authority's chain")
-        base_epoch = min(
-            max(grant.base_epoch, self.send_epoch, grant.epoch - _OLD_KEY_COUNT_MAX), grant.epoch
-        )
+        own_epoch = self.send_epoch if membership.is_key_age_known else 0
+        base_epoch = min(max(grant.base_epoch, own_epoch, grant.epoch - _OLD_KEY_COUNT_MAX), grant.epoch)
         self._save_key(grant.key, grant.epoch, base_epoch)
         membership.district_key, membership.key_epoch = grant.key, grant.epoch
         membership.base_epoch = self.send_epoch = base_epoch
+        membership.is_key_age_known = True
         self._key_published_s = now_s - grant.age_s
-        self.timer_s = self._key_published_s + KEY_SWITCH_AGE_S
+        self._key_timer_s = self._key_published_s + KEY_SWITCH_AGE_S
         self._notify_listeners(now_s)
         return True
 
@@ -212,9 +280,8 @@ class MembershipUpdater:
         if self.membership.store:
             self.membership.store.save_district_key(key, epoch, base_epoch)
 
-    def _list_district_keys(self) -> list[bytes]:
-        keys = self.membership.list_district_keys()
-        return keys if self.send_epoch == self.membership.key_epoch else keys[::-1]
+    def _update_timer(self, now_s: float) -> None:
+        self.timer_s = min(self._key_timer_s, self.alerts.expiry_s)
 
     def _notify_listeners(self, now_s: float) -> None:
         for listener in self.listeners:

@@ -1,0 +1,50 @@
+"""The wire format that the radio and backbone exchanges share."""
+
+import struct
+from enum import IntEnum
+from typing import NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.roster import FINGERPRINT_BYTES
+
+NONCE_BYTES = 4
+REQUEST = struct.Struct(f">B{NONCE_BYTES}s")  # offset in the next update, nonce
+CHUNK_HEADER = struct.Struct(">HBB")  # number of the resulting roster, offset, size of the whole update
+# The requester's roster number, and its fingerprint in the sender's history. An abandonment may follow.
+CONFLICT_HEADER = struct.Struct(f">H{FINGERPRINT_BYTES}s")
+
+_HEADER = struct.Struct(f">BHH{FINGERPRINT_BYTES}s")
+
+
+class MessageType(IntEnum):
+    ADVERTISEMENT = 0
+    REQUEST = 1
+    UPDATE_CHUNK = 2
+    KEY_GRANT = 3
+    CONFLICT = 4
+    REPORTS = 5
+    PROBE = 6
+
+
+class UpdateMessage(NamedTuple):
+    """`version` is the sender's roster number and key epoch, and `fingerprint` is that of its roster."""
+
+    message_type: int
+    version: tuple[int, int]
+    payload: bytes
+    fingerprint: bytes
+
+    def encode(self) -> bytes:
+        return _HEADER.pack(self.message_type, *self.version, self.fingerprint) + self.payload
+
+
+def parse_message(data: bytes) -> UpdateMessage:
+    payload_bytes = len(data) - _HEADER.size
+    if (
+        payload_bytes < 0
+        or (data[0] == MessageType.REQUEST and payload_bytes != REQUEST.size)
+        or (data[0] == MessageType.CONFLICT and payload_bytes < CONFLICT_HEADER.size)
+    ):
+        raise MalformedPacketError(f"update message has an invalid size of {len(data)} bytes")
+    message_type, roster_number, key_epoch, fingerprint = _HEADER.unpack_from(data)
+    return UpdateMessage(message_type, (roster_number, key_epoch), data[_HEADER.size :], fingerprint)

@@ -1,0 +1,84 @@
+"""Takes devices' secrets out of a district directory, and copies the rest as a backup."""
+
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.identity import Identity
+from ridgemesh.node.directory import lock_directory
+from ridgemesh.node.files import convert_storage_errors, stage_directory, sync_directory, write_private_file
+from ridgemesh.node.key_files import read_key_file
+from ridgemesh.node.layout import NodeLayout
+from ridgemesh.provisioning.district import District, DistrictLayout
+
+
+def index_node_directories(layout: DistrictLayout) -> dict[Path, bytes]:
+    """Return the address of each node directory whose private key is still in the district directory."""
+    key_paths = (NodeLayout(directory).identity_key for directory in layout.nodes_directory.glob("*"))
+    return {
+        path.parent: Identity(read_key_file(path, "identity", is_secret=False)).address
+        for path in sorted(key_paths)
+        if path.exists()
+    }
+
+
+def select_node_directories(district: District, names: Sequence[str]) -> list[Path]:
+    """Return the directories of the members `names`, or all directories if `names` is empty."""
+    addresses = index_node_directories(district.layout)
+    members = {member.address: member for member in map(district.resolve_member, names)}
+    if missing := sorted(members[address].call_sign for address in members.keys() - addresses.values()):
+        raise InputError(
+            f"{district.layout.nodes_directory} holds no keys of {', '.join(missing)}; a member is installed "
+            "only once, so to replace its device, revoke it and add it again"
+        )
+    return [directory for directory, address in addresses.items() if address in members or not names]
+
+
+def install_node(layout: DistrictLayout, directory: Path, parent_directory: Path) -> Path:
+    """Move `directory` into `parent_directory`. It is deleted only after its copy is durable."""
+    destination = parent_directory / directory.name
+    _check_outside_district(layout, destination)
+    with lock_directory(directory):
+        _copy_files(directory, [path for path in directory.rglob("*") if path.is_file()], destination)
+        _remove_directory(directory)
+    return destination
+
+
+def remove_node_directories(directories: Sequence[Path]) -> None:
+    """Delete the originals of directories that were copied to their devices by hand."""
+    for directory in directories:
+        if NodeLayout(directory).state_directory.exists():
+            raise InputError(
+                f"a node has run in {directory}, which may hold its only keys and messages; "
+                "move it with `ridgemesh district install`"
+            )
+    for directory in directories:
+        with lock_directory(directory):
+            _remove_directory(directory)
+
+
+def back_up_district(layout: DistrictLayout, destination: Path) -> None:
+    """Create a working district directory at `destination` that holds no device's keys."""
+    _check_outside_district(layout, destination)
+    paths = layout.authority_key, layout.roster, layout.settings, layout.update_file, layout.service_unit
+    _copy_files(layout.directory, [path for path in paths if path.exists()], destination)
+
+
+def _check_outside_district(layout: DistrictLayout, destination: Path) -> None:
+    if destination.resolve().is_relative_to(layout.directory.resolve()):
+        raise InputError(f"{destination} is inside the district directory {layout.directory}")
+
+
+def _copy_files(directory: Path, paths: Sequence[Path], destination: Path) -> None:
+    with stage_directory(destination) as staging_directory:
+        for path in paths:
+            target = staging_directory / path.relative_to(directory)
+            target.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            write_private_file(target, path.read_bytes())
+
+
+def _remove_directory(directory: Path) -> None:
+    with convert_storage_errors(f"remove {directory}"):
+        shutil.rmtree(directory)
+        sync_directory(directory.parent)

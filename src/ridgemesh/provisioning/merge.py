@@ -1,0 +1,80 @@
+"""Joins two histories that one authority key signed, as happens after a backup is restored."""
+
+from copy import copy
+from typing import NamedTuple
+
+from ridgemesh.crypto.identity import Identity
+from ridgemesh.crypto.roster import (
+    KEY_REPLACEMENT,
+    Member,
+    Roster,
+    encode_abandonment,
+    encode_addition,
+    encode_revocation,
+)
+from ridgemesh.node.names import normalize_name
+
+
+class MergeResult(NamedTuple):
+    roster: Roster
+    readded_members: list[Member]  # Added in the abandoned history. Their directories need the new roster.
+    dropped_members: list[Member]  # Added there under a call sign that the continued history also issued.
+
+
+def is_ancestor(roster: Roster, descendant: Roster) -> bool:
+    return descendant.get_signature(roster.number) == roster.get_signature(roster.number)
+
+
+def find_abandonment(roster: Roster, merged: Roster) -> bytes | None:
+    """Return the abandonment in `merged` that applies to `roster`."""
+    return next(filter(roster.verify_abandonment, merged.list_abandonments(roster.number)), None)
+
+
+def is_included(roster: Roster, later: Roster) -> bool:
+    """Return whether `later` has every change of `roster`."""
+    return is_ancestor(roster, later) or find_abandonment(roster, later) is not None
+
+
+def merge_rosters(authority: Identity, own: Roster, other: Roster) -> MergeResult:
+    """Return a roster with the changes of both, which every node of either history can reach.
+
+    It continues `other`, which comes from the field, unless an earlier merge has abandoned that history.
+    """
+    if is_included(own, other) or is_included(other, own):
+        return MergeResult(max(own, other, key=lambda roster: roster.number), [], [])
+    was_merged = any(map(other.verify_abandonment, own.list_abandonments()))
+    continued, abandoned = (own, other) if was_merged else (other, own)
+    result = MergeResult(copy(continued), [], [])
+    roster = result.roster
+
+    for member in abandoned:
+        if member.is_revoked and (match := roster.find_member(member.address)):
+            roster.sign_change(authority, encode_revocation(match.short_address))
+    call_signs = {normalize_name(member.call_sign) for member in roster if not member.is_revoked}
+    for member in abandoned:
+        if member.is_revoked or roster.find_record(member.address):
+            continue
+        if normalize_name(member.call_sign) in call_signs:
+            result.dropped_members.append(member)
+        else:
+            roster.sign_change(authority, encode_addition(member))
+            result.readded_members.append(member)
+    # Both histories share one key chain, so each has given its keys to devices that the other revoked.
+    while roster.key_epoch <= max(own.key_epoch, other.key_epoch):
+        roster.sign_change(authority, KEY_REPLACEMENT)
+    for abandonment in _list_new_abandonments(authority, continued, abandoned):
+        roster.sign_change(authority, encode_abandonment(abandonment))
+    return result
+
+
+def _list_new_abandonments(authority: Identity, continued: Roster, abandoned: Roster) -> list[bytes]:
+    """Each names one exact roster, so that no node undoes a change that the merge has not seen."""
+    numbers = [
+        number
+        for number in range(1, abandoned.number + 1)
+        if abandoned.get_signature(number) != continued.get_signature(number)
+    ]
+    inherited = [item for item in abandoned.list_abandonments() if not continued.verify_abandonment(item)]
+    created = [abandoned.sign_abandonment(authority, number, numbers[0] - 1) for number in numbers]
+    existing = set(continued.list_abandonments())
+    return [item for item in inherited + created if item not in existing]

@@ -1,0 +1,112 @@
+"""Detection and repair of a roster that a restored authority backup has forked."""
+
+from contextlib import ExitStack
+from copy import copy
+from pathlib import Path
+
+import pytest
+from support.commands import run_directory, run_line
+from support.membership import (
+    assert_text_is_delivered,
+    create_addition,
+    create_district,
+    list_alerts,
+    revoke_node,
+)
+from support.processes import assert_text_is_delivered as assert_text_reaches_client
+from support.processes import reserve_port, start_command, wait_until
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.messaging.model import MessageStatus
+from ridgemesh.provisioning.merge import find_abandonment, merge_rosters
+from ridgemesh.testbed.authority import publish_changes
+
+
+def publish_merge(simulation, publisher, own, other):
+    roster = merge_rosters(simulation.district.authority, copy(own), copy(other)).roster
+    updater, now_s = publisher.node.updater, publisher.host.now_s
+    if abandonment := find_abandonment(updater.membership.roster, roster):
+        updater.apply_abandonment(abandonment, now_s)
+    for number in range(updater.version[0] + 1, roster.number + 1):
+        updater.apply_update(roster.get_update(number), now_s)
+    publish_changes(simulation.district, publisher.host)
+    return roster
+
+
+@pytest.mark.parametrize("second_name", ["coordinator1", "relay1"])
+@pytest.mark.parametrize("addition_count", [1, 2, 3])
+@pytest.mark.parametrize("is_revocation_abandoned", [False, True])
+def test_fork_is_reported_and_a_merge_excludes_the_revoked_device(
+    second_name, addition_count, is_revocation_abandoned
+):
+    simulation = create_district(coordinator_count=2, radio={"mtu_bytes": 96 if addition_count == 2 else 500})
+    base, second, (member, lost, distant) = (
+        simulation.coordinators[0],
+        simulation.nodes[second_name],
+        simulation.handhelds,
+    )
+    revoke_node(simulation, lost, base)
+    additions = [create_addition(Role.HANDHELD, f"New {index}") for index in range(addition_count)]
+    publish_changes(simulation.district, second.host, *additions)
+    simulation.wait_until(lambda: all(map(list_alerts, [*simulation.coordinators, second])), timeout_s=300)
+    simulation.advance_time(2 * 3600)
+    assert [kind for kind, _ in list_alerts(base)] == ["forked_roster"]
+
+    rosters = [second.host.membership.roster, base.host.membership.roster]
+    roster = publish_merge(simulation, base, *rosters[:: -1 if is_revocation_abandoned else 1])
+    nodes = [node for node in simulation.nodes.values() if node is not lost]
+    simulation.wait_until(
+        lambda: {node.node.updater.version for node in nodes} == {(roster.number, 2)}, timeout_s=1200
+    )
+    assert {bytes(node.host.membership.roster) for node in nodes} == {bytes(roster)}
+    message_id = lost.send_text(base.address, "revoked", expiry_s=600)
+    assert_text_is_delivered(simulation, member, distant)
+    simulation.advance_time(700)
+    assert lost.get_status(message_id) is MessageStatus.FAILED
+    assert lost.host.membership.key_epoch < 2
+    assert not any(map(list_alerts, nodes))
+
+
+def get_membership(client):
+    return client.get_status()["membership"]
+
+
+def test_fork_is_reported_and_repaired_between_real_processes():
+    Path("roster.csv").write_text(
+        "call sign,role\nEast,coordinator\nWest,coordinator\nLost,coordinator\nNorth,gateway\n"
+    )
+    Path("new.csv").write_text("call sign,role\nNew,coordinator\nSpare,relay\n")
+    with ExitStack() as stack:
+        hub_address = f"127.0.0.1:{stack.enter_context(reserve_port())}"
+        modem_url = f"kiss+tcp://127.0.0.1:{stack.enter_context(reserve_port())}"
+        run_line(f"provision roster.csv d --hub {hub_address} --modem {modem_url}")
+        run_line("district backup d backup")
+        run_line("district revoke d lost")
+        run_line("district add backup new.csv")
+        run_line("district install backup new --to d/nodes")
+        log_file = stack.enter_context(Path("west.log").open("w"))
+        east = stack.enter_context(run_directory("east"))
+        west = stack.enter_context(run_directory("west", stderr=log_file))
+        assert "roster 3" in run_line("publish d/district.update -n d/nodes/east")
+        assert "roster 3" in run_line("publish backup/district.update -n d/nodes/west")
+        stack.enter_context(start_command("hub", "--listen", hub_address))
+        gateway = stack.enter_context(run_directory("north"))
+        wait_until(lambda: all(get_membership(client)["alerts"] for client in (east, west)))
+        assert "forked_roster" in run_line("status -n d/nodes/east")
+        assert "two conflicting rosters" in Path("west.log").read_text()
+        assert "district merge" in run_line("publish backup/district.update -n d/nodes/east", 2)
+
+        assert "New was added again" in run_line("district merge backup d/nodes/east/roster.bin")
+        run_line("publish backup/district.update -n d/nodes/west")
+        with run_directory("new"):
+            assert "stop the node" in run_line("publish backup/district.update -n d/nodes/new", 2)
+        run_line("publish backup/district.update -n d/nodes/new")
+        new, lost = (stack.enter_context(run_directory(name)) for name in ("new", "lost"))
+        clients = east, west, gateway, new
+        wait_until(lambda: all(get_membership(client)["key_epoch"] == 2 for client in clients))
+        assert len({get_membership(client)["roster_fingerprint"] for client in clients}) == 1
+        assert not any(get_membership(client)["alerts"] for client in clients)
+        assert_text_reaches_client(new, east, "merged")
+        wait_until(lambda: lost.get_status()["uplink"]["state"] == "ready")
+        message = lost.send_message({"to": "west", "text": "revoked", "expiry_s": 3})
+        assert lost.wait_for_outcome(message)["status"] == "failed"

@@ -1,0 +1,58 @@
+"""The commands that keep devices' secrets out of the district directory and its backups."""
+
+import shutil
+from pathlib import Path
+
+from support.commands import read_tree, run_line
+
+from ridgemesh.node.directory import load_node, lock_directory
+
+
+def read_secrets(directory):
+    paths = [
+        *directory.rglob("identity.key"),
+        *directory.rglob("district.key"),
+        *directory.rglob("group.key"),
+    ]
+    return {path.read_bytes() for path in (*paths, *directory.rglob("api.token"))}
+
+
+def read_contents(directory):
+    return {path.read_bytes() for path in Path(directory).rglob("*") if path.is_file()}
+
+
+def test_installation_moves_a_device_with_its_state_and_cannot_be_repeated(nodes_directory):
+    directory = nodes_directory / "alpha-1"
+    (directory / "state").mkdir()
+    (directory / "state/messages.sqlite").write_bytes(b"messages")
+    expected_contents, private_key = read_contents(directory), (directory / "identity.key").read_bytes()
+    with lock_directory(directory):
+        assert "already running" in run_line("district install d 'alpha 1' --to usb", expected_status=2)
+
+    assert "still in d: 3" in run_line("district install d 'alpha 1' --to usb")
+    assert read_contents("usb/alpha-1") == expected_contents
+    assert load_node(Path("usb/alpha-1")).membership.call_sign == "Alpha 1"
+    assert private_key not in read_contents("d")
+    assert "installed only once" in run_line("district install d alpha-1 --to other", expected_status=2)
+    assert "still in d: 0" in run_line("district install d --all --to usb")
+    assert read_secrets(Path("usb")).isdisjoint(read_contents("d"))
+
+
+def test_backup_holds_no_secret_of_a_device_and_controls_the_district(nodes_directory):
+    run_line("district backup d backup")
+    assert len(read_secrets(nodes_directory)) == 10
+    assert read_secrets(nodes_directory).isdisjoint(read_contents("backup"))
+    run_line("district revoke backup lost")
+    assert run_line("district add backup roster.csv").count("Added") == 1
+    assert load_node(Path("backup/nodes/lost")).config.radio.bitrate_bps == 1200
+
+
+def test_originals_of_copied_directories_are_removed_unless_a_node_has_run_in_one(nodes_directory):
+    shutil.copytree(nodes_directory, "devices")
+    (nodes_directory / "base/state").mkdir()
+    expected_files = read_tree()
+    assert "a node has run in d/nodes/base" in run_line("district remove-secrets d --all", expected_status=2)
+    assert read_tree() == expected_files
+    run_line("district install d base --to desk")
+    run_line("district remove-secrets d --all")
+    assert read_secrets(Path("devices")).isdisjoint(read_contents("d"))

@@ -1,0 +1,134 @@
+"""The roster's limits, and merges of its histories."""
+
+from copy import copy
+from random import Random
+
+import pytest
+from support.membership import create_addition
+
+from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.crypto import roster as roster_module
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
+from ridgemesh.crypto.roster import (
+    KEY_REPLACEMENT,
+    MEMBER_COUNT_MAX,
+    ROSTER_NUMBER_MAX,
+    UPDATE_BYTES_MAX,
+    Role,
+    Roster,
+    create_member,
+    encode_addition,
+    encode_revocation,
+    sign_roster,
+)
+from ridgemesh.provisioning.merge import find_abandonment, is_ancestor, merge_rosters
+from ridgemesh.radio.payloads import COMMAND_ADDRESS
+
+AUTHORITY = generate_identity(Random(1))
+
+
+def create_members(count):
+    return [
+        create_member(index, index.to_bytes(64), Role.HANDHELD, f"H{index}") for index in range(1, count + 1)
+    ]
+
+
+def create_roster(member_count, number=1):
+    return Roster(sign_roster(AUTHORITY, number, create_members(member_count)), AUTHORITY.public_key)
+
+
+def extend_roster(roster, *changes):
+    roster = copy(roster)
+    for change in changes:
+        roster.sign_change(AUTHORITY, change)
+    return roster
+
+
+def assert_roster_reaches(roster, target):
+    """Take the steps that a node takes, each of which verifies a signature."""
+    roster = copy(roster)
+    while not is_ancestor(roster, target):
+        roster = Roster(bytes(roster.undo_changes(find_abandonment(roster, target))), AUTHORITY.public_key)
+    while roster.number < target.number:
+        update = target.get_update(roster.number + 1)
+        assert len(update) <= UPDATE_BYTES_MAX
+        roster.replace_data(roster.apply_update(update))
+    assert bytes(roster) == bytes(target)
+
+
+def test_full_roster_refuses_a_member_and_still_revokes():
+    *_, last, excess = create_members(MEMBER_COUNT_MAX + 1)
+    roster = extend_roster(create_roster(MEMBER_COUNT_MAX - 1), encode_addition(last))
+    assert roster.find_member(last.address).short_address == MEMBER_COUNT_MAX < COMMAND_ADDRESS
+    assert roster.get_member(COMMAND_ADDRESS) is roster.get_role(COMMAND_ADDRESS) is None
+    roster = extend_roster(roster, encode_revocation(MEMBER_COUNT_MAX))
+    assert roster.is_revoked(last.address)
+    with pytest.raises(MalformedPacketError, match="limited to 8000 members"):
+        extend_roster(roster, encode_addition(excess))
+    with pytest.raises(InputError, match="exceeding 8000"):
+        create_roster(MEMBER_COUNT_MAX + 1)
+
+
+def test_signed_roster_that_assigns_the_command_address_is_refused(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(roster_module, "MEMBER_COUNT_MAX", COMMAND_ADDRESS)
+        data = bytes(create_roster(COMMAND_ADDRESS))
+    with pytest.raises(InputError, match="exceeding 8000"):
+        Roster(data, AUTHORITY.public_key)
+
+
+def test_key_epochs_and_roster_numbers_end_with_an_error():
+    roster = extend_roster(create_roster(1), *[KEY_REPLACEMENT] * KEY_EPOCH_MAX)
+    with pytest.raises(MalformedPacketError, match="4095 key replacements"):
+        extend_roster(roster, KEY_REPLACEMENT)
+    roster = extend_roster(create_roster(1, ROSTER_NUMBER_MAX - 1), KEY_REPLACEMENT)
+    with pytest.raises(MalformedPacketError, match="65535 rosters"):
+        extend_roster(roster, KEY_REPLACEMENT)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_every_roster_of_three_random_histories_reaches_their_merge(seed):
+    random, rosters, tips = Random(seed), [create_roster(12)], []
+    for _ in range(3):
+        roster = random.choice(rosters)
+        for _ in range(random.randint(1, 3)):
+            revocation = encode_revocation(random.choice(roster.list_short_addresses(Role.HANDHELD)))
+            addition = create_addition(Role.HANDHELD, f"New {len(rosters)}")
+            roster = extend_roster(roster, random.choice([revocation, addition, KEY_REPLACEMENT]))
+            rosters.append(roster)
+        tips.append(roster)
+    merged = tips[0]
+    for tip in tips[1:]:
+        merged = merge_rosters(AUTHORITY, *random.sample([merged, tip], 2)).roster
+        rosters.append(merged)
+
+    members = [member for tip in tips for member in tip]
+    expected_addresses = {m.address for m in members} - {m.address for m in members if m.is_revoked}
+    assert {member.address for member in merged if not member.is_revoked} == expected_addresses
+    for roster in rosters:
+        assert_roster_reaches(roster, merged)
+        assert bytes(merge_rosters(AUTHORITY, merged, roster).roster) == bytes(merged)
+
+
+def test_revocation_that_the_merge_has_not_seen_is_not_undone():
+    own = extend_roster(create_roster(3), encode_revocation(1), KEY_REPLACEMENT)
+    other = extend_roster(create_roster(3), encode_revocation(2), KEY_REPLACEMENT)
+    merged, unseen = merge_rosters(AUTHORITY, own, other).roster, extend_roster(own, encode_revocation(3))
+    assert merged.key_epoch == 2
+    for abandonment in merged.list_abandonments():
+        for roster in unseen, other, merged:
+            with pytest.raises(MalformedPacketError, match="has not abandoned"):
+                roster.undo_changes(abandonment)
+
+    final = merge_rosters(AUTHORITY, merged, unseen).roster
+    assert is_ancestor(merged, final) and final.get_member(3) is None and final.key_epoch == 3
+    assert_roster_reaches(unseen, final)
+
+
+def test_call_sign_that_both_histories_issued_stays_unique():
+    own = extend_roster(create_roster(1), create_addition(Role.HANDHELD, "new"))
+    other = extend_roster(create_roster(1), create_addition(Role.HANDHELD, "NEW"))
+    result = merge_rosters(AUTHORITY, own, other)
+    assert [member.call_sign for member in result.roster if not member.is_revoked] == ["H1", "NEW"]
+    assert [member.call_sign for member in result.dropped_members] == ["new"]

@@ -1,0 +1,60 @@
+"""Roster changes, added devices and duplicated devices in a simulated district."""
+
+from copy import copy
+from dataclasses import replace
+from random import Random
+
+from support.simulation import create_chain, create_simulation
+
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.crypto.roster import KEY_REPLACEMENT, create_member, encode_addition, encode_revocation
+from ridgemesh.messaging.model import MessageStatus
+from ridgemesh.node.factory import create_node
+from ridgemesh.testbed.authority import publish_changes
+
+LINKS = [
+    *create_chain("gateway0", "relay0", "relay1", "handheld0", loss=0.05),
+    *create_chain("relay1", "handheld1", loss=0.05),
+    *create_chain("gateway1", "handheld2", loss=0.05),
+]
+
+
+def create_district(seed=1, links=LINKS, **options):
+    return create_simulation(seed, links=links, backbone={"announces_per_s": 0.1}, **options)
+
+
+def revoke_node(simulation, node, publisher=None):
+    host = (publisher or simulation.coordinators[0]).host
+    publish_changes(
+        simulation.district, host, encode_revocation(node.host.membership.short_address), KEY_REPLACEMENT
+    )
+
+
+def create_addition(role, call_sign="Ü" * 24):
+    return encode_addition(
+        create_member(0, generate_identity(Random(call_sign)).public_key, role, call_sign, "t" * 48)
+    )
+
+
+def list_outdated_nodes(simulation, key_epoch=1):
+    return [node for node in simulation.nodes.values() if node.host.membership.key_epoch < key_epoch]
+
+
+def assert_text_is_delivered(simulation, sender, recipient):
+    message_id = sender.send_text(recipient.address, "Segment 3 clear")
+    simulation.wait_until(lambda: sender.get_status(message_id) is MessageStatus.DELIVERED, timeout_s=900)
+
+
+def list_frames(simulation):
+    return [bytes.fromhex(line["frame"]) for line in simulation.read_trace("transmitted")]
+
+
+def boot_as(node, identity, membership):
+    """Reboot the computer of `node` with another member's credentials."""
+    node.host.power_off()
+    node.host.membership = membership = replace(membership, roster=copy(membership.roster))
+    node.host.power_on(lambda context, now_s: create_node(replace(context, identity=identity), now_s))
+
+
+def list_alerts(node):
+    return [(alert["kind"], alert["call_sign"]) for alert in node.node.updater.get_status()["alerts"]]
