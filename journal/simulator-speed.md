@@ -49,3 +49,20 @@ CPU cache misses; the machine had no performance counters to confirm it. Huge pa
 
 An early return for frames addressed to others was not built, because each frame also updates channel access and
 the peer table, so behavior would change. In the full scenario, the filter is now 21% and radio reception 24%.
+
+## Third pass: field districts
+
+Fading adds work to every reception, and walking teams add 9,000 link updates to a 3,900 s scenario. The machine was
+shared, so the variants in the last three rows ran side by side. Each figure is one run. Scenario files and reports
+were identical by hash, and the testbed alone gave identical frame counts.
+
+| CPU seconds | Before | After |
+| --- | --- | --- |
+| Generating the default `--field` scenario: peers out of range are skipped, a profile ends at its first fatal obstruction, and grid corners are looked up once | 24.9 | 7.7 |
+| Testbed alone, with nodes that do nothing but send a frame from each relay every 4 s (2.0 million signals): one loop for all receivers, direct dispatch | 20.5 | 18.6 |
+| The same change in a whole run, plain TNCs at 1,000 messages/h | 118 | 114 |
+| That run on conda-forge's Python 3.13 | 114 | 97 |
+
+The gain inside a run is small, and other runs of the unchanged testbed alone took up to 26 s. The testbed is about a
+quarter of a run, and no function of it exceeds 3%. The rest is the nodes' own work: `radio` 35 s, the filter 10 s, the
+gateways' sweep of their paths 10 s, and `get_timer` after each input 9 s (partly in `radio`).

@@ -110,6 +110,10 @@ class GeneratorOptions:
             )
         self.list_prose_texts()
 
+    @property
+    def has_fading(self) -> bool:
+        return self.fading or self.field
+
     def list_prose_texts(self) -> list[str]:
         prose = load_prose()
         languages = self.prose.lower().replace(",", " ").split()
@@ -120,7 +124,7 @@ class GeneratorOptions:
         return [text for language in languages for text in prose[language]]
 
 
-def _create_send(at_s: float, sender: str, recipient: str, **content: Any) -> JsonObject:
+def create_send(at_s: float, sender: str, recipient: str, **content: Any) -> JsonObject:
     return {"at_s": round(at_s, 2), "type": "send", "from": sender, "to": recipient, **content}
 
 
@@ -203,8 +207,8 @@ class _Generator:
             at_s = self._options.warmup + _TEXT_BURST_S * index / len(self._handhelds)
             reply_at_s = at_s + random.uniform(60, 300)
             events += [
-                _create_send(at_s, coordinator, name, text=generate_text(random, BASE_TEXTS)),
-                _create_send(reply_at_s, name, coordinator, text=generate_text(random, FIELD_TEXTS)),
+                create_send(at_s, coordinator, name, text=generate_text(random, BASE_TEXTS)),
+                create_send(reply_at_s, name, coordinator, text=generate_text(random, FIELD_TEXTS)),
             ]
         return [event | {"label": "text_burst"} for event in events]
 
@@ -221,7 +225,7 @@ class _Generator:
             at_s = self._options.warmup / 2
             at_s += self._random.random() * self._get_tracker_interval_s(at_s)
             while at_s < self._end_s:
-                events.append(_create_send(at_s, name, peer, location=self._generate_location(name, at_s)))
+                events.append(create_send(at_s, name, peer, location=self._generate_location(name, at_s)))
                 at_s += self._get_tracker_interval_s(at_s)
         return events
 
@@ -247,7 +251,7 @@ class _Generator:
 
         def add_send(at_s: float, sender: str, recipient: str, **content: Any) -> None:
             if at_s < self._end_s:
-                events.append(_create_send(at_s, sender, recipient, **content))
+                events.append(create_send(at_s, sender, recipient, **content))
 
         at_s = self._options.warmup / 2
         while (at_s := at_s + random.expovariate(self._get_exchange_rate_per_s(at_s))) < self._end_s:
@@ -315,7 +319,7 @@ def generate_scenario(options: GeneratorOptions) -> JsonObject:
         "duration_s": options.duration,
         "drain_s": options.drain,
         **settings,
-        **({"fading": FIELD_FADING._asdict()} if options.fading or options.field else {}),
+        **({"fading": FIELD_FADING._asdict()} if options.has_fading else {}),
         "state_budget_bytes": state_budget_bytes,
         "nodes": generator.list_nodes(),
         "links": generator.compute_links(),

@@ -127,22 +127,13 @@ class Recorder:
         self.messages.record_failure(record, name)
 
     def record_transmission(self, name: str, frame: bytes) -> None:
-        self._write_trace(name, "transmitted", frame=frame)
+        airtimes_s = self._classify_airtime(frame)
+        self._write_trace(name, "transmitted", frame=frame, control_s=round(airtimes_s.get("control", 0), 6))
         self.boundary.record_transmission(name, frame)
-        if not self._scenario.is_measured(self._scheduler.now_s):
-            return
-        airtime_s = self._scenario.radio.get_airtime_s(len(frame))
-        self.node_airtimes_s[name] += airtime_s
-        try:
-            sizes = measure_frame(frame)
-        except MalformedPacketError:
-            sizes = {}
-        if not (sizes.get("payload") or sizes.get("proof")):
-            self.class_airtimes_s["control"] += airtime_s
-            return
-        self.class_airtimes_s["header"] += self._scenario.radio.preamble_s
-        for byte_class, size_bytes in sizes.items():
-            self.class_airtimes_s[byte_class] += 8 * size_bytes / self._scenario.radio.bitrate_bps
+        if self._scenario.is_measured(self._scheduler.now_s):
+            self.node_airtimes_s[name] += self._scenario.radio.get_airtime_s(len(frame))
+            for byte_class, airtime_s in airtimes_s.items():
+                self.class_airtimes_s[byte_class] += airtime_s
 
     def record_signal_reports(
         self, name: str, frame: bytes, start_s: float, margins_db: dict[str, float]
@@ -207,6 +198,18 @@ class Recorder:
                 self.record_violation(
                     "P1", name, f"showed message {message_id.hex()}, which nobody submitted"
                 )
+
+    def _classify_airtime(self, frame: bytes) -> dict[str, float]:
+        """Return the frame's airtime by class. A frame without payload or proof is wholly control."""
+        radio = self._scenario.radio
+        try:
+            sizes = measure_frame(frame)
+        except MalformedPacketError:
+            sizes = {}
+        if not (sizes.get("payload") or sizes.get("proof")):
+            return {"control": radio.get_airtime_s(len(frame))}
+        airtimes_s = {name: 8 * size_bytes / radio.bitrate_bps for name, size_bytes in sizes.items()}
+        return airtimes_s | {"header": radio.get_airtime_s(sizes.get("header", 0))}
 
     def _defer_event(self, method: Callable[..., None], name: str, message_id: bytes, *args: object) -> None:
         self._early_events[message_id].append(partial(method, name, message_id, *args))
