@@ -3,15 +3,17 @@
 from dataclasses import replace
 
 import pytest
-from support.simulation import create_simulation
+from support.frames import encode_packet_frame
+from support.simulation import create_chain, create_simulation
+from support.traffic import assert_delivered
 
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.packet import PacketType, parse_packet
 from ridgemesh.cli.report_output import print_report
 from ridgemesh.messaging.model import EventKind, MessageEvent, MessageStatus
 from ridgemesh.node.factory import create_node
-from ridgemesh.radio.frame import TAG_BYTES, Hop, encode_header, encode_hop
 from ridgemesh.radio.payloads import InboundData, InboundProof, PathResponse, create_inbound_packet
+from ridgemesh.testbed.checker.member_channel import MemberChannelDecoder
 
 
 def assert_violation(simulation, promise, node, detail):
@@ -151,8 +153,7 @@ def test_p4_gateway_that_forwards_without_a_mention(recipient, payload, detail):
     simulation = create_simulation(outsider_count=1)
     gateway, destination = (simulation.district.short_addresses[name] for name in ("gateway0", recipient))
     payload = payload or PathResponse(simulation.district.identities["outsider0"].public_key)
-    hop = Hop(create_inbound_packet(destination, payload), destination, is_upward=False)
-    frame = encode_header(gateway, 0) + encode_hop(hop, gateway, None) + bytes(TAG_BYTES)
+    frame = encode_packet_frame(gateway, destination, [create_inbound_packet(destination, payload)], False)
     simulation.runner.medium.modems["gateway0"].transmit_frame(frame)
     simulation.advance_time(10)
     assert_violation(simulation, "P4", "gateway0", detail)
@@ -211,26 +212,32 @@ def test_p5_unrelated_load_does_not_exempt_a_dropped_reply(cause):
     assert_violation(simulation, "P5", "gateway0", "dropped a reply for handheld0")
 
 
+@pytest.mark.parametrize("is_busy", [False, True])
 @pytest.mark.parametrize("is_dropped", [False, True])
-def test_p5_reply_behind_an_unresponsive_next_hop_must_be_in_the_queue(is_dropped):
-    simulation = create_simulation()
-    send_texts(simulation)
-    handheld, coordinator = simulation.handhelds[0], simulation.coordinators[0]
-    radio, address = simulation.gateways[0].node.radio, handheld.address
-    handheld.node.receive_radio_frame = lambda frame, margin_db, now_s: None
-    intercept_uplink(simulation.gateways[0], lambda packet: is_dropped and packet.destination == address)
+def test_p5_gateways_that_drop_replies_for_a_moved_handheld(is_dropped, is_busy):
+    simulation = create_simulation(gateway_count=2, handheld_count=4, coordinator_count=2)
+    (handheld, *others), (coordinator, other_coordinator) = simulation.handhelds, simulation.coordinators
+    assert_delivered(simulation, handheld, other_coordinator)
+    simulation.apply_event("set_links", node=handheld, links=create_chain("gateway1", handheld.name))
+    assert_delivered(simulation, handheld, coordinator, timeout_s=300)
     short_address = simulation.district.short_addresses[handheld.name]
-    # Unacknowledged emergency packets keep the next hop in backoff.
-    blocking_packet = create_inbound_packet(short_address, InboundData(bytes(200)), is_emergency=True)
-    for elapsed_s in range(200):
-        radio.send_packet(blocking_packet, simulation.hosts["gateway0"].now_s)
-        if elapsed_s == 20:
-            coordinator.send_text(address, bytes(range(60)).hex(), expiry_s=10)
-        simulation.advance_time(1)
-    assert simulation.create_report()["replies"].keys() == {
-        "forwarded",
-        "dropped" if is_dropped else "queued",
-    }
+    decoder = MemberChannelDecoder(simulation.district)
+
+    def is_for_moved_handheld(packet):
+        member_packet = decoder.decode_packet(packet).member_packet
+        return member_packet is not None and member_packet.destination == short_address
+
+    for gateway in simulation.gateways if is_dropped else ():
+        intercept_uplink(gateway, is_for_moved_handheld)
+    coordinator.send_text(handheld.address, "Return to base", expiry_s=60)
+    for step in range(140):
+        if step % 10 == 0:  # A walking team's links change all the time, which excuses nothing.
+            simulation.apply_event("set_links", node=handheld, links=create_chain("gateway1", handheld.name))
+        for sender in others[:2] if is_busy else ():
+            sender.send_text(other_coordinator.address, "Copy")
+        simulation.advance_time(5)
+    violations = simulation.create_report()["violations"]
+    assert ["dropped a reply for handheld0" in item["detail"] for item in violations] == [True] * is_dropped
 
 
 def test_stalled_node_is_reset_by_watchdog():

@@ -14,13 +14,15 @@ FRAME_OVERHEAD_BYTES = 16
 _TRANSMISSION_LIMIT = Limit(b"transmitted", 0.03, 10)
 
 
+def is_link_request(packet: Packet) -> bool:
+    return packet.kind is PacketKind.LINK and isinstance(parse_payload(packet), InboundLinkRequest)
+
+
 def _is_unauthenticated(packet: Packet) -> bool:
     if packet.source != UPLINK_ADDRESS:
         return False
-    if packet.kind is PacketKind.LINK:
-        return isinstance(parse_payload(packet), InboundLinkRequest)
     kind = split_fragment(packet)[0] if packet.kind is PacketKind.FRAGMENT else packet.kind
-    return kind is PacketKind.OUTSIDER_DATA
+    return kind is PacketKind.OUTSIDER_DATA or is_link_request(packet)
 
 
 class RetransmissionLimiter:

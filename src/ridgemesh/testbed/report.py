@@ -9,6 +9,7 @@ from typing import Any
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.testbed.checker.messages import MessageRecord
+from ridgemesh.testbed.checker.topology import USABLE_LINK_LOSS_MAX as USABLE_LINK_LOSS_MAX
 from ridgemesh.testbed.medium import Medium, index_links
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.scenario import Scenario, SendEvent
@@ -16,7 +17,6 @@ from ridgemesh.testbed.scenario import Scenario, SendEvent
 ON_TIME_LIMIT_S = 120
 ON_TIME_SHARE_MIN = 0.99
 DISTANT_HOP_COUNT = 3
-USABLE_LINK_LOSS_MAX = 0.5
 TIMELINE_INTERVAL_S = 60
 NEIGHBORHOOD_SAMPLE_COUNT_MIN = 20
 

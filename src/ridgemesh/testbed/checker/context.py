@@ -1,9 +1,10 @@
-"""What every check knows: the district, the time, and the faults that the scenario injected."""
+"""What every check knows: the district, the time, and the faults and moves that the scenario injected."""
 
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 
+from ridgemesh.testbed.checker.topology import TopologyHistory
 from ridgemesh.testbed.district import District
 from ridgemesh.testbed.medium import Link
 from ridgemesh.testbed.scenario import FaultType, Scenario
@@ -24,27 +25,20 @@ class CheckContext:
         self.district = district
         self.scheduler = scheduler
         self.record_violation = record_violation
-        self.neighbors: defaultdict[str, set[str]] = defaultdict(set)
+        self.topology = TopologyHistory(scenario)
         self._interruption_ends_s: defaultdict[str, dict[str, float]] = defaultdict(dict)
-        self._add_links(scenario.links)
 
     def record_fault(self, name: str, fault_type: FaultType, is_active: bool) -> None:
         self._interruption_ends_s[name][fault_type] = math.inf if is_active else self.scheduler.now_s
+        is_running = self.get_interruption_end_s(name, "crash", "pause") < math.inf
+        self.topology.set_running(name, is_running, self.scheduler.now_s)
 
     def record_disk_loss(self, name: str) -> None:
         self._interruption_ends_s[name]["disk_loss"] = self.scheduler.now_s
 
     def record_link_change(self, name: str, links: Iterable[Link]) -> None:
-        self._interruption_ends_s[name]["set_links"] = self.scheduler.now_s
-        for neighbor in self.neighbors.pop(name, ()):
-            self.neighbors[neighbor].remove(name)
-        self._add_links(links)
+        self.topology.replace_links(name, links, self.scheduler.now_s)
 
     def get_interruption_end_s(self, name: str, *event_types: str) -> float:
         """Return when the node's latest event of `event_types` ended: infinite if one is active."""
         return max(self._interruption_ends_s[name].get(event_type, -math.inf) for event_type in event_types)
-
-    def _add_links(self, links: Iterable[Link]) -> None:
-        for link in links:
-            self.neighbors[link.a].add(link.b)
-            self.neighbors[link.b].add(link.a)

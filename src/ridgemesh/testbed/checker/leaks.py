@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 
-from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.crypto.identity import compute_address
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio import payloads
@@ -10,23 +9,31 @@ from ridgemesh.radio.broadcast import is_in_group
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import decode_payload, extract_content
+from ridgemesh.testbed.checker.member_channel import ChannelPacket
+
+# By handheld and prefix: the hashes, link ids and addresses that it mentioned at any gateway, because it can
+# move before the reply arrives.
+ReplyAddresses = defaultdict[tuple[int, bytes], set[bytes]]
+
+_MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.GROUP, PacketKind.HEALTH)
 
 
 class LeakChecker:
-    def __init__(self, context: CheckContext, name: str, path_requests: set[tuple[int, bytes]]) -> None:
+    def __init__(self, context: CheckContext, name: str, reply_addresses: ReplyAddresses) -> None:
         self.mentioned_short_addresses: set[int] = set()
         self._context = context
         self._name = name
-        self._path_requests = path_requests
+        self._reply_addresses = reply_addresses
         self._own_address = context.district.identities[name].address
         self._bodies: defaultdict[bytes, list[bytes]] = defaultdict(list)  # By backbone destination.
-        self._reply_addresses: defaultdict[bytes, set[bytes]] = defaultdict(set)  # By prefix.
 
-    def record_reply_address(self, address: bytes) -> None:
-        self._reply_addresses[address[: payloads.PREFIX_BYTES]].add(address)
-
-    def record_inbound_packet(self, packet: BackbonePacket) -> None:
-        self._bodies[packet.destination].append(packet.body)
+    def record_inbound_packet(self, destination: bytes, decoded: ChannelPacket) -> None:
+        """A member's packet counts for the handheld that it names, whatever its backbone `destination`."""
+        if decoded.member_packet:
+            member = self._context.district.roster.get_member(decoded.member_packet.destination)
+            if member and member.role is Role.HANDHELD:
+                destination = member.address
+        self._bodies[destination].append(decoded.plaintext)
 
     def check_frame(self, frame: bytes, load_targets: dict[bytes, str | None]) -> None:
         """Search the raw `frame` for the markers of load whose target the radio side has not mentioned."""
@@ -37,9 +44,8 @@ class LeakChecker:
     def check_packet(self, packet: Packet, load_targets: dict[bytes, str | None]) -> None:
         """Judge a transmitted `packet` that the gateway did not receive by radio."""
         payload = decode_payload(packet)
-        if packet.kind in (PacketKind.ATTACH, PacketKind.SURVEY) or isinstance(
-            payload, payloads.AnnounceRequest | payloads.Refusal
-        ):
+        is_routing_packet = payload is None and packet.kind not in _MEMBER_KINDS
+        if is_routing_packet or isinstance(payload, payloads.AnnounceRequest | payloads.Refusal):
             return
         if packet.kind is PacketKind.GROUP:
             self._check_broadcast(packet)
@@ -73,16 +79,15 @@ class LeakChecker:
         match payload:
             case payloads.PathResponse(public_key) | payloads.PathAnnounce(_, public_key):
                 address = compute_address(public_key)
-                mentioned = list(self._reply_addresses[address[: payloads.PREFIX_BYTES]] & {address})
-                # The requester may have moved here before its former gateway got the response.
-                is_requested = (packet.destination, address) in self._path_requests
-                return [*mentioned, self._own_address] if is_requested else mentioned
+                mentioned = self._reply_addresses[packet.destination, address[: payloads.PREFIX_BYTES]]
+                return [address, self._own_address] if address in mentioned else []
             case (
                 payloads.InboundProof(prefix, _)
                 | payloads.LinkData(prefix, _, _)
                 | payloads.LinkProof(prefix, _, _)
             ):
-                return [*self._reply_addresses[prefix], self._own_address]
+                mentioned = self._reply_addresses[packet.destination, prefix]
+                return [*mentioned, self._own_address] if mentioned else []
         # A packet that a peer gateway hands on is addressed to this gateway.
         member = self._context.district.roster.get_member(packet.destination)
         return [member.address, self._own_address] if member else []
