@@ -180,7 +180,7 @@ def test_decoded_frame_covers_only_its_own_content(script):
     [
         (0.5, {"refusal_count": 2}, {"congested": 2}),
         (0.5, {"refusal_count": 1}, {"congested": 1, "dropped": 1}),
-        (0.5, {"discard_count": 2}, {"dropped": 2}),  # No status saw them wait.
+        (0.5, {"discard_count": 2}, {"dropped": 2}),  # They could still have been on time.
         (0.5, {"limited_count": 2}, {"dropped": 2}),  # A member's packet has no airtime limit.
         (0.9, {}, {"dropped": 2}),
         (0.2, {"refusal_count": 2}, {"dropped": 2}),
@@ -202,7 +202,7 @@ def test_each_discard_explains_one_reply_that_waited_on_a_busy_channel(script):
     script.receive_reply(40)
     script.receive_reply(41, OTHER_REPLY)
     script.report_status(60, queued_bytes=500)
-    script.report_status(120, discard_count=1)
+    script.report_status(180, discard_count=1)
     assert script.count_outcomes() == {"congested": 1, "dropped": 1}
 
 

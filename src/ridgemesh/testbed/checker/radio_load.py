@@ -59,15 +59,15 @@ class RadioLoad:
             for end_s in (arrival_s, min(arrival_s + LOAD_WINDOW_S, now_s), now_s)
         )
 
-    def consume_loss(self, refusal_names: list[str], arrival_s: float) -> bool:
+    def consume_loss(self, refusal_names: list[str], arrival_s: float, deadline_s: float) -> bool:
         """Attribute one counted loss to a packet that arrived at `arrival_s`, or return False.
 
-        A refusal must be counted at the arrival, and a discard after a status at which the packet waited.
+        A refusal must be counted at the arrival, and a discard no earlier than `deadline_s`.
         """
         first = bisect_left(self._intervals, arrival_s, key=lambda interval: interval.end_s)
-        for start_s, _, loss_counts in self._intervals[first:]:
+        for start_s, end_s, loss_counts in self._intervals[first:]:
             names = refusal_names if start_s <= arrival_s + STATUS_AGE_MAX_S else []
-            for name in names + (["discarded"] if start_s > arrival_s else []):
+            for name in names + (["discarded"] if end_s >= deadline_s else []):
                 if loss_counts[name]:
                     loss_counts[name] -= 1
                     return True
