@@ -41,6 +41,7 @@ from ridgemesh.node.files import (
     write_private_file,
 )
 from ridgemesh.node.layout import read_api_token
+from ridgemesh.node.memory import measure_status
 
 # Modules that only some nodes use are imported where they are needed, to keep an idle node small.
 if TYPE_CHECKING:
@@ -96,7 +97,7 @@ class NodeService:
             check_private_mode(layout.api_token, "delete it to get a new token, or run chmod 600 on it")
             server = HttpServer(token, f"this {config.role.name.lower()} has no such resource")
 
-            context = self._open_context(resources)
+            context = self._context = self._open_context(resources)
             resources.callback(self._driver.stop_node)
             self._driver.start_node(create_node(context, self._driver.get_time_s()))
 
@@ -210,7 +211,8 @@ class NodeService:
             daemon["dropped_uplink_write_count"] = self._uplink.dropped_write_count
         daemon |= {name: integration.get_status() for name, integration in self._integrations.items()}
         call_sign = member.call_sign if member else None
-        return {"call_sign": call_sign, **self._driver.node.get_status(now_s), "daemon": daemon}
+        status = measure_status(self._driver.node, self._context, now_s)
+        return {"call_sign": call_sign, **status, "daemon": daemon}
 
 
 async def _start_api_listener(server: HttpServer, configured_port: int, previous_port: int) -> int:
