@@ -67,6 +67,7 @@ def test_group_commands_list_the_missing_member(directories):
         ("POST", "/groups", {"text": "x"}, 400, "either 'team' or"),
         ("POST", "/groups", {"text": "x", "team": ""}, 400, "not in the roster"),
         ("POST", "/groups", {"text": "x" * 4097, "is_to_everyone": True}, 400, "exceeding the limit"),
+        ("POST", "/groups", {"text": " ", "is_to_everyone": True}, 400, "is blank"),
         ("POST", "/sos", {"to": "Air Desk"}, 400, "expected an array"),
         ("POST", "/sos", {"to": ["Air Desk", "ab" * 16]}, 400, "outside the roster"),
         ("POST", "/sos", {"location": {"lat": 91, "lon": 0}}, 400, "lat=91"),

@@ -62,7 +62,22 @@ def test_one_fix_is_sent_per_interval_and_an_old_fix_does_not_expire(
     wait_until(lambda: [message["status"] for message in sender.list_outbox()] == ["delivered"])
 
 
-@pytest.mark.parametrize(("clock_offset_s", "expected_age_s"), [(600, 600), (10**8, 0), (-(10**9), 0)])
+def test_report_for_an_unknown_recipient_goes_to_command(tmp_path, create_listener, start_node):
+    gpsd = create_listener()
+    gpsd.listen()
+    settings = {"gpsd": TcpAddress(*gpsd.getsockname()), "report_to": "bsae"}
+    _, client = start_node(
+        provision_member(tmp_path / "node", "Air Desk", create_listener().getsockname()[1], **settings)
+    )
+    with gpsd.accept()[0] as connection:
+        connection.sendall(encode_report())
+        assert [message["call_sign"] for message in wait_until(client.list_outbox)] == ["command"]
+    assert "'bsae' is not a known call sign" in client.get_status()["daemon"]["gpsd"]["report_error"]
+
+
+@pytest.mark.parametrize(
+    ("clock_offset_s", "expected_age_s"), [(600, 600), (-3600, 0), (10**8, 0), (-(10**9), 0)]
+)
 def test_fix_for_an_sos_is_comparable_with_the_system_clock(monkeypatch, clock_offset_s, expected_age_s):
     monkeypatch.setattr(time, "time", lambda: REPORT_TIME_S + clock_offset_s)
     monkeypatch.setattr(time, "monotonic", lambda: 50)

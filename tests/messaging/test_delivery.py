@@ -1,15 +1,18 @@
 """A delivered message was saved and shown once, and every other message is retried until it fails."""
 
 from collections import Counter
+from hashlib import sha256
 
 import pytest
 from support.messaging import UTC_ORIGIN_S, MemberNetwork
 
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.crypto.envelope import derive_pairwise_keys
 from ridgemesh.crypto.identity import verify_signature
-from ridgemesh.crypto.proof import create_proof
+from ridgemesh.crypto.proof import compute_message_id, create_proof, get_signed_bytes
 from ridgemesh.messaging.database import open_database
-from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.model import Location, Notice, NoticeKind
+from ridgemesh.messaging.records import encode_canonical_message, parse_record
 from ridgemesh.radio.packet import Packet, PacketKind
 
 # Two-byte characters from alternating Unicode blocks do not compress.
@@ -39,6 +42,29 @@ def test_equal_contents_in_one_second_are_separate_messages(network, sender, rec
         sender.send_message(recipient, content)
     network.advance_time(600)
     assert recipient.list_event_contents("shown") == [content] * 200
+
+
+@pytest.mark.parametrize("content", ["Found alive", LOCATION, Notice(NoticeKind.CALLOUT, text="Muster")])
+def test_only_the_two_ends_can_confirm_the_exact_content_from_a_proof(network, sender, recipient, content):
+    if isinstance(content, Notice):
+        sender.messenger.send_notice([recipient.identity.address], content, 0, 60, False)
+    else:
+        sender.send_message(recipient, content)
+    ((_, _, plaintext),) = sender.store.list_pending_messages()
+    guess = encode_canonical_message(parse_record(plaintext))
+    network.advance_time(10)
+    (proof,) = network.list_packets(recipient)
+
+    addresses = sender.identity.address + recipient.identity.address
+    message_ids = [sha256(b"ridgemesh message 1" + addresses + guess).digest()]
+    for endpoint in network.endpoints[2], recipient:
+        key = derive_pairwise_keys(endpoint.identity, sender.identity.public_key).receive_key
+        key.addresses = addresses
+        message_ids.append(compute_message_id(key, guess))
+    assert [
+        verify_signature(recipient.identity.public_key, proof.payload[1:], get_signed_bytes(message_id))
+        for message_id in message_ids
+    ] == [False, False, True]
 
 
 def test_proof_by_another_key_or_for_another_message_is_ignored(network, sender, recipient):

@@ -13,7 +13,8 @@ from ridgemesh.messaging.model import TEXT_BYTES_MAX, InboxMessage, Location, No
 from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_message
 from ridgemesh.messaging.records import MessageRecord, encode_record, parse_record
 from ridgemesh.messaging.sos import SosService
-from ridgemesh.messaging.teams import INACTIVE_AFTER_S, list_team_statuses
+from ridgemesh.messaging.teams import INACTIVE_AFTER_S, LastContact, list_team_statuses
+from ridgemesh.radio.packet import PacketKind
 
 SUMMIT = Location(46.55832, 7.83521, 2140, 5)
 ALPHA, BRAVO, CHARLIE, REVOKED, BASE, AIR_DESK = range(6)
@@ -136,7 +137,7 @@ def test_resent_alert_does_not_replace_a_newer_own_position(network, sender, rec
     network.advance_time(70)
     sender.send_message(recipient, Location(47, 8))
     resend_message(sender.messenger, sender.store.list_outbox()[-1], network.now_s)
-    assert positions.find_own_position(sender.store, sender.identity.address).location == Location(47, 8)
+    assert positions.find_own_position(sender.messenger.context).location == Location(47, 8)
 
 
 def test_idempotency_key_identifies_one_notice(network, sender):
@@ -208,6 +209,35 @@ def test_failed_text_is_resent_once(network, sender, recipient):
     assert [message.status for message in sender.store.list_outbox()] == ["delivered", "failed"]
 
 
+@pytest.mark.parametrize("text", ["Muster", "\u0710\u0790" * 100], ids=["short", "fragmented"])
+@pytest.mark.parametrize("is_callout", [False, True])
+def test_resend_keeps_its_date_and_is_shown_once(network, text, is_callout):
+    base, members = network.endpoints[BASE], network.endpoints[:2]
+    written_at_s = network.get_utc_s()
+    network.drop_packets(lambda packet: packet.kind is PacketKind.PROOF or packet.destination == BRAVO + 1)
+    if is_callout:
+        GroupService(base.messenger).send_group_message("Ridge", text, 0, is_callout=True, expiry_s=60)
+    else:
+        for member in members:
+            base.send_message(member, text, expiry_s=60)
+    network.advance_time(3600)
+    network.drop_packets(lambda packet: False)
+    GroupService(base.messenger).send_group_message("Ridge", "Stand down", network.now_s)
+    network.advance_time(10)
+    for message in base.store.list_outbox(status="failed"):
+        resend_message(base.messenger, message, network.now_s)
+    network.advance_time(10)
+    assert len(base.store.list_outbox(status="delivered")) == 4
+    for member, is_late in zip(members, (False, True), strict=True):
+        newest, resent = conversations.list_conversation_messages(member.store, base.identity.address)
+        assert (newest.content.text, resent.created_at_s, resent.is_late) == (
+            "Stand down",
+            written_at_s,
+            is_late,
+        )
+        assert len(conversations.list_urgent_messages(member.store)) == is_callout
+
+
 def test_conversation_merges_directions_and_counts_unread_texts(network, sender, recipient):
     for source, destination, content in [
         (sender, recipient, "one"),
@@ -248,7 +278,8 @@ def test_newest_position_follows_fix_time_capped_at_reception(sender):
 def test_team_state_follows_its_most_recently_heard_member(network, utc_s, state):
     members = network.endpoints[BASE].messenger.context.list_other_members()
     heard_times_s = {members[ALPHA].address: 100, members[BRAVO].address: 500}
-    assert list_team_statuses(members, heard_times_s, utc_s, 600) == [
+    contacts = {address: LastContact(time_s, utc_s - time_s) for address, time_s in heard_times_s.items()}
+    assert list_team_statuses(members, contacts, utc_s, 600) == [
         ("Ridge", 2, 500, state),
         ("member-2", 1, None, "inactive"),
     ]

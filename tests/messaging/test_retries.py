@@ -6,6 +6,7 @@ import pytest
 from support.messaging import MemberNetwork
 
 from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.messaging.inbox_order import PROMPT_AGE_S_MAX
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.radio.packet import PacketKind
@@ -26,7 +27,10 @@ def test_retries_are_identical_and_their_interval_is_capped(network, sender, rec
 
     intervals_s = [second[0] - first[0] for first, second in pairwise(network.transmissions)]
     assert 35 <= intervals_s[0] <= 45 and 120 <= intervals_s[-1] <= max(intervals_s) <= 160
-    assert len(set(network.list_packets(sender))) == 1
+    for is_prompt in True, False:
+        assert (
+            len({p for time_s, p in network.transmissions if (time_s <= PROMPT_AGE_S_MAX) == is_prompt}) == 1
+        )
     assert sender.list_event_contents("failed") == ["radio check"]
 
 

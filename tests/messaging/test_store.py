@@ -1,7 +1,9 @@
+from dataclasses import replace
+
 import pytest
 
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.messaging.database import _MIGRATIONS, SCHEMA_VERSION, open_database
+from ridgemesh.messaging.database import SCHEMA_VERSION, open_database
 from ridgemesh.messaging.model import InboxMessage, Location
 from ridgemesh.messaging.store import MessageStore
 
@@ -37,7 +39,8 @@ def test_pages_follow_row_ids_and_filters():
 
 def test_full_disk_raises_and_keeps_saved_messages():
     database = open_database(":memory:")
-    database.execute("PRAGMA max_page_count=30")
+    (page_count,) = database.execute("PRAGMA page_count").fetchone()
+    database.execute(f"PRAGMA max_page_count={page_count + 4}")
     store, saved_messages = MessageStore(database), []
     with pytest.raises(StorageError, match="full"):
         for index in range(100):
@@ -45,10 +48,13 @@ def test_full_disk_raises_and_keeps_saved_messages():
     assert saved_messages and store.list_inbox(after_row_id=0) == saved_messages
 
 
-def test_first_schema_is_upgraded_with_its_messages(tmp_path, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr("ridgemesh.messaging.database._MIGRATIONS", _MIGRATIONS[:1])
-        message = MessageStore(open_database(tmp_path / "messages.db")).add_inbox_message(create_message(1))
+def test_first_schema_is_upgraded_with_its_messages(tmp_path):
+    message = replace(create_message(1), row_id=1)
+    open_database(tmp_path / "messages.db", schema_version=1).execute(
+        "INSERT INTO inbox (message_id, sender, text, created_at_s, received_at_s, is_emergency)"
+        " VALUES (?, ?, 'text', 1, 2, 0)",
+        (message.message_id, message.sender),
+    )
     database = open_database(tmp_path / "messages.db")
     assert database.execute("PRAGMA user_version").fetchone() == (SCHEMA_VERSION,)
     assert MessageStore(database).list_inbox() == [message]

@@ -6,12 +6,13 @@ from itertools import count
 from random import Random
 
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import Role, Roster, create_member, sign_roster
+from ridgemesh.crypto.roster import Role, Roster, create_member, encode_revocation, sign_roster
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.messaging.store import MessageStore
+from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 UTC_ORIGIN_S = 1_800_000_000
 
@@ -61,14 +62,16 @@ class EventLoop:
 
 
 class Endpoint:
-    """A messenger, its database and its `PacketNetwork`."""
+    """A messenger, its database, its `PacketNetwork` and, after `reboot_host`, its `HostPort`."""
 
     def __init__(self, network, identity, short_address):
         self.network, self.identity, self.short_address = network, identity, short_address
         self.database = open_database(":memory:")
         self.profile = RADIO_PROFILE
         self.events = []
-        self.has_route = self.has_queue_room = True
+        self.has_route = self.has_queue_room = self.is_online = True
+        self.clock_error_s = self.boot_count = self.booted_at_s = 0
+        self.free_bytes = math.inf
         self.is_queue_stalled = False
         self.queued_packets = []
         self.restart_messenger()
@@ -84,10 +87,28 @@ class Endpoint:
             self.profile,
             self.store,
             network.random,
-            network.get_utc_s,
+            self.get_utc_s,
             self.events.append,
+            host=self if self.boot_count else None,
         )
+        self._get_network_utc_s = network.get_utc_s
         self.messenger = network.timer_owners[self.short_address] = Messenger(context, network.now_s)
+
+    def reboot_host(self):
+        self.boot_count, self.booted_at_s = self.boot_count + 1, self.network.now_s
+        self.restart_messenger()
+
+    def get_utc_s(self):
+        return self._get_network_utc_s() + self.clock_error_s
+
+    def get_boot_id(self):
+        return str(self.boot_count)
+
+    def get_uptime_s(self):
+        return self.network.now_s - self.booted_at_s
+
+    def get_free_bytes(self):
+        return self.free_bytes
 
     def send_message(self, recipient, content, **options):
         return self.messenger.send_message(recipient.identity.address, content, self.network.now_s, **options)
@@ -120,13 +141,16 @@ class Endpoint:
         self.queued_packets = [queued for queued in self.queued_packets if queued != packet]
 
     def receive_packet(self, packet, now_s):
-        self.messenger.receive_member_packet(packet, now_s)
+        if self.is_online:
+            self.messenger.receive_member_packet(packet, now_s)
 
 
 class MemberNetwork(EventLoop):
     def __init__(self, member_count=2, seed=1, revoked_indexes=(), overrides=None):
         super().__init__()
         self.random = Random(seed)
+        self._authority = generate_identity(Random(seed))
+        self._command_replies = None
         identities, self.roster = create_roster(
             self.random, [Role.HANDHELD] * member_count, revoked_indexes, overrides
         )
@@ -135,9 +159,28 @@ class MemberNetwork(EventLoop):
         self.endpoints = [Endpoint(self, identity, index) for index, identity in enumerate(identities, 1)]
 
     def transmit_packet(self, packet):
+        if self._command_replies is not None:
+            self._command_replies.append(packet)
+            return
         self.transmissions.append((self.now_s, packet))
         for delay_s in self.get_delays_s(packet) if packet.destination else ():
-            self.call_later(delay_s, self.endpoints[packet.destination - 1].receive_packet, packet)
+            self.call_later(delay_s, self._deliver_packet, packet)
+
+    def _deliver_packet(self, packet, now_s):
+        """Like a gateway, copy a packet for `command` to every coordinator, and return one of the replies."""
+        if packet.destination != COMMAND_ADDRESS:
+            self.endpoints[packet.destination - 1].receive_packet(packet, now_s)
+            return
+        replies = self._command_replies = []
+        for short_address in self.roster.list_short_addresses(Role.COORDINATOR):
+            if short_address != packet.source:
+                self.endpoints[short_address - 1].receive_packet(packet, now_s)
+        self._command_replies = None
+        if replies:
+            self.transmit_packet(self.random.choice(replies))
+
+    def revoke_member(self, endpoint):
+        self.roster.sign_change(self._authority, encode_revocation(endpoint.short_address))
 
     def drop_packets(self, is_dropped):
         self.get_delays_s = lambda packet: [] if is_dropped(packet) else [2]

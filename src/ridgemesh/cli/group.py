@@ -9,6 +9,7 @@ from ridgemesh.cli.output import escape_text, format_delivery, format_time, prin
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.incident_schema import GroupRecord, GroupRequest, GroupSummaryRecord
+from ridgemesh.node.names import match_team
 
 
 def _format_summary(group: GroupSummaryRecord) -> str:
@@ -35,7 +36,7 @@ def command() -> None:
 @command.command("send")
 @click.argument("words", nargs=-1, required=True, metavar="TEXT...")
 @node_option
-@click.option("--team", metavar="NAME", help="Send to the members of this team.")
+@click.option("--team", "teams", multiple=True, metavar="NAME", help="Send to this team. Repeatable.")
 @click.option("--everyone", "is_to_everyone", is_flag=True, help="Send to every handheld and coordinator.")
 @click.option("--callout", "is_callout", is_flag=True, help="Keep it on each console until it is read.")
 @expiry_option
@@ -43,21 +44,28 @@ def command() -> None:
 def send_group_message(
     words: tuple[str, ...],
     directory: Path,
-    team: str | None,
+    teams: tuple[str, ...],
     is_to_everyone: bool,
     is_callout: bool,
     expiry_s: float,
     as_json: bool,
 ) -> None:
-    """Send one text to a team or to everyone."""
-    if (team is not None) == is_to_everyone:
+    """Send one text to teams or to everyone. Each team gets a group message of its own."""
+    if bool(teams) == is_to_everyone:
         raise InputError("give either --team or --everyone")
     request = GroupRequest(
         text=" ".join(words), is_to_everyone=is_to_everyone, is_callout=is_callout, expiry_s=expiry_s
     )
-    if team is not None:
-        request["team"] = team
-    print_record(NodeClient(directory).send_group_message(request), _format_summary, as_json)
+    client = NodeClient(directory)
+    if len(teams) <= 1:
+        if teams:
+            request["team"] = teams[0]
+        print_record(client.send_group_message(request), _format_summary, as_json)
+        return
+    member_teams = [member["team"] for member in client.list_members()]
+    names = dict.fromkeys(match_team(team, member_teams) for team in teams)  # A wrong name sends nothing.
+    groups = [client.send_group_message({**request, "team": name}) for name in names]
+    print_records(groups, _format_summary, as_json)
 
 
 @command.command("list")

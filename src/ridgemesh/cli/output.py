@@ -48,20 +48,6 @@ def print_records(
     print_record(records, lambda records: "\n".join(map(format_record, records)) or empty_text, as_json)
 
 
-def print_newest_messages(
-    list_messages: Callable[[int | None], list[RecordT]],
-    limit: int | None,
-    format_message: Callable[[RecordT], str],
-    as_json: bool,
-) -> None:
-    """Print the newest `limit` messages, or all. Report on standard error if older ones are omitted."""
-    messages = list_messages(limit and limit + 1)
-    if limit and len(messages) > limit:
-        click.echo(f"Listing the newest {limit} messages; use --limit or --all for more.", err=True)
-        del messages[0]
-    print_records(messages, format_message, as_json)
-
-
 def format_time(unix_time_s: float) -> str:
     try:
         return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time_s))
@@ -81,6 +67,8 @@ def format_content(message: MessageRecord) -> str:
         parts.append(_NOTICE_LABELS[notice["kind"]].format(team=notice["team"] or "everyone"))
     if text := message.get("text"):
         parts.append(text)
+    if message.get("is_point_of_interest"):
+        parts.append("[point of interest]")
     if location := message.get("location"):
         parts.append(format_location(location))
     return escape_text("  ".join(parts))
@@ -91,7 +79,13 @@ def format_peer(peer: PeerRecord) -> str:
 
 
 def format_delivery(delivery: DeliveryRecord) -> str:
-    return f"{format_peer(delivery)}: {_format_status(delivery)}"
+    signer = _format_signer(delivery["proven_by"], delivery["call_sign"])
+    return f"{format_peer(delivery)}: {_format_status(delivery)}{signer}"
+
+
+def _format_signer(signer: str | None, recipient: str | None) -> str:
+    """Name the coordinator that answered for `command`."""
+    return f", signed by {escape_text(signer)}" if signer and signer != recipient else ""
 
 
 def _format_status(message: DeliveryRecord | OutboxRecord) -> str:
@@ -110,6 +104,10 @@ def _format_message(message: MessageRecord, preposition: str, address: str, deta
 
 def format_inbox_message(message: InboxRecord) -> str:
     detail = f"received {format_time(message['received_at_s'])}"
+    if message["is_to_command"]:
+        detail = f"to command  {detail}"
+    if message["is_late"]:
+        detail += "  ARRIVED LATE"
     return _format_message(message, "from", message["sender"], detail)
 
 
@@ -117,6 +115,7 @@ def format_outbox_message(message: OutboxRecord) -> str:
     detail = _format_status(message)
     if message["proof"]:
         detail += f" (proof after {message['proof']['proven_at_s'] - message['created_at_s']:.1f} s)"
+        detail += _format_signer(message["proof"]["call_sign"], message["call_sign"])
     return _format_message(message, "to", message["recipient"], detail)
 
 

@@ -23,5 +23,6 @@ def command(peer: str | None, directory: Path, as_json: bool) -> None:
     """List each member's newest position, or one member's track."""
     client = NodeClient(directory)
     positions = client.list_track(peer) if peer else client.list_positions()
-    positions.sort(key=lambda position: position["fixed_at_s"])
+    if not peer:
+        positions.sort(key=lambda position: position["fixed_at_s"])
     print_records(positions, _format_position, as_json, "No positions.")

@@ -1,6 +1,7 @@
 """`ridgemesh send`."""
 
 import sys
+import time
 from pathlib import Path
 
 import click
@@ -25,7 +26,10 @@ WAIT_EXIT_CODES = {
 @click.argument("recipient")
 @click.argument("words", nargs=-1, metavar="[TEXT]...")
 @node_option
-@click.option("--location", metavar="LAT,LON[,ALTITUDE_M[,ACCURACY_M]]", help="Send a location report.")
+@click.option("--location", metavar="LAT,LON[,ALTITUDE_M[,ACCURACY_M]]", help="Send a point of interest.")
+@click.option(
+    "--own-position", "is_own_position", is_flag=True, help="--location is where this device is now."
+)
 @click.option("--emergency", "is_emergency", is_flag=True, help="Send ahead of ordinary traffic.")
 @click.option("--direct", "is_direct", is_flag=True, help="Use a link to an outsider, at more airtime.")
 @expiry_option
@@ -43,6 +47,7 @@ def command(
     words: tuple[str, ...],
     directory: Path,
     location: str | None,
+    is_own_position: bool,
     is_emergency: bool,
     is_direct: bool,
     expiry_s: float,
@@ -50,7 +55,7 @@ def command(
     timeout_s: float | None,
     as_json: bool,
 ) -> None:
-    """Send a text or a location to a call sign or an address.
+    """Send a text or a location to a call sign, an address or `command`.
 
     \b
     Exit status:
@@ -62,11 +67,15 @@ def command(
     """
     if bool(words) == (location is not None):
         raise InputError("give either TEXT or --location")
+    if is_own_position and location is None:
+        raise InputError("--own-position requires --location")
     request = SendRequest(to=recipient, expiry_s=expiry_s, is_emergency=is_emergency, is_direct=is_direct)
     if location is None:
         request["text"] = " ".join(words)
     else:
         request["location"] = parse_location(location)
+    if is_own_position:
+        request["fix_time_s"] = time.time()
 
     client = NodeClient(directory)
     message = client.send_message(request)

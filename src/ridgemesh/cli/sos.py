@@ -23,6 +23,7 @@ from ridgemesh.daemon.incident_schema import SosRecord, SosRequest
 def _format_alert(alert: SosRecord) -> str:
     location = alert["location"]
     fix_time = format_time(alert["created_at_s"] - alert["fix_age_s"])
+    update_name = "cancellation" if alert["is_own"] else "acknowledgement"
     lines = [
         f"{format_time(alert['created_at_s'])}  SOS {alert['notice_id']} "
         f"from {format_peer(alert)}  {alert['state']}",
@@ -33,6 +34,7 @@ def _format_alert(alert: SosRecord) -> str:
             f"acknowledged by {format_peer(record)} at {format_time(record['acknowledged_at_s'])}"
             for record in alert["acknowledgements"]
         ),
+        *(f"{update_name} to {format_delivery(delivery)}" for delivery in alert["update_deliveries"]),
     ]
     return "\n  ".join(filter(None, lines))
 
@@ -46,9 +48,9 @@ def command() -> None:
 @click.argument("words", nargs=-1, metavar="[TEXT]...")
 @node_option
 @click.option(
-    "--to", "recipients", multiple=True, metavar="CALL_SIGN", help="Repeatable.  [default: all coordinators]"
+    "--to", "recipients", multiple=True, metavar="CALL_SIGN", help="Repeatable.  [default: command]"
 )
-@click.option("--location", metavar="LAT,LON", help="The position.  [default: the node's newest]")
+@click.option("--location", metavar="LAT,LON", help="Where this device is.  [default: its newest fix]")
 @json_option
 def send_alert(
     words: tuple[str, ...], directory: Path, recipients: tuple[str, ...], location: str | None, as_json: bool

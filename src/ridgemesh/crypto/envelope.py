@@ -7,23 +7,68 @@ tag is fixed at 16 bytes.
 
 import hmac
 from collections.abc import Iterable
+from enum import Enum
+from typing import NamedTuple
 
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.crypto.identity import KEY_BYTES, Identity, exchange_keys
+from ridgemesh.crypto.identity import KEY_BYTES, Identity, compute_address, exchange_keys
 
 TAG_BYTES = 8
 
 _KEY_DOMAIN = b"ridgemesh envelope 1"
+_MESSAGE_KEY_DOMAIN = b"ridgemesh envelope 2"
 _GROUP_KEY_DOMAIN = b"ridgemesh group envelope 1"
 _BLOCK_BYTES = 16
 
 
+class Label(Enum):
+    """A byte that the tag covers but that is not transmitted. The recipient tries each value."""
+
+    PROMPT = b"\0"  # The message was written shortly before this attempt.
+    DELAYED = b"\1"
+    UNSALTED = b"\2"  # It was pending in a database of schema 2 or earlier, and keeps the id it had there.
+
+
+class MessageKey:
+    """Encrypts the messages from the address `sender` to the address `recipient`, and salts their ids."""
+
+    def __init__(self, secret: bytes, sender: bytes, recipient: bytes) -> None:
+        self.addresses = sender + recipient
+        keys = HKDF(SHA256(), 3 * KEY_BYTES, None, _MESSAGE_KEY_DOMAIN + self.addresses).derive(secret)
+        self._key, self.salt = keys[:-KEY_BYTES], keys[-KEY_BYTES:]
+
+    def encrypt_envelope(self, plaintext: bytes, label: Label) -> bytes:
+        tag = _compute_tag(self._key, label.value + plaintext)
+        return tag + _apply_keystream(self._key, tag, plaintext)
+
+    def decrypt_envelope(self, envelope: bytes) -> tuple[bytes, Label] | None:
+        """Return None if `envelope` fails authentication."""
+        tag = envelope[:TAG_BYTES]
+        plaintext = _apply_keystream(self._key, tag, envelope[TAG_BYTES:])
+        for label in Label:
+            if hmac.compare_digest(tag, _compute_tag(self._key, label.value + plaintext)):
+                return plaintext, label
+        return None
+
+
+class PairwiseKeys(NamedTuple):
+    send_key: MessageKey
+    receive_key: MessageKey
+
+
+def derive_pairwise_keys(identity: Identity, peer_public_key: bytes) -> PairwiseKeys:
+    secret, peer = exchange_keys(identity.exchange_key, peer_public_key), compute_address(peer_public_key)
+    return PairwiseKeys(
+        MessageKey(secret, identity.address, peer), MessageKey(secret, peer, identity.address)
+    )
+
+
 class EnvelopeCipher:
-    """The two directional keys that `identity` shares with the holder of `peer_public_key`."""
+    """Encrypts keys and roster updates between `identity` and the holder of `peer_public_key`."""
 
     def __init__(self, identity: Identity, peer_public_key: bytes, domain: bytes = _KEY_DOMAIN) -> None:
         secret = exchange_keys(identity.exchange_key, peer_public_key)

@@ -1,8 +1,10 @@
 """Message ids and the signed proofs that members return for them."""
 
+import hmac
 from hashlib import sha256
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.envelope import Label, MessageKey
 from ridgemesh.crypto.identity import SIGNATURE_BYTES, Identity
 
 PROOF_BYTES = 1 + SIGNATURE_BYTES  # For one message. Each further one adds a byte.
@@ -13,9 +15,18 @@ _PROOF_DOMAIN = b"ridgemesh proof 1"
 _REFERENCE_MASK = 0xFE
 
 
-def compute_message_id(sender: bytes, recipient: bytes, canonical_message: bytes) -> bytes:
-    """Hash both 16-byte addresses and the uncompressed message, which includes its time and sequence."""
-    return sha256(_MESSAGE_DOMAIN + sender + recipient + canonical_message).digest()
+def compute_message_id(key: MessageKey, canonical_message: bytes, label: Label = Label.PROMPT) -> bytes:
+    """Hash both 16-byte addresses and the uncompressed message, which includes its time and sequence.
+
+    The hash is keyed with a secret of the two ends, so that a proof confirms no guess at the content.
+    """
+    data = _MESSAGE_DOMAIN + key.addresses + canonical_message
+    return sha256(data).digest() if label is Label.UNSALTED else hmac.digest(key.salt, data, "sha256")
+
+
+def get_proof_subject(key: MessageKey, message_id: bytes, label: Label) -> bytes:
+    """Return what stands for `message_id` in a proof: the id, after its salted hash if it is unsalted."""
+    return hmac.digest(key.salt, message_id, "sha256") + message_id if label is Label.UNSALTED else message_id
 
 
 def get_signed_bytes(*message_ids: bytes) -> bytes:

@@ -31,11 +31,11 @@ from ridgemesh.daemon.validation import (
 )
 from ridgemesh.messaging import conversations, positions
 from ridgemesh.messaging.groups import GroupMessage, GroupService
-from ridgemesh.messaging.model import Location, NoticeKind, OutboxMessage
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, NoticeKind, OutboxMessage
 from ridgemesh.messaging.notices import Delivery, get_notice, list_deliveries, resend_message
 from ridgemesh.messaging.positions import Position
 from ridgemesh.messaging.sos import SosAlert, SosService
-from ridgemesh.messaging.teams import list_team_statuses
+from ridgemesh.messaging.teams import list_last_contacts, list_team_statuses
 from ridgemesh.node.names import format_call_sign, resolve_address, resolve_team
 
 _BATCH_GAP_S = 0.005  # Another request takes several turns of the event loop.
@@ -87,25 +87,26 @@ class IncidentApi:
         with mailbox.open_submission() as now_s:
             return mailbox.format_outbox_message(resend_message(mailbox.messenger, message, now_s))
 
-    async def _list_members(self, request: Request) -> dict[str, list[MemberRecord]]:
-        heard_times_s = conversations.get_heard_times(self._store)
+    async def _list_members(self, request: Request) -> dict[str, Any]:
+        contacts = list_last_contacts(self._context)
         records = [
             MemberRecord(
                 address=member.address.hex(),
                 call_sign=member.call_sign,
                 role=member.role.name.lower(),
                 team=member.team,
-                heard_at_s=heard_times_s.get(member.address),
+                heard_at_s=contacts[member.address].heard_at_s if member.address in contacts else None,
             )
             for member in self._context.list_other_members()
             if member.role in MEMBER_ENDPOINT_ROLES
         ]
-        return {"members": records}
+        command = self._format_peer(COMMAND_RECIPIENT) if self._context.list_other_coordinators() else None
+        return {"members": records, "command": command}
 
     async def _list_teams(self, request: Request) -> dict[str, Any]:
         statuses = list_team_statuses(
             self._context.list_other_members(),
-            conversations.get_heard_times(self._store),
+            list_last_contacts(self._context),
             self._context.get_utc_s(),
             self._overdue_after_s,
         )
@@ -141,7 +142,11 @@ class IncidentApi:
         return {}
 
     async def _list_positions(self, request: Request) -> dict[str, list[PositionRecord]]:
-        newest_positions = positions.list_newest_positions(self._store)
+        newest_positions = [
+            position
+            for position in positions.list_newest_positions(self._store)
+            if self._is_position_source(position.address)
+        ]
         if own_position := self._find_own_position():
             newest_positions.append(own_position)
         return {"positions": self._format_positions(newest_positions)}
@@ -150,7 +155,10 @@ class IncidentApi:
         page = parse_query(
             request, limit=range(1, positions.TRACK_POINT_COUNT_MAX + 1), since_s=INTEGER_RANGE
         )
-        track = positions.list_track(self._store, self._resolve_peer(peer), **page)
+        address = self._resolve_peer(peer)
+        track = (
+            positions.list_track(self._store, address, **page) if self._is_position_source(address) else []
+        )
         return {"positions": self._format_positions(track)}
 
     async def _list_urgent_messages(self, request: Request) -> dict[str, Any]:
@@ -224,11 +232,14 @@ class IncidentApi:
     def _resolve_peer(self, path_segment: str) -> bytes:
         return resolve_address(unquote(path_segment), self._context.roster)
 
+    def _is_position_source(self, address: bytes) -> bool:
+        return positions.is_position_source(self._store, self._context.roster, address)
+
     def _find_own_position(self) -> Position | None:
-        """Return the newer of the GPS fix and the last position that this node sent."""
+        """Return the newer of the GPS fix and the last fix of itself that this node sent."""
         address, fix = self._context.identity.address, self._get_fix()
         candidates = (
-            positions.find_own_position(self._store, address),
+            positions.find_own_position(self._context),
             Position(address, *fix) if fix else None,
         )
         return max(filter(None, candidates), key=lambda position: position.fixed_at_s, default=None)
@@ -244,12 +255,16 @@ class IncidentApi:
         ]
 
     def _format_delivery(self, delivery: Delivery) -> DeliveryRecord:
+        peer = signer = self._format_peer(delivery.recipient)
+        if delivery.signer and delivery.signer != delivery.recipient:
+            signer = self._format_peer(delivery.signer)
         return {
-            **self._format_peer(delivery.recipient),
+            **peer,
             "message_id": delivery.message_id.hex(),
             "status": delivery.status,
             "pending_reason": self._mailbox.messenger.get_pending_reason(delivery.message_id),
             "proven_at_s": delivery.proven_at_s,
+            "proven_by": None if delivery.proven_at_s is None else signer["call_sign"],
         }
 
     def _format_group(self, group_message: GroupMessage) -> GroupRecord:
@@ -270,7 +285,11 @@ class IncidentApi:
             "location": format_location(notice.location) if notice.location else None,
             "fix_age_s": notice.fix_age_s,
             "created_at_s": alert.message.created_at_s,
+            "received_at_s": None
+            if isinstance(alert.message, OutboxMessage)
+            else alert.message.received_at_s,
             "deliveries": list(map(self._format_delivery, alert.deliveries)),
+            "update_deliveries": list(map(self._format_delivery, alert.update_deliveries)),
             "acknowledgements": [
                 {
                     **self._format_peer(self._sos.get_author(message)),

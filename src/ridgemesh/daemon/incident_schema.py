@@ -38,6 +38,7 @@ class DeliveryRecord(PeerRecord):
     status: str
     pending_reason: str | None
     proven_at_s: float | None
+    proven_by: str | None  # The call sign of the member that signed.
 
 
 class GroupRequest(TypedDict):
@@ -83,6 +84,8 @@ class SosRecord(PeerRecord):
     location: dict[str, float] | None
     fix_age_s: int
     created_at_s: float
+    received_at_s: float | None
     deliveries: list[DeliveryRecord]
+    update_deliveries: list[DeliveryRecord]  # Of this node's cancellation or acknowledgement.
     acknowledgements: list[AcknowledgementRecord]
     cancelled_at_s: float | None

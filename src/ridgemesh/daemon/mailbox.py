@@ -46,7 +46,7 @@ def parse_location(values: dict[str, Any]) -> Location:
     return Location(**values)
 
 
-def _format_proof(message: OutboxMessage) -> ProofRecord | None:
+def _format_proof(message: OutboxMessage, call_sign: str | None) -> ProofRecord | None:
     if message.proven_at_s is None or not (message.signature and message.signed_bytes and message.public_key):
         return None
     return ProofRecord(
@@ -54,6 +54,7 @@ def _format_proof(message: OutboxMessage) -> ProofRecord | None:
         signature=message.signature.hex(),
         signed_bytes=message.signed_bytes.hex(),
         public_key=message.public_key.hex(),
+        call_sign=call_sign,
     )
 
 
@@ -70,6 +71,7 @@ def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None
             record["text"] = text
         case Location():
             record["location"] = format_location(message.content)
+            record["is_point_of_interest"] = message.is_point
         case Notice(kind, notice_id, text, location, fix_age_s, team):
             record["text"] = text
             record["notice"] = NoticeRecord(
@@ -85,6 +87,8 @@ def create_inbox_record(message: InboxMessage, call_sign: str | None = None) -> 
         **_format_message(message, call_sign),
         "sender": message.sender.hex(),
         "received_at_s": message.received_at_s,
+        "is_late": message.is_late,
+        "is_to_command": message.is_to_command,
     }
 
 
@@ -93,6 +97,7 @@ def create_outbox_record(
     call_sign: str | None = None,
     pending_reason: str | None = None,
     is_resent: bool = False,
+    signer_call_sign: str | None = None,
 ) -> OutboxRecord:
     return {
         **_format_message(message, call_sign),
@@ -100,7 +105,7 @@ def create_outbox_record(
         "expires_at_s": message.expires_at_s,
         "status": message.status,
         "pending_reason": pending_reason,
-        "proof": _format_proof(message),
+        "proof": _format_proof(message, signer_call_sign or call_sign),
         "is_resent": is_resent,
     }
 
@@ -118,6 +123,7 @@ class Mailbox:
         if "to" not in values or ("text" in values) == ("location" in values):
             raise InputError("a message requires 'to' and exactly one of 'text' and 'location'")
         recipient = resolve_address(values.pop("to"), self._roster)
+        values["is_point"] = "location" in values and "fix_time_s" not in values
         content = values.pop("text") if "text" in values else parse_location(values.pop("location"))
         with self.open_submission() as now_s:
             return self.format_outbox_message(
@@ -150,7 +156,8 @@ class Mailbox:
             message.status is MessageStatus.FAILED and self.store.find_replacement(message) is not None
         )
         call_sign = format_call_sign(message.recipient, self._roster)
-        return create_outbox_record(message, call_sign, pending_reason, is_resent)
+        signer = format_call_sign(message.signer, self._roster) if message.signer else None
+        return create_outbox_record(message, call_sign, pending_reason, is_resent, signer)
 
     def format_message(self, message: InboxMessage | OutboxMessage) -> InboxRecord | OutboxRecord:
         if isinstance(message, InboxMessage):

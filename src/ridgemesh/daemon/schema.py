@@ -35,6 +35,7 @@ class MessageRecord(TypedDict):
     display_name: NotRequired[str]  # What an outside sender announced; anyone can choose any name.
     text: NotRequired[str]
     location: NotRequired[dict[str, float]]
+    is_point_of_interest: NotRequired[bool]  # Present if the message is only a location.
     notice: NotRequired[NoticeRecord]
     created_at_s: float
     is_emergency: bool
@@ -43,6 +44,8 @@ class MessageRecord(TypedDict):
 class InboxRecord(MessageRecord):
     sender: str
     received_at_s: float
+    is_late: bool
+    is_to_command: bool
 
 
 class ProofRecord(TypedDict):
@@ -50,6 +53,7 @@ class ProofRecord(TypedDict):
     signature: str
     signed_bytes: str
     public_key: str
+    call_sign: str | None  # Of the member that signed.
 
 
 class OutboxRecord(MessageRecord):

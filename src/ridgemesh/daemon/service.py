@@ -97,6 +97,8 @@ class NodeService:
             check_private_mode(layout.api_token, "delete it to get a new token, or run chmod 600 on it")
             server = HttpServer(token, f"this {config.role.name.lower()} has no such resource")
 
+            if config.role in ENDPOINT_ROLES:
+                await self._prepare_database()
             context = self._context = self._open_context(resources)
             resources.callback(self._driver.stop_node)
             self._driver.start_node(create_node(context, self._driver.get_time_s()))
@@ -128,16 +130,28 @@ class NodeService:
                 [self._driver.stopped, *(client.maintain_connection() for client in clients)]
             )
 
+    async def _prepare_database(self) -> None:
+        from ridgemesh.messaging.recovery import prepare_database
+
+        # Checking or upgrading a large file takes longer than the watchdog lets the event loop stall.
+        if path := await asyncio.to_thread(prepare_database, self._provisioned.layout.database):
+            _logger.error(
+                "the message database was damaged and may have lost messages; the original is %s", path
+            )
+
     def _open_context(self, resources: ExitStack) -> NodeContext:
         layout, config = self._provisioned.layout, self._provisioned.config
         flash = endpoint = None
         if config.role is Role.GATEWAY:
             flash = resources.enter_context(closing(FileFlash(layout.flash)))
         if config.role in ENDPOINT_ROLES:
+            from ridgemesh.daemon.host import SystemHost
             from ridgemesh.messaging.database import open_database
 
             database = resources.enter_context(closing(open_database(layout.database)))
-            endpoint = EndpointPorts(database, time.time, self._broker.publish_event)
+            endpoint = EndpointPorts(
+                database, time.time, self._broker.publish_event, SystemHost(layout.database)
+            )
         if self._uplink is not None:
             resources.callback(self._uplink.close_connection)
         return NodeContext(

@@ -4,7 +4,7 @@ import json
 import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import closing
 from dataclasses import asdict
 from datetime import datetime
@@ -12,8 +12,7 @@ from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.daemon.reconnect import Reconnector, open_tcp_streams
-from ridgemesh.daemon.schema import SendRequest
-from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.node.config import TcpAddress
 
 LINE_BYTES_MAX = 65_536
@@ -54,7 +53,7 @@ class PositionTracker:
         address: TcpAddress,
         recipient: str | None,
         interval_s: float,
-        send_message: Callable[[SendRequest], object],
+        send_message: Callable[[Mapping[str, object]], object],
     ) -> None:
         self.fix: Fix | None = None
         self._address = address
@@ -72,7 +71,7 @@ class PositionTracker:
     def get_fix(self) -> Fix | None:
         """Return `fix`, with the system time of its reception if the two clocks disagree."""
         received_at_s = time.time() - (time.monotonic() - self._fix_received_s)
-        if self.fix and abs(received_at_s - self.fix.time_s) > _CLOCK_ERROR_S_MIN:
+        if self.fix and not 0 <= received_at_s - self.fix.time_s <= _CLOCK_ERROR_S_MIN:
             return self.fix._replace(time_s=received_at_s)
         return self.fix
 
@@ -104,13 +103,15 @@ class PositionTracker:
         if self._recipient is None or now_s < self._report_due_s:
             return
         self._report_due_s = now_s + self._interval_s
-        try:
-            self._send_message(
-                SendRequest(to=self._recipient, location=asdict(fix.location), fix_time_s=fix.time_s)
-            )
-        except (InputError, StorageError) as error:
-            self._report_error = str(error)
-            _logger.error("cannot report the position: %s", error)
-        else:
-            self._report_count += 1
-            self._report_error = None
+        self._report_error = None
+        request = {"location": asdict(fix.location), "fix_time_s": fix.time_s, "is_fix_current": True}
+        # If the configured recipient is unknown or revoked, the position still has to reach someone.
+        for recipient in self._recipient, COMMAND_RECIPIENT.hex():
+            try:
+                self._send_message(request | {"to": recipient})
+            except (InputError, StorageError) as error:
+                self._report_error = self._report_error or str(error)
+                _logger.error("cannot report the position to %s: %s", recipient, error)
+            else:
+                self._report_count += 1
+                return

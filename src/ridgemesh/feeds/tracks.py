@@ -60,16 +60,17 @@ class TrackQuery:
     def generate_tracks(self) -> Iterator[Track]:
         """Yield a track, in order of fix time, for each sender with at least one position."""
         for sender, _ in self._find_newest_points():
-            yield Track(self._get_name(sender), sender, self._select_points(sender, "fixed_at_s, row_id"))
+            yield Track(self._get_name(sender), sender, self._select_points(sender, "fix_order_key, row_id"))
 
     def _find_newest_points(self) -> Iterator[tuple[bytes, Point]]:
         rows = self.database.execute("SELECT address FROM contacts WHERE position_row_id IS NOT NULL")
         for sender in sorted(self.senders or [address for (address,) in rows], key=self._get_name):
-            for point in self._select_points(sender, "fixed_at_s DESC, row_id DESC LIMIT 1"):
+            for point in self._select_points(sender, "fix_order_key DESC, row_id DESC LIMIT 1"):
                 yield sender, point
 
     def _select_points(self, sender: bytes, order: str) -> Iterator[Point]:
-        return map(Point._make, self._select_rows(_POINT_COLUMNS, f"AND sender = ? ORDER BY {order}", sender))
+        clause = f"AND sender = ? AND fix_order_key IS NOT NULL ORDER BY {order}"
+        return map(Point._make, self._select_rows(_POINT_COLUMNS, clause, sender))
 
     def _select_rows(self, columns: str, clause: str, *parameters: object) -> sqlite3.Cursor:
         query = f"SELECT {columns} {_POSITIONS} {clause}"

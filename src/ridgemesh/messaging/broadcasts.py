@@ -10,12 +10,12 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.crypto.envelope import decrypt_group_envelope, encrypt_group_envelope
+from ridgemesh.crypto.envelope import Label, decrypt_group_envelope, encrypt_group_envelope
 from ridgemesh.crypto.identity import SIGNATURE_BYTES, verify_signature
 from ridgemesh.crypto.proof import compute_message_id, create_proof
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice
+from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice, OutboxMessage
 from ridgemesh.messaging.records import (
     MessageRecord,
     encode_canonical_message,
@@ -55,13 +55,13 @@ _RENEWAL_INTERVAL_S = 30.0
 class Broadcast(NamedTuple):
     packet: Packet
     proof_window_s: int
-    message_ids: frozenset[bytes]  # Of the handhelds' copies.
+    recipients: frozenset[bytes]  # The handhelds.
 
-    def get_repair_delay_s(self, message_id: bytes) -> float:
-        """Return how long the unicast copy `message_id` waits for a proof of the broadcast."""
-        if message_id not in self.message_ids:
+    def get_repair_delay_s(self, message: OutboxMessage) -> float:
+        """Return how long the unicast copy `message` waits for a proof of the broadcast."""
+        if message.recipient not in self.recipients:
             return 0.0
-        window_s = self.proof_window_s
+        message_id, window_s = message.message_id, self.proof_window_s
         if get_poll_window_s(self.packet.payload):
             return _compute_delay_s(message_id, window_s, _POLLED_REPAIR_RANGE)
         return _compute_delay_s(message_id, window_s, _PROOF_RANGE) + _REPAIR_DELAY_SHARE * window_s
@@ -114,13 +114,8 @@ class BroadcastExchange:
         payload = header + encrypt_group_envelope(group_key, body + signature)
         if len(payload) > BROADCAST_BYTES_MAX:
             return None
-        canonical_message = encode_canonical_message(record)
-        message_ids = frozenset(
-            compute_message_id(context.identity.address, member.address, canonical_message)
-            for member in handhelds
-        )
         packet = Packet(PacketKind.GROUP, context.short_address, UPLINK_ADDRESS, payload)
-        return Broadcast(packet, window_s, message_ids)
+        return Broadcast(packet, window_s, frozenset(member.address for member in handhelds))
 
     def receive_broadcast(self, payload: bytes, now_s: float) -> None:
         """Save and show the message in `payload` if it addresses this member, and schedule its proof."""
@@ -147,10 +142,9 @@ class BroadcastExchange:
             raise MalformedPacketError(f"broadcast from {source=} is not a group message")
         if own_member is None or own_member == sender or notice.team not in ("", own_member.team):
             return
-        message_id = compute_message_id(sender.address, own_member.address, encode_canonical_message(record))
-        if context.accept_message(
-            message_id, sender.address, notice, record.created_at_s, record.is_emergency
-        ):
+        key = context.get_pairwise_keys(sender.address).receive_key
+        message_id = compute_message_id(key, encode_canonical_message(record))
+        if context.accept_record(message_id, sender.address, record, Label.PROMPT):
             proof = create_proof(context.identity, message_id)
             packet = Packet(PacketKind.PROOF, context.short_address, source, proof)
             due_s = now_s + _compute_delay_s(message_id, window_s, _PROOF_RANGE)

@@ -1,6 +1,27 @@
-"""What the messaging layer requires of its host."""
+"""The steady clock, which measures lifetimes and silences across restarts without the wall clock.
 
+It starts at the UTC of the database's first use and then follows the host's uptime. The time between a
+shutdown and the next boot cannot be measured, so it does not count. A stored Unix time is converted to steady
+time by subtracting the `clock_offset_s` that is stored beside it. See journal/order-and-clocks.md.
+"""
+
+import math
+from collections.abc import Callable
+from contextlib import suppress
 from typing import Protocol
+
+from ridgemesh.core.errors import StorageError
+from ridgemesh.messaging.store import MessageStore
+
+CHECKPOINT_INTERVAL_S = 60.0  # A power loss discards at most this much steady time.
+
+_CLOCK_STEP_MIN_S = 2.0
+_LAST_STEADY_TIME = """
+    SELECT max(steady_s) FROM (
+        SELECT steady_s FROM clock
+        UNION ALL SELECT (SELECT received_at_s - clock_offset_s FROM inbox ORDER BY row_id DESC)
+        UNION ALL SELECT (SELECT created_at_s - clock_offset_s FROM outbox ORDER BY row_id DESC)
+    )"""
 
 
 class HostPort(Protocol):
@@ -12,3 +33,47 @@ class HostPort(Protocol):
 
     def get_free_bytes(self) -> float:
         """Return by how much the message database can grow."""
+
+
+class SteadyClock:
+    """Without a `host`, the driver guarantees the wall clock, and steady time is Unix time."""
+
+    def __init__(self, store: MessageStore, host: HostPort | None, get_utc_s: Callable[[], float]) -> None:
+        self._store = store
+        self._host = host
+        self._get_utc_s = get_utc_s
+        self._boot_origin_s = 0.0  # The steady time at uptime 0.
+        self._boot_start_s = -math.inf  # The steady time of the node's first start after the boot.
+        if host is None:
+            return
+        rows = store.execute_statement("SELECT boot_id, boot_origin_s, boot_start_s FROM clock")
+        if rows and rows[0]["boot_id"] == host.get_boot_id():
+            _, self._boot_origin_s, self._boot_start_s = rows[0]
+        else:
+            self._boot_start_s = store.execute_statement(_LAST_STEADY_TIME)[0][0] if rows else get_utc_s()
+            self._boot_origin_s = self._boot_start_s - host.get_uptime_s()
+        self.save_checkpoint()
+
+    def get_offset_s(self) -> float:
+        """Return the wall time minus the steady time."""
+        return self._get_utc_s() - self.get_steady_s() if self._host else 0.0
+
+    def get_steady_s(self) -> float:
+        return self._boot_origin_s + self._host.get_uptime_s() if self._host else self._get_utc_s()
+
+    def measure_age_s(self, utc_s: float, clock_offset_s: float) -> float:
+        """Return the steady time since the stored time `utc_s`, which is at most its true age."""
+        return max(0.0, self.get_steady_s() - (utc_s - clock_offset_s))
+
+    def convert_time_s(self, utc_s: float, clock_offset_s: float) -> float:
+        """Return the stored time `utc_s`, corrected for the known steps of the wall clock since then."""
+        step_s = self.get_offset_s() - clock_offset_s
+        if utc_s - clock_offset_s <= self._boot_start_s:
+            step_s = min(step_s, 0.0)  # The time without power looks like a forward step.
+        return utc_s + (round(step_s) if abs(step_s) >= _CLOCK_STEP_MIN_S else 0)
+
+    def save_checkpoint(self) -> None:
+        assert self._host is not None
+        values = self._host.get_boot_id(), self._boot_origin_s, self._boot_start_s, self.get_steady_s()
+        with suppress(StorageError):  # After a restart, lifetimes then err on the long side.
+            self._store.execute_statement("REPLACE INTO clock VALUES (0, ?, ?, ?, ?)", *values)

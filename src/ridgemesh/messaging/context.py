@@ -1,16 +1,31 @@
 """What all parts of an endpoint's messaging layer share."""
 
+import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import cached_property, lru_cache
 from random import Random
 from typing import Protocol
 
+from ridgemesh.core.errors import StorageError
+from ridgemesh.crypto.envelope import Label, PairwiseKeys, derive_pairwise_keys
 from ridgemesh.crypto.identity import Identity
-from ridgemesh.crypto.roster import Member, Roster
-from ridgemesh.messaging.model import Content, EventKind, InboxMessage, MessageEvent
+from ridgemesh.crypto.roster import Member, Role, Roster
+from ridgemesh.messaging.clock import HostPort, SteadyClock
+from ridgemesh.messaging.inbox_order import WrittenOrder, compute_order_columns, derive_order, has_other_copy
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Content, EventKind, InboxMessage, MessageEvent
 from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
+from ridgemesh.messaging.quota import charge_quota
+from ridgemesh.messaging.records import MessageRecord
 from ridgemesh.messaging.store import MessageStore
 from ridgemesh.radio.packet import Packet
+
+_KEY_CACHE_SIZE = 1024
+
+
+def list_recipient_addresses(member: Member) -> list[bytes]:
+    """Return the addresses whose messages `member` receives and proves."""
+    return [member.address, COMMAND_RECIPIENT] if member.role is Role.COORDINATOR else [member.address]
 
 
 class GroupKeys(Protocol):
@@ -33,6 +48,22 @@ class MessagingContext:
     get_utc_s: Callable[[], float]
     emit_event: Callable[[MessageEvent], None]
     group_keys: GroupKeys | None = None
+    host: HostPort | None = None  # None if the driver guarantees a correct UTC and enough storage.
+
+    @cached_property
+    def clock(self) -> SteadyClock:
+        return SteadyClock(self.store, self.host, self.get_utc_s)
+
+    @cached_property
+    def get_pairwise_keys(self) -> Callable[[bytes], PairwiseKeys]:
+        """A function that returns the keys shared with the member at an address, which may be revoked."""
+        return lru_cache(_KEY_CACHE_SIZE)(self._derive_pairwise_keys)
+
+    def _derive_pairwise_keys(self, address: bytes) -> PairwiseKeys:
+        member = self.roster.find_record(address) if self.roster else None
+        if member is None:
+            raise StorageError(f"the roster is older than the outbox, and lacks recipient {address.hex()}")
+        return derive_pairwise_keys(self.identity, member.public_key)
 
     @property
     def lookup_timeout_s(self) -> float:
@@ -40,6 +71,15 @@ class MessagingContext:
 
     def find_member(self, address: bytes) -> Member | None:
         return self.roster.find_member(address) if self.roster else None
+
+    def get_member(self, short_address: int) -> Member | None:
+        return self.roster.get_member(short_address) if self.roster else None
+
+    def list_other_coordinators(self) -> list[Member]:
+        if self.roster is None:
+            return []
+        addresses = self.roster.list_short_addresses(Role.COORDINATOR)
+        return [self.roster.read_record(address) for address in addresses if address != self.short_address]
 
     def list_other_members(self) -> list[Member]:
         """Return the members that are not revoked, except this endpoint."""
@@ -56,8 +96,36 @@ class MessagingContext:
     def accept_message(
         self, message_id: bytes, sender: bytes, content: Content, created_at_s: float, is_emergency: bool
     ) -> bool:
-        """Save and show an authenticated message, which may then be proven. Return False for a duplicate."""
+        """Save and show a verified LXMF message, which may then be proven. Return False for a duplicate.
+
+        Raises `QuotaError` if `sender` is outside the roster and may use no more space.
+        """
         message = InboxMessage(0, message_id, sender, content, created_at_s, self.get_utc_s(), is_emergency)
-        if saved_message := self.store.add_inbox_message(message):
-            self.emit_event(MessageEvent(EventKind.SHOWN, saved_message))
-        return saved_message is not None
+        return self._save_message(message, derive_order(message))
+
+    def accept_record(
+        self,
+        message_id: bytes,
+        sender: bytes,
+        record: MessageRecord,
+        label: Label,
+        is_to_command: bool = False,
+    ) -> bool:
+        """Do the same as `accept_message` for an authenticated member's `record`."""
+        fields = record.content, record.created_at_s, self.get_utc_s(), record.is_emergency
+        message = InboxMessage(0, message_id, sender, *fields, record.is_point, is_to_command)
+        order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), label is Label.PROMPT)
+        return self._save_message(message, derive_order(message) if label is Label.UNSALTED else order)
+
+    def _save_message(self, message: InboxMessage, order: WrittenOrder) -> bool:
+        store = self.store
+        if store.find_inbox_id(message.sender, message.message_id) or has_other_copy(store, message, order):
+            return False
+        message = replace(message, clock_offset_s=self.clock.get_offset_s())
+        with store.open_transaction():
+            if self.find_member(message.sender) is None:
+                free_bytes = self.host.get_free_bytes() if self.host else math.inf
+                charge_quota(store, message.sender, message.content, self.clock.get_steady_s(), free_bytes)
+            message = store.add_inbox_message(message, **compute_order_columns(store, message, order))
+        self.emit_event(MessageEvent(EventKind.SHOWN, message))
+        return True

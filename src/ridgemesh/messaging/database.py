@@ -124,19 +124,117 @@ _MIGRATIONS = (
         expiry_s REAL NOT NULL
     );
     """,
+    # Written order, the steady clock, `command` and the outsiders' quota. Existing rows are not rewritten:
+    # their order keys follow from their times, at 2,048 keys a second.
+    """
+    DROP TRIGGER summarize_inbox;
+    DROP TRIGGER summarize_outbox;
+    DROP INDEX inbox_texts;
+    DROP INDEX inbox_positions;
+    DROP INDEX outbox_texts;
+    DROP INDEX outbox_positions;
+    ALTER TABLE inbox DROP COLUMN fixed_at_s;
+    ALTER TABLE inbox ADD is_point INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE inbox ADD is_to_command INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE inbox ADD is_prompt INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE inbox ADD clock_offset_s REAL NOT NULL DEFAULT 0.0;
+    ALTER TABLE inbox ADD assigned_order_key INTEGER;
+    ALTER TABLE inbox ADD assigned_fix_order_key INTEGER;
+    ALTER TABLE inbox ADD assigned_fixed_at_s REAL;
+    ALTER TABLE inbox ADD successor_row_id INTEGER;
+    ALTER TABLE inbox ADD is_report INTEGER AS (text IS NULL AND NOT is_point);
+    ALTER TABLE inbox ADD list_row_id INTEGER AS (coalesce(successor_row_id, row_id));
+    ALTER TABLE inbox ADD fixed_at_s REAL AS (coalesce(assigned_fixed_at_s, sent_at_s - fix_age_s));
+    ALTER TABLE inbox ADD order_key INTEGER AS (coalesce(assigned_order_key, CAST(sent_at_s * 2048 AS INT)));
+    ALTER TABLE inbox ADD fix_order_key INTEGER AS (
+        iif(lat IS NULL OR is_point, NULL, coalesce(assigned_fix_order_key, CAST(fixed_at_s * 2048 AS INT)))
+    );
+    CREATE INDEX inbox_texts ON inbox (sender, order_key) WHERE NOT is_report;
+    CREATE INDEX inbox_positions ON inbox (sender, fix_order_key) WHERE fix_order_key IS NOT NULL;
+    CREATE INDEX inbox_written_order ON inbox (list_row_id, order_key);
+
+    ALTER TABLE outbox ADD signer BLOB;
+    ALTER TABLE outbox ADD is_point INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE outbox ADD written_at_s REAL;
+    ALTER TABLE outbox ADD clock_offset_s REAL NOT NULL DEFAULT 0.0;
+    ALTER TABLE outbox ADD order_key INTEGER;
+    ALTER TABLE outbox ADD fix_order_key INTEGER;
+    ALTER TABLE outbox ADD key_generation INTEGER;
+    ALTER TABLE outbox ADD is_report INTEGER AS (text IS NULL AND NOT is_point);
+    CREATE INDEX outbox_texts ON outbox (recipient) WHERE NOT is_report;
+    CREATE INDEX outbox_order_keys ON outbox (order_key) WHERE order_key IS NOT NULL;
+    CREATE INDEX outbox_positions ON outbox (fix_order_key) WHERE fix_order_key IS NOT NULL;
+    ALTER TABLE fanouts ADD clock_offset_s REAL NOT NULL DEFAULT 0.0;
+
+    ALTER TABLE contacts ADD heard_offset_s REAL NOT NULL DEFAULT 0.0;
+    -- The last reception, by the steady clock and by the later of both ends' wall clocks.
+    ALTER TABLE contacts ADD received_steady_s REAL;
+    ALTER TABLE contacts ADD received_by_s REAL;
+    ALTER TABLE contacts ADD is_contacted INTEGER NOT NULL DEFAULT 0;
+    UPDATE contacts SET received_steady_s = heard_at_s, received_by_s = heard_at_s;
+    INSERT INTO contacts (address, is_contacted) SELECT DISTINCT recipient, 1 FROM outbox WHERE is_lxmf
+        ON CONFLICT DO UPDATE SET is_contacted = 1;
+
+    CREATE TABLE clock (
+        row_id INTEGER PRIMARY KEY, boot_id TEXT, boot_origin_s REAL, boot_start_s REAL, steady_s REAL
+    );
+    CREATE TABLE command_keys (sender BLOB PRIMARY KEY, generation INTEGER, key BLOB) WITHOUT ROWID;
+    CREATE TABLE outsider_usage (
+        period INTEGER, account BLOB, used_bytes INTEGER, PRIMARY KEY (period, account)
+    ) WITHOUT ROWID;
+
+    CREATE TRIGGER summarize_inbox AFTER INSERT ON inbox BEGIN
+        INSERT INTO urgent_messages SELECT NEW.row_id
+            WHERE NEW.notice_kind = 'callout' OR NEW.is_emergency AND NEW.notice_kind IS NULL;
+        INSERT OR IGNORE INTO contacts (address) VALUES (NEW.sender);
+        UPDATE contacts SET
+            received_steady_s = NEW.received_at_s - NEW.clock_offset_s,
+            received_by_s = max(NEW.received_at_s, NEW.created_at_s),
+            active_at_s = iif(NEW.is_report, active_at_s, NEW.received_at_s - NEW.clock_offset_s),
+            unread_count = unread_count + (NOT NEW.is_report),
+            position_row_id = (
+                SELECT row_id FROM inbox WHERE sender = NEW.sender AND fix_order_key IS NOT NULL
+                ORDER BY fix_order_key DESC, row_id DESC LIMIT 1
+            )
+        WHERE address = NEW.sender;
+        UPDATE contacts SET
+            heard_at_s = iif(NEW.is_prompt, NEW.received_at_s, NEW.sent_at_s),
+            heard_offset_s = NEW.clock_offset_s
+        WHERE address = NEW.sender AND (
+            heard_at_s IS NULL OR NEW.is_prompt
+            OR heard_at_s - heard_offset_s < NEW.sent_at_s - NEW.clock_offset_s
+        );
+    END;
+    CREATE TRIGGER summarize_outbox AFTER INSERT ON outbox WHEN NOT NEW.is_report BEGIN
+        INSERT INTO contacts (address, active_at_s)
+            SELECT NEW.recipient, NEW.created_at_s - NEW.clock_offset_s
+            WHERE coalesce(NEW.notice_kind, '') NOT IN ('group', 'callout')
+            ON CONFLICT DO UPDATE SET active_at_s = excluded.active_at_s;
+        INSERT OR IGNORE INTO sent_notices
+            SELECT NEW.row_id, NEW.notice_kind, NEW.notice_id WHERE NEW.notice_kind IS NOT NULL;
+    END;
+    CREATE TRIGGER mark_contacted AFTER INSERT ON outbox WHEN NEW.is_lxmf BEGIN
+        INSERT INTO contacts (address, is_contacted) VALUES (NEW.recipient, 1)
+            ON CONFLICT DO UPDATE SET is_contacted = 1;
+    END;
+    """,
 )
 SCHEMA_VERSION = len(_MIGRATIONS)
 
 
-def open_database(path: str | PathLike[str]) -> sqlite3.Connection:
-    """Open or create the message database at `path` (or ":memory:") and upgrade its schema."""
+def sync_log(path: str | PathLike[str]) -> None:
+    """A killed process can leave a commit that is readable but unsynced. Its duplicate would get a proof."""
+    with suppress(FileNotFoundError), open(f"{path}-wal", "rb") as log_file:
+        os.fsync(log_file.fileno())
+
+
+def open_database(path: str | PathLike[str], schema_version: int = SCHEMA_VERSION) -> sqlite3.Connection:
+    """Open or create the message database at `path` (or ":memory:") and upgrade it to `schema_version`."""
     try:
-        # A killed process can leave a commit that is readable but unsynced. Its duplicate would get a proof.
-        with suppress(FileNotFoundError), open(f"{path}-wal", "rb") as log_file:
-            os.fsync(log_file.fileno())
+        sync_log(path)
         database = sqlite3.connect(path, isolation_level=None)
         try:
-            _prepare_database(database, path)
+            _upgrade_schema(database, path, schema_version)
         except BaseException:
             database.close()
             raise
@@ -145,10 +243,10 @@ def open_database(path: str | PathLike[str]) -> sqlite3.Connection:
     return database
 
 
-def _prepare_database(database: sqlite3.Connection, path: str | PathLike[str]) -> None:
+def _upgrade_schema(database: sqlite3.Connection, path: str | PathLike[str], schema_version: int) -> None:
     (version,) = database.execute("PRAGMA user_version").fetchone()
     if version > SCHEMA_VERSION:
         raise InputError(f"{path} has schema version {version}; this release reads up to {SCHEMA_VERSION}")
     database.executescript("PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; PRAGMA cache_size=-512;")
-    for next_version, script in enumerate(_MIGRATIONS[version:], version + 1):
+    for next_version, script in enumerate(_MIGRATIONS[version:schema_version], version + 1):
         database.executescript(f"BEGIN IMMEDIATE; {script} PRAGMA user_version={next_version}; COMMIT;")

@@ -28,6 +28,7 @@ class _Submission(NamedTuple):
     record: MessageRecord
     recipients: Sequence[bytes]
     created_at_s: float  # Unix time.
+    clock_offset_s: float
     expiry_s: float
     start_s: float  # The node's time that corresponds to `created_at_s`.
     broadcast: Broadcast | None = None
@@ -49,14 +50,14 @@ class NoticeFanout:
         self._members = members
         self._broadcasts = broadcasts
         self._submissions: deque[_Submission] = deque()
-        for plaintext, data, created_at_s, expiry_s in self._store.execute_statement(
-            "SELECT plaintext, recipients, created_at_s, expiry_s FROM fanouts ORDER BY created_at_s"
+        for plaintext, data, created_at_s, offset_s, expiry_s in self._store.execute_statement(
+            "SELECT plaintext, recipients, created_at_s, clock_offset_s, expiry_s FROM fanouts ORDER BY rowid"
         ):
             recipients = [data[start : start + ADDRESS_BYTES] for start in range(0, len(data), ADDRESS_BYTES)]
-            start_s = now_s - max(context.get_utc_s() - created_at_s, 0)
+            start_s = now_s - context.clock.measure_age_s(created_at_s, offset_s)
             record = parse_message_record(plaintext)
             self._submissions.append(
-                _Submission(record, recipients, created_at_s, expiry_s, start_s, is_stored=True)
+                _Submission(record, recipients, created_at_s, offset_s, expiry_s, start_s, is_stored=True)
             )
         self.timer_s = now_s if self._submissions else math.inf
 
@@ -69,7 +70,7 @@ class NoticeFanout:
         now_s: float,
     ) -> list[OutboxMessage]:
         """Create the entries of all `recipients` in one commit."""
-        submission = _Submission(record, recipients, self._context.get_utc_s(), expiry_s, now_s)
+        submission = self._create_submission(record, recipients, expiry_s, now_s)
         messages, plaintext = self._save_entries(submission, len(recipients), idempotency_key)
         self._schedule_entries(submission, messages, plaintext)
         return messages
@@ -84,7 +85,7 @@ class NoticeFanout:
     ) -> None:
         """Commit the first batch and try a broadcast. Call `save_next_batch` next."""
         recipients = [member.address for member in members]
-        submission = _Submission(record, recipients, self._context.get_utc_s(), expiry_s, now_s)
+        submission = self._create_submission(record, recipients, expiry_s, now_s)
         messages, plaintext = self._save_entries(submission, BATCH_SIZE, idempotency_key)
         broadcast = self._broadcasts.create_broadcast(members, record, expiry_s)
         if broadcast and self._context.offer_packet(broadcast.packet, now_s):
@@ -120,6 +121,12 @@ class NoticeFanout:
             if _get_notice_id(submission.record) == notice_id
         )
 
+    def _create_submission(
+        self, record: MessageRecord, recipients: Sequence[bytes], expiry_s: float, now_s: float
+    ) -> _Submission:
+        utc_s, offset_s = self._context.get_utc_s(), self._context.clock.get_offset_s()
+        return _Submission(record, recipients, utc_s, offset_s, expiry_s, now_s)
+
     def _restart_timer(self, now_s: float) -> None:
         self.timer_s = now_s + STORAGE_RETRY_S if self._submissions else math.inf
 
@@ -131,7 +138,9 @@ class NoticeFanout:
         recipients, remainder = submission.recipients[:entry_count], submission.recipients[entry_count:]
         record, message_ids = self._members.assign_message_ids(recipients, submission.record)
         (first_id, first_recipient), *copies = zip(message_ids, recipients, strict=True)
-        encoded = self._members.encode_message(first_id, record)._replace(created_at_s=created_at_s)
+        encoded = self._members.encode_message(first_id, recipients, record)._replace(
+            created_at_s=created_at_s, clock_offset_s=submission.clock_offset_s
+        )
         notice_id = _get_notice_id(record)
         with store.open_transaction():
             message = store.add_outbox_message(
@@ -142,7 +151,9 @@ class NoticeFanout:
                 store.execute_statement("DELETE FROM fanouts WHERE notice_id = ?", notice_id)
             if remainder:
                 values = notice_id, encoded.plaintext, b"".join(remainder), created_at_s, expiry_s
-                store.execute_statement("INSERT INTO fanouts VALUES (?, ?, ?, ?, ?)", *values)
+                store.execute_statement(
+                    "INSERT INTO fanouts VALUES (?, ?, ?, ?, ?, ?)", *values, submission.clock_offset_s
+                )
         return messages, encoded.plaintext
 
     def _schedule_entries(
@@ -151,7 +162,7 @@ class NoticeFanout:
         """Pass the saved `messages` to the outbox, and queue the rest of `submission`."""
         broadcast = submission.broadcast
         for message in messages:
-            delay_s = broadcast.get_repair_delay_s(message.message_id) if broadcast else 0.0
+            delay_s = broadcast.get_repair_delay_s(message) if broadcast else 0.0
             transfer = self._members.create_transfer(message, plaintext)
             self._outbox.add_message(message, transfer, submission.expiry_s, submission.start_s, delay_s)
         if remainder := submission.recipients[len(messages) :]:

@@ -44,6 +44,8 @@ class GroupService:
         idempotency_key: str | None = None,
     ) -> GroupMessage:
         """Save `text` for each other handheld and coordinator of `team`, or of the roster if it is None."""
+        if not text.strip():
+            raise InputError("text of a group message is blank")
         context = self._messenger.context
         members = [
             member

@@ -1,155 +1,215 @@
 """The exchange of envelopes and proofs between roster members."""
 
-from collections.abc import Sequence
-from functools import lru_cache, partial
-from itertools import islice, product
-from operator import add
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
-from ridgemesh.crypto.envelope import EnvelopeCipher
-from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
-from ridgemesh.crypto.proof import compute_message_id, create_proof, get_signed_bytes, parse_proof
+from ridgemesh.crypto.envelope import Label, MessageKey
+from ridgemesh.crypto.proof import compute_message_id, create_proof, get_proof_subject
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
+from ridgemesh.messaging.command import CommandKeys
 from ridgemesh.messaging.congestion import TIMEOUT_MIN_S
-from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.context import MessagingContext, list_recipient_addresses
 from ridgemesh.messaging.fragments import AttemptPlanner, ReassemblyTable
-from ridgemesh.messaging.model import Content, Location, OutboxMessage, PendingReason
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, OutboxMessage, PendingReason, is_position_report
 from ridgemesh.messaging.outbox import Outbox
+from ridgemesh.messaging.outbox_order import RecordFactory
 from ridgemesh.messaging.proof_batches import ProofBatches
+from ridgemesh.messaging.proof_matching import ProofMatcher
 from ridgemesh.messaging.records import (
-    CREATED_AT_S_MAX,
     ID_PREFIX_BYTES,
     ROUND_COUNT,
     SEQUENCE_COUNT,
     FragmentRecord,
+    KeyGrantRecord,
+    KeyRequestRecord,
     MessageRecord,
     QueryRecord,
+    Record,
     ReportRecord,
     encode_canonical_message,
     encode_record,
-    encode_short_location,
     parse_message_record,
     parse_record,
 )
-from ridgemesh.messaging.store import EncodedMessage, VerifiedProof
+from ridgemesh.messaging.store import EncodedMessage
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
-_CIPHER_CACHE_SIZE = 1024
-_COMBINATION_COUNT_MAX = 64  # Beyond this, the retries of a batch get single proofs.
-_LATE_PROOF_CANDIDATE_COUNT_MAX = 64  # The 7-bit reference selects about this many of 8,000 failures.
+
+class _Reception(NamedTuple):
+    """An authenticated envelope."""
+
+    packet: Packet
+    sender: Member
+    key: MessageKey
+    label: Label
+    record: Record
 
 
 class MemberTransfer:
-    """The attempts for one message. `recipient` is None if it was revoked after the submission."""
+    """The attempts for one message."""
 
     timeout_extension_s = 0.0
 
-    def __init__(
-        self,
-        exchange: "MemberExchange",
-        recipient: Member | None,
-        planner: AttemptPlanner,
-        is_emergency: bool,
-    ) -> None:
-        self.destination = recipient.short_address if recipient else UPLINK_ADDRESS
+    def __init__(self, exchange: "MemberExchange", message: OutboxMessage, planner: AttemptPlanner) -> None:
+        self.destination = exchange.find_destination(message.recipient) or UPLINK_ADDRESS
         self.planner = planner
         self._exchange = exchange
-        self._recipient = recipient
-        self._is_emergency = is_emergency
+        self._message = message
 
     def prepare_attempt(self, now_s: float) -> PendingReason | None:
-        is_member = self._recipient and self._exchange.is_member(self._recipient)
-        return None if is_member else PendingReason.NO_ROUTE
+        return None if self._exchange.find_destination(self._message.recipient) else PendingReason.NO_ROUTE
 
     def create_attempt(self, now_s: float) -> list[Packet]:
-        assert self._recipient is not None
-        return [
-            self._exchange.create_envelope_packet(self._recipient, record, self._is_emergency)
-            for record in self.planner.create_records()
-        ]
+        return self._exchange.create_packets(self._message, self.destination, self.planner.create_records())
 
 
 class MemberExchange:
-    def __init__(self, context: MessagingContext, outbox: Outbox) -> None:
+    def __init__(
+        self, context: MessagingContext, outbox: Outbox, send_reply: Callable[[Packet, float], None]
+    ) -> None:
+        self.records = RecordFactory(context)
+        self.proofs = ProofMatcher(context, outbox)
         self._context = context
         self._outbox = outbox
+        self._send_reply = send_reply
         self._reassemblies = ReassemblyTable(context.profile.reassembly_count_max)
-        self.proof_batches = ProofBatches()
-        self._get_cipher = lru_cache(_CIPHER_CACHE_SIZE)(partial(EnvelopeCipher, context.identity))
-
-    def create_record(self, content: Content, is_emergency: bool, fix_time_s: float | None) -> MessageRecord:
-        """Return a new message. The sequence is random, so that no stored counter can be rolled back.
-
-        The short location record has no room for one. If a restored sender repeats a position with the
-        same time in that form, it is the report that the recipient already has.
-        """
-        created_at_s = min(max(round(fix_time_s or self._context.get_utc_s()), 0), CREATED_AT_S_MAX)
-        record = MessageRecord(created_at_s, 0, is_emergency, content)
-        if isinstance(content, Location) and encode_short_location(record, content):
-            return record
-        return record._replace(sequence=self._context.random.randrange(SEQUENCE_COUNT))
+        self._proof_batches = ProofBatches()
+        self._command_keys = CommandKeys(context, self._send_record)
 
     def assign_message_ids(
         self, recipients: Sequence[bytes], record: MessageRecord
     ) -> tuple[MessageRecord, list[bytes]]:
         """Return `record`, with a later sequence if an id is in the outbox, and each recipient's id."""
-        context = self._context
+        keys = [self._get_send_key(recipient, self._get_generation(recipient)) for recipient in recipients]
         for sequence in range(record.sequence, record.sequence + SEQUENCE_COUNT):
             record = record._replace(sequence=sequence % SEQUENCE_COUNT)
             canonical_message = encode_canonical_message(record)
-            message_ids = [
-                compute_message_id(context.identity.address, recipient, canonical_message)
-                for recipient in recipients
-            ]
-            if not any(map(context.store.has_outbox_message, message_ids)):
+            message_ids = [compute_message_id(key, canonical_message) for key in keys]
+            if not any(map(self._context.store.has_outbox_message, message_ids)):
+                self.records.reserve_keys(record)
                 return record, message_ids
         raise InputError(f"more than {SEQUENCE_COUNT} identical messages to one recipient in one second")
 
-    def encode_message(self, message_id: bytes, record: MessageRecord) -> EncodedMessage:
+    def encode_message(
+        self, message_id: bytes, recipients: Sequence[bytes], record: MessageRecord
+    ) -> EncodedMessage:
+        """Return the outbox values that the copies of `record` for `recipients` share."""
         plaintext = encode_record(record)
-        content = parse_message_record(plaintext).content
-        return EncodedMessage(message_id, content, self._context.get_utc_s(), False, plaintext)
+        return EncodedMessage(
+            message_id,
+            parse_message_record(plaintext).content,
+            self._context.get_utc_s(),
+            False,
+            plaintext,
+            written_at_s=record.created_at_s,
+            order_key=None if is_position_report(record) else record.get_order_key(),
+            fix_order_key=record.get_fix_order_key(),
+            key_generation=max(map(self._get_generation, recipients)),
+        )
 
     def create_transfer(self, message: OutboxMessage, plaintext: bytes) -> MemberTransfer:
+        message_id = message.message_id
+        if message.key_generation is None and self.find_destination(message.recipient):
+            subject = get_proof_subject(self._get_send_key(message.recipient, 0), message_id, Label.UNSALTED)
+            self.proofs.add_unsalted_message(message_id, subject)
         round_number = self._context.random.randrange(ROUND_COUNT)
-        planner = AttemptPlanner(
-            message.message_id[:ID_PREFIX_BYTES], plaintext, message.is_emergency, round_number
-        )
-        return MemberTransfer(
-            self, self._context.find_member(message.recipient), planner, message.is_emergency
-        )
+        planner = AttemptPlanner(message_id[:ID_PREFIX_BYTES], plaintext, message.is_emergency, round_number)
+        return MemberTransfer(self, message, planner)
 
-    def is_member(self, member: Member) -> bool:
-        """Return False once `member` has been revoked."""
-        roster = self._context.roster
-        return roster is not None and roster.get_role(member.short_address) is not None
+    def find_destination(self, recipient: bytes) -> int | None:
+        """Return the short address of `recipient`, or None once it has been revoked."""
+        if recipient == COMMAND_RECIPIENT:
+            return COMMAND_ADDRESS if self._context.list_other_coordinators() else None
+        member = self._context.find_member(recipient)
+        return member.short_address if member else None
 
-    def create_envelope_packet(self, recipient: Member, plaintext: bytes, is_emergency: bool) -> Packet:
-        envelope = self._get_cipher(recipient.public_key).encrypt_envelope(plaintext)
-        return Packet(
-            PacketKind.MESSAGE, self._context.short_address, recipient.short_address, envelope, is_emergency
-        )
+    def create_packets(self, message: OutboxMessage, destination: int, records: list[bytes]) -> list[Packet]:
+        """Encrypt the `records` of one attempt for `message`."""
+        key = self._get_send_key(message.recipient, message.key_generation or 0)
+        label = Label.PROMPT if self.records.is_prompt(message) else Label.DELAYED
+        if message.key_generation is None:
+            label = Label.UNSALTED
+        envelopes = (key.encrypt_envelope(record, label) for record in records)
+        return [
+            Packet(
+                PacketKind.MESSAGE, self._context.short_address, destination, envelope, message.is_emergency
+            )
+            for envelope in envelopes
+        ]
 
-    def receive_envelope(self, packet: Packet, now_s: float) -> Packet | None:
-        """Handle a MESSAGE packet and return the reply, if it has one."""
-        roster = self._context.roster
-        sender = roster.get_member(packet.source) if roster else None
+    def receive_envelope(self, packet: Packet, now_s: float, *, should_reply: bool = True) -> None:
+        """Handle a MESSAGE packet. The reply to one for `command` is sent before this call returns."""
+        reception = self._decrypt_packet(packet, now_s)
+        if reception and (reply := self._receive_record(reception, now_s)) and should_reply:
+            self._send_reply(reply, now_s)
+
+    def get_timer(self) -> float:
+        return min(self._proof_batches.timer_s, self._command_keys.timer_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        for sender, subjects in self._proof_batches.pop_due_batches(now_s):
+            self._send_reply(self._create_proof_packet(sender, subjects), now_s)
+        self._command_keys.handle_timer(now_s)
+
+    def _get_generation(self, recipient: bytes) -> int:
+        return self._command_keys.get_generation() if recipient == COMMAND_RECIPIENT else 0
+
+    def _get_send_key(self, recipient: bytes, generation: int) -> MessageKey:
+        if recipient == COMMAND_RECIPIENT:
+            return self._command_keys.get_send_key(generation)
+        return self._context.get_pairwise_keys(recipient).send_key
+
+    def _decrypt_packet(self, packet: Packet, now_s: float) -> _Reception | None:
+        """Return None if `packet` is held until its sender's command key is known."""
+        context = self._context
+        sender = context.get_member(packet.source)
         if sender is None or sender.role not in MEMBER_ENDPOINT_ROLES:
             raise MalformedPacketError(f"source {packet.source} is not a handheld or coordinator")
-        record = parse_record(self._get_cipher(sender.public_key).decrypt_envelope(packet.payload))
-        if isinstance(record, ReportRecord):
-            self._receive_report(sender, record, now_s)
+        is_to_command = packet.destination == COMMAND_ADDRESS
+        for key in (
+            self._command_keys.generate_receive_keys(sender)
+            if is_to_command
+            else [context.get_pairwise_keys(sender.address).receive_key]
+        ):
+            if result := key.decrypt_envelope(packet.payload):
+                plaintext, label = result
+                return _Reception(packet, sender, key, label, parse_record(plaintext))
+        if not is_to_command:
+            raise MalformedPacketError("envelope failed authentication")
+        self._command_keys.hold_packet(sender, packet, now_s)
+        return None
+
+    def _receive_record(self, reception: _Reception, now_s: float) -> Packet | None:
+        """Return the reply to a message, fragment or query, if one is due."""
+        packet, sender, _, _, record = reception
+        match record:
+            case MessageRecord():
+                return self._receive_message(reception, record, now_s)
+            case FragmentRecord() | QueryRecord():
+                return self._receive_fragment_or_query(reception, record, now_s)
+            case ReportRecord():
+                self._receive_report(sender, record, now_s)
+            case KeyRequestRecord():
+                self._command_keys.receive_request(sender, record, packet.is_emergency, now_s)
+            case KeyGrantRecord():
+                # If another coordinator passed the key on, that one has replied.
+                should_reply = record.owner == sender.short_address
+                for held_packet in self._command_keys.receive_grant(sender, record, now_s):
+                    self.receive_envelope(held_packet, now_s, should_reply=should_reply)
+        return None
+
+    def _receive_message(self, reception: _Reception, record: MessageRecord, now_s: float) -> Packet | None:
+        packet, sender, key, label, _ = reception
+        message_id, is_new = self._save_message(reception, record, b"", now_s)
+        subject = get_proof_subject(key, message_id, label)
+        # The sender may have the proof of a duplicate, and then could not verify one that includes it.
+        can_wait = is_new and not record.is_emergency and packet.destination != COMMAND_ADDRESS
+        if can_wait and self._has_scheduled_senders:
+            self._proof_batches.add_message(sender.short_address, subject, now_s)
             return None
-        if isinstance(record, MessageRecord):
-            message_id, is_new = self._save_message(sender, record, b"", now_s)
-            # The sender may have the proof of a duplicate, and then could not verify one that includes it.
-            if is_new and not record.is_emergency and self._has_scheduled_senders:
-                self.proof_batches.add_message(sender.short_address, message_id, now_s)
-                return None
-            return self.create_proof_packet(
-                sender.short_address, [message_id], record.variant, record.is_emergency
-            )
-        return self._receive_fragment_or_query(sender, record, packet.is_emergency, now_s)
+        return self._create_proof_packet(sender.short_address, [subject], record.variant, record.is_emergency)
 
     @property
     def _has_scheduled_senders(self) -> bool:
@@ -158,47 +218,10 @@ class MemberExchange:
             not self._context.profile.is_radio and self._context.network.retry_timeout_min_s > TIMEOUT_MIN_S
         )
 
-    def receive_proof(self, packet: Packet, now_s: float) -> None:
-        """Verify `packet` against the unproven messages with its references. A duplicate matches none."""
-        context = self._context
-        references, signature = parse_proof(packet.payload)
-        # A gateway omits the source of a proof that it passes to the radio.
-        source = context.roster.get_member(packet.source) if context.roster else None
-        recipient = source.address if source else None
-        pending = [self._list_pending_candidates(reference, recipient) for reference in references]
-        if not self._apply_proof(pending, signature, now_s):
-            failures = [
-                context.store.list_unproven_failures(
-                    reference, reference + 1, recipient, _LATE_PROOF_CANDIDATE_COUNT_MAX
-                )
-                for reference in references
-            ]
-            if any(failures):
-                self._apply_proof(list(map(add, failures, pending)), signature, now_s)
-
-    def _list_pending_candidates(self, reference: int, recipient: bytes | None) -> list[OutboxMessage]:
-        transfers = self._outbox.find_transfers((bytes([reference]), bytes([reference + 1])))
-        return [message for message, _ in transfers if recipient in (None, message.recipient)]
-
-    def _apply_proof(self, candidates: list[list[OutboxMessage]], signature: bytes, now_s: float) -> bool:
-        """Complete the messages, one from each list in `candidates`, that `signature` proves."""
-        for messages in islice(product(*candidates), max(len(candidates[0]), _COMBINATION_COUNT_MAX)):
-            recipient = self._context.find_member(messages[0].recipient)
-            if recipient is None or any(message.recipient != recipient.address for message in messages):
-                continue
-            message_ids = [message.message_id for message in messages]
-            signed_bytes = get_signed_bytes(*message_ids)
-            if verify_signature(recipient.public_key, signature, signed_bytes):
-                proof = VerifiedProof(signature, signed_bytes, recipient.public_key[KEY_BYTES:])
-                for message_id in dict.fromkeys(message_ids):
-                    self._outbox.complete_message(message_id, proof, now_s)
-                return True
-        return False
-
     def _receive_report(self, sender: Member, report: ReportRecord, now_s: float) -> None:
         for message, transfer in self._outbox.find_transfers((report.id_prefix,)):
             if (
-                message.recipient == sender.address
+                message.recipient in list_recipient_addresses(sender)
                 and isinstance(transfer, MemberTransfer)
                 and transfer.planner.is_report_current(report)
             ):
@@ -207,55 +230,66 @@ class MemberExchange:
                 )
 
     def _receive_fragment_or_query(
-        self, sender: Member, record: FragmentRecord | QueryRecord, is_emergency: bool, now_s: float
+        self, reception: _Reception, record: FragmentRecord | QueryRecord, now_s: float
     ) -> Packet | None:
+        packet, sender, key, label, _ = reception
         requests_reply = isinstance(record, QueryRecord) or record.requests_report
         message_id = self._context.store.find_inbox_id(sender.address, record.id_prefix)
         if message_id is None:
             if isinstance(record, FragmentRecord):
                 self._reassemblies.add_fragment(sender.short_address, record)
-            message_id = self._save_reassembly(sender, record.id_prefix, now_s)
+            message_id = self._save_reassembly(reception, record.id_prefix, now_s)
             requests_reply |= message_id is not None
         if not requests_reply:
             return None
         if message_id:
-            return self.create_proof_packet(
-                sender.short_address, [message_id], record.round_number, is_emergency
+            subject = get_proof_subject(key, message_id, label)
+            return self._create_proof_packet(
+                sender.short_address, [subject], record.round_number, packet.is_emergency
             )
         reassembly = self._reassemblies.get_reassembly(sender.short_address, record.id_prefix)
         report = ReportRecord(
             record.id_prefix, record.round_number, reassembly.received_mask if reassembly else 0
         )
-        return self.create_envelope_packet(sender, encode_record(report), is_emergency)
+        return self._create_record_packet(sender, report, packet.is_emergency)
 
-    def _save_reassembly(self, sender: Member, id_prefix: bytes, now_s: float) -> bytes | None:
+    def _save_reassembly(self, reception: _Reception, id_prefix: bytes, now_s: float) -> bytes | None:
         """Save the message if it is complete. After a `StorageError`, the next query tries again."""
-        reassembly = self._reassemblies.get_reassembly(sender.short_address, id_prefix)
+        sender = reception.sender.short_address
+        reassembly = self._reassemblies.get_reassembly(sender, id_prefix)
         plaintext = reassembly.join_fragments() if reassembly else None
         if plaintext is None:
             return None
-        message_id, _ = self._save_message(sender, parse_message_record(plaintext), id_prefix, now_s)
-        self._reassemblies.remove_reassembly(sender.short_address, id_prefix)
+        message_id, _ = self._save_message(reception, parse_message_record(plaintext), id_prefix, now_s)
+        self._reassemblies.remove_reassembly(sender, id_prefix)
         return message_id
 
     def _save_message(
-        self, sender: Member, record: MessageRecord, id_prefix: bytes, now_s: float
+        self, reception: _Reception, record: MessageRecord, id_prefix: bytes, now_s: float
     ) -> tuple[bytes, bool]:
         """Return the message's id, and whether it was new."""
-        context = self._context
-        message_id = compute_message_id(
-            sender.address, context.identity.address, encode_canonical_message(record)
-        )
+        packet, sender, key, label, _ = reception
+        message_id = compute_message_id(key, encode_canonical_message(record), label)
         if not message_id.startswith(id_prefix):
             raise MalformedPacketError(f"fragments with {id_prefix=} form message {message_id.hex()}")
-        if is_new := context.accept_message(
-            message_id, sender.address, record.content, record.created_at_s, record.is_emergency
-        ):
-            self._outbox.record_contact(sender.address, now_s)
+        is_to_command = packet.destination == COMMAND_ADDRESS
+        if is_new := self._context.accept_record(message_id, sender.address, record, label, is_to_command):
+            for address in list_recipient_addresses(sender):
+                self._outbox.record_contact(address, now_s)
         return message_id, is_new
 
-    def create_proof_packet(
-        self, sender: int, message_ids: Sequence[bytes], variant: int = 0, is_emergency: bool = False
+    def _send_record(self, recipient: Member, record: Record, is_emergency: bool, now_s: float) -> None:
+        self._send_reply(self._create_record_packet(recipient, record, is_emergency), now_s)
+
+    def _create_record_packet(self, recipient: Member, record: Record, is_emergency: bool) -> Packet:
+        key = self._context.get_pairwise_keys(recipient.address).send_key
+        envelope = key.encrypt_envelope(encode_record(record), Label.PROMPT)
+        return Packet(
+            PacketKind.MESSAGE, self._context.short_address, recipient.short_address, envelope, is_emergency
+        )
+
+    def _create_proof_packet(
+        self, sender: int, subjects: Sequence[bytes], variant: int = 0, is_emergency: bool = False
     ) -> Packet:
-        proof = create_proof(self._context.identity, *message_ids, variant=variant)
+        proof = create_proof(self._context.identity, *subjects, variant=variant)
         return Packet(PacketKind.PROOF, self._context.short_address, sender, proof, is_emergency)

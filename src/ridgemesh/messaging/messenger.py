@@ -9,10 +9,12 @@ from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
 from ridgemesh.messaging.broadcasts import BroadcastExchange
+from ridgemesh.messaging.clock import CHECKPOINT_INTERVAL_S
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.fanout import NoticeFanout
 from ridgemesh.messaging.members import MemberExchange
 from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
     DEFAULT_EXPIRY_S,
     EXPIRY_S_MAX,
     TEXT_BYTES_MAX,
@@ -24,7 +26,9 @@ from ridgemesh.messaging.model import (
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.outbox import Outbox
 from ridgemesh.messaging.outsiders import OutsiderExchange
+from ridgemesh.messaging.quota import QuotaError
 from ridgemesh.messaging.records import CREATED_AT_S_MAX
+from ridgemesh.messaging.store import RECOVERY_COUNTER
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.payloads import Payload
 
@@ -42,18 +46,22 @@ class Messenger:
         self.store = context.store
         self.context = context
         self._outbox = Outbox(context, now_s)
-        self._members = MemberExchange(context, self._outbox)
+        self._members = MemberExchange(context, self._outbox, self._send_reply)
         self._outsiders = OutsiderExchange(context, self._outbox, self._send_reply)
         self.broadcasts = BroadcastExchange(context, self._send_reply)
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
         self._reply_deadlines_s: dict[Packet, float] = {}  # Replies that the network has not accepted.
         self._reply_timer_s = math.inf
+        self._clock = context.clock
+        self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S if context.host else math.inf
+        self._recovery_count = self.store.get_counter(RECOVERY_COUNTER)
         self._rejected_count = 0
+        self._refused_count = 0
         self._storage_error_count = 0
         self._last_storage_error: str | None = None
         for message, is_lxmf, plaintext in self.store.list_pending_messages():
-            # A clock that was set back does not extend the lifetime beyond its original length.
-            lifetime_s = message.expires_at_s - max(context.get_utc_s(), message.created_at_s)
+            age_s = self._clock.measure_age_s(message.created_at_s, message.clock_offset_s)
+            lifetime_s = message.expires_at_s - message.created_at_s - age_s
             transfer = self._get_exchange(is_lxmf).create_transfer(message, plaintext)
             self._outbox.add_message(message, transfer, lifetime_s, now_s)
 
@@ -68,12 +76,18 @@ class Messenger:
         is_direct: bool = False,
         idempotency_key: str | None = None,
         fix_time_s: float | None = None,
+        is_fix_current: bool = False,
+        is_point: bool = False,
+        original: OutboxMessage | None = None,
     ) -> OutboxMessage:
         """Save a message for the 16-byte address `recipient` and return it after the commit.
 
         `is_direct` sends an LXMF message over a link; the member envelope ignores it.
         A call that repeats `idempotency_key` returns the first call's message in its current state.
         A location's `fix_time_s`, in Unix time, replaces the creation time that the recipient sees.
+        `is_fix_current` makes that fix the newest, even if an earlier one has a later time.
+        `is_point` marks a location as a point of interest, and not this device's position.
+        A resend names its `original`, whose time and order a member then sees.
         Raises `InputError` for an invalid argument, and `StorageError` if the message was not saved.
         """
         is_lxmf = self._validate_recipient(recipient)
@@ -87,12 +101,25 @@ class Messenger:
                 f"{fix_time_s=} requires a location, and must be between 0 and {CREATED_AT_S_MAX}"
             )
         exchange = self._get_exchange(is_lxmf)
-        if is_lxmf:
-            encoded = self._outsiders.encode_message(recipient, content, is_direct, fix_time_s)
+        records = self._members.records
+        if isinstance(content, Location) and not is_point:
+            record = records.create_report(content, is_emergency, fix_time_s, is_fix_current)
+        elif is_lxmf:
+            record = None
         else:
-            record = self._members.create_record(content, is_emergency, fix_time_s)
+            record = (
+                records.repeat_record(original) if original else records.create_record(content, is_emergency)
+            )
+        if record and not is_lxmf:
             record, (message_id,) = self._members.assign_message_ids([recipient], record)
-            encoded = self._members.encode_message(message_id, record)
+            encoded = self._members.encode_message(message_id, [recipient], record)
+        else:
+            encoded = self._outsiders.encode_message(recipient, content, is_direct, fix_time_s)
+            if record:  # It is this device's newest fix for an SOS too.
+                encoded = encoded._replace(
+                    written_at_s=record.created_at_s, fix_order_key=record.get_order_key()
+                )
+        encoded = encoded._replace(is_point=is_point, clock_offset_s=self._clock.get_offset_s())
         if idempotency_key is not None and (previous := self.store.find_by_idempotency_key(idempotency_key)):
             request = recipient, encoded.content, is_emergency
             if request != (previous.recipient, previous.content, previous.is_emergency):
@@ -116,8 +143,9 @@ class Messenger:
         expiry_s: float,
         is_emergency: bool,
         idempotency_key: str | None = None,
+        original: OutboxMessage | None = None,
     ) -> list[OutboxMessage]:
-        """Save one message for each of the distinct `recipients`, in one commit."""
+        """Save one message for each of the distinct `recipients`, in one commit. See `send_message`."""
         _validate_text("text", notice.text, TEXT_BYTES_MAX)
         _validate_options(expiry_s, idempotency_key)
         if not recipients:
@@ -128,7 +156,8 @@ class Messenger:
                 raise InputError(
                     f"recipient {recipient.hex()} is outside the roster and can get only messages"
                 )
-        record = self._members.create_record(notice, is_emergency, None)
+        records = self._members.records
+        record = records.repeat_record(original) if original else records.create_record(notice, is_emergency)
         return self.fanout.send_notice(recipients, record, expiry_s, idempotency_key, now_s)
 
     def start_group_notice(
@@ -142,7 +171,7 @@ class Messenger:
         """Save `notice` for the whole group `members`. `fanout` creates the entries after the first batch."""
         _validate_text("text", notice.text, TEXT_BYTES_MAX)
         _validate_options(expiry_s, idempotency_key)
-        record = self._members.create_record(notice, False, None)
+        record = self._members.records.create_record(notice, False)
         self.fanout.start_group_notice(members, record, expiry_s, idempotency_key, now_s)
 
     def get_pending_reason(self, message_id: bytes) -> PendingReason | None:
@@ -153,11 +182,11 @@ class Messenger:
         """Handle a MESSAGE, PROOF or GROUP packet."""
         with self._count_errors():
             if packet.kind == PacketKind.PROOF:
-                self._members.receive_proof(packet, now_s)
+                self._members.proofs.receive_proof(packet, now_s)
             elif packet.kind == PacketKind.GROUP:
                 self.broadcasts.receive_broadcast(packet.payload, now_s)
-            elif reply := self._members.receive_envelope(packet, now_s):
-                self._send_reply(reply, now_s)
+            else:
+                self._members.receive_envelope(packet, now_s)
 
     def receive_payload(self, payload: Payload, now_s: float) -> None:
         """Handle LXMF traffic or a gateway's answer. Other payload types are ignored."""
@@ -181,7 +210,8 @@ class Messenger:
             self._outsiders.get_timer(),
             self.broadcasts.timer_s,
             self.fanout.timer_s,
-            self._members.proof_batches.timer_s,
+            self._members.get_timer(),
+            self._checkpoint_timer_s,
             self._reply_timer_s,
         )
 
@@ -193,8 +223,10 @@ class Messenger:
                 if now_s < deadline_s and not self.context.offer_packet(packet, now_s)
             }
             self._reply_timer_s = now_s + POLL_INTERVAL_S if self._reply_deadlines_s else math.inf
-        for sender, message_ids in self._members.proof_batches.pop_due_batches(now_s):
-            self._send_reply(self._members.create_proof_packet(sender, message_ids), now_s)
+        if now_s >= self._checkpoint_timer_s:
+            self._clock.save_checkpoint()
+            self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S
+        self._members.handle_timer(now_s)
         self.broadcasts.handle_timer(now_s)
         self.fanout.handle_timer(now_s)
         self._outsiders.handle_timer(now_s)
@@ -203,6 +235,8 @@ class Messenger:
     def get_status(self, now_s: float) -> dict[str, Any]:
         return self._outbox.get_status(now_s) | {
             "rejected_packets": self._rejected_count,
+            "refused_outsider_messages": self._refused_count,
+            "database_recoveries": self._recovery_count,
             "storage_errors": self._storage_error_count,
             "last_storage_error": self._last_storage_error,
         }
@@ -216,6 +250,12 @@ class Messenger:
             raise InputError(f"recipient address has {len(recipient)} bytes, expected {ADDRESS_BYTES}")
         if recipient == self.context.identity.address:
             raise InputError(f"recipient {recipient.hex()} is this node's own address")
+        if recipient == COMMAND_RECIPIENT:
+            if not self.context.list_other_coordinators():
+                raise InputError(
+                    "the roster has no other coordinator to answer for command; name a recipient"
+                )
+            return False
         member = self.context.find_member(recipient)
         if member and member.role not in MEMBER_ENDPOINT_ROLES:
             raise InputError(
@@ -237,6 +277,8 @@ class Messenger:
             yield
         except MalformedPacketError:
             self._rejected_count += 1
+        except QuotaError:
+            self._refused_count += 1
         except StorageError as error:
             self._storage_error_count += 1
             self._last_storage_error = str(error)

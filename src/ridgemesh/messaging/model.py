@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 from enum import StrEnum
+from hashlib import sha256
+from typing import Protocol
 
 from ridgemesh.core.errors import InputError
 
@@ -12,6 +14,8 @@ ALTITUDE_M_MAX = 1_000_000
 ACCURACY_M_MAX = 1_000_000
 NOTICE_ID_BYTES = 6
 FIX_AGE_S_MAX = 2**24 - 1
+# The address of whichever coordinators are online. No key pair has it.
+COMMAND_RECIPIENT = sha256(b"ridgemesh command").digest()[:16]
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,6 +67,19 @@ class Notice:
 Content = str | Location | Notice
 
 
+class _Message(Protocol):
+    @property
+    def content(self) -> Content: ...
+
+    @property
+    def is_point(self) -> bool: ...
+
+
+def is_position_report(message: _Message) -> bool:
+    """Return whether `message` is only a fix of its sender, as opposed to a point of interest."""
+    return isinstance(message.content, Location) and not message.is_point
+
+
 class MessageStatus(StrEnum):
     """State of an outbox message. Every state but `PENDING` is final."""
 
@@ -106,6 +123,13 @@ class OutboxMessage:
     signature: bytes | None = None
     signed_bytes: bytes | None = None
     public_key: bytes | None = None
+    signer: bytes | None = None  # The address of the member that signed.
+    is_point: bool = False  # `content` is a point of interest.
+    written_at_s: float = 0  # The time that the recipient sees: that of the fix, or of a resend's original.
+    clock_offset_s: float = 0
+    order_key: int | None = None
+    fix_order_key: int | None = None
+    key_generation: int | None = None  # Of the command key. None for LXMF and for an unsalted id.
 
 
 @dataclass(frozen=True, slots=True)
@@ -119,6 +143,10 @@ class InboxMessage:
     created_at_s: float
     received_at_s: float
     is_emergency: bool
+    is_point: bool = False  # `content` is a point of interest.
+    is_to_command: bool = False
+    is_late: bool = False  # A message that the sender wrote later arrived first.
+    clock_offset_s: float = 0
 
 
 class EventKind(StrEnum):

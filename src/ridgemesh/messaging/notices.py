@@ -26,6 +26,7 @@ class Delivery(NamedTuple):
     message_id: bytes
     status: str
     proven_at_s: float | None
+    signer: bytes | None
 
 
 def get_notice(message: InboxMessage | OutboxMessage) -> Notice:
@@ -57,7 +58,7 @@ def submit_notice(
 def list_deliveries(store: MessageStore, notice: Notice) -> list[Delivery]:
     """Return one outbox entry per recipient: a proven one if there is one, and otherwise the newest."""
     rows = store.execute_statement(
-        "SELECT recipient, message_id, status, proven_at_s FROM outbox"
+        "SELECT recipient, message_id, status, proven_at_s, signer FROM outbox"
         " WHERE notice_kind = ? AND notice_id = ? ORDER BY signature IS NOT NULL, row_id",
         notice.kind,
         notice.notice_id,
@@ -68,16 +69,15 @@ def list_deliveries(store: MessageStore, notice: Notice) -> list[Delivery]:
 def resend_notice(
     messenger: Messenger, message: OutboxMessage, recipients: Sequence[bytes], now_s: float
 ) -> list[OutboxMessage]:
-    """Submit the notice of `message` again, with the same id, lifetime and priority."""
-    notice = get_notice(message)
-    if notice.location:
-        elapsed_s = messenger.context.get_utc_s() - message.created_at_s
-        notice = replace(notice, fix_age_s=clamp_fix_age_s(notice.fix_age_s + elapsed_s))
-    return messenger.send_notice(recipients, notice, now_s, _get_lifetime_s(message), message.is_emergency)
+    """Submit the notice of `message` again, with the same notice id, time, lifetime and priority."""
+    notice, lifetime_s = get_notice(message), _get_lifetime_s(message)
+    return messenger.send_notice(
+        recipients, notice, now_s, lifetime_s, message.is_emergency, original=message
+    )
 
 
 def resend_message(messenger: Messenger, message: OutboxMessage, now_s: float) -> OutboxMessage:
-    """Submit the content of the failed `message` as a new message. Further calls create no other."""
+    """Submit the failed `message` again, once. A member that already has it proves it and shows no copy."""
     if message.status is not MessageStatus.FAILED:
         raise InputError(f"message is {message.status}; only a failed message can be resent")
     if isinstance(message.content, Location):
@@ -93,6 +93,7 @@ def resend_message(messenger: Messenger, message: OutboxMessage, now_s: float) -
         expiry_s=_get_lifetime_s(message),
         is_emergency=message.is_emergency,
         idempotency_key=get_resend_key(message),
+        original=message,
     )
 
 

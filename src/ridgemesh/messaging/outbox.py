@@ -22,7 +22,13 @@ from typing import Any, Protocol
 from ridgemesh.core.errors import StorageError
 from ridgemesh.messaging.congestion import CongestionController
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.model import EventKind, Location, MessageEvent, OutboxMessage, PendingReason
+from ridgemesh.messaging.model import (
+    EventKind,
+    MessageEvent,
+    OutboxMessage,
+    PendingReason,
+    is_position_report,
+)
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.store import VerifiedProof
 from ridgemesh.radio.packet import Packet
@@ -80,7 +86,7 @@ class _Entry:
 
 
 def _is_position_report(entry: _Entry) -> bool:
-    return isinstance(entry.message.content, Location)
+    return is_position_report(entry.message)
 
 
 @dataclass(slots=True, eq=False)

@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+from ridgemesh.crypto.roster import Roster
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store import MessageStore
 
@@ -11,15 +13,20 @@ _POSITION_COLUMNS = "fixed_at_s, lat, lon, altitude_m, accuracy_m"
 
 
 class Position(NamedTuple):
-    """`fixed_at_s` is the fix's Unix time by the sender's clock, or its reception if that clock is wrong."""
+    """`fixed_at_s` is the fix's Unix time by the sender's clock, unless a clock is evidently wrong."""
 
     address: bytes
     location: Location
     fixed_at_s: float
 
 
+def is_position_source(store: MessageStore, roster: Roster | None, address: bytes) -> bool:
+    """Return whether `address` may appear on a map: it is in `roster`, or this node has written to it."""
+    return bool(roster and roster.find_record(address)) or store.is_contacted(address)
+
+
 def list_newest_positions(store: MessageStore, after_row_id: int = 0) -> list[Position]:
-    """Return each sender's position with the latest fix time, if its inbox row follows `after_row_id`."""
+    """Return each sender's newest position, if its inbox row follows `after_row_id`."""
     query = (
         f"SELECT sender, {_POSITION_COLUMNS} FROM contacts CROSS JOIN inbox ON row_id = position_row_id"
         " WHERE position_row_id > ?"
@@ -32,20 +39,23 @@ def list_track(
 ) -> list[Position]:
     """Return the newest `limit` positions of `sender` from `since_s` on, oldest first."""
     query = (
-        f"SELECT sender, {_POSITION_COLUMNS} FROM inbox WHERE sender = ? AND lat IS NOT NULL"
-        " AND fixed_at_s >= ? ORDER BY fixed_at_s DESC, row_id DESC LIMIT ?"
+        f"SELECT sender, {_POSITION_COLUMNS} FROM inbox WHERE sender = ? AND fix_order_key IS NOT NULL"
+        " AND fixed_at_s >= ? ORDER BY fix_order_key DESC, row_id DESC LIMIT ?"
     )
     return _select_positions(store, query, sender, since_s, limit)[::-1]
 
 
-def find_own_position(store: MessageStore, own_address: bytes) -> Position | None:
-    """Return the last position that this node has sent. A resent SOS, which has an old one, is skipped."""
-    query = (
-        f"SELECT ?, {_POSITION_COLUMNS} FROM outbox INDEXED BY outbox_positions WHERE lat IS NOT NULL"
-        " AND (notice_kind IS NULL OR row_id IN (SELECT first_row_id FROM sent_notices))"
-        " ORDER BY row_id DESC LIMIT 1"
+def find_own_position(context: MessagingContext) -> Position | None:
+    """Return the newest fix of itself that this device has sent. Its first outbox row has the fix's time."""
+    rows = context.store.execute_statement(
+        f"SELECT clock_offset_s, {_POSITION_COLUMNS} FROM outbox WHERE fix_order_key IS NOT NULL"
+        " ORDER BY fix_order_key DESC, row_id LIMIT 1"
     )
-    return next(iter(_select_positions(store, query, own_address)), None)
+    if not rows:
+        return None
+    clock_offset_s, fixed_at_s, *coordinates = rows[0]
+    fixed_at_s = context.clock.convert_time_s(fixed_at_s, clock_offset_s)
+    return Position(context.identity.address, Location(*coordinates), fixed_at_s)
 
 
 def _select_positions(store: MessageStore, query: str, *parameters: object) -> list[Position]:

@@ -1,4 +1,4 @@
-"""The plaintext of member envelopes: messages, fragments, and queries with their reports.
+"""The plaintext of member envelopes: messages, fragments, queries with their reports, and command keys.
 
 The top three bits of a record's first byte give its type. docs/messaging.md has the layouts.
 """
@@ -10,13 +10,16 @@ from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.envelope import TAG_BYTES
-from ridgemesh.crypto.roster import NAME_BYTES_MAX
+from ridgemesh.crypto.identity import KEY_BYTES
+from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, NAME_BYTES_MAX
 from ridgemesh.messaging.compression import compress_text, decompress_text
 from ridgemesh.messaging.model import NOTICE_ID_BYTES, TEXT_BYTES_MAX, Content, Location, Notice, NoticeKind
 
 ENVELOPE_BYTES_MAX = 120  # The radio carries a payload of this size without fragmenting it.
 SEQUENCE_COUNT = 1 << 11
 ROUND_COUNT = 1 << 4
+KEY_ROUND_COUNT = 1 << 3
+ORDER_KEY_COUNT = 1 << 44  # Twice what creation times and sequences can express.
 ID_PREFIX_BYTES = 6
 CREATED_AT_S_MAX = 2**32 - 1
 
@@ -26,7 +29,14 @@ _WIDE_LOCATION = struct.Struct(">iiii")
 _NOTICE_HEADER = struct.Struct(f">B{NOTICE_ID_BYTES}s")  # kind 4, compressed 1, team 1, location 2 bits; id
 _FIX_AGE_BYTES = 3
 _NOTICE_OVERHEAD_BYTES_MAX = _NOTICE_HEADER.size + _WIDE_LOCATION.size + _FIX_AGE_BYTES + 1 + NAME_BYTES_MAX
-_MESSAGE_BYTES_MAX = _MESSAGE_HEADER.size + _NOTICE_OVERHEAD_BYTES_MAX + TEXT_BYTES_MAX
+_KEY_REQUEST = struct.Struct(">BH")  # type 3, subtype 2, round 3 bits; the key's owner
+_KEY_GRANT = struct.Struct(f">BHH{KEY_BYTES}s")  # the same; generation; key
+_KEY_REQUEST_CODE = 0xF0
+_KEY_GRANT_CODE = 0xF8
+_ORDER_KEY_BYTES = 6
+# type 3, zero 1, variant 1, point 1, has fix order key 1, has order key 1 bits; the keys
+_EXTENSION_BYTES_MAX = 1 + 2 * _ORDER_KEY_BYTES
+_MESSAGE_BYTES_MAX = _EXTENSION_BYTES_MAX + _MESSAGE_HEADER.size + _NOTICE_OVERHEAD_BYTES_MAX + TEXT_BYTES_MAX
 
 FRAGMENT_DATA_BYTES = ENVELOPE_BYTES_MAX - TAG_BYTES - _CONTROL_HEADER.size - 2
 FRAGMENT_COUNT_MAX = -(-_MESSAGE_BYTES_MAX // FRAGMENT_DATA_BYTES)
@@ -62,6 +72,10 @@ class _RecordType(IntEnum):
     QUERY = 4
     REPORT = 5
     NOTICE = 6
+    EXTENSION = 7  # Rare fields that precede a message, or a key request or grant.
+
+
+_MESSAGE_TYPES = (_RecordType.LOCATION, _RecordType.TEXT, _RecordType.COMPRESSED_TEXT, _RecordType.NOTICE)
 
 
 class MessageRecord(NamedTuple):
@@ -70,6 +84,24 @@ class MessageRecord(NamedTuple):
     is_emergency: bool
     content: Content
     variant: int = 0  # One bit outside the message id that changes the envelope's bytes.
+    is_point: bool = False  # `content` is a point of interest.
+    order_key: int | None = None  # None if it follows from the other fields.
+    fix_order_key: int | None = None  # The same, for the position in a notice.
+
+    def get_order_key(self) -> int:
+        return (
+            self.created_at_s * SEQUENCE_COUNT + self.sequence if self.order_key is None else self.order_key
+        )
+
+    def get_fix_order_key(self) -> int | None:
+        """Return the order among the sender's own fixes, or None if the message has none."""
+        match self.content:
+            case Location() if not self.is_point:
+                return self.get_order_key()
+            case Notice(location=Location(), fix_age_s=fix_age_s):
+                implied_key = max(0, self.created_at_s - fix_age_s) * SEQUENCE_COUNT
+                return implied_key if self.fix_order_key is None else self.fix_order_key
+        return None
 
 
 class FragmentRecord(NamedTuple):
@@ -98,12 +130,29 @@ class ReportRecord(NamedTuple):
     received_mask: int
 
 
-Record = MessageRecord | FragmentRecord | QueryRecord | ReportRecord
+class KeyRequestRecord(NamedTuple):
+    """Requests the command key of the member at the short address `owner`."""
+
+    round_number: int
+    owner: int
+
+
+class KeyGrantRecord(NamedTuple):
+    round_number: int
+    owner: int
+    generation: int
+    key: bytes
+
+
+Record = MessageRecord | FragmentRecord | QueryRecord | ReportRecord | KeyRequestRecord | KeyGrantRecord
 
 
 def encode_canonical_message(message: MessageRecord) -> bytes:
     """Return the bytes that the message id covers: no compression, and variant 0."""
-    message = message._replace(variant=0)
+    return _encode_extension(message) + _encode_plain_message(message._replace(variant=0))
+
+
+def _encode_plain_message(message: MessageRecord) -> bytes:
     if isinstance(message.content, Location):
         return _encode_message_header(_RecordType.LOCATION, message) + _encode_location(message.content)
     if isinstance(message.content, Notice):
@@ -118,14 +167,13 @@ def set_variant(encoded_message: bytes, variant: int) -> bytes:
 
 def encode_record(record: Record) -> bytes:
     match record:
-        case MessageRecord(content=str(text)) if compressed := compress_text(text):
-            return _encode_message_header(_RecordType.COMPRESSED_TEXT, record) + compressed
-        case MessageRecord(content=Notice() as notice) if compressed := compress_text(notice.text):
-            return _encode_message_header(_RecordType.NOTICE, record) + _encode_notice(notice, compressed)
-        case MessageRecord(content=Location() as fix) if encoded := encode_short_location(record, fix):
-            return encoded
         case MessageRecord():
-            return set_variant(encode_canonical_message(record), record.variant)
+            encoded = _encode_extension(record) + _encode_shortest_message(record._replace(variant=0))
+            return set_variant(encoded, record.variant)
+        case KeyRequestRecord():
+            return _KEY_REQUEST.pack(_KEY_REQUEST_CODE | record.round_number, record.owner)
+        case KeyGrantRecord():
+            return _KEY_GRANT.pack(_KEY_GRANT_CODE | record.round_number, *record[1:])
         case FragmentRecord():
             flags = _RecordType.FRAGMENT << 5 | record.requests_report << 4
             body = bytes([record.fragment_index, record.fragment_count]) + record.data
@@ -140,7 +188,11 @@ def encode_record(record: Record) -> bytes:
 def parse_record(plaintext: bytes) -> Record:
     try:
         record_type = _RecordType(plaintext[0] >> 5)
-        if record_type < _RecordType.FRAGMENT or record_type is _RecordType.NOTICE:
+        if plaintext[0] >= _KEY_REQUEST_CODE:
+            return _parse_key_record(plaintext)
+        if record_type is _RecordType.EXTENSION:
+            return _parse_extended_message(plaintext)
+        if record_type in _MESSAGE_TYPES:
             return _parse_message(record_type, plaintext)
         return _parse_control_record(record_type, plaintext)
     except (IndexError, ValueError, struct.error) as error:
@@ -152,6 +204,51 @@ def parse_message_record(plaintext: bytes) -> MessageRecord:
     if not isinstance(record, MessageRecord):
         raise MalformedPacketError(f"record is a {type(record).__name__}, expected a MessageRecord")
     return record
+
+
+def _encode_shortest_message(message: MessageRecord) -> bytes:
+    match message.content:
+        case str(text) if compressed := compress_text(text):
+            return _encode_message_header(_RecordType.COMPRESSED_TEXT, message) + compressed
+        case Notice() as notice if compressed := compress_text(notice.text):
+            return _encode_message_header(_RecordType.NOTICE, message) + _encode_notice(notice, compressed)
+        case Location() as location if encoded := encode_short_location(message, location):
+            return encoded
+    return _encode_plain_message(message)
+
+
+def _encode_extension(message: MessageRecord) -> bytes:
+    keys = message.order_key, message.fix_order_key
+    flags = message.is_point << 2 | sum(1 << index for index, key in enumerate(keys) if key is not None)
+    encoded_keys = b"".join(key.to_bytes(_ORDER_KEY_BYTES) for key in keys if key is not None)
+    return bytes([_RecordType.EXTENSION << 5 | flags]) + encoded_keys if flags else b""
+
+
+def _parse_extended_message(plaintext: bytes) -> MessageRecord:
+    flags, body = plaintext[0], plaintext[1:]
+    keys: list[int | None] = [None, None]
+    for index in range(len(keys)):
+        if flags >> index & 1:
+            key, body = int.from_bytes(body[:_ORDER_KEY_BYTES]), body[_ORDER_KEY_BYTES:]
+            if key >= ORDER_KEY_COUNT:
+                raise ValueError(f"order {key=} is not below {ORDER_KEY_COUNT}")
+            keys[index] = key
+    record_type = _RecordType(body[0] >> 5)
+    if record_type not in _MESSAGE_TYPES:
+        raise ValueError(f"extension precedes {record_type=}, expected a message")
+    return _parse_message(record_type, body)._replace(
+        variant=flags >> 3 & 1, is_point=bool(flags & 4), order_key=keys[0], fix_order_key=keys[1]
+    )
+
+
+def _parse_key_record(plaintext: bytes) -> KeyRequestRecord | KeyGrantRecord:
+    round_number = plaintext[0] % KEY_ROUND_COUNT
+    if plaintext[0] < _KEY_GRANT_CODE:
+        return KeyRequestRecord(round_number, *_KEY_REQUEST.unpack(plaintext)[1:])
+    grant = KeyGrantRecord(round_number, *_KEY_GRANT.unpack(plaintext)[1:])
+    if grant.generation > MEMBER_COUNT_MAX:
+        raise ValueError(f"generation {grant.generation} exceeds {MEMBER_COUNT_MAX}")
+    return grant
 
 
 def _encode_message_header(record_type: _RecordType, message: MessageRecord) -> bytes:

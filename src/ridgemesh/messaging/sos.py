@@ -6,8 +6,9 @@ from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.crypto.roster import Role
+from ridgemesh.messaging.conversations import get_steady_time_s
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import InboxMessage, Notice, NoticeKind, OutboxMessage
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.notices import Delivery, clamp_fix_age_s, get_notice, list_deliveries, submit_notice
 from ridgemesh.messaging.positions import Position
 
@@ -32,6 +33,7 @@ class SosAlert(NamedTuple):
     deliveries: list[Delivery]
     acknowledgements: list[InboxMessage | OutboxMessage]  # This node's own is an `OutboxMessage`.
     cancellation: InboxMessage | OutboxMessage | None
+    update_deliveries: Sequence[Delivery] = ()  # Of this node's cancellation or acknowledgement.
 
     @property
     def state(self) -> str:
@@ -56,8 +58,10 @@ class SosService:
         expiry_s: float = SOS_EXPIRY_S,
         idempotency_key: str | None = None,
     ) -> SosAlert:
-        """Save an SOS for `recipients`, or for all coordinators if there are none."""
-        recipients = list(dict.fromkeys(recipients)) or self._list_coordinators()
+        """Save an SOS for `recipients`, or for `command` if there are none."""
+        recipients = list(dict.fromkeys(recipients)) or [
+            member.address for member in self._context.list_other_coordinators()
+        ]
         if not recipients:
             raise InputError("the roster has no other coordinator; name the recipients of the SOS")
         notice = Notice(
@@ -83,8 +87,11 @@ class SosService:
             raise InputError(f"SOS {notice_id.hex()} is this node's own; only a recipient can acknowledge it")
         if not any(isinstance(message, OutboxMessage) for message in alert.acknowledgements):
             own_member = self._context.find_member(self._context.identity.address)
-            is_coordinator = own_member is not None and own_member.role is Role.COORDINATOR
-            recipients = [alert.message.sender, *(self._list_coordinators() if is_coordinator else ())]
+            recipients = [alert.message.sender]
+            if own_member is not None and own_member.role is Role.COORDINATOR:
+                peers = [member.address for member in self._context.list_other_coordinators()]
+                if set(peers) - {alert.message.sender}:
+                    recipients += [COMMAND_RECIPIENT] if alert.message.is_to_command else peers
             self._send_update(NoticeKind.SOS_ACK, notice_id, recipients, now_s)
         return self.get_alert(notice_id)
 
@@ -112,7 +119,7 @@ class SosService:
         ]
         first_messages = {get_notice(message).notice_id: message for message in messages}
         alerts = map(self._create_alert, first_messages.values())
-        return sorted(alerts, key=lambda alert: alert.message.created_at_s, reverse=True)
+        return sorted(alerts, key=lambda alert: get_steady_time_s(alert.message), reverse=True)
 
     def _create_alert(self, message: InboxMessage | OutboxMessage) -> SosAlert:
         notice_id = get_notice(message).notice_id
@@ -121,11 +128,14 @@ class SosService:
             for cancellation in self._list_notices(NoticeKind.SOS_CANCEL, notice_id)
             if self.get_author(cancellation) == self.get_author(message)
         )
+        update_kind = NoticeKind.SOS_CANCEL if isinstance(message, OutboxMessage) else NoticeKind.SOS_ACK
+        update_deliveries = list_deliveries(self._store, Notice(update_kind, notice_id))
         return SosAlert(
             message,
             list_deliveries(self._store, get_notice(message)),
             self._list_notices(NoticeKind.SOS_ACK, notice_id),
             next(cancellations, None),
+            sorted(update_deliveries, key=lambda delivery: delivery.recipient != self.get_author(message)),
         )
 
     def get_author(self, message: InboxMessage | OutboxMessage) -> bytes:
@@ -140,10 +150,6 @@ class SosService:
                 f"WHERE row_id IN ({rows.format('inbox')} GROUP BY sender) ORDER BY row_id", kind, notice_id
             ),
         ]
-
-    def _list_coordinators(self) -> list[bytes]:
-        members = self._context.list_other_members()
-        return [member.address for member in members if member.role is Role.COORDINATOR]
 
     def _send_update(self, kind: NoticeKind, notice_id: bytes, recipients: list[bytes], now_s: float) -> None:
         recipients = list(dict.fromkeys(recipients))

@@ -3,7 +3,7 @@
 import sqlite3
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import astuple
+from dataclasses import astuple, replace
 from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError, StorageError
@@ -18,12 +18,26 @@ from ridgemesh.messaging.model import (
 )
 
 PAGE_SIZE_DEFAULT = 100
+RECOVERY_COUNTER = "database_recoveries"
+UNUSED_PEER_COUNT_MAX = 512
 
 _LOCATION_COLUMNS = ("lat", "lon", "altitude_m", "accuracy_m")
+_INBOX_COLUMNS = (
+    "message_id",
+    "sender",
+    "created_at_s",
+    "received_at_s",
+    "clock_offset_s",
+    "is_emergency",
+    "is_point",
+    "is_to_command",
+)
 _COPIED_COLUMNS = (
     "text, lat, lon, altitude_m, accuracy_m, notice_kind, notice_id, fix_age_s, team,"
-    " created_at_s, expires_at_s, is_emergency, is_lxmf, plaintext"
+    " created_at_s, expires_at_s, is_emergency, is_lxmf, plaintext,"
+    " written_at_s, clock_offset_s, order_key, fix_order_key, key_generation"
 )
+_WRITTEN_ORDER = ("list_row_id", "order_key", "row_id")
 
 
 class EncodedMessage(NamedTuple):
@@ -34,12 +48,19 @@ class EncodedMessage(NamedTuple):
     created_at_s: float
     is_lxmf: bool
     plaintext: bytes
+    is_point: bool = False
+    written_at_s: float | None = None
+    clock_offset_s: float = 0
+    order_key: int | None = None
+    fix_order_key: int | None = None
+    key_generation: int | None = None
 
 
 class VerifiedProof(NamedTuple):
     signature: bytes
     signed_bytes: bytes
     public_key: bytes
+    signer: bytes | None = None
 
 
 class Peer(NamedTuple):
@@ -69,6 +90,7 @@ class MessageStore:
 
     def __init__(self, database: sqlite3.Connection) -> None:
         self._database = database
+        self._saved_peer_count = 0
 
     def list_inbox(
         self,
@@ -76,9 +98,14 @@ class MessageStore:
         limit: int = PAGE_SIZE_DEFAULT,
         before_row_id: int | None = None,
         after_row_id: int | None = None,
+        is_written_order: bool = False,
     ) -> list[InboxMessage]:
-        """Return one page: newest first, or oldest first if `after_row_id` is given."""
-        rows = self._select_page("inbox", limit, before_row_id, after_row_id, {})
+        """Return one page: newest first, or oldest first if `after_row_id` is given.
+
+        The order is that of arrival. With `is_written_order`, a late message precedes those that overtook it.
+        """
+        order = _WRITTEN_ORDER if is_written_order else ("row_id",)
+        rows = self._select_page("inbox", limit, before_row_id, after_row_id, {}, order)
         return list(map(_parse_inbox_row, rows))
 
     def list_outbox(
@@ -139,16 +166,20 @@ class MessageStore:
         return [(_parse_outbox_row(row), bool(row["is_lxmf"]), row["plaintext"]) for row in rows]
 
     def list_unproven_failures(
-        self, first_byte_min: int, first_byte_max: int, recipient: bytes | None, limit: int
+        self, first_byte_min: int, first_byte_max: int, recipients: Sequence[bytes], limit: int
     ) -> list[OutboxMessage]:
-        """Return the newest failed member messages with no proof, by the first byte of the message id."""
+        """Return the newest failed member messages with no proof, by the first byte of the message id.
+
+        An empty `recipients` selects all.
+        """
+        condition = f"recipient IN ({', '.join('?' * len(recipients))})" if recipients else "1"
         rows = self.execute_statement(
             "SELECT * FROM outbox INDEXED BY outbox_unproven_failures WHERE message_id BETWEEN ? AND ?"
             " AND status = 'failed' AND signature IS NULL AND NOT is_lxmf"
-            " AND recipient = coalesce(?, recipient) ORDER BY row_id DESC LIMIT ?",
+            f" AND {condition} ORDER BY row_id DESC LIMIT ?",
             bytes([first_byte_min]),
             _get_upper_bound(bytes([first_byte_max])),
-            recipient,
+            *recipients,
             limit,
         )
         return list(map(_parse_outbox_row, rows))
@@ -177,11 +208,10 @@ class MessageStore:
             f"INSERT INTO outbox (row_id, message_id, recipient, {_COPIED_COLUMNS})"
             f" SELECT ?, ?, ?, {_COPIED_COLUMNS} FROM outbox WHERE row_id = ?"
         )
-        fields = message.content, message.created_at_s, message.expires_at_s, message.is_emergency
         messages = []
         for row_id, (message_id, recipient) in enumerate(copies, message.row_id + 1):
             self.execute_statement(statement, row_id, message_id, recipient, message.row_id)
-            messages.append(OutboxMessage(row_id, message_id, recipient, *fields, MessageStatus.PENDING))
+            messages.append(replace(message, row_id=row_id, message_id=message_id, recipient=recipient))
         return messages
 
     def mark_failed(self, message_id: bytes) -> OutboxMessage:
@@ -196,7 +226,7 @@ class MessageStore:
     def save_proof(self, message_id: bytes, proof: VerifiedProof, proven_at_s: float) -> OutboxMessage:
         """Store `proof`. A pending message becomes delivered or received; a failed one stays failed."""
         rows = self.execute_statement(
-            "UPDATE outbox SET signature = ?, signed_bytes = ?, public_key = ?, proven_at_s = ?,"
+            "UPDATE outbox SET signature = ?, signed_bytes = ?, public_key = ?, signer = ?, proven_at_s = ?,"
             " status = iif(status = 'pending', iif(is_lxmf, 'received', 'delivered'), status),"
             " plaintext = NULL WHERE message_id = ? RETURNING *",
             *proof,
@@ -205,12 +235,10 @@ class MessageStore:
         )
         return _parse_outbox_row(rows[0])
 
-    def add_inbox_message(self, message: InboxMessage) -> InboxMessage | None:
-        """Save `message` and return it with its assigned `row_id`, or None if it is a duplicate."""
-        if self.find_inbox_id(message.sender, message.message_id):
-            return None
-        names = ("message_id", "sender", "created_at_s", "received_at_s", "is_emergency")
-        values = {name: getattr(message, name) for name in names} | _encode_content(message.content)
+    def add_inbox_message(self, message: InboxMessage, **order_columns: Any) -> InboxMessage:
+        """Save the new `message` and return it with its assigned `row_id`."""
+        values = {name: getattr(message, name) for name in _INBOX_COLUMNS}
+        values |= _encode_content(message.content) | order_columns
         return _parse_inbox_row(self._write_row("INSERT INTO inbox", values)[0])
 
     def find_inbox_id(self, sender: bytes, id_prefix: bytes) -> bytes | None:
@@ -229,7 +257,17 @@ class MessageStore:
         return Peer(*rows[0]) if rows else None
 
     def save_peer(self, peer: Peer) -> None:
+        """Save `peer`. Anyone can cause a lookup, so the keys of peers with no message are limited."""
+        if self._saved_peer_count % UNUSED_PEER_COUNT_MAX == 0:
+            self.execute_statement("DELETE FROM peers WHERE address NOT IN (SELECT address FROM contacts)")
+        self._saved_peer_count += 1
         self._write_row("REPLACE INTO peers", peer._asdict())
+
+    def is_contacted(self, address: bytes) -> bool:
+        """Return whether this node has ever written to the outsider `address`."""
+        return bool(
+            self.execute_statement("SELECT 1 FROM contacts WHERE address = ? AND is_contacted", address)
+        )
 
     def add_lxmf_attempt(self, attempt: LxmfAttempt) -> None:
         self._write_row("REPLACE INTO lxmf_attempts", attempt._asdict())
@@ -238,6 +276,9 @@ class MessageStore:
         query = "SELECT * FROM lxmf_attempts WHERE packet_hash BETWEEN ? AND ? LIMIT 1"
         rows = self.execute_statement(query, hash_prefix, _get_upper_bound(hash_prefix))
         return LxmfAttempt(*rows[0]) if rows else None
+
+    def get_counter(self, name: str) -> int:
+        return int(self.execute_statement("SELECT total(value) FROM counters WHERE name = ?", name)[0][0])
 
     def advance_counter(self, name: str, minimum: int) -> int:
         """Return a value of at least `minimum` that exceeds every earlier result for `name`."""
@@ -256,6 +297,7 @@ class MessageStore:
         before_row_id: int | None,
         after_row_id: int | None,
         filters: dict[str, Any],
+        order_columns: Sequence[str] = ("row_id",),
     ) -> list[sqlite3.Row]:
         for name, number in (
             ("limit", limit),
@@ -264,10 +306,17 @@ class MessageStore:
         ):
             if number is not None and not 0 <= number < 2**63:
                 raise InputError(f"{name}={number} is not from 0 to 2**63 - 1")
-        filters = filters | {"row_id < ?": before_row_id, "row_id > ?": after_row_id}
+        columns, cursor = ", ".join(order_columns), "?"
+        if len(order_columns) > 1:  # A row id that no message has, such as 0, stands for itself.
+            values = ", ".join(f"coalesce({column}, cursor_id)" for column in order_columns)
+            cursor = f"(SELECT {values} FROM (SELECT ? AS cursor_id) LEFT JOIN {table} ON row_id = cursor_id)"
+        filters = filters | {
+            f"({columns}) < {cursor}": before_row_id,
+            f"({columns}) > {cursor}": after_row_id,
+        }
         filters = {condition: value for condition, value in filters.items() if value is not None}
-        order = "DESC" if after_row_id is None else "ASC"
-        query = f"SELECT * FROM {table} WHERE {' AND '.join(filters) or 1} ORDER BY row_id {order} LIMIT ?"
+        order = ", ".join(f"{column} {'DESC' if after_row_id is None else 'ASC'}" for column in order_columns)
+        query = f"SELECT * FROM {table} WHERE {' AND '.join(filters) or 1} ORDER BY {order} LIMIT ?"
         return self.execute_statement(query, *filters.values(), limit)
 
     def _write_row(self, command: str, values: dict[str, Any]) -> list[sqlite3.Row]:
@@ -282,7 +331,12 @@ class MessageStore:
             cursor.row_factory = sqlite3.Row
             return cursor.execute(statement, parameters).fetchall()
         except sqlite3.Error as error:
-            raise StorageError(f"message database failed: {error}") from error
+            remedy = "; restart the node to recover it" if is_corruption(error) else ""
+            raise StorageError(f"message database failed: {error}{remedy}") from error
+
+
+def is_corruption(error: Exception) -> bool:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 
 def get_resend_key(message: OutboxMessage) -> str:
@@ -315,14 +369,23 @@ def _parse_content(row: sqlite3.Row) -> Content:
 
 
 def _parse_message_row(row: sqlite3.Row, *extra_columns: str) -> dict[str, Any]:
-    fields = {name: row[name] for name in ("row_id", "message_id", "created_at_s", *extra_columns)}
-    return fields | {"content": _parse_content(row), "is_emergency": bool(row["is_emergency"])}
+    names = "row_id", "message_id", "created_at_s", "clock_offset_s", *extra_columns
+    fields = {name: row[name] for name in names} | {"content": _parse_content(row)}
+    return fields | {name: bool(row[name]) for name in ("is_emergency", "is_point")}
 
 
 def _parse_inbox_row(row: sqlite3.Row) -> InboxMessage:
-    return InboxMessage(**_parse_message_row(row, "sender", "received_at_s"))
+    return InboxMessage(
+        **_parse_message_row(row, "sender", "received_at_s"),
+        is_to_command=bool(row["is_to_command"]),
+        is_late=row["successor_row_id"] is not None,
+    )
 
 
 def _parse_outbox_row(row: sqlite3.Row) -> OutboxMessage:
-    fields = _parse_message_row(row, "recipient", "expires_at_s", "proven_at_s", *VerifiedProof._fields)
-    return OutboxMessage(status=MessageStatus(row["status"]), **fields)
+    names = "recipient", "expires_at_s", "proven_at_s", "order_key", "fix_order_key", "key_generation"
+    return OutboxMessage(
+        **_parse_message_row(row, *names, *VerifiedProof._fields),
+        status=MessageStatus(row["status"]),
+        written_at_s=row["created_at_s" if row["written_at_s"] is None else "written_at_s"],
+    )

@@ -18,6 +18,7 @@ from ridgemesh.crypto.roster import Role, Roster
 if TYPE_CHECKING:
     from sqlite3 import Connection
 
+    from ridgemesh.messaging.clock import HostPort
     from ridgemesh.messaging.model import MessageEvent
     from ridgemesh.node.updates.updater import MembershipUpdater
 
@@ -86,6 +87,7 @@ class EndpointPorts:
     database: "Connection"
     get_utc_s: Callable[[], float]
     emit_event: Callable[["MessageEvent"], None]
+    host: "HostPort | None" = None  # None if the driver guarantees a correct UTC and enough storage.
 
 
 @dataclass(frozen=True, slots=True)

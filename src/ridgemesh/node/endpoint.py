@@ -37,5 +37,6 @@ def create_messenger(
         get_utc_s=ports.get_utc_s,
         emit_event=ports.emit_event,
         group_keys=membership,
+        host=ports.host,
     )
     return Messenger(messaging_context, now_s)

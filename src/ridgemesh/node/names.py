@@ -2,12 +2,16 @@
 
 import re
 import unicodedata
+from collections.abc import Iterable
+from functools import lru_cache
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.crypto.roster import Member, Roster
+from ridgemesh.crypto.roster import Member, Role, Roster
+from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
 # Reticulum tools print addresses in angle brackets.
 _ADDRESS_PATTERN = re.compile(r"(?:0x|lxmf@|lxmf//)?<?([0-9a-f]{32})>?")
+_COMMAND_NAMES = ("command", "all coordinators")  # A member that has one as its call sign keeps it.
 
 
 def normalize_name(name: str) -> str:
@@ -18,6 +22,8 @@ def normalize_name(name: str) -> str:
 
 def format_call_sign(address: bytes, roster: Roster | None) -> str | None:
     """Return None for an outsider. A revoked member is marked, because its call sign can be issued again."""
+    if roster and address == COMMAND_RECIPIENT:
+        return _find_command_name(roster, roster.number)
     member = roster.find_record(address) if roster else None
     if member is None:
         return None
@@ -25,7 +31,7 @@ def format_call_sign(address: bytes, roster: Roster | None) -> str | None:
 
 
 def resolve_address(name: str, roster: Roster | None) -> bytes:
-    """Return the address of `name`, a call sign or a hexadecimal address."""
+    """Return the address of `name`, a call sign, `command` or a hexadecimal address."""
     if match := _ADDRESS_PATTERN.fullmatch(re.sub(r"[\s:-]", "", name.lower())):
         return bytes.fromhex(match[1])
     matches = _match_call_sign(name, roster) if roster else []
@@ -33,6 +39,12 @@ def resolve_address(name: str, roster: Roster | None) -> bytes:
         choices = ", ".join(f"{member.call_sign} ({member.address.hex()})" for member in matches[:5])
         raise InputError(f"call sign {name!r} is ambiguous; use one of these addresses: {choices}")
     if not matches:
+        if (
+            roster
+            and normalize_name(name) in _COMMAND_NAMES
+            and roster.list_short_addresses(Role.COORDINATOR)
+        ):
+            return COMMAND_RECIPIENT
         similar = _list_similar_names(name, roster.list_call_signs() if roster else [])
         hint = f"; similar call signs: {', '.join(similar)}" if similar else ""
         raise InputError(f"{name!r:.80} is not a known call sign or a 32-digit hexadecimal address{hint}")
@@ -41,7 +53,12 @@ def resolve_address(name: str, roster: Roster | None) -> bytes:
 
 def resolve_team(name: str, roster: Roster | None) -> str:
     """Return the roster's spelling of the team `name`, which is matched like a call sign."""
-    teams = sorted({member.team for member in roster or () if member.team and not member.is_revoked})
+    return match_team(name, (member.team for member in roster or () if not member.is_revoked))
+
+
+def match_team(name: str, member_teams: Iterable[str]) -> str:
+    """Return the spelling of the team `name` in `member_teams`."""
+    teams = sorted(set(filter(None, member_teams)))
     normalized = normalize_name(name)
     matches = [name] if name in teams else [team for team in teams if normalize_name(team) == normalized]
     if len(matches) != 1:
@@ -49,6 +66,12 @@ def resolve_team(name: str, roster: Roster | None) -> str:
         hint = f"; similar teams: {', '.join(similar)}" if similar else ""
         raise InputError(f"team {name!r:.80} is {'ambiguous' if matches else 'not in the roster'}{hint}")
     return matches[0]
+
+
+@lru_cache(1)
+def _find_command_name(roster: Roster, roster_number: int) -> str | None:
+    """`roster_number` invalidates the cache, because updates change `roster` in place."""
+    return next((name for name in _COMMAND_NAMES if not _match_call_sign(name, roster)), None)
 
 
 def _match_call_sign(name: str, roster: Roster) -> list[Member]:
