@@ -12,11 +12,10 @@ from functools import partial
 
 import click
 
-from ridgemesh.backbone.member_packet import CONTROL_SOURCE, MemberPacketCodec, Service
+from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.backbone.packet import PacketType
 from ridgemesh.crypto.roster import Role
-from ridgemesh.gateway.peers import PeerMessage
-from ridgemesh.testbed.district import create_random
+from ridgemesh.testbed.checker.member_channel import MemberChannelDecoder
 from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
 from ridgemesh.testbed.scenario import parse_scenario
 from ridgemesh.testbed.simulator import Simulator
@@ -31,7 +30,7 @@ class UplinkMeter:
         self._simulator = simulator
         self._observer = simulator.runner.backbone.observer
         district = simulator.district
-        self._codec = MemberPacketCodec(district.district_key, 0, create_random(0, "meter"))
+        self._decoder = MemberChannelDecoder(district)
         gateways = simulator.scenario.get_names(Role.GATEWAY)
         self._gateway_names = {district.identities[name].address: name for name in gateways}
 
@@ -40,22 +39,17 @@ class UplinkMeter:
         if is_outbound and self._simulator.scenario.is_measured(self._simulator.scheduler.now_s):
             size_bytes = len(packet.encode())
             peer = self._gateway_names.get(packet.destination, name)
-            self.bytes_by_class[self._classify_packet(packet, peer != name)] += size_bytes
+            self.bytes_by_class[self._classify_packet(packet)] += size_bytes
             if peer != name:
                 self.peer_bytes_by_gateway.update({name: size_bytes, peer: size_bytes})
 
-    def _classify_packet(self, packet, is_for_peer):
+    def _classify_packet(self, packet):
         if packet.packet_type is PacketType.ANNOUNCE:
             return "announce"
-        decoded = self._codec.decode_body(packet.destination, packet.body)
-        if decoded is None:
-            return "peer_challenge" if is_for_peer else "other"
-        content, stamp = decoded
-        if content.source == CONTROL_SOURCE:
-            return f"peer_{PeerMessage(content.payload[0]).name.lower()}" if is_for_peer else "probe"
-        if content.service != Service.DEFAULT:
-            return Service(content.service).name.lower()
-        return "peer_announce_slot" if content.source == stamp.origin else "member"
+        decoded = self._decoder.decode_packet(packet)
+        if not decoded.is_tagged:
+            return "other"
+        return MessageType(decoded.plaintext[0]).name.lower() if decoded.plaintext else "probe"
 
 
 def measure_region(seed, load, duration_s, scale):

@@ -10,13 +10,14 @@ from hypothesis import strategies as st
 from support.gateway_rig import COORDINATOR, DISTRICT_KEY, HUB_ID, create_attached_rig
 
 from ridgemesh.backbone.framing import encode_frame
-from ridgemesh.backbone.member_packet import CONTROL_SOURCE, MemberPacket, MemberPacketCodec
+from ridgemesh.backbone.member_channel import MessageType
+from ridgemesh.backbone.member_codec import DistrictCodec, encrypt_message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.gateway.filter import BoundaryFilter, Verdict
-from ridgemesh.gateway.peers import PeerMessage, encode_radio_packet
+from ridgemesh.gateway.messages import Delivery
 from ridgemesh.gateway.table import HashTable
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, Packet, PacketKind
@@ -122,10 +123,16 @@ def test_replayed_packets_never_reach_the_radio(is_disk_erased):
         rig.assert_reachable(handheld)
 
 
-def test_withheld_member_packet_is_rejected_later():
+def test_withheld_member_packet_is_rejected_later(monkeypatch):
     rig, gateway, handheld = create_attached_rig()
     rig.assert_reachable(handheld)
-    packet = rig.coordinator.create_message(handheld, b"late")
+    delivery = Delivery(COORDINATOR, 1, 0, 0, Packet(PacketKind.MESSAGE, COORDINATOR, handheld, b"late"))
+    with monkeypatch.context() as patch:
+        patch.setattr(rig, "schedule_call", lambda *arguments: None)
+        rig.coordinator.channel.send_message(
+            gateway.short_address, MessageType.DELIVERY, delivery.encode(), rig.now_s
+        )
+    packet = rig.coordinator.sent_packets[-1]
     rig.advance_time(40)
     gateway.inject_packet(packet)
     rig.advance_time(2)
@@ -133,14 +140,19 @@ def test_withheld_member_packet_is_rejected_later():
 
 
 def test_district_key_alone_cannot_forge_a_peer_message():
-    rig, gateway, handheld = create_attached_rig()
-    codec = MemberPacketCodec(DISTRICT_KEY, COORDINATOR, rig.random)
-    *_, (_, stamp) = filter(
+    _, gateway, handheld = create_attached_rig()
+    codec = DistrictCodec([DISTRICT_KEY])
+    *_, (stamp, _) = filter(
         None, (codec.decode_body(gateway.address, p.body) for p in gateway.received_packets)
     )
-    content = encode_radio_packet(Packet(PacketKind.MESSAGE, COORDINATOR, handheld, b"forged"))
-    message = MemberPacket(False, CONTROL_SOURCE, bytes([PeerMessage.FORWARD_INBOUND]) + content + bytes(12))
-    body = codec.encode_body(gateway.address, message, stamp._replace(counter=stamp.counter + 100))
+    content = Delivery(
+        stamp.origin, 1, 0, 0, Packet(PacketKind.MESSAGE, COORDINATOR, handheld, b"forged")
+    ).encode()
+    stamp = stamp._replace(counter=stamp.counter + 100)
+    ciphertext = encrypt_message(
+        DISTRICT_KEY, gateway.address, stamp, bytes([MessageType.DELIVERY]) + content
+    )
+    body = codec.encode_body(gateway.address, stamp, ciphertext)
     assert not gateway.inject_packet(BackbonePacket(PacketType.DATA, gateway.address, body))
     assert gateway.boundary.get_status()["backbone"]["drops"]["unauthenticated"] == 1
 
@@ -155,8 +167,8 @@ def test_random_radio_packets_and_peer_messages_leave_the_gateway_working():
         ]
         source, destination = random.choice([0, 1, 9000, handheld + 1]), random.choice([0, 0, 1, 2, 9000])
         gateway.deliver_packet(Packet(random.choice(list(PacketKind)), source, destination, payload))
-        content = random.choice([b"", rig.identities[handheld + 1].address]) + payload[1:]
-        peer.boundary._channel.send_message(gateway.short_address, random.randrange(14), content, peer.now_s)
+        content = random.choice([b"", (handheld + 1).to_bytes(2)]) + payload[1:]
+        peer.boundary._channel.send_message(gateway.short_address, random.randrange(17), content, peer.now_s)
     rig.advance_time(5)
     assert gateway.boundary.get_status()["outbound"]["malformed"] > 0
     rig.assert_reachable(handheld)

@@ -14,6 +14,7 @@ from ridgemesh.gateway.retries import RetryDetector
 from ridgemesh.radio import payloads
 
 STOCK_ATTEMPT_TIMES_S = (0, 11, 17, 27, 39)
+PROOF = payloads.OutboundProof(bytes(16), bytes(64))
 
 
 def is_data_admitted(rig, handheld, body_bytes=96):
@@ -46,14 +47,36 @@ def test_replies_of_equal_size_are_admitted_at_minute_29(mention, is_link_closed
     assert gateway.inject_packet(accept_link(gateway, handheld))
 
 
-@pytest.mark.parametrize(("mention", "expected_count"), [(send_data, 5), (open_link, 5), (request_path, 3)])
-def test_replies_have_the_airtime_share_that_the_promises_state(mention, expected_count):
+@pytest.mark.parametrize("mention", [send_data, open_link])
+def test_replies_keep_their_guaranteed_share_on_a_congested_radio(mention):
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
     mention(gateway, handheld, generate_identity(rig.random))
-    assert sum(is_data_admitted(rig, handheld, 240) for _ in range(10)) == expected_count
-    for _ in range(3):
+    gateway.queued_bytes = 0.6 * gateway.queue_capacity_bytes
+    for expected_count in 5, 1, 1, 1:
+        assert sum(is_data_admitted(rig, handheld, 240) for _ in range(10)) == expected_count
+        gateway.deliver_payload(handheld, PROOF)
         rig.advance_time(101)
-        assert sum(is_data_admitted(rig, handheld, 240) for _ in range(10)) == 1
+
+
+@pytest.mark.parametrize(("mention", "burst_count"), [(send_data, 7), (open_link, 7), (request_path, 3)])
+def test_unproven_packets_fall_back_to_the_guaranteed_share(mention, burst_count):
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    mention(gateway, handheld, generate_identity(rig.random))
+    for expected_count in burst_count, *[1] * 6:
+        assert sum(is_data_admitted(rig, handheld, 240) for _ in range(20)) == expected_count
+        rig.advance_time(101)
+
+
+def test_proven_replies_leave_most_of_the_channel_to_members():
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    send_data(gateway, handheld, generate_identity(rig.random))
+    admissions = []
+    for _ in range(300):  # Each takes 2 s.
+        admissions.append(is_data_admitted(rig, handheld, 240))
+        gateway.deliver_payload(handheld, PROOF)
+        rig.advance_time(2)
+    assert all(admissions[:40])
+    assert 33 <= sum(admissions[-100:]) <= 37
 
 
 def test_retries_of_a_stranger_are_dropped_until_the_proof():
@@ -63,7 +86,7 @@ def test_retries_of_a_stranger_are_dropped_until_the_proof():
         rig.advance_time(delay_s)
         admissions.append(is_data_admitted(rig, handheld))
     assert admissions == [True, False, False, False, True, True, False]
-    gateway.deliver_payload(handheld, payloads.OutboundProof(bytes(16), bytes(64)))
+    gateway.deliver_payload(handheld, PROOF)
     assert is_data_admitted(rig, handheld)
 
 

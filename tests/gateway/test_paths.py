@@ -23,6 +23,12 @@ def count_announce_requests(rig):
     return sum(len(gateway.list_payloads(payloads.AnnounceRequest)) for gateway in rig.gateways)
 
 
+def contact_outsider(gateway, handheld):
+    """Have `handheld`, whose announce was lost, request an outsider's key."""
+    gateway.attach_handheld(handheld, sends_announce=False)
+    gateway.deliver_payload(handheld, payloads.PathRequest(gateway.random.randbytes(16)))
+
+
 def test_hub_restart_is_repaired_without_airtime():
     rig = Rig(handheld_count=30)
     for handheld in rig.handhelds:
@@ -31,8 +37,8 @@ def test_hub_restart_is_repaired_without_airtime():
     rig.restart_hub()
     rig.advance_time(45)
     for handheld in rig.handhelds:
-        rig.assert_reachable(handheld)
-    assert count_announce_requests(rig) == 30
+        rig.assert_reachable_by_outsider(handheld)
+    assert count_announce_requests(rig) == 0
 
 
 def test_path_request_is_answered_from_flash():
@@ -42,7 +48,7 @@ def test_path_request_is_answered_from_flash():
     rig.advance_time(1)
     (response,) = (packet for packet in gateway.sent_packets if packet.context == Context.PATH_RESPONSE)
     assert parse_announce(response).address == rig.identities[handheld].address
-    assert len(gateway.radio_packets) == 1  # The initial announce request.
+    assert not gateway.radio_packets
 
 
 def test_moves_need_no_new_announce():
@@ -50,8 +56,8 @@ def test_moves_need_no_new_announce():
     for index in 1, 2, 0, 2:
         rig.gateways[index].attach_handheld(handheld)
         rig.advance_time(1.5)
-        rig.assert_reachable(handheld)
-    assert count_announce_requests(rig) == 1
+        rig.assert_reachable_by_outsider(handheld)
+    assert count_announce_requests(rig) == 0
 
 
 def test_largest_payload_is_forwarded_through_a_challenge():
@@ -87,10 +93,10 @@ def test_handheld_stays_reachable_when_owner_dies_and_returns(has_moved_before_c
     rig.advance_time(10 * has_moved_before_crash)
     owner.crash_node()
     rig.advance_time(50)
-    rig.assert_reachable(handheld)
+    rig.assert_reachable_by_outsider(handheld)
     owner.start_node()
     rig.advance_time(5)
-    rig.assert_reachable(handheld)
+    rig.assert_reachable_by_outsider(handheld)
 
 
 def test_copy_of_announce_replaces_a_radio_request_after_owner_death():
@@ -99,20 +105,20 @@ def test_copy_of_announce_replaces_a_radio_request_after_owner_death():
     rig.advance_time(10)
     rig.gateways[3].attach_handheld(handheld)
     rig.advance_time(8)
-    rig.assert_reachable(handheld)
-    assert count_announce_requests(rig) == 1
+    rig.assert_reachable_by_outsider(handheld)
+    assert count_announce_requests(rig) == 0
 
 
 def test_announce_request_is_retried_with_backoff():
     rig = Rig(gateway_count=1)
     gateway, handheld = rig.gateways[0], rig.handhelds[0]
-    gateway.attach_handheld(handheld)
+    contact_outsider(gateway, handheld)
     del rig.locations[handheld]
     rig.advance_time(150)
     assert count_announce_requests(rig) == 3
     rig.locations[handheld] = gateway
     rig.advance_time(80)
-    rig.assert_reachable(handheld)
+    rig.assert_reachable_by_outsider(handheld)
 
 
 @pytest.mark.parametrize("server_index", [0, 1])
@@ -152,7 +158,8 @@ def test_outsider_gets_proofs_and_link_traffic_through_the_hub(server_index):
 @pytest.mark.parametrize(
     "seed", [*range(10), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(10, 300))]
 )
-def test_random_moves_and_crashes_converge(seed):
+def test_random_moves_and_crashes_converge(seed, monkeypatch):
+    monkeypatch.setattr("ridgemesh.gateway.paths.IDLE_HOLDOFF_S", 0)  # Every copy of an announce can be lost.
     rig = Rig(gateway_count=4, handheld_count=6, seed=seed)
     random = rig.random
     stale_disks = {}
@@ -174,14 +181,16 @@ def test_random_moves_and_crashes_converge(seed):
         rig.advance_time(random.choice([2, 2, 5, 15]))
     rig.advance_time(90)
     for handheld in rig.locations:
-        rig.assert_reachable(handheld)
+        rig.assert_reachable(handheld, timeout_s=3)
+        rig.assert_reachable_by_outsider(handheld)
 
 
 def test_announce_requests_of_two_gateways_differ():
     """A relay's duplicate filter would drop the second of two equal requests."""
-    rig, first, _ = create_attached_rig()
-    second = rig.gateways[1]
-    second.attach_handheld(rig.handhelds[1])
+    rig = Rig()
+    first, second, _ = rig.gateways
+    contact_outsider(first, rig.handhelds[0])
+    contact_outsider(second, rig.handhelds[1])
     rig.advance_time(12)
     (first_request,), (second_request,) = (g.list_payloads(payloads.AnnounceRequest) for g in (first, second))
     assert first_request != second_request

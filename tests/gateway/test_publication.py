@@ -5,6 +5,7 @@ from support.gateway_rig import Rig
 from ridgemesh.backbone.packet import Context, PacketType
 from ridgemesh.crypto.roster import Role, create_member
 from ridgemesh.gateway.announce_store import AnnounceStore, StoredAnnounce
+from ridgemesh.gateway.paths import IDLE_HOLDOFF_S
 from ridgemesh.gateway.publication import IMMEDIATE_MEMBER_COUNT_MAX, REQUEST_INTERVAL_S
 from ridgemesh.radio import payloads
 from ridgemesh.testbed.flash import SimulatedFlash
@@ -38,10 +39,12 @@ def test_paths_are_installed_by_all_gateways_in_parallel():
 def test_each_handheld_is_published_later_for_one_more_announce():
     rig, (absent, *present) = create_joined_rig(gateway_count=1, joined_count=4)
     del rig.locations[absent]
+    rig.advance_time(IDLE_HOLDOFF_S - rig.now_s)
+    assert not rig.gateways[0].radio_packets
     for _ in range(10):
         rig.advance_time(REQUEST_INTERVAL_S)
         for handheld in present:
-            rig.assert_reachable(handheld)
+            rig.assert_reachable_by_outsider(handheld)
     assert list_rebroadcast_handhelds(rig) == present
     request = payloads.create_inbound_packet(0, payloads.AnnounceRequest(0)).payload
     asked = [packet.destination for packet in rig.gateways[0].radio_packets if packet.payload == request]

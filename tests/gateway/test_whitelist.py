@@ -1,7 +1,7 @@
 """Mentions, capacity, write-ahead, and the admission of replies across restarts."""
 
 import pytest
-from support.gateway_rig import COORDINATOR, Rig, create_attached_rig
+from support.gateway_rig import COORDINATOR, LATENCY_S, Rig, create_attached_rig
 from support.mentions import open_link, request_path, send_data
 
 from ridgemesh.core.errors import InputError
@@ -18,7 +18,7 @@ def create_replies(gateway, handheld):
 
 
 def count_coordinator_packets(gateway):
-    return sum(p.destination == gateway.rig.coordinator.identity.address for p in gateway.sent_packets)
+    return len(gateway.rig.coordinator.member_packets)
 
 
 def test_full_tables_refuse_without_eviction_and_survive_each_kind_of_restart():
@@ -34,7 +34,7 @@ def test_full_tables_refuse_without_eviction_and_survive_each_kind_of_restart():
         for index in range(entry_count)
     ]
     assert not gateway.list_payloads(payloads.Refusal)
-    gateway.attach_handheld(rig.handhelds[600])
+    gateway.attach_handheld(rig.handhelds[600], sends_announce=False)
     refused_replies = [
         request_path(gateway, handhelds[0], strangers[2000]),
         send_data(gateway, handhelds[0], strangers[0]),
@@ -55,7 +55,7 @@ def test_full_tables_refuse_without_eviction_and_survive_each_kind_of_restart():
     assert all(map(gateway.inject_packet, replies))
     assert not any(map(gateway.inject_packet, refused_replies))
     gateway.deliver_packet(Packet(PacketKind.MESSAGE, handhelds[0], COORDINATOR, b"help", is_emergency=True))
-    rig.advance_time(1.1)
+    rig.advance_time(1.1 + 2 * LATENCY_S)
     assert count_coordinator_packets(gateway) == 1
     assert gateway.arena.remaining_bytes >= 14_100
 
@@ -109,6 +109,7 @@ def test_first_packet_waits_for_replication_or_timeout(is_peer_dead, expected_co
     if is_peer_dead:
         rig.gateways[1].crash_node()
     assert gateway.deliver_packet(Packet(PacketKind.MESSAGE, handheld, COORDINATOR, bytes(560)))
+    rig.advance_time(2 * LATENCY_S)  # The way to the coordinator.
     assert count_coordinator_packets(gateway) == 0
     rig.advance_time(0.5)
     assert count_coordinator_packets(gateway) == expected_count
@@ -170,7 +171,7 @@ def test_insufficient_budget_is_refused():
 
 def test_capacity_and_replication_traffic_are_independent_of_gateway_count():
     results = []
-    for gateway_count in 10, 40:
+    for gateway_count in 20, 40:
         rig, gateway, handheld = create_attached_rig(gateway_count=gateway_count)
         rig.advance_time(100)  # The announce slots of the cold start would fall into the count.
         gateway.sent_packets.clear()

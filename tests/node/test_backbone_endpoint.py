@@ -16,6 +16,7 @@ from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
 from ridgemesh.messaging.database import open_database
+from ridgemesh.messaging.members import MemberExchange
 from ridgemesh.messaging.model import Location
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 from ridgemesh.node.base import EndpointPorts, Membership, NodeContext
@@ -34,7 +35,9 @@ class Host:
         self.database = open_database(":memory:")
         role = Role.COORDINATOR if membership else Role.OUTSIDER
         ports = EndpointPorts(self.database, backbone.get_utc_s, self.events.append)
-        context = NodeContext(role, identity, backbone.random, membership, uplink=self, endpoint=ports)
+        context = self.context = NodeContext(
+            role, identity, backbone.random, membership, uplink=self, endpoint=ports
+        )
         self.node = backbone.timer_owners[connection_id] = BackboneEndpointNode(context, 0)
 
     def open_connection(self, hub_index):
@@ -154,9 +157,25 @@ def test_ratchet_is_used_and_the_proven_token_mode_is_remembered(backbone):
         decrypt_with_identity(client, bodies[0])
 
 
-def test_replayed_member_packet_gets_no_second_proof(backbone):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_replayed_member_packet_never_reaches_the_messenger(backbone, is_restarted, monkeypatch):
     sender, recipient, *_ = backbone.hosts
     sender.send_message(recipient.identity.address, "text")
-    backbone.advance_time(60)
-    recipient.inject_packet(sender.list_packets(recipient.identity.address)[0])
-    assert len(recipient.list_packets(sender.identity.address)) == 1
+    backbone.advance_time(2)
+    assert [event.kind for event in sender.events] == ["delivered"]
+    captured, received = sender.list_packets(recipient.identity.address), []
+    monkeypatch.setattr(
+        MemberExchange, "receive_envelope", lambda self, packet, now_s: received.append(packet)
+    )
+    if is_restarted:
+        recipient.node = BackboneEndpointNode(recipient.context, backbone.now_s)
+        backbone.timer_owners[recipient.connection_id] = recipient.node
+    for delay_s in 2, 60:
+        backbone.advance_time(delay_s)
+        for packet in captured:
+            recipient.inject_packet(packet)
+    backbone.advance_time(2)
+    assert not received
+    sender.send_message(recipient.identity.address, "new")
+    backbone.advance_time(2)
+    assert len(received) == 1

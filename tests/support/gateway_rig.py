@@ -8,13 +8,14 @@ from random import Random
 from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.hub import Hub
-from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec
+from ridgemesh.backbone.member_channel import MemberChannel, Message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, parse_packet
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, Roster, create_member, sign_roster
 from ridgemesh.gateway.boundary import Boundary
+from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.testbed.flash import SimulatedFlash
@@ -27,9 +28,10 @@ LATENCY_S = 0.08
 
 
 @cache
-def create_members(gateway_count, handheld_count):
+def create_members(gateway_count, handheld_count, coordinator_count=1):
     random = Random(1)
     roles = [Role.COORDINATOR] + [Role.GATEWAY] * gateway_count + [Role.HANDHELD] * handheld_count
+    roles += [Role.COORDINATOR] * (coordinator_count - 1)
     identities = [generate_identity(random) for _ in range(len(roles) + 1)]  # Index 0 is the authority.
     members = [create_member(i, identities[i].public_key, role, f"m{i}") for i, role in enumerate(roles, 1)]
     return identities, Roster(sign_roster(identities[0], 1, members), identities[0].public_key)
@@ -66,36 +68,58 @@ class HubClient:
 
 
 class Coordinator(HubClient):
-    def __init__(self, rig):
+    """A coordinator's transport without a messenger. Tests also send outsiders' packets through it."""
+
+    def __init__(self, rig, short_address):
         super().__init__(rig)
-        self.identity = rig.identities[COORDINATOR]
-        self.codec = MemberPacketCodec(DISTRICT_KEY, COORDINATOR, rig.random)
+        self.short_address = short_address
+        self.identity = rig.identities[short_address]
+        self.member_packets = []
+        self.resend_addresses = []
+        self.proves_messages = False
+        self.start_node()
         self.open_connection()
+
+    def start_node(self):
+        self.channel = MemberChannel(
+            identity=self.identity,
+            short_address=self.short_address,
+            roster=self.rig.roster,
+            district_key=DISTRICT_KEY,
+            send_packet=lambda packet: self.send_packet(packet.destination, packet.body),
+            arena=Arena(DEFAULT_STATE_BUDGET_BYTES),
+            random=self.rig.random,
+            now_s=self.rig.now_s,
+        )
+        self.transport = MemberTransport(
+            self.channel,
+            self.rig.random,
+            self._receive_member_packet,
+            lambda address, now_s: self.resend_addresses.append(address),
+        )
 
     def handle_connected(self):
         self.send_bytes(encode_frame(create_announce(self.identity, 1).to_packet().encode()))
 
     def receive_bytes(self, data):
+        packet_count = len(self.received_packets)
         super().receive_bytes(data)
-        answer = self.codec.answer_challenge(
-            self.identity.address, self.received_packets[-1].body, self.rig.now_s
-        )
-        if answer:
-            self.send_packet(*answer)
+        for packet in self.received_packets[packet_count:]:
+            if isinstance(message := self.channel.receive_body(packet.body, self.rig.now_s), Message):
+                self.transport.receive_message(message, self.rig.now_s)
 
     def send_packet(self, address, body, packet_type=PacketType.DATA):
         packet = BackbonePacket(packet_type, address, body, transport_id=HUB_ID)
         self.send_bytes(encode_frame(packet.encode()))
         return packet
 
-    def create_message(self, handheld, payload):
-        address = self.rig.identities[handheld].address
-        body = self.codec.encode_packet(address, MemberPacket(False, COORDINATOR, payload), self.rig.now_s)
-        return BackbonePacket(PacketType.DATA, address, body)
+    def send_message(self, handheld, payload, kind=PacketKind.MESSAGE):
+        self.transport.send_packet(Packet(kind, self.short_address, handheld, payload), self.rig.now_s)
 
-    def send_message(self, handheld, payload):
-        packet = self.create_message(handheld, payload)
-        return self.send_packet(packet.destination, packet.body)
+    def _receive_member_packet(self, packet, now_s):
+        self.member_packets.append(packet)
+        if self.proves_messages:
+            self.send_message(packet.source, b"proof of " + packet.payload, PacketKind.PROOF)
 
 
 class Gateway(HubClient):
@@ -103,7 +127,6 @@ class Gateway(HubClient):
 
     queued_bytes = 0
     queue_capacity_bytes = 4000
-    retry_timeout_min_s = 0
     is_scheduled = False
 
     def __init__(self, rig, short_address):
@@ -121,6 +144,7 @@ class Gateway(HubClient):
 
     def start_node(self):
         self._clock_offset_s = self.rig.random.randrange(-(10**6), 10**6)
+        self.routes = set()
         self.arena = Arena(self.rig.budget_bytes)
         self.boundary = Boundary(
             identity=self.rig.identities[self.short_address],
@@ -154,14 +178,16 @@ class Gateway(HubClient):
         self.boundary.receive_uplink_bytes(encode_frame(packet.encode()), self.now_s)
         return self.radio_packets[packet_count:]
 
-    def attach_handheld(self, handheld):
+    def attach_handheld(self, handheld, sends_announce=True):
+        """Deliver the handheld's update and, as after its boot, its first announce."""
         self.rig.locations[handheld] = self
-        self.rig.late_announce_sources.discard(handheld)
-        self.deliver_packet(
-            Packet(PacketKind.ATTACH, self.short_address, UPLINK_ADDRESS, handheld.to_bytes(2))
-        )
+        self.deliver_packet(Packet(PacketKind.ATTACH, handheld, UPLINK_ADDRESS, handheld.to_bytes(2)))
+        if sends_announce and handheld not in self.rig.announced_handhelds:
+            self.rig.announced_handhelds.add(handheld)
+            self.deliver_payload(handheld, self.rig.sign_announce(handheld))
 
     def deliver_packet(self, packet):
+        self.routes.add(packet.source)
         return self.boundary is not None and self.boundary.receive_radio_packet(packet, self.now_s)
 
     def deliver_payload(self, handheld, payload, is_emergency=False):
@@ -171,8 +197,8 @@ class Gateway(HubClient):
         packets = (packet for packet in self.radio_packets if packet.kind >= PacketKind.GATEWAY_CONTROL)
         return [payload for payload in map(payloads.parse_payload, packets) if type(payload) is payload_type]
 
-    def list_messages(self):
-        return [packet.payload for packet in self.radio_packets if packet.kind is PacketKind.MESSAGE]
+    def list_messages(self, kind=PacketKind.MESSAGE):
+        return [packet.payload for packet in self.radio_packets if packet.kind is kind]
 
     def get_entry_counts(self):
         """Return the counts of local addresses, remote addresses, awaited proofs and links."""
@@ -186,40 +212,42 @@ class Gateway(HubClient):
             and self.rig.locations.get(packet.destination) is self
         ):
             reply = self.rig.sign_announce(packet.destination)
-            self.rig.schedule_call(self._deliver_announce, packet.destination, reply)
+            self.rig.schedule_call(self.deliver_payload, packet.destination, reply)
         return True
 
-    def _deliver_announce(self, handheld, reply):
-        if self.rig.locations.get(handheld) is not self:
-            self.rig.late_announce_sources.add(handheld)
-        self.deliver_payload(handheld, reply)
-
-    def has_departed(self, short_address):
-        return False
+    def has_route(self, short_address):
+        return short_address in self.routes
 
     def remove_route(self, short_address, now_s):
-        """Only a late announce may detach a handheld in range. As on the radio, it then attaches again."""
-        if self.rig.locations.get(short_address) is self:
-            assert short_address in self.rig.late_announce_sources, "removed the route of a handheld in range"
-            self.rig.schedule_call(self.attach_handheld, short_address)
+        self.routes.discard(short_address)
 
     def set_uplink_available(self, is_available, now_s):
         self.is_uplink_available = is_available
 
 
 class Rig:
-    def __init__(self, gateway_count=3, handheld_count=8, budget_bytes=DEFAULT_STATE_BUDGET_BYTES, seed=1):
+    def __init__(
+        self,
+        gateway_count=3,
+        handheld_count=8,
+        budget_bytes=DEFAULT_STATE_BUDGET_BYTES,
+        seed=1,
+        coordinator_count=1,
+    ):
         self.random = Random(seed)
         self.scheduler = VirtualScheduler()
         self.budget_bytes = budget_bytes
-        self.identities, self.roster = create_members(gateway_count, handheld_count)
-        self.handhelds = range(2 + gateway_count, len(self.identities))
+        self.identities, self.roster = create_members(gateway_count, handheld_count, coordinator_count)
+        self.handhelds = range(2 + gateway_count, 2 + gateway_count + handheld_count)
         self.locations = {}
-        self.late_announce_sources = set()  # Handhelds that moved while their announce was in transit.
+        self.announced_handhelds = set()
         self.clients = {}
         self.connection_ids = count(1)
         self.restart_hub()
-        self.coordinator = Coordinator(self)
+        self.coordinators = [
+            Coordinator(self, address) for address in self.roster.list_short_addresses(Role.COORDINATOR)
+        ]
+        self.coordinator = self.coordinators[0]
         self.gateways = [Gateway(self, 2 + index) for index in range(gateway_count)]
         self.advance_time(12)
 
@@ -258,19 +286,31 @@ class Rig:
             self.scheduler.run_until(self.now_s + LATENCY_S)
             if self.hub.get_timer() <= self.now_s:
                 self.hub.handle_timer(self.now_s)
+            for coordinator in self.coordinators:
+                coordinator.transport.dispatcher.handle_timer(self.now_s)
             for gateway in self.gateways:
                 if gateway.boundary:
                     gateway.boundary.handle_timer(gateway.now_s)
 
-    def assert_reachable(self, handheld):
+    def assert_reachable(self, handheld, timeout_s=1.5):
         """Check that a coordinator's message reaches the radio of the handheld's gateway, and no other."""
         payload = self.random.randbytes(20)
         self.coordinator.send_message(handheld, payload)
-        self.advance_time(1.5)
+        self.advance_time(timeout_s)
         receivers = [
             g.short_address for g in self.gateways for message in g.list_messages() if message == payload
         ]
         assert receivers == [self.locations[handheld].short_address]
+
+    def assert_reachable_by_outsider(self, handheld):
+        """Check the same for a packet that follows the hub's path to the handheld's address."""
+        body = self.random.randbytes(96)
+        self.coordinator.send_packet(self.identities[handheld].address, body)
+        self.advance_time(1.5)
+        receivers = [g for g in self.gateways for packet in g.radio_packets if body[:32] in packet.payload]
+        assert receivers == [self.locations[handheld]]
+        receivers[0].deliver_payload(handheld, payloads.OutboundProof(bytes(16), bytes(64)))
+        self.advance_time(1.5)
 
     def _deliver_to_client(self, connection_id, data):
         if connection_id in self.clients:

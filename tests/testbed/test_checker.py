@@ -46,6 +46,16 @@ def create_node_factory(kind, transform_messages):
     return create_broken_node
 
 
+def drop_packets_for(simulation, gateway, address):
+    decoder, roster = MemberChannelDecoder(simulation.district), simulation.district.roster
+
+    def get_final_destination(packet, decoder=decoder):  # A closure would count as the gateway's memory.
+        inner = decoder.decode_packet(packet).member_packet
+        return roster.get_member(inner.destination).address if inner else packet.destination
+
+    intercept_uplink(gateway, lambda packet: get_final_destination(packet) == address)
+
+
 def intercept_uplink(gateway, consume_packet):
     """Pass each uplink packet to `consume_packet`, and to the gateway unless that returns True."""
     splitter, receive_bytes = FrameSplitter(), gateway.node.receive_uplink_bytes
@@ -170,8 +180,7 @@ def test_p5_gateway_that_forgets_contacts(peer_name, delay_s, is_restarted):
     if is_restarted:
         simulation.crash_node(gateway)
         simulation.restart_node(gateway)
-    forgotten_address = handheld.address
-    intercept_uplink(gateway, lambda packet: packet.destination == forgotten_address)
+    drop_packets_for(simulation, gateway, handheld.address)
     simulation.advance_time(10)
     peer.send_text(handheld.address, "Copy", expiry_s=40)
     simulation.advance_time(200)
@@ -223,7 +232,7 @@ def test_p5_gateways_that_drop_replies_for_a_moved_handheld(is_dropped, is_busy)
     short_address = simulation.district.short_addresses[handheld.name]
     decoder = MemberChannelDecoder(simulation.district)
 
-    def is_for_moved_handheld(packet):
+    def is_for_moved_handheld(packet, decoder=decoder):  # A closure would count as the gateway's memory.
         member_packet = decoder.decode_packet(packet).member_packet
         return member_packet is not None and member_packet.destination == short_address
 
@@ -262,7 +271,7 @@ def test_p5_disk_loss_is_exempt_only_without_a_peer(gateway_count, is_attached_a
         simulation.handhelds[0].node.receive_radio_frame = lambda frame, margin_db, now_s: None
     simulation.crash_node(gateway, disk="empty")
     simulation.restart_node(gateway)
-    intercept_uplink(gateway, lambda packet: packet.destination == forgotten_address)
+    drop_packets_for(simulation, gateway, forgotten_address)
     simulation.advance_time(40)
     simulation.coordinators[0].send_text(forgotten_address, "Copy", expiry_s=60)
     simulation.advance_time(200)

@@ -9,10 +9,9 @@ import math
 import struct
 from collections.abc import Callable
 
-from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec
-from ridgemesh.backbone.packet import BackbonePacket, PacketType
+from ridgemesh.backbone.member_channel import MemberChannel, MessageType
 from ridgemesh.backbone.session import UplinkSession
-from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.crypto.roster import Role
 
 # 600 handhelds and 32 other nodes take 14.1 minutes. A stock hub repeats an announce after 6 s, which at
 # this interval is midway between two slots. journal/announce-pacing.md has the measurements.
@@ -31,19 +30,12 @@ _GRANT_UNIT_S = 0.005
 class AnnouncePacer:
     """Uses each slot for the due announce of `session`, or else for `use_slot` after `request_slot`."""
 
-    def __init__(
-        self,
-        session: UplinkSession,
-        codec: MemberPacketCodec,
-        roster: Roster,
-        own_short_address: int,
-        now_s: float,
-    ) -> None:
+    def __init__(self, session: UplinkSession, channel: MemberChannel, now_s: float) -> None:
         self.use_slot: Callable[[float], None] = lambda now_s: None
         self._session = session
-        self._codec = codec
-        self._roster = roster
-        self._own_short_address = own_short_address
+        self._channel = channel
+        self._roster = channel.roster
+        self._own_short_address = channel.own_short_address
         self._is_requested = self._is_granted = False
         self._request_count = 0  # Selects the arbiter.
         self._deadline_s = now_s  # The granted slot, or the timeout of a request.
@@ -59,13 +51,13 @@ class AnnouncePacer:
     def request_slot(self) -> None:
         self._is_requested = True
 
-    def receive_packet(self, packet: MemberPacket, now_s: float) -> None:
-        """Handle a request or grant that has passed the replay check."""
-        if not packet.payload:
+    def receive_message(self, sender: int, content: bytes, now_s: float) -> None:
+        """Handle a request or grant."""
+        if not content:
             delay_units = math.ceil((self._allocate_slot(now_s) - now_s) / _GRANT_UNIT_S)
-            self._send_payload(packet.source, _GRANT.pack(delay_units), now_s)
-        elif len(packet.payload) == _GRANT.size and packet.source in self._arbiters and not self._is_granted:
-            self._accept_grant(packet.source, now_s + _GRANT.unpack(packet.payload)[0] * _GRANT_UNIT_S)
+            self._channel.send_message(sender, MessageType.ANNOUNCE_SLOT, _GRANT.pack(delay_units), now_s)
+        elif len(content) == _GRANT.size and sender in self._arbiters and not self._is_granted:
+            self._accept_grant(sender, now_s + _GRANT.unpack(content)[0] * _GRANT_UNIT_S)
 
     def get_timer(self) -> float:
         if not (self._is_requested or self._session.is_announce_due):
@@ -94,7 +86,7 @@ class AnnouncePacer:
             return
         self._request_count += 1
         self._deadline_s = now_s + _REQUEST_TIMEOUT_S
-        self._send_payload(arbiter, b"", now_s)
+        self._channel.send_message(arbiter, MessageType.ANNOUNCE_SLOT, b"", now_s)
 
     def _accept_grant(self, arbiter: int, slot_s: float) -> None:
         self._request_count = self._arbiters.index(arbiter) * _REQUESTS_PER_ARBITER
@@ -108,9 +100,3 @@ class AnnouncePacer:
             slot_s, interval_s = max(now_s, self._free_slot_s), SLOT_INTERVAL_S
         self._free_slot_s = slot_s + interval_s
         return slot_s
-
-    def _send_payload(self, short_address: int, payload: bytes, now_s: float) -> None:
-        if member := self._roster.get_member(short_address):
-            packet = MemberPacket(False, self._own_short_address, payload)
-            body = self._codec.encode_packet(member.address, packet, now_s)
-            self._session.send_packet(BackbonePacket(PacketType.DATA, member.address, body))

@@ -1,33 +1,35 @@
-"""Which gateway serves each handheld, and which one owns its path at the hub.
+"""Which gateway serves each handheld: the one that heard it last. A change costs no airtime.
 
-A probe is a control packet to the handheld's own address. The hub routes it to the path's owner, so one
-packet finds that gateway however many there are. A probe that returns to its sender confirms its own path.
+A gateway that hears a handheld which it does not serve attaches it, and tells the adjacent gateways. The
+former server concedes and keeps a pointer to the new one. If such a notice is lost, two gateways serve the
+handheld until one of them reports the age of its sighting: when it comes online, or gets a retry.
 """
 
-import struct
-from enum import Enum, auto
+import math
+from collections.abc import Iterable
 from typing import Protocol
 
-from ridgemesh.backbone.member_packet import CONTROL_SOURCE, NONCE_BYTES, MemberPacket
-from ridgemesh.crypto.roster import Member
-from ridgemesh.gateway.entries import LOCAL_LIFETIME_TICKS, EntryKind, LocalEntry, PathState
-from ridgemesh.gateway.filter import Verdict
-from ridgemesh.gateway.peers import PeerChannel, PeerMessage, encode_radio_packet
+from ridgemesh.backbone.member_channel import MessageType
+from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.gateway.entries import (
+    LOCAL_LIFETIME_TICKS,
+    REPLY_LIFETIME_TICKS,
+    TICK_S,
+    EntryKind,
+    LocalEntry,
+)
+from ridgemesh.gateway.handheld_cache import Fact, HandheldCache
+from ridgemesh.gateway.messages import RECENT_SIGHTING_S, Sighting, SightingReport
+from ridgemesh.gateway.peers import PeerChannel
 from ridgemesh.gateway.whitelist import LOCAL_REFRESH_TICKS, Mention, Whitelist
-from ridgemesh.radio.packet import Packet
+from ridgemesh.radio.packet import Packet, PacketKind
 
-_PROBE = struct.Struct(f">{NONCE_BYTES}s?")  # nonce, is_claim
-_PATH_OWNER = struct.Struct(f"{_PROBE.format}HB")  # the probe's fields, serving gateway, lifetime
-_MOVED = struct.Struct(">HB")  # serving gateway, lifetime
-_DISPUTE_REQUEST_COUNT = 3
-
-
-class Activity(Enum):
-    """The kind of packet in which the radio mentioned a handheld."""
-
-    ATTACH = auto()
-    ANNOUNCE = auto()
-    TRAFFIC = auto()
+# Sightings that are closer than the backbone's latency have no known order. The lower short address wins.
+_TIE_S = 1.0
+_REPORT_INTERVAL_PER_RECIPIENT_S = 0.05
+_RETRY_DELAY_MIN_S = 10.0  # An earlier message belongs to the same burst.
+_CONTACT_LIFETIME_S = (REPLY_LIFETIME_TICKS - 1) * TICK_S
+_REPORT_MASK = LocalEntry(is_report_due=True).encode()
 
 
 class RadioPort(Protocol):
@@ -37,9 +39,6 @@ class RadioPort(Protocol):
     def is_scheduled(self) -> bool: ...
 
     @property
-    def retry_timeout_min_s(self) -> float: ...
-
-    @property
     def queued_bytes(self) -> int: ...
 
     @property
@@ -47,8 +46,8 @@ class RadioPort(Protocol):
 
     def send_packet(self, packet: Packet, now_s: float) -> bool: ...
 
-    def has_departed(self, short_address: int) -> bool:
-        """Return whether the handheld, or a relay above it, was last seen in another tree."""
+    def has_route(self, short_address: int) -> bool:
+        """Return whether the radio remembers where it last heard the handheld, however long ago."""
 
     def remove_route(self, short_address: int, now_s: float) -> None: ...
 
@@ -58,131 +57,177 @@ class RadioPort(Protocol):
 class Attachments:
     radio: RadioPort  # Assigned after construction, because the radio takes the rest of the arena.
 
-    def __init__(self, whitelist: Whitelist, channel: PeerChannel) -> None:
+    def __init__(self, whitelist: Whitelist, channel: PeerChannel, cache: HandheldCache) -> None:
+        self.timer_s = math.inf
         self._whitelist = whitelist
         self._channel = channel
+        self._cache = cache
+        self._report_allowed_s = -math.inf
 
-    def record_handheld(
-        self, handheld: Member, activity: Activity, is_emergency: bool, now_s: float
-    ) -> LocalEntry:
-        """Store a radio mention of `handheld`, or raise `MentionRefusedError`."""
-        entry = self._whitelist.get_local(handheld.address) or LocalEntry()
-        if entry.lifetime_ticks <= LOCAL_LIFETIME_TICKS - LOCAL_REFRESH_TICKS:
-            entry.lifetime_ticks = LOCAL_LIFETIME_TICKS
-        entry.is_heard = True
-        entry.has_traffic |= activity is Activity.TRAFFIC
-        if activity is not Activity.ANNOUNCE:  # A hub may ignore every announce, so that backoff continues.
-            entry.request_count = min(entry.request_count, 1)
-        is_claim = activity is not Activity.TRAFFIC or not entry.is_attached
-        if is_claim:
-            entry.lifetime_ticks = LOCAL_LIFETIME_TICKS
-            if not entry.is_attached:
-                self._send_moved(entry.peer, handheld, self._channel.own_short_address, entry, now_s)
-                entry.peer = 0
-            entry.is_attached = True
-        # Replies depend on the path, so traffic tests it: its owner may have died, or lost its entry.
-        is_probe_due = is_claim or entry.path_state == PathState.CONFIRMED
-        if is_probe_due:
-            entry.path_state = PathState.PROBE_DUE
-        mention = Mention(EntryKind.LOCAL, handheld.address, entry)
-        self._whitelist.record_mentions([mention], None, is_emergency, now_s)
-        if is_probe_due:
-            self.send_probe(handheld.address, now_s, is_claim)
-        return entry
-
-    def send_to_handheld(self, packet: Packet, entry: LocalEntry | None, now_s: float) -> Verdict:
-        """Queue `packet` on the radio, or forward it to the gateway that its destination has moved to."""
-        if entry is not None and not entry.is_attached and entry.peer:
-            content = encode_radio_packet(packet)
-            is_sent = self._channel.send_message(entry.peer, PeerMessage.FORWARD_INBOUND, content, now_s)
-        else:
-            is_sent = self.radio.send_packet(packet, now_s)
-        return Verdict.ADMITTED if is_sent else Verdict.RADIO_UNAVAILABLE
+    def get_entry(self, short_address: int) -> LocalEntry | None:
+        member = self._channel.roster.get_member(short_address)
+        return self._whitelist.get_local(member.address) if member else None
 
     def is_radio_congested(self) -> bool:
         return 2 * self.radio.queued_bytes > self.radio.queue_capacity_bytes
 
-    def send_probe(self, address: bytes, now_s: float, is_claim: bool = False) -> None:
-        """Send a probe. `is_claim` means that the handheld attached at `now_s`."""
-        content = _PROBE.pack(self._channel.codec.create_nonce(now_s), is_claim)
-        self._channel.send_tagged_packet(address, MemberPacket(False, CONTROL_SOURCE, content), now_s)
-
-    def receive_probe(
-        self, origin: int, address: bytes, entry: LocalEntry, content: bytes, now_s: float
-    ) -> None:
-        """Answer a probe. It needs no replay window, because the prober checks its nonce in the answer."""
-        nonce, is_claim = _PROBE.unpack(content)
-        own_short_address = self._channel.own_short_address
-        if origin == own_short_address:
-            if entry.is_attached and self._channel.codec.is_nonce_fresh(nonce, now_s):
-                self._confirm_path(address, entry, 0, now_s)
-        elif self._channel.is_gateway(origin) and self._channel.acquire_work(address + nonce, now_s):
-            server = own_short_address if entry.is_attached else entry.peer
-            content = address + _PATH_OWNER.pack(nonce, is_claim, server, entry.lifetime_ticks)
-            self._channel.send_message(origin, PeerMessage.PATH_OWNER, content, now_s)
-
-    def receive_path_owner(
-        self, owner: int, handheld: Member, entry: LocalEntry, content: bytes, now_s: float
-    ) -> None:
-        """Handle the answer to a probe.
-
-        If the owner names another server, a claim wins. Any other probe's evidence has an unknown age,
-        so the handheld is asked for an announce: the gateway that receives the reply sends a claim.
-        """
-        nonce, is_claim, server, owner_lifetime_ticks = _PATH_OWNER.unpack(content)
-        if not self._channel.codec.is_nonce_fresh(nonce, now_s):
-            return
-        own_short_address = self._channel.own_short_address
-        if not entry.is_attached:
-            if server == own_short_address:
-                self._send_moved(owner, handheld, entry.peer, entry, now_s)
-            else:
-                self.record_server(handheld, entry, server, now_s)
-        elif server == own_short_address:
-            if entry.lifetime_ticks - owner_lifetime_ticks >= LOCAL_REFRESH_TICKS:
-                self._send_moved(owner, handheld, server, entry, now_s)  # Renews the owner's lease.
-            self._confirm_path(handheld.address, entry, owner, now_s)
-        elif is_claim:
-            self._send_moved(owner, handheld, own_short_address, entry, now_s)
-            if entry.path_state <= PathState.PROBE_SENT:  # In later states, an announce is moving the path.
-                self._confirm_path(handheld.address, entry, owner, now_s)
-        elif (
-            not entry.is_heard
-            or entry.request_count >= _DISPUTE_REQUEST_COUNT
-            or self.radio.has_departed(handheld.short_address)
+    def record_sighting(self, handheld: Member, packet: Packet, now_s: float) -> LocalEntry:
+        """Store that the radio has delivered `packet` from `handheld`, or raise `MentionRefusedError`."""
+        short_address, cache = handheld.short_address, self._cache
+        entry = self._whitelist.get_local(handheld.address) or LocalEntry()
+        is_claim = not entry.is_attached
+        # Senders repeat their packets after a report, so a mere alternation between gateways causes none.
+        if (
+            packet.kind == PacketKind.ATTACH
+            or (is_claim and self._get_age_s(short_address, entry, now_s) > TICK_S)
+            or cache.get_age_s(Fact.UNANSWERED_MESSAGE, short_address, now_s, 0) > RECENT_SIGHTING_S
         ):
-            self.record_server(handheld, entry, server, now_s)
-        elif entry.path_state in (PathState.PROBE_SENT, PathState.REPROBE_SENT):
-            entry.path_state = PathState.REQUEST_DUE
-            self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
+            self._schedule_report(entry, now_s)
+        if is_claim or entry.lifetime_ticks <= LOCAL_LIFETIME_TICKS - LOCAL_REFRESH_TICKS:
+            entry.lifetime_ticks = LOCAL_LIFETIME_TICKS
+        entry.is_attached = entry.is_heard = True
+        mention = Mention(EntryKind.LOCAL, handheld.address, entry)
+        self._whitelist.record_mentions([mention], None, packet.is_emergency, now_s)
+        cache.remove_fact(Fact.UNANSWERED_MESSAGE, short_address)
+        cache.set_time(Fact.SIGHTING, short_address, now_s)
+        if is_claim or packet.kind == PacketKind.ATTACH:
+            cache.remove_fact(Fact.LOCATION, short_address)
+            claim = SightingReport([Sighting(short_address, 0)])
+            self._send_report(self._channel.list_adjacent_gateways(), claim, now_s)
+        return entry
 
-    def receive_moved(
-        self, peer: int, handheld: Member, entry: LocalEntry, content: bytes, now_s: float
-    ) -> None:
-        server, lifetime_ticks = _MOVED.unpack(content)
-        entry.lifetime_ticks = min(max(entry.lifetime_ticks, lifetime_ticks), LOCAL_LIFETIME_TICKS)
-        if peer == server and not entry.is_attached and entry.peer != server:
-            self._send_moved(entry.peer, handheld, server, entry, now_s)  # Tells the previous server.
-        self.record_server(handheld, entry, server, now_s)
+    def record_transmitted_message(self, handheld: int, entry: LocalEntry, now_s: float) -> None:
+        """If the message is a retry, have any gateway that has heard `handheld` since correct this one."""
+        unanswered_s = self._cache.get_age_s(Fact.UNANSWERED_MESSAGE, handheld, now_s, -1)
+        if unanswered_s < 0:
+            self._cache.set_time(Fact.UNANSWERED_MESSAGE, handheld, now_s)
+        elif (
+            unanswered_s > _RETRY_DELAY_MIN_S and self._get_age_s(handheld, entry, now_s) >= RECENT_SIGHTING_S
+        ):
+            self._schedule_report(entry, now_s)
+            self._update_entry(handheld, entry, now_s)
 
-    def record_server(self, handheld: Member, entry: LocalEntry, server: int, now_s: float) -> None:
-        if not self._channel.is_gateway(server):
-            return
+    def record_server(self, handheld: int, entry: LocalEntry, server: int, now_s: float) -> None:
         entry.is_attached = server == self._channel.own_short_address
-        if entry.is_attached:
-            entry.peer, entry.path_state = 0, PathState.PROBE_DUE
-        else:
-            entry.peer, entry.path_state = server, PathState.CONFIRMED
-            entry.has_traffic = False
-            self.radio.remove_route(handheld.short_address, now_s)
-        self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
+        if not entry.is_attached:
+            entry.peer = server
+            self._cache.set_value(Fact.LOCATION, handheld, server)
+        self._update_entry(handheld, entry, now_s)
 
-    def _confirm_path(self, address: bytes, entry: LocalEntry, owner: int, now_s: float) -> None:
-        entry.peer, entry.path_state = owner, PathState.CONFIRMED
-        entry.has_traffic = False
-        entry.request_count = entry.backoff_periods = 0
+    def record_outsider_contact(self, handheld: Member, entry: LocalEntry, now_s: float) -> None:
+        """Tell the adjacent gateways too, because the outsider's reply goes to the owner of the hub path."""
+        self.store_outsider_contact(handheld, entry, 0, now_s)
+        self._send_outsider_contact(self._channel.list_adjacent_gateways(), handheld.short_address, now_s)
+
+    def store_outsider_contact(self, handheld: Member, entry: LocalEntry, age_s: int, now_s: float) -> None:
+        if age_s <= self._cache.get_age_s(Fact.OUTSIDER_CONTACT, handheld.short_address, now_s, math.inf):
+            self._cache.set_time(Fact.OUTSIDER_CONTACT, handheld.short_address, now_s - age_s)
+            entry.has_outsider_contact = True
+            self._update_entry(handheld.short_address, entry, now_s)
+
+    def expire_outsider_contacts(self, now_s: float) -> None:
+        """A contact of unknown age, as after a restart, counts as made at `now_s`."""
+        for handheld, entry in self._iterate_handhelds(LocalEntry(has_outsider_contact=True).encode()):
+            age_s = self._cache.get_age_s(Fact.OUTSIDER_CONTACT, handheld, now_s, 0)
+            self._cache.set_time(Fact.OUTSIDER_CONTACT, handheld, now_s - age_s)
+            entry.has_outsider_contact = age_s <= _CONTACT_LIFETIME_S
+            self._update_entry(handheld, entry, now_s)
+
+    def renew_lease(self, owner: int, handheld: int, entry: LocalEntry, now_s: float) -> None:
+        """Have the `owner` of the hub path forward outsiders' packets here for as long as `entry` lasts."""
+        sighting = Sighting(handheld, self._get_age_s(handheld, entry, now_s))
+        self._send_report([owner], SightingReport([sighting], lease_ticks=entry.lifetime_ticks), now_s)
+
+    def report_all_handhelds(self, has_come_online: bool, now_s: float) -> None:
+        """Tell the other gateways, which answer with newer sightings, and once online coordinators too."""
+        recipients = self._list_all_members() if has_come_online else self._channel.list_peers()
+        if (sightings := self._take_sightings(-1, now_s)) or has_come_online:
+            self._send_report(recipients, SightingReport(sightings, has_come_online), now_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s >= self.timer_s:
+            self.timer_s = math.inf
+            if sightings := self._take_sightings(_REPORT_MASK, now_s):
+                recipients = self._list_all_members()
+                self._report_allowed_s = now_s + len(recipients) * _REPORT_INTERVAL_PER_RECIPIENT_S
+                self._send_report(recipients, SightingReport(sightings), now_s)
+
+    def receive_report(self, peer: int, report: SightingReport, is_online: bool, now_s: float) -> None:
+        """Concede the handhelds that `peer` has heard later, and answer with the sightings of the others.
+
+        An empty answer tells `peer` that the two gateways are adjacent. Routes stay unless `is_online`,
+        because until then this radio may be the relay through which `peer` hears the handhelds.
+        """
+        was_adjacent = peer in self._channel.list_adjacent_gateways()
+        shares_handheld = False
+        newer_sightings = []
+        for sighting in report.sightings:
+            handheld, entry = sighting.handheld, self.get_entry(sighting.handheld)
+            shares_handheld |= entry is not None
+            if entry is None:
+                if (
+                    is_online
+                    and sighting.is_recent
+                    and self._channel.roster.get_role(handheld) is Role.HANDHELD
+                ):
+                    self._cache.remove_fact(Fact.LOCATION, handheld)
+                    self.radio.remove_route(handheld, now_s)  # A route can outlast the lease.
+            elif entry.is_attached and not self._is_superseded(entry, peer, sighting, now_s):
+                newer_sightings.append(Sighting(handheld, self._get_age_s(handheld, entry, now_s)))
+            elif entry.is_attached or sighting.is_recent or report.lease_ticks:
+                if entry.is_attached and entry.has_outsider_contact:
+                    self._send_outsider_contact([peer], handheld, now_s)
+                entry.lifetime_ticks = max(
+                    entry.lifetime_ticks, min(report.lease_ticks, LOCAL_LIFETIME_TICKS)
+                )
+                self.record_server(handheld, entry, peer, now_s)
+                if is_online:
+                    self.radio.remove_route(handheld, now_s)
+        if shares_handheld or report == SightingReport():
+            self._channel.add_adjacent_gateway(peer)
+        if newer_sightings or (report.has_come_online if was_adjacent else shares_handheld):
+            self._send_report([peer], SightingReport(newer_sightings), now_s)
+
+    def _is_superseded(self, entry: LocalEntry, peer: int, sighting: Sighting, now_s: float) -> bool:
+        difference_s = self._get_age_s(sighting.handheld, entry, now_s) - sighting.age_s
+        return difference_s > (-_TIE_S if peer < self._channel.own_short_address else _TIE_S)
+
+    def _get_age_s(self, handheld: int, entry: LocalEntry, now_s: float) -> float:
+        """Fall back on the lease. It stopped while the gateway was off, so a restored one is oldest."""
+        age_ticks = LOCAL_LIFETIME_TICKS * (1 if entry.is_heard else 2) - entry.lifetime_ticks
+        return self._cache.get_age_s(Fact.SIGHTING, handheld, now_s, RECENT_SIGHTING_S + age_ticks * TICK_S)
+
+    def _schedule_report(self, entry: LocalEntry, now_s: float) -> None:
+        entry.is_report_due = True
+        self.timer_s = max(now_s, self._report_allowed_s)
+
+    def _take_sightings(self, mask: int, now_s: float) -> list[Sighting]:
+        sightings = []
+        for handheld, entry in self._iterate_handhelds(mask):
+            if entry.is_report_due:
+                entry.is_report_due = False
+                self._update_entry(handheld, entry, now_s)
+            if entry.is_attached:
+                sightings.append(Sighting(handheld, self._get_age_s(handheld, entry, now_s)))
+        return sightings
+
+    def _iterate_handhelds(self, mask: int) -> Iterable[tuple[int, LocalEntry]]:
+        for address, entry in self._whitelist.iterate_locals(mask):
+            if member := self._channel.roster.find_member(address):
+                yield member.short_address, entry
+
+    def _list_all_members(self) -> list[int]:
+        return self._channel.list_peers() + self._channel.roster.list_short_addresses(Role.COORDINATOR)
+
+    def _update_entry(self, handheld: int, entry: LocalEntry, now_s: float) -> None:
+        address = self._channel.roster.read_record(handheld).address
         self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
 
-    def _send_moved(self, peer: int, handheld: Member, server: int, entry: LocalEntry, now_s: float) -> None:
-        content = handheld.address + _MOVED.pack(server, entry.lifetime_ticks)
-        self._channel.send_message(peer, PeerMessage.MOVED, content, now_s)
+    def _send_report(self, recipients: list[int], report: SightingReport, now_s: float) -> None:
+        for content in report.encode_messages():
+            self._channel.send_to_members(recipients, MessageType.SIGHTINGS, content, now_s)
+
+    def _send_outsider_contact(self, peers: list[int], handheld: int, now_s: float) -> None:
+        age_s = min(self._cache.get_age_s(Fact.OUTSIDER_CONTACT, handheld, now_s, 0), _CONTACT_LIFETIME_S)
+        content = handheld.to_bytes(2) + int(age_s).to_bytes(2)
+        self._channel.send_to_members(peers, MessageType.OUTSIDER_CONTACT, content, now_s)

@@ -8,44 +8,52 @@ from hashlib import sha256
 from random import Random
 from typing import Any, Protocol
 
-from ridgemesh.backbone.member_packet import CONTROL_SOURCE, MemberPacketCodec, Service
+from ridgemesh.backbone.member_channel import Message, MessageType
 from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_tunnel_synthesis, parse_packet
+from ridgemesh.backbone.replay import Rejection
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.core.ports import Flash, RadioParameters, UplinkPort
-from ridgemesh.crypto.identity import ADDRESS_BYTES, Identity
-from ridgemesh.crypto.roster import Roster
+from ridgemesh.crypto.identity import Identity
+from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.gateway.announce_store import AnnounceStore
 from ridgemesh.gateway.attachments import Attachments, RadioPort
 from ridgemesh.gateway.boot_counter import BootCounter
-from ridgemesh.gateway.entries import EntryKind, LocalEntry, PathState, Record
+from ridgemesh.gateway.entries import EntryKind, PathState, Record
 from ridgemesh.gateway.filter import BoundaryFilter, Verdict
+from ridgemesh.gateway.handheld_cache import HandheldCache
 from ridgemesh.gateway.hold_queue import HoldQueue
 from ridgemesh.gateway.inbound import InboundForwarder
 from ridgemesh.gateway.journal import Journal
+from ridgemesh.gateway.messages import MEMBER_KINDS, Result, parse_delivery, parse_report
 from ridgemesh.gateway.outbound import OutboundForwarder
 from ridgemesh.gateway.paths import PathKeeper
-from ridgemesh.gateway.peers import PeerChannel, PeerMessage, parse_radio_packet, split_message
+from ridgemesh.gateway.peers import PeerChannel
 from ridgemesh.gateway.replication import Replicator
-from ridgemesh.gateway.table import BUCKET_COUNT
+from ridgemesh.gateway.routing import DeliveryRouter
 from ridgemesh.gateway.whitelist import Whitelist
-from ridgemesh.radio.packet import Packet
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet
 from ridgemesh.radio.schedule.exchange import ScheduleExchange
 
 RADIO_STATE_BYTES_MIN = 14_100
 
 # Handhelds' paths have their own tunnel, so that the gateway can reach its peers before it restores them.
 _HANDHELD_TUNNEL_HASH = sha256(b"ridgemesh handhelds").digest()
-_SURVEY_PROBES_PER_STEP = 100
-_SURVEY_STEP_S = 0.05
+_SURVEY_DURATION_S = 0.7  # Two round trips through the hub, since the report may be challenged.
+_VERDICTS = {
+    Rejection.UNTAGGED: Verdict.UNAUTHENTICATED,
+    Rejection.UNAUTHENTICATED: Verdict.UNAUTHENTICATED,
+    Rejection.REPLAYED: Verdict.REPLAYED,
+    Rejection.CHALLENGED: Verdict.CHALLENGED,
+}
 
 
 class Phase(StrEnum):
     OFFLINE = "offline"
     CATCHING_UP = "catching_up"
-    SURVEYING = "surveying"  # Probing for paths that moved meanwhile, which the tunnel will take back.
+    SURVEYING = "surveying"  # Asking which handhelds moved meanwhile: the tunnel takes their paths back.
     ONLINE = "online"
 
 
@@ -53,6 +61,8 @@ class UpdatePort(Protocol):
     """The exchange of roster updates and district keys with other backbone members."""
 
     def handle_uplink_ready(self, now_s: float) -> None: ...
+
+    def report_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None: ...
 
     def has_valid_tag(self, body: bytes) -> bool: ...
 
@@ -81,14 +91,11 @@ class Boundary:
         self.start_broadcast: Callable[[bytes, float], bool] = lambda payload, now_s: False
         self._identity = identity
         self._random = random
-        self._has_been_online = False
-        self._survey_bucket = 0
         self._survey_time_s = math.inf
         self._journal = Journal(flash, short_address, identity.private_key)
         self._announces = AnnounceStore(flash)
         self._boots = BootCounter(flash, now_s)
-        # In a boot loop, each restoration would take back the paths that moved, and then lose them.
-        self._tunnel_hash = random.randbytes(32) if self._boots.is_looping else _HANDHELD_TUNNEL_HASH
+        self._tunnel_hash = b""  # Chosen when the gateway first comes online.
         self._session = UplinkSession(
             identity=identity,
             uplink=uplink,
@@ -97,14 +104,13 @@ class Boundary:
             now_s=now_s,
             is_paced=True,
         )
-        codec = MemberPacketCodec(district_key, short_address, random)
-        self.set_district_keys = codec.set_district_keys
-        self._pacer = AnnouncePacer(self._session, codec, roster, short_address, now_s)
         channel = self._channel = PeerChannel(
-            arena, identity, short_address, roster, codec, self._session, now_s
+            arena, identity, short_address, roster, district_key, self._session, random, now_s
         )
+        self.set_district_keys = channel.set_district_keys
+        self._pacer = AnnouncePacer(self._session, channel, now_s)
         self.send_to_members = channel.send_to_members
-        later_parts = BoundaryFilter, Replicator, HoldQueue, InboundForwarder
+        later_parts = BoundaryFilter, Replicator, HoldQueue, DeliveryRouter, InboundForwarder
         reserved_bytes = RADIO_STATE_BYTES_MIN + sum(part.STATE_BYTES for part in later_parts)
         whitelist = Whitelist(
             arena, reserved_bytes, self._journal, short_address, self._replicate_records, now_s
@@ -112,15 +118,19 @@ class Boundary:
         self.whitelist = whitelist
         self._filter = BoundaryFilter(arena, whitelist.tables, identity.address, self._receive_packet)
         self._replicator = Replicator(arena, channel, self._journal, whitelist)
-        attachments = self._attachments = Attachments(whitelist, channel)
+        cache, hold_queue = HandheldCache(whitelist.tables[EntryKind.REMOTE]), HoldQueue(arena)
+        attachments = self._attachments = Attachments(whitelist, channel, cache)
+        router = self._router = DeliveryRouter(arena, channel, attachments, cache, hold_queue, random)
         paths = self._paths = PathKeeper(
-            whitelist, channel, attachments, self._announces, self._pacer, radio_parameters
+            whitelist, channel, attachments, self._announces, self._pacer, cache, self._report_restart, now_s
         )
         self._outbound = OutboundForwarder(
-            arena, whitelist, channel, self._replicator, attachments, paths, random
+            hold_queue, whitelist, channel, self._replicator, attachments, router, paths, random
         )
-        self._inbound = InboundForwarder(arena, whitelist, channel, attachments, paths, radio_parameters)
-        self.airtime_limits = self._inbound.limits
+        self._inbound = InboundForwarder(
+            arena, whitelist, channel, attachments, router, paths, radio_parameters
+        )
+        self.airtime_limits = self._inbound.airtime.limits
 
     @property
     def session(self) -> UplinkSession:
@@ -132,7 +142,7 @@ class Boundary:
 
     def receive_radio_packet(self, packet: Packet, now_s: float) -> bool:
         """Handle an authenticated packet. Return False if the radio must not acknowledge it."""
-        self._inbound.retries.observe_outbound_packet(packet)
+        self._inbound.airtime.observe_outbound_packet(packet)
         return self._outbound.receive_radio_packet(packet, now_s)
 
     def attach_radio(self, radio: RadioPort, now_s: float) -> None:
@@ -163,6 +173,8 @@ class Boundary:
             self._replicator.get_timer(),
             self._paths.get_timer(),
             self._outbound.hold_queue.get_timer(),
+            self._attachments.timer_s,
+            self._router.dispatcher.timer_s,
             self._survey_time_s,
             self._boots.timer_s,
             self.whitelist.next_tick_s,
@@ -177,6 +189,9 @@ class Boundary:
         self._replicator.handle_timer(now_s)
         self._advance_phase(now_s)
         self._outbound.release_held_packets(now_s)
+        for packet in self._router.dispatcher.handle_timer(now_s):
+            self._outbound.handle_expired_delivery(packet, now_s)
+        self._attachments.handle_timer(now_s)
         self._paths.handle_timer(now_s)
         if now_s >= self.whitelist.next_tick_s:
             self._advance_tick(now_s)
@@ -215,39 +230,37 @@ class Boundary:
         if self.updates:
             self.updates.handle_uplink_ready(now_s)
         self._replicator.handle_uplink_ready(now_s)
-        for body in self._outbound.hold_queue.pop_early_bodies():
-            self._receive_packet(
-                BackbonePacket(PacketType.DATA, self._identity.address, body).encode(), now_s
-            )
         self._advance_phase(now_s)
+
+    def _report_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None:
+        if self.updates:
+            self.updates.report_restart(handheld, emission_time_s, now_s)
 
     def _advance_phase(self, now_s: float) -> None:
         if self.phase is not Phase.OFFLINE and not self._session.is_ready:
             self._set_online(False, now_s)
         if self.phase is Phase.CATCHING_UP and self._replicator.is_caught_up:
-            self.phase, self._survey_bucket, self._survey_time_s = Phase.SURVEYING, 0, now_s
+            self.phase = Phase.SURVEYING
+            self._attachments.report_all_handhelds(False, now_s)
+            needs_answers = len(self.whitelist.tables[EntryKind.LOCAL]) and self._channel.list_peers()
+            self._survey_time_s = now_s + (_SURVEY_DURATION_S if needs_answers else 0)
         if now_s >= self._survey_time_s:
-            self._continue_survey(now_s)
-
-    def _continue_survey(self, now_s: float) -> None:
-        self._survey_time_s = now_s + _SURVEY_STEP_S
-        probe_count = 0
-        while self._survey_bucket < BUCKET_COUNT and probe_count < _SURVEY_PROBES_PER_STEP:
-            for address, value in self.whitelist.tables[EntryKind.LOCAL].list_bucket(self._survey_bucket):
-                entry = LocalEntry.decode(value)
-                if entry.is_heard and self._has_been_online:
-                    entry.is_heard = False
-                    self.whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
-                self._attachments.send_probe(address, now_s)
-                probe_count += 1
-            self._survey_bucket += 1
-        if self._survey_bucket == BUCKET_COUNT:
-            # The hub handles a connection in order, so it routes the probes before it restores the paths.
+            self._tunnel_hash = self._tunnel_hash or self._select_tunnel_hash()
             self._session.send_packet(
                 create_tunnel_synthesis(self._identity, self._random, self._tunnel_hash)
             )
-            self._has_been_online = True
             self._set_online(True, now_s)
+
+    def _select_tunnel_hash(self) -> bytes:
+        """In a boot loop, each restoration takes back the paths that moved, and then loses them.
+
+        It is still worth that while a handheld of this gateway awaits an outsider's reply.
+        """
+        entries = (entry for _, entry in self.whitelist.iterate_locals())
+        is_needed = any(entry.is_attached and entry.has_outsider_contact for entry in entries)
+        return (
+            _HANDHELD_TUNNEL_HASH if is_needed or not self._boots.is_looping else self._random.randbytes(32)
+        )
 
     def _set_online(self, is_online: bool, now_s: float) -> None:
         self.phase = Phase.ONLINE if is_online else Phase.OFFLINE
@@ -255,19 +268,15 @@ class Boundary:
         self._outbound.is_online = is_online
         self._attachments.radio.set_uplink_available(is_online, now_s)
         if is_online:
+            self._attachments.report_all_handhelds(True, now_s)
+            self._router.dispatcher.repeat_packets(None, now_s)
             self._paths.start_sweeps(now_s)
         else:
-            self._paths.stop_sweeps()
+            self._paths.stop_sweeps(now_s)
 
     def _advance_tick(self, now_s: float) -> None:
         self.whitelist.advance_tick(now_s)
-        writers = {entry.handheld for _, entry in self.whitelist.iterate_replies(EntryKind.PROOF)}
-        links = self.whitelist.iterate_replies(EntryKind.LINK)
-        writers.update(entry.handheld for _, entry in links if entry.is_initiator)
-        for address, entry in self.whitelist.iterate_locals():
-            if entry.has_outsider_contact and (handheld := self._channel.roster.find_member(address)):
-                entry.has_outsider_contact = handheld.short_address in writers
-                self.whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
+        self._attachments.expire_outsider_contacts(now_s)
         if self.phase is Phase.ONLINE:
             self._outbound.send_keepalives()
             self._paths.start_sweeps(now_s)
@@ -291,77 +300,69 @@ class Boundary:
                 return Verdict.RATE_LIMITED
             self.updates.receive_body(packet.body, now_s)
             return Verdict.ADMITTED
-        answer = channel.codec.answer_challenge(packet.destination, packet.body, now_s)
-        if answer is not None:
-            if channel.acquire_work(packet.body, now_s):
-                channel.send_body(*answer)
-            return Verdict.ADMITTED
-        decoded = channel.codec.decode_body(packet.destination, packet.body)
-        if decoded is None or decoded[0].source not in (CONTROL_SOURCE, decoded[1].origin):
+        message = channel.receive_body(packet.body, now_s)
+        if isinstance(message, Rejection):
+            return _VERDICTS[message]
+        sender, message_type, content = message
+        if message_type == MessageType.DELIVERY:
+            return self._receive_delivery(message, now_s)
+        if message_type == MessageType.GROUP:
+            return Verdict.ADMITTED if self.start_broadcast(content, now_s) else Verdict.UNLISTED
+        if message_type == MessageType.DELIVERY_RESULT:
+            self._router.dispatcher.receive_result(sender.short_address, content, now_s)
+        elif message_type == MessageType.ANNOUNCE_SLOT:
+            self._pacer.receive_message(sender.short_address, content, now_s)
+        elif sender.role is Role.GATEWAY:
+            self._receive_peer_message(sender.short_address, message_type, content, now_s)
+        else:
             return Verdict.UNAUTHENTICATED
-        verdict = channel.check_replay(packet, *decoded, now_s)
-        is_forwarded = decoded[0].payload[:1] == bytes([PeerMessage.FORWARD_INBOUND])
-        if verdict is Verdict.CHALLENGED and is_forwarded and not self._session.is_ready:
-            # The hub already routes to this address, but a challenge needs the hub's id.
-            is_held = self._outbound.hold_queue.append_early_body(packet.body)
-            return Verdict.CHALLENGED if is_held else Verdict.RADIO_UNAVAILABLE
-        if verdict is not Verdict.ADMITTED:
-            return verdict
-        if decoded[0].service == Service.GROUP:
-            return Verdict.ADMITTED if self.start_broadcast(decoded[0].payload, now_s) else Verdict.UNLISTED
-        if decoded[0].source != CONTROL_SOURCE:
-            self._pacer.receive_packet(decoded[0], now_s)
-            return verdict
-        return self._receive_peer_message(decoded[1].origin, *split_message(decoded[0]), now_s)
+        return Verdict.ADMITTED
 
-    def _receive_peer_message(self, peer: int, message_type: int, content: bytes, now_s: float) -> Verdict:
-        if message_type == PeerMessage.RESTARTED:
-            self._paths.handle_peer_restart(now_s)
-        if message_type <= PeerMessage.RESTARTED:
+    def _receive_delivery(self, message: Message, now_s: float) -> Verdict:
+        delivery = parse_delivery(message.content)
+        if delivery.packet.kind not in MEMBER_KINDS and message.sender.role is not Role.GATEWAY:
+            return Verdict.UNAUTHENTICATED
+        if delivery.packet.destination != UPLINK_ADDRESS:
+            return self._router.receive_delivery(delivery, self.phase is Phase.ONLINE, now_s)
+        self._inbound.airtime.observe_outbound_packet(delivery.packet)
+        if not self._outbound.receive_hand_off(delivery.packet, now_s):
+            return Verdict.UNLISTED
+        self._router.send_result(delivery, Result.ACCEPTED, now_s)
+        return Verdict.ADMITTED
+
+    def _receive_peer_message(self, peer: int, message_type: int, content: bytes, now_s: float) -> None:
+        if message_type <= MessageType.RESTARTED:
             try:
                 self._replicator.receive_message(peer, message_type, content, now_s)
             except StorageError:
                 self.whitelist.storage_error_count += 1
             self._outbound.release_held_packets(now_s)
             self._advance_phase(now_s)
-        elif message_type == PeerMessage.SCHEDULE:
+        elif message_type == MessageType.SCHEDULE:
             self._schedule_exchange.receive_message(peer, content, now_s)
-        elif message_type == PeerMessage.FORWARD_INBOUND:
-            verdict = self._inbound.receive_forwarded_packet(peer, parse_radio_packet(content), now_s)
-            if verdict is Verdict.UNLISTED and self.phase is Phase.CATCHING_UP:
-                # The packet circulates until the restored whitelist can judge it, and so needs no queue.
-                self._channel.send_message(peer, PeerMessage.RETURN_INBOUND, content, now_s)
-                return Verdict.CHALLENGED
-            return verdict
-        elif message_type == PeerMessage.RETURN_INBOUND:
-            return self._inbound.receive_returned_packet(parse_radio_packet(content), now_s)
-        elif message_type == PeerMessage.FORWARD_OUTBOUND:
-            packet = parse_radio_packet(content)
-            self._inbound.retries.observe_outbound_packet(packet)
-            self._outbound.receive_forwarded_packet(packet, now_s)
+        elif message_type == MessageType.SIGHTINGS:
+            report = parse_report(content)
+            self._attachments.receive_report(peer, report, self.phase is Phase.ONLINE, now_s)
+            self._router.dispatcher.repeat_packets(report.list_reachable_handhelds(), now_s)
+            if report.has_come_online:
+                self._paths.handle_peer_restart(now_s)
         else:
             self._receive_handheld_message(peer, message_type, content, now_s)
-        return Verdict.ADMITTED
 
     def _receive_handheld_message(self, peer: int, message_type: int, content: bytes, now_s: float) -> None:
-        """Handle a peer message whose content starts with a handheld's address."""
-        address, content = content[:ADDRESS_BYTES], content[ADDRESS_BYTES:]
-        handheld = self._channel.roster.find_member(address)
+        """Handle a peer message whose content starts with a handheld's short address."""
+        short_address, content = int.from_bytes(content[:2]), content[2:]
+        handheld = self._channel.roster.get_member(short_address)
         if handheld is None:
-            raise MalformedPacketError(f"peer message names {address.hex()}, which is not in the roster")
-        entry = self.whitelist.get_local(address)
-        if message_type == PeerMessage.ANNOUNCE:
-            self._paths.receive_announce_copy(handheld, content)
-        elif message_type == PeerMessage.ANNOUNCE_QUERY:
+            raise MalformedPacketError(f"peer message names {short_address=}, which is not in the roster")
+        entry = self.whitelist.get_local(handheld.address)
+        if message_type == MessageType.ANNOUNCE:
+            self._paths.receive_announce_copy(handheld, entry, content, now_s)
+        elif message_type == MessageType.ANNOUNCE_QUERY:
             self._paths.receive_announce_query(peer, handheld, now_s)
-        elif entry is not None and message_type == PeerMessage.RECHECK:
-            self._paths.request_probe(address, entry, now_s)
-        elif entry is not None and message_type == PeerMessage.MOVED:
-            self._attachments.receive_moved(peer, handheld, entry, content, now_s)
-            self._paths.schedule_sweep(now_s)
-        elif entry is not None and message_type == PeerMessage.PATH_OWNER:
-            self._attachments.receive_path_owner(peer, handheld, entry, content, now_s)
-            self._paths.schedule_sweep(now_s)
-            if not entry.is_attached:
-                # Only a survey probes such an entry, and the tunnel may have taken the path back since.
-                self._channel.send_message(entry.peer, PeerMessage.RECHECK, address, now_s)
+        elif entry is not None and message_type == MessageType.PATH_OWNER:
+            self._paths.receive_path_owner(peer, handheld, entry, content, now_s)
+        elif entry is not None and message_type == MessageType.PATH_TAKEN:
+            self._paths.remove_reverse_path(handheld.address, entry, now_s)
+        elif entry is not None and message_type == MessageType.OUTSIDER_CONTACT:
+            self._attachments.store_outsider_contact(handheld, entry, int.from_bytes(content[:2]), now_s)

@@ -45,7 +45,7 @@ class Layout(NamedTuple):
 
 
 LAYOUTS = (  # Indexed by EntryKind.
-    Layout(40, LOCAL_LIFETIME_TICKS, 15),
+    Layout(38, LOCAL_LIFETIME_TICKS, 15),
     Layout(4, REPLY_LIFETIME_TICKS, 13),  # In memory, PENDING_REQUEST_FLAG replaces the attributes.
     Layout(18, REPLY_LIFETIME_TICKS, 13),
     Layout(18, REPLY_LIFETIME_TICKS, 14),
@@ -91,25 +91,26 @@ class _BitFields:
 class LocalEntry(_BitFields):
     """A handheld that the radio side has mentioned."""
 
-    _WIDTHS = (6, 13, 1, 1, 1, 1, 1, 3, 3, 3, 6)
+    _WIDTHS = (6, 13, 1, 1, 1, 1, 1, 1, 1, 3, 3, 6)
 
     lifetime_ticks: int = 0
-    # If attached, the other gateway that owns the hub path, or 0. Otherwise the gateway that it moved to.
+    # If attached, the other gateway that may own the hub path, or 0. Otherwise the one that serves it.
     peer: int = 0
     is_attached: bool = False
     has_outsider_contact: bool = False
     # The remaining fields are volatile.
-    is_heard: bool = False  # Since this boot and the last uplink reconnection.
-    has_traffic: bool = False  # Since the path was last confirmed or, after a move, the route removed.
+    is_heard: bool = False  # Since this boot.
+    is_report_due: bool = False
+    needs_path: bool = False  # It has requested an outsider's path since its own was last confirmed.
+    has_reverse_path: bool = False  # The hub sent the latest outsider's packet for it to this connection.
     is_path_requested: bool = False
     path_state: int = PathState.CONFIRMED
     request_count: int = 0
-    backoff_periods: int = 0
     quota_usage: int = 0
 
     @property
     def may_await_outsider(self) -> bool:
-        """A handheld that has moved makes its contacts through another gateway, unseen by this one."""
+        """The notice of a contact through another gateway can be lost, so a moved handheld has one."""
         return bool(self.has_outsider_contact or (self.peer and not self.is_attached))
 
 

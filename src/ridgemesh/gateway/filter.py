@@ -18,7 +18,7 @@ from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.gateway.entries import EntryKind
 from ridgemesh.gateway.table import HashTable
 
-# The largest valid packet has 715 bytes: a challenge that holds a forwarded 560-byte radio payload.
+# The delivery of a 560-byte radio payload has 667 bytes. Only an announce can be longer.
 PACKET_BYTES_MAX = 720
 
 _KIND_BY_FLAGS = {

@@ -1,4 +1,4 @@
-"""Packets that wait for replication or the uplink, and copies of those whose answers may lack a hub path."""
+"""Packets that wait for replication, and copies of the deliveries that no gateway has accepted yet."""
 
 import math
 import struct
@@ -6,14 +6,14 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.gateway.peers import RADIO_PACKET_BYTES_MAX, encode_radio_packet, parse_radio_packet
-from ridgemesh.radio.packet import Packet
+from ridgemesh.gateway.dispatch import PendingDelivery
+from ridgemesh.gateway.messages import RADIO_PACKET_BYTES_MAX, encode_radio_packet, parse_radio_packet
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet
 
 REPLICATION_TIMEOUT_S = 1.0
 
-_COPY_LIFETIME_MIN_S = 30.0
 _COPY_SEQUENCE = 0  # Replication sequences start at 1.
-_EARLY_SEQUENCE = 0xFFFF_FFFF
+_COPY_HEADER = struct.Struct(">IBB")  # delivery id, attempt count, flags
 _HEADER = struct.Struct(">dIH")  # deadline, replication sequence, size of the encoded packet
 
 
@@ -24,16 +24,27 @@ class _Item(NamedTuple):
 
     @property
     def awaits_replication(self) -> bool:
-        return self.sequence not in (_COPY_SEQUENCE, _EARLY_SEQUENCE)
+        return self.sequence != _COPY_SEQUENCE
+
+
+def _encode_copy(pending: PendingDelivery) -> _Item:
+    header = _COPY_HEADER.pack(pending.delivery_id, pending.attempt_count, pending.flags)
+    return _Item(pending.due_s, _COPY_SEQUENCE, header + encode_radio_packet(pending.packet))
+
+
+def _parse_copy(item: _Item) -> PendingDelivery:
+    delivery_id, attempt_count, flags = _COPY_HEADER.unpack_from(item.data)
+    packet = parse_radio_packet(item.data[_COPY_HEADER.size :])
+    return PendingDelivery(item.deadline_s, delivery_id, attempt_count, flags, packet)
 
 
 class HoldQueue:
     """First in, first out. The radio brings 125 bytes a second, so one largest packet is enough capacity.
 
-    Copies use the space that held packets leave free, and the oldest are evicted first.
+    Copies use the space that held packets leave free. Outsiders' packets are evicted first, then the oldest.
     """
 
-    STATE_BYTES = _HEADER.size + RADIO_PACKET_BYTES_MAX
+    STATE_BYTES = _HEADER.size + _COPY_HEADER.size + RADIO_PACKET_BYTES_MAX
 
     def __init__(self, arena: Arena) -> None:
         self._buffer = arena.allocate_buffer("hold_queue", self.STATE_BYTES)
@@ -45,7 +56,12 @@ class HoldQueue:
 
     def append_packet(self, packet: Packet, sequence: int, now_s: float) -> bool:
         """Hold `packet` until `sequence` is replicated. Return False if it does not fit."""
-        return self._append_item(_Item(now_s + REPLICATION_TIMEOUT_S, sequence, encode_radio_packet(packet)))
+        item = _Item(now_s + REPLICATION_TIMEOUT_S, sequence, encode_radio_packet(packet))
+        held_items = [*self._list_held_items(), item]
+        if sum(_HEADER.size + len(held.data) for held in held_items) > len(self._buffer):
+            return False
+        self._store_with_copies(held_items, self.load_deliveries())
+        return True
 
     def pop_packet(self, is_replicated: Callable[[int], bool], now_s: float) -> Packet | None:
         """Remove and return the oldest packet if its entries are replicated or its timeout has passed."""
@@ -59,45 +75,24 @@ class HoldQueue:
         self._store_items(items)
         return parse_radio_packet(item.data)
 
-    def append_copy(self, packet: Packet, retry_timeout_s: float, now_s: float) -> None:
-        """Keep `packet` until its sender would retry."""
-        self._append_item(
-            _Item(
-                now_s + max(_COPY_LIFETIME_MIN_S, retry_timeout_s),
-                _COPY_SEQUENCE,
-                encode_radio_packet(packet),
-            )
-        )
+    def load_deliveries(self) -> list[PendingDelivery]:
+        return [_parse_copy(item) for item in self._load_items() if not item.awaits_replication]
 
-    def pop_copies(self, source: int, now_s: float) -> list[Packet]:
-        """Remove the copies of packets from `source`, and return those that have not expired."""
-        items = self._load_items()
-        copies = {
-            item: packet
-            for item in items
-            if item.sequence == _COPY_SEQUENCE and (packet := parse_radio_packet(item.data)).source == source
-        }
-        self._store_items([item for item in items if item not in copies])
-        return [packet for item, packet in copies.items() if now_s < item.deadline_s]
+    def store_deliveries(self, deliveries: list[PendingDelivery]) -> list[PendingDelivery]:
+        """Replace the copies, and return those of `deliveries` that do not fit."""
+        return self._store_with_copies(self._list_held_items(), deliveries)
 
-    def append_early_body(self, body: bytes) -> bool:
-        """Hold a peer's packet that arrived before the uplink was ready. Return False if it does not fit."""
-        return self._append_item(_Item(math.inf, _EARLY_SEQUENCE, body))
+    def _list_held_items(self) -> list[_Item]:
+        return [item for item in self._load_items() if item.awaits_replication]
 
-    def pop_early_bodies(self) -> list[bytes]:
-        items = self._load_items()
-        self._store_items([item for item in items if item.sequence != _EARLY_SEQUENCE])
-        return [item.data for item in items if item.sequence == _EARLY_SEQUENCE]
-
-    def _append_item(self, new_item: _Item) -> bool:
-        items = self._load_items()
-        copies = [item for item in items if item.sequence == _COPY_SEQUENCE]
-        items.append(new_item)
-        while not self._store_items(items):
-            if not copies:
-                return False
-            items.remove(copies.pop(0))
-        return True
+    def _store_with_copies(
+        self, held_items: list[_Item], deliveries: list[PendingDelivery]
+    ) -> list[PendingDelivery]:
+        remaining, evicted = list(deliveries), []
+        while not self._store_items([*held_items, *map(_encode_copy, remaining)]):
+            evicted.append(min(remaining, key=lambda pending: pending.packet.source != UPLINK_ADDRESS))
+            remaining.remove(evicted[-1])
+        return evicted
 
     def _load_items(self) -> list[_Item]:
         items, offset = [], 0

@@ -42,10 +42,10 @@ class DeferredPublication:
         if self.is_enabled:
             self.timer_s = min(self.timer_s, now_s + REQUEST_INTERVAL_S)
 
-    def handle_timer(self, is_joining: bool, now_s: float) -> None:
-        """Ask the next handheld for an announce, unless others are still joining or the radio is busy."""
+    def handle_timer(self, is_suspended: bool, now_s: float) -> None:
+        """Ask the next handheld for an announce, unless `is_suspended` or the radio is busy."""
         self.timer_s = now_s + REQUEST_INTERVAL_S
-        if self._has_announce or is_joining or self._attachments.is_radio_congested():
+        if self._has_announce or is_suspended or self._attachments.is_radio_congested():
             return
         if candidates := self._list_candidates():
             self._request_count += 1  # Rotation keeps a handheld that is off from blocking the others.

@@ -5,11 +5,12 @@ import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.gateway.entries import LOCAL_LIFETIME_TICKS, EntryKind, Record
 from ridgemesh.gateway.journal import REPLICA_BUCKET_COUNT, Journal
-from ridgemesh.gateway.peers import PeerChannel, PeerMessage
+from ridgemesh.gateway.peers import PeerChannel
 from ridgemesh.gateway.table import BUCKET_COUNT
 from ridgemesh.gateway.whitelist import Whitelist
 
@@ -79,7 +80,7 @@ class Replicator:
         self._retry_interval_s = _RETRY_MIN_S
         self._request_missing_pages(now_s)
         for predecessor in self._channel.list_ring_neighbors(SUCCESSOR_COUNT, -1):
-            self._channel.send_message(predecessor, PeerMessage.RESTARTED, b"", now_s)
+            self._channel.send_message(predecessor, MessageType.RESTARTED, b"", now_s)
         if self.is_caught_up or not self._load_successors():
             self._finish_catch_up(now_s)
         else:
@@ -101,7 +102,7 @@ class Replicator:
             self.sequence += 1
             content = self.sequence.to_bytes(_SEQUENCE_BYTES) + batch
             for successor in _select_recipients(successors):
-                self._channel.send_message(successor.short_address, PeerMessage.REPLICATE, content, now_s)
+                self._channel.send_message(successor.short_address, MessageType.REPLICATE, content, now_s)
                 if not successor.is_suspected:
                     successor.suspicion_time_s = min(successor.suspicion_time_s, now_s + _SUSPICION_TIMEOUT_S)
         self._store_successors(successors)
@@ -113,10 +114,10 @@ class Replicator:
 
     def receive_message(self, peer: int, message_type: int, content: bytes, now_s: float) -> None:
         """Handle a replication message. Raises `StorageError`, with no reply, if the flash fails."""
-        if message_type == PeerMessage.REPLICATE:
+        if message_type == MessageType.REPLICATE:
             self._journal.write_records(peer, _parse_records(content[_SEQUENCE_BYTES:]))
-            self._channel.send_message(peer, PeerMessage.REPLICATE_ACK, content[:_SEQUENCE_BYTES], now_s)
-        elif message_type == PeerMessage.CATCH_UP_REQUEST:
+            self._channel.send_message(peer, MessageType.REPLICATE_ACK, content[:_SEQUENCE_BYTES], now_s)
+        elif message_type == MessageType.CATCH_UP_REQUEST:
             self._send_page(peer, int.from_bytes(content[:2]), now_s)
         else:
             self._receive_successor_message(peer, message_type, content, now_s)
@@ -149,16 +150,16 @@ class Replicator:
         successor = next((s for s in successors if s.short_address == peer), None)
         if successor is None:
             return
-        has_missed_records = successor.is_suspected or message_type == PeerMessage.RESTARTED
+        has_missed_records = successor.is_suspected or message_type == MessageType.RESTARTED
         if has_missed_records and successor in _select_recipients(successors):
             self._start_resync(now_s)
         successor.is_suspected = False
-        if message_type == PeerMessage.REPLICATE_ACK:
+        if message_type == MessageType.REPLICATE_ACK:
             sequence = int.from_bytes(content[:_SEQUENCE_BYTES])
             if successor.acknowledged_sequence < sequence <= self.sequence:
                 successor.acknowledged_sequence = sequence
             successor.suspicion_time_s = math.inf
-        elif message_type == PeerMessage.CATCH_UP_RECORDS:
+        elif message_type == MessageType.CATCH_UP_RECORDS:
             self._receive_page_message(successor, content, now_s)
         else:
             self._request_page(successor, now_s)
@@ -187,7 +188,7 @@ class Replicator:
     def _request_page(self, successor: _Successor, now_s: float) -> bool:
         return successor.catch_up_bucket < REPLICA_BUCKET_COUNT and self._channel.send_message(
             successor.short_address,
-            PeerMessage.CATCH_UP_REQUEST,
+            MessageType.CATCH_UP_REQUEST,
             successor.catch_up_bucket.to_bytes(2),
             now_s,
         )
@@ -201,7 +202,7 @@ class Replicator:
         batches = _encode_batches(records) or [b""]
         for index, batch in enumerate(batches):
             header = _PAGE_HEADER.pack(first_bucket, index, next_bucket if index == len(batches) - 1 else 0)
-            self._channel.send_message(peer, PeerMessage.CATCH_UP_RECORDS, header + batch, now_s)
+            self._channel.send_message(peer, MessageType.CATCH_UP_RECORDS, header + batch, now_s)
 
     def _finish_catch_up(self, now_s: float) -> None:
         """Stop waiting. Silent successors are still asked, and their records merged when they answer."""

@@ -28,14 +28,17 @@ class HashTable:
 
     Bucket `b` holds rows `index[b]` to `index[b + 1]`. A row is the other 15 key bytes. Values are
     bit-packed in row order in a separate buffer.
-    The boundary filter reads `index`, `rows` and `row_bytes` directly.
+    The boundary filter reads `index`, `rows` and `row_bytes` directly. A cache may borrow the unused rows,
+    of which there are always `spare_row_count`. A row that becomes unused is zeroed.
     """
 
-    def __init__(self, arena: Arena, name: str, capacity: int, value_bits: int) -> None:
+    def __init__(
+        self, arena: Arena, name: str, capacity: int, value_bits: int, spare_row_count: int = 0
+    ) -> None:
         assert capacity <= CAPACITY_MAX
         self.capacity = capacity
         self.row_bytes = SUFFIX_BYTES
-        self.rows = arena.allocate_buffer(name, capacity * self.row_bytes)
+        self.rows = arena.allocate_buffer(name, (capacity + spare_row_count) * self.row_bytes)
         index = memoryview(arena.allocate_buffer(f"{name}_index", _compute_index_bytes(capacity)))
         self.index = index.cast("H") if capacity > 0xFF else index
         self._value_bits = value_bits
@@ -123,5 +126,7 @@ class HashTable:
         )
         view = memoryview(self.rows)
         view[offset + distance : end + distance] = view[offset:end]
+        if distance < 0:
+            view[end + distance : end] = bytes(-distance)
         for later_bucket in range(bucket + 1, BUCKET_COUNT + 1):
             self.index[later_bucket] += row_delta

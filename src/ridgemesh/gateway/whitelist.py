@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import suppress
 from typing import Any, NamedTuple
 
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
@@ -25,6 +24,7 @@ from ridgemesh.radio.payloads import RefusalReason
 _TABLE_NAMES = ("local_addresses", "remote_addresses", "awaited_proofs", "links")
 _CAPACITIES = (600, 2000, 200, 32)
 _EMERGENCY_RESERVES = (4, 8, 4, 2)
+_SPARE_ROW_COUNTS = (0, 3, 0, 0)  # What remains of the `HandheldCache` when the table is full.
 _QUOTA_COSTS = (0, 1, 2, 8)
 
 # A member's quota applies only to a table that is at least half full.
@@ -63,7 +63,8 @@ def _compute_capacities(arena: Arena, reserved_bytes: int) -> list[int]:
     for percent in range(max(percent_max, _CAPACITY_PERCENT_MIN), _CAPACITY_PERCENT_MIN - 1, -1):
         capacities = [_CAPACITIES[kind] * percent // 100 + _EMERGENCY_RESERVES[kind] for kind in EntryKind]
         table_bytes = sum(
-            compute_table_bytes(capacities[kind], LAYOUTS[kind].value_bits) for kind in EntryKind
+            compute_table_bytes(capacities[kind] + _SPARE_ROW_COUNTS[kind], LAYOUTS[kind].value_bits)
+            for kind in EntryKind
         )
         required_bytes = arena.allocated_bytes + table_bytes + reserved_bytes
         if required_bytes <= arena.budget_bytes:
@@ -87,7 +88,9 @@ class Whitelist:
     ) -> None:
         capacities = _compute_capacities(arena, reserved_bytes)
         self.tables = tuple(
-            HashTable(arena, _TABLE_NAMES[kind], capacities[kind], LAYOUTS[kind].value_bits)
+            HashTable(
+                arena, _TABLE_NAMES[kind], capacities[kind], LAYOUTS[kind].value_bits, _SPARE_ROW_COUNTS[kind]
+            )
             for kind in EntryKind
         )
         self.next_tick_s = now_s + TICK_S
@@ -140,14 +143,6 @@ class Whitelist:
             or owners.count(handheld) >= capacity * _HANDHELD_ACCEPTED_LINK_SHARE
         ):
             raise MentionRefusedError(RefusalReason.TABLE_FULL, TICK_S, link_id)
-
-    def remove_link(self, link_id: bytes, entry: ReplyEntry, now_s: float) -> None:
-        """If the handheld opened the link, a proof entry keeps the record of that contact."""
-        self.update_entry(EntryKind.LINK, link_id, ReplyEntry(), now_s)
-        if entry.is_initiator:
-            contact = ReplyEntry(entry.lifetime_ticks, entry.handheld, is_answered=True)
-            with suppress(MentionRefusedError):
-                self.record_mentions([Mention(EntryKind.PROOF, link_id, contact)], None, False, now_s)
 
     def list_records(self, bucket: int) -> list[Record]:
         """Return the records of all tables whose key starts with the byte `bucket`."""
@@ -283,14 +278,17 @@ class Whitelist:
         value = self._load_value(record.kind, record.key)
         if value is None and len(table) == table.capacity:
             return None
-        if value is not None and record.kind == EntryKind.LOCAL and LocalEntry.decode(value).is_heard:
-            return None  # The radio has given newer information than any replica.
         current = layout.create_record(record.kind, record.key, value or 0)
-        merged = current._replace(
-            lifetime_ticks=min(layout.lifetime_max, max(current.lifetime_ticks, record.lifetime_ticks)),
-            attributes=record.attributes or current.attributes,
+        lifetime_ticks = max(current.lifetime_ticks, record.lifetime_ticks)
+        merged_value = layout.create_value(
+            Record(record.kind, record.key, lifetime_ticks, record.attributes or current.attributes)
         )
+        if value is not None and record.kind == EntryKind.LOCAL:
+            # The radio knows better than any replica where a handheld is, but not whom it wrote to earlier.
+            contact_flag = (value | merged_value) & LocalEntry(has_outsider_contact=True).encode()
+            merged_value = contact_flag | (value if LocalEntry.decode(value).is_heard else merged_value)
+        merged = layout.create_record(record.kind, record.key, merged_value)
         if merged == current:
             return None
-        self._store_value(record.kind, record.key, layout.create_value(merged))
+        self._store_value(record.kind, record.key, merged_value)
         return merged

@@ -1,12 +1,13 @@
 """A coordinator or an outsider: an endpoint with its own connection to a hub."""
 
 import math
+import struct
 from collections import OrderedDict
 from typing import Any
 
 from ridgemesh.backbone.announce import encode_app_data
 from ridgemesh.backbone.framing import FrameSplitter
-from ridgemesh.backbone.member_packet import MemberPacket, MemberPacketCodec, Service, Stamp
+from ridgemesh.backbone.member_channel import MemberChannel, Message, MessageType
 from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.backbone.packet import (
     PATH_REQUEST_ADDRESS,
@@ -17,17 +18,20 @@ from ridgemesh.backbone.packet import (
     compute_link_id,
     parse_packet,
 )
+from ridgemesh.backbone.replay import Rejection
 from ridgemesh.backbone.session import UplinkSession
-from ridgemesh.core.arena import Arena
+from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import SIGNATURE_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
+from ridgemesh.gateway.messages import MEMBER_KINDS
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
 from ridgemesh.node.health_exchange import HealthExchange
+from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.packet import Packet, PacketKind
@@ -50,9 +54,7 @@ from ridgemesh.radio.translation import (
 
 PATH_RESPONSE_INTERVAL_S = 5.0
 
-_ORIGIN_SESSION_COUNT_MAX = 4096
 _SCHEDULED_TIMEOUT_S = 120.0
-_SCHEDULED_SHARE_GAIN = 0.3
 _LINK_ID_COUNT_MAX = 16_384
 
 
@@ -65,15 +67,8 @@ class BackboneEndpointNode(EndpointNode):
         self._context = context
         self._address = context.identity.address
         self._splitter = FrameSplitter()
-        self._codec = (
-            MemberPacketCodec(membership.district_key, membership.short_address, context.random)
-            if membership
-            else None
-        )
-        self._highest_counters: OrderedDict[tuple[int, int], int] = OrderedDict()
         self._link_ids: OrderedDict[bytes, bytes] = OrderedDict()  # By prefix.
         self._next_path_response_s = now_s
-        self._scheduled_share = 0.0  # Of recent members' packets.
         self._health = (
             HealthExchange(membership.roster, membership.short_address, self._send_health_message, now_s)
             if membership
@@ -90,20 +85,34 @@ class BackboneEndpointNode(EndpointNode):
             app_data=encode_app_data(context.display_name),
             is_paced=membership is not None,
         )
-        self._pacer = (
-            AnnouncePacer(self._session, self._codec, membership.roster, membership.short_address, now_s)
-            if membership and self._codec
-            else None
-        )
+        self._channel: MemberChannel | None = None
+        self._transport: MemberTransport | None = None
+        self._pacer: AnnouncePacer | None = None
         self._updates: BackboneExchange | None = None
-        if self._codec:
+        if membership:
+            channel = self._channel = MemberChannel(
+                identity=context.identity,
+                short_address=membership.short_address,
+                roster=membership.roster,
+                district_key=membership.district_key,
+                send_packet=self._session.send_packet,
+                arena=Arena(DEFAULT_STATE_BUDGET_BYTES),
+                random=context.random,
+                now_s=now_s,
+            )
+            self._transport = MemberTransport(
+                channel, context.random, self.messenger.receive_member_packet, self.messenger.resend_pending
+            )
+            self._pacer = AnnouncePacer(self._session, channel, now_s)
             self.updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), now_s)
-            self.updater.subscribe_to_keys(self._codec.set_district_keys)
+            self.updater.subscribe_to_keys(channel.set_district_keys)
             self._updates = BackboneExchange(self.updater, self._session)
 
     def _handle_ready(self, is_tunnel_restored: bool, now_s: float) -> None:
         if self._updates:  # The outbox needs no call: it polls `can_reach`.
             self._updates.handle_uplink_ready(now_s)
+        if self._transport:
+            self._transport.dispatcher.repeat_packets(None, now_s)
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self._splitter.reset()
@@ -117,7 +126,7 @@ class BackboneEndpointNode(EndpointNode):
         for packet_bytes in self._splitter.split_packets(data):
             try:
                 self._receive_packet(parse_packet(packet_bytes), now_s)
-            except MalformedPacketError:
+            except (MalformedPacketError, struct.error):
                 continue
 
     def get_timer(self) -> float:
@@ -125,12 +134,21 @@ class BackboneEndpointNode(EndpointNode):
         update_timer_s = (
             min(self.updater.timer_s, self._updates.timer_s) if self.updater and self._updates else math.inf
         )
-        return min(self._session.get_timer(), update_timer_s, pacer_timer_s, self.messenger.get_timer())
+        delivery_timer_s = self._transport.dispatcher.timer_s if self._transport else math.inf
+        return min(
+            self._session.get_timer(),
+            delivery_timer_s,
+            update_timer_s,
+            pacer_timer_s,
+            self.messenger.get_timer(),
+        )
 
     def handle_timer(self, now_s: float) -> None:
         self._session.handle_timer(now_s)
         if self._pacer:
             self._pacer.handle_timer(now_s)
+        if self._transport:
+            self._transport.dispatcher.handle_timer(now_s)
         if self.updater and self._updates:
             self.updater.handle_timer(now_s)
             self._updates.handle_timer(now_s)
@@ -150,7 +168,7 @@ class BackboneEndpointNode(EndpointNode):
 
     @property
     def retry_timeout_min_s(self) -> float:
-        return _SCHEDULED_TIMEOUT_S * self._scheduled_share
+        return _SCHEDULED_TIMEOUT_S * self._transport.scheduled_share if self._transport else 0.0
 
     @property
     def is_scheduled(self) -> bool:
@@ -160,9 +178,16 @@ class BackboneEndpointNode(EndpointNode):
         return self._session.is_ready
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:
-        if packet.kind is PacketKind.GROUP:
-            return self._send_broadcast(packet, now_s)
-        backbone_packet = self._translate_packet(packet, now_s)
+        if self._channel and packet.kind is PacketKind.GROUP:
+            # Each gateway decides whether its radio side has a member of the group.
+            gateways = self._channel.roster.list_short_addresses(Role.GATEWAY)
+            self._channel.send_to_members(gateways, MessageType.GROUP, packet.payload, now_s)
+            return self._session.is_ready
+        if self._transport and packet.kind in MEMBER_KINDS:
+            if self._session.is_ready:
+                self._transport.send_packet(packet, now_s)
+            return self._session.is_ready
+        backbone_packet = self._translate_packet(packet)
         return backbone_packet is None or self._session.send_packet(backbone_packet)
 
     def is_queued(self, packet: Packet) -> bool:
@@ -174,36 +199,12 @@ class BackboneEndpointNode(EndpointNode):
     def cancel_packet(self, packet: Packet) -> None:
         """Do nothing: a packet is written to the connection at once."""
 
-    def _send_broadcast(self, packet: Packet, now_s: float) -> bool:
-        """Send `packet` to every gateway. Each decides whether its radio side has a member of the group."""
-        assert self._context.membership is not None
-        content = MemberPacket(False, packet.source, packet.payload, service=Service.GROUP)
-        gateways = self._context.membership.roster.list_short_addresses(Role.GATEWAY)
-        packets = (self._create_tagged_packet(gateway, content, now_s) for gateway in gateways)
-        return all(map(self._session.send_packet, filter(None, packets)))
-
     def _send_health_message(self, coordinator: int, message: bytes, now_s: float) -> None:
-        assert self._context.membership is not None
-        content = MemberPacket(False, self._context.membership.short_address, message, service=Service.HEALTH)
-        if packet := self._create_tagged_packet(coordinator, content, now_s):
-            self._session.send_packet(packet)
+        assert self._channel is not None
+        self._channel.send_message(coordinator, MessageType.HEALTH, message, now_s)
 
-    def _create_tagged_packet(
-        self, destination: int, content: MemberPacket, now_s: float
-    ) -> BackbonePacket | None:
-        assert self._context.membership is not None and self._codec is not None
-        recipient = self._context.membership.roster.get_member(destination)
-        if recipient is None:
-            return None  # It was revoked while a reply waited.
-        body = self._codec.encode_packet(recipient.address, content, now_s)
-        return BackbonePacket(PacketType.DATA, recipient.address, body)
-
-    def _translate_packet(self, packet: Packet, now_s: float) -> BackbonePacket | None:
+    def _translate_packet(self, packet: Packet) -> BackbonePacket | None:
         """Return the backbone form of `packet`, or None if the id of its link has been evicted."""
-        if packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF):
-            is_proof = packet.kind == PacketKind.PROOF
-            member_packet = MemberPacket(is_proof, packet.source, packet.payload, packet.is_emergency)
-            return self._create_tagged_packet(packet.destination, member_packet, now_s)
         payload = parse_payload(packet)
         if isinstance(payload, LinkData | LinkProof):
             link_id = self._link_ids.get(payload.link_prefix)
@@ -241,35 +242,19 @@ class BackboneEndpointNode(EndpointNode):
             self.messenger.receive_payload(create_path_announce(packet), now_s)
 
     def _receive_data(self, body: bytes, now_s: float) -> None:
-        codec, membership = self._codec, self._context.membership
-        if codec and membership and (decoded := codec.decode_packet(self._address, body)):
-            content, stamp = decoded
-            if not self._accept_stamp(stamp):
-                return
-            if self._health and content.service == Service.HEALTH:
-                self._health.receive_message(content.source, content.payload, now_s)
-            elif self._pacer and membership.roster.get_role(content.source) is Role.GATEWAY:
-                self._pacer.receive_packet(content, now_s)
-            else:
-                self._scheduled_share += _SCHEDULED_SHARE_GAIN * (
-                    content.is_scheduled - self._scheduled_share
-                )
-                kind = PacketKind.PROOF if content.is_proof else PacketKind.MESSAGE
-                packet = Packet(
-                    kind, content.source, membership.short_address, content.payload, content.is_emergency
-                )
-                self.messenger.receive_member_packet(packet, now_s)
-        elif codec and (answer := codec.answer_challenge(self._address, body, now_s)):
-            self._session.send_packet(BackbonePacket(PacketType.DATA, *answer))
+        message = self._channel.receive_body(body, now_s) if self._channel else Rejection.UNTAGGED
+        if isinstance(message, Message):
+            self._receive_message(message, now_s)
         elif self._updates and self._updates.has_valid_tag(body):
             self._updates.receive_body(body, now_s)
-        else:
+        elif message is Rejection.UNTAGGED:
             self.messenger.receive_payload(InboundData(truncate_mac(body)), now_s)
 
-    def _accept_stamp(self, stamp: Stamp) -> bool:
-        """Reject a replayed packet, whose proof would carry a fresh district tag and so use airtime."""
-        counters, key = self._highest_counters, (stamp.origin, stamp.session_id)
-        if stamp.counter <= counters.get(key, -1):
-            return False
-        insert_bounded(counters, key, stamp.counter, _ORIGIN_SESSION_COUNT_MAX)
-        return True
+    def _receive_message(self, message: Message, now_s: float) -> None:
+        assert self._health and self._pacer and self._transport
+        if message.message_type == MessageType.HEALTH:
+            self._health.receive_message(message.sender.short_address, message.content, now_s)
+        elif message.message_type == MessageType.ANNOUNCE_SLOT:
+            self._pacer.receive_message(message.sender.short_address, message.content, now_s)
+        else:
+            self._transport.receive_message(message, now_s)

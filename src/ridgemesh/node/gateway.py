@@ -2,14 +2,14 @@
 
 from typing import Any
 
-from ridgemesh.backbone.member_packet import Service
+from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.admission import explain_admission
 from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.gateway.retransmissions import RetransmissionLimiter
 from ridgemesh.node.base import NodeContext
-from ridgemesh.node.health import GATEWAY_INTERVAL_S, REPORT, encode_health_message
+from ridgemesh.node.health import GATEWAY_INTERVAL_S, RELAY_REPORT_SIZES, encode_health_message
 from ridgemesh.node.health_exchange import list_collectors
 from ridgemesh.node.relay import RouterNode
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
@@ -81,11 +81,13 @@ class GatewayNode(RouterNode):
         match packet.kind, self._roster.get_role(packet.source):
             case PacketKind.GROUP, Role.HANDHELD:
                 gateways = self._roster.list_short_addresses(Role.GATEWAY)
-                self.boundary.send_to_members(gateways, Service.GROUP, packet.payload, now_s)
+                self.boundary.send_to_members(gateways, MessageType.GROUP, packet.payload, now_s)
                 self._broadcaster.start_broadcast(packet.payload, now_s)
-            case PacketKind.HEALTH, Role.RELAY if len(packet.payload) == REPORT.size:
+            case PacketKind.HEALTH, Role.RELAY if len(packet.payload) in RELAY_REPORT_SIZES:
                 message = encode_health_message(packet.source, packet.payload, [])
-                self.boundary.send_to_members(list_collectors(self._roster), Service.HEALTH, message, now_s)
+                self.boundary.send_to_members(
+                    list_collectors(self._roster), MessageType.HEALTH, message, now_s
+                )
         return True
 
     def _list_broadcast_routes(self) -> list[tuple[int, int]]:
@@ -98,9 +100,9 @@ class GatewayNode(RouterNode):
         ]
 
     def _send_report(self, now_s: float) -> None:
-        assert self.context.membership is not None
+        assert self.context.membership is not None and self.context.modem is not None
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         status = self.radio.get_status(now_s)
-        report = self._health.create_report(status, now_s)
+        report = self._health.create_report(status, now_s, self.context.modem.is_connected)
         message = encode_health_message(self.context.membership.short_address, report, status["neighbors"])
-        self.boundary.send_to_members(list_collectors(self._roster), Service.HEALTH, message, now_s)
+        self.boundary.send_to_members(list_collectors(self._roster), MessageType.HEALTH, message, now_s)

@@ -8,6 +8,7 @@ from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, 
 from ridgemesh.crypto.identity import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
+from ridgemesh.radio.payloads import COMMAND_ADDRESS
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import compute_reply_address
 from ridgemesh.testbed.checker.member_channel import ChannelPacket
@@ -77,7 +78,8 @@ class ContactLog:
         """Return the reply in the inbound `packet`, if it answers a contact of the last 30 minutes."""
         if member_packet := decoded.member_packet:
             handheld, content, is_anonymous = member_packet.destination, member_packet.payload, False
-            contacted_at_s = self._contact_times_s.get((handheld, member_packet.source), -math.inf)
+            peer = member_packet.source if decoded.alternative_id is None else COMMAND_ADDRESS
+            contacted_at_s = self._contact_times_s.get((handheld, peer), -math.inf)
         elif decoded.is_tagged or packet.context == Context.KEEPALIVE:
             return None
         elif request := self._requests.get((gateway, packet.destination)):

@@ -2,31 +2,47 @@
 
 from typing import NamedTuple
 
-from ridgemesh.backbone.member_packet import CONTROL_SOURCE, MemberPacketCodec
+from ridgemesh.backbone.member_channel import MessageType
+from ridgemesh.backbone.member_codec import BodyType, DistrictCodec, decrypt_message, derive_pairwise_key
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.crypto.key_chain import derive_district_key
-from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.testbed.district import District, create_random
+from ridgemesh.gateway.messages import MEMBER_KINDS, DeliveryFlag, parse_delivery
+from ridgemesh.radio.packet import Packet
+from ridgemesh.testbed.district import District
+
+_KEY_EPOCH_COUNT = 3  # A run that replaces the district key more often gets false violations.
 
 
 class ChannelPacket(NamedTuple):
     plaintext: bytes  # The checker searches it for the radio payloads that a gateway hands on or returns.
     member_packet: Packet | None = None  # A message or proof, with its final destination.
     is_tagged: bool = False  # False for an outsider's packet, whose `plaintext` is its body.
+    alternative_id: int | None = (
+        None  # Shared by the replies to a message for command, of which one is needed.
+    )
 
 
 class MemberChannelDecoder:
     def __init__(self, district: District) -> None:
-        self._short_addresses = {member.address: member.short_address for member in district.roster}
-        self._codec = MemberPacketCodec(district.district_key, 0, create_random(0, "checker"))
-        self._codec.set_district_keys([district.district_key, derive_district_key(district.authority, 1)])
+        self._roster = district.roster
+        self._identities = {identity.address: identity for identity in district.identities.values()}
+        self._codec = DistrictCodec(
+            [derive_district_key(district.authority, epoch) for epoch in range(_KEY_EPOCH_COUNT)]
+        )
 
     def decode_packet(self, packet: BackbonePacket) -> ChannelPacket:
         decoded = self._codec.decode_body(packet.destination, packet.body)
         if decoded is None:
             return ChannelPacket(packet.body)
-        content, destination = decoded[0], self._short_addresses.get(packet.destination)
-        if destination is None or content.source == CONTROL_SOURCE:
-            return ChannelPacket(packet.body, is_tagged=True)
-        kind = PacketKind.PROOF if content.is_proof else PacketKind.MESSAGE
-        return ChannelPacket(packet.body, Packet(kind, content.source, destination, content.payload), True)
+        stamp, ciphertext = decoded
+        origin, recipient = self._roster.get_member(stamp.origin), self._identities.get(packet.destination)
+        if not (ciphertext and origin and recipient):
+            return ChannelPacket(b"", is_tagged=True)
+        key = derive_pairwise_key(recipient, origin.public_key)
+        plaintext = decrypt_message(key, packet.destination, stamp, ciphertext)
+        if stamp.body_type == BodyType.MESSAGE and plaintext[:1] == bytes([MessageType.DELIVERY]):
+            delivery = parse_delivery(plaintext[1:])
+            if delivery.packet.kind in MEMBER_KINDS:
+                alternative_id = delivery.delivery_id if delivery.flags & DeliveryFlag.ALTERNATIVE else None
+                return ChannelPacket(plaintext, delivery.packet, True, alternative_id)
+        return ChannelPacket(plaintext, is_tagged=True)

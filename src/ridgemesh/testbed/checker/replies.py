@@ -41,6 +41,8 @@ class ReplyChecker:
         self._outcomes: Counter[str] = Counter()
         self._pending: dict[bytes, list[_Copy]] = {}  # By content.
         self._decoding_times_s: dict[bytes, float] = {}  # By content.
+        self._alternative_ids: dict[bytes, int] = {}  # By content.
+        self._transmitted_alternative_ids: set[int] = set()
         self._flood_ends_s: dict[str, float] = {}  # By handheld.
 
     def record_flood(self, handheld: str, end_s: float) -> None:
@@ -54,6 +56,8 @@ class ReplyChecker:
 
     def record_inbound_packet(self, gateway: str, packet: BackbonePacket, decoded: ChannelPacket) -> None:
         now_s = self._context.scheduler.now_s
+        if decoded.member_packet and decoded.alternative_id is not None:
+            self._alternative_ids[decoded.member_packet.payload] = decoded.alternative_id
         if copies := self._find_copies(decoded.plaintext):
             # This gateway is now responsible instead of those that handed the reply on.
             copies[:] = [*(c for c in copies if not c.recipient), _Copy(copies[0].reply, gateway, now_s)]
@@ -63,6 +67,8 @@ class ReplyChecker:
 
     def record_transmitted_content(self, content: bytes) -> None:
         self._outcomes["forwarded"] += self._pending.pop(content, None) is not None
+        if content in self._alternative_ids:
+            self._transmitted_alternative_ids.add(self._alternative_ids[content])
 
     def record_decoded_content(self, content: bytes) -> None:
         """Record that a relay, or the handheld itself, decoded a gateway's transmission of `content`."""
@@ -111,6 +117,8 @@ class ReplyChecker:
         recent_s = reply.arrived_at_s - REPLY_TIMEOUT_S
         if self._decoding_times_s.get(reply.content, -math.inf) >= recent_s:
             return "duplicate"
+        if self._alternative_ids.get(reply.content) in self._transmitted_alternative_ids:
+            return "duplicate"  # Another coordinator's reply to the same copy was transmitted.
         if any(
             get_end_s(name, "crash", "pause") > copy.received_at_s for name in (copy.gateway, reply.server)
         ):

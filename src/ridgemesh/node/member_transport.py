@@ -1,0 +1,104 @@
+"""A coordinator's exchange of members' messages and proofs with gateways and other coordinators."""
+
+import math
+from collections import OrderedDict
+from collections.abc import Callable
+from random import Random
+
+from ridgemesh.backbone.member_channel import MemberChannel, Message, MessageType
+from ridgemesh.core.bounded import insert_bounded
+from ridgemesh.crypto.roster import Role
+from ridgemesh.gateway.dispatch import CoordinatorDeliveryState, Dispatcher, PendingDelivery
+from ridgemesh.gateway.messages import (
+    DELIVERY_RESULT,
+    MEMBER_KINDS,
+    Delivery,
+    DeliveryFlag,
+    Result,
+    SightingReport,
+    parse_delivery,
+    parse_report,
+)
+from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.payloads import COMMAND_ADDRESS
+
+# A gateway transmits the first reply to a message for command. The delay gives each retry another winner.
+_COMMAND_REPLY_DELAY_MAX_S = 0.5
+_CROSSING_TIME_S = 2.0  # A younger message has crossed the report, and is in that gateway's radio queue.
+_DELIVERY_ID_COUNT_MAX = 4096
+_SCHEDULED_SHARE_GAIN = 0.3
+
+
+class MemberTransport:
+    """`resend_pending(address, now_s)` is called for a handheld that has just become reachable."""
+
+    def __init__(
+        self,
+        channel: MemberChannel,
+        random: Random,
+        receive_packet: Callable[[Packet, float], None],
+        resend_pending: Callable[[bytes, float], None],
+    ) -> None:
+        self.dispatcher = Dispatcher(channel, CoordinatorDeliveryState(), random)
+        self.scheduled_share = 0.0  # Of recent members' packets.
+        self._channel = channel
+        self._random = random
+        self._receive_packet = receive_packet
+        self._resend_pending = resend_pending
+        self._delivery_ids: OrderedDict[tuple[int, int], None] = OrderedDict()  # With their origins.
+        self._message_times_s: dict[int, float] = {}  # The latest for each destination.
+        self._command_delivery: Delivery | None = None  # While `receive_packet` handles one.
+
+    def send_packet(self, packet: Packet, now_s: float) -> None:
+        if packet.kind == PacketKind.MESSAGE:
+            self._message_times_s[packet.destination] = now_s
+        request = self._command_delivery
+        if request is None or request.packet.source != packet.destination:
+            self.dispatcher.send_packet(packet, now_s)
+            return
+        due_s = now_s + self._random.uniform(0, _COMMAND_REPLY_DELAY_MAX_S)
+        delivery_id = request.delivery_id ^ packet.kind  # A fragment report must not displace a proof.
+        self.dispatcher.schedule_delivery(
+            PendingDelivery(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet)
+        )
+
+    def receive_message(self, message: Message, now_s: float) -> None:
+        """May raise `MalformedPacketError` or `struct.error`."""
+        sender, message_type, content = message
+        if message_type == MessageType.DELIVERY:
+            self._receive_delivery(sender.short_address, parse_delivery(content), now_s)
+        elif message_type == MessageType.DELIVERY_RESULT:
+            self.dispatcher.receive_result(sender.short_address, content, now_s)
+        elif message_type == MessageType.SIGHTINGS and sender.role is Role.GATEWAY:
+            self._receive_report(sender.short_address, parse_report(content), now_s)
+
+    def _receive_delivery(self, sender: int, delivery: Delivery, now_s: float) -> None:
+        channel, packet = self._channel, delivery.packet
+        is_for_command = packet.destination == COMMAND_ADDRESS
+        if packet.kind not in MEMBER_KINDS or not (
+            is_for_command or packet.destination == channel.own_short_address
+        ):
+            return
+        result = DELIVERY_RESULT.pack(delivery.delivery_id, packet.destination, Result.ACCEPTED)
+        channel.send_message(sender, MessageType.DELIVERY_RESULT, result, now_s)
+        if (sender, delivery.delivery_id) in self._delivery_ids:
+            return
+        insert_bounded(self._delivery_ids, (sender, delivery.delivery_id), None, _DELIVERY_ID_COUNT_MAX)
+        self.dispatcher.record_location(packet.source, sender)
+        is_scheduled = bool(delivery.flags & DeliveryFlag.SCHEDULED)
+        self.scheduled_share += _SCHEDULED_SHARE_GAIN * (is_scheduled - self.scheduled_share)
+        self._command_delivery = delivery if is_for_command else None
+        try:
+            self._receive_packet(packet, now_s)
+        finally:
+            self._command_delivery = None
+
+    def _receive_report(self, gateway: int, report: SightingReport, now_s: float) -> None:
+        handhelds = report.list_reachable_handhelds()
+        repeated_handhelds = set(self.dispatcher.list_message_destinations())
+        self.dispatcher.repeat_packets(handhelds, now_s)
+        for handheld in filter(None, map(self._channel.roster.get_member, handhelds)):
+            self.dispatcher.record_location(handheld.short_address, gateway)
+            age_s = now_s - self._message_times_s.get(handheld.short_address, -math.inf)
+            if age_s > _CROSSING_TIME_S and handheld.short_address not in repeated_handhelds:
+                self._resend_pending(handheld.address, now_s)

@@ -1,0 +1,198 @@
+"""Members' packets find the gateway that heard their handheld last, with no hub path and no airtime."""
+
+import pytest
+from support.gateway_rig import COORDINATOR, Rig
+
+from ridgemesh.gateway.entries import LOCAL_LIFETIME_TICKS
+from ridgemesh.gateway.peers import ADJACENT_COUNT_MAX
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.payloads import COMMAND_ADDRESS
+from ridgemesh.testbed.flash import SimulatedFlash
+
+GATEWAY_COUNTS = [3, ADJACENT_COUNT_MAX + 4]
+
+
+def send_upward(gateway, source, destination=COORDINATOR, kind=PacketKind.MESSAGE, duration_s=2.5):
+    payload = gateway.random.randbytes(20)
+    gateway.rig.locations[source] = gateway
+    gateway.deliver_packet(Packet(kind, source, destination, payload))
+    gateway.rig.advance_time(duration_s)
+    return payload
+
+
+def pop_transmissions(rig):
+    transmissions = [
+        (gateway, packet.payload) for gateway in rig.gateways for packet in gateway.radio_packets
+    ]
+    for gateway in rig.gateways:
+        gateway.radio_packets.clear()
+    return transmissions
+
+
+def disconnect_uplink(gateway):
+    gateway.close_connection()
+    gateway.boundary.handle_uplink_closed(gateway.now_s)
+
+
+@pytest.mark.parametrize("gateway_count", GATEWAY_COUNTS)
+def test_only_proofs_and_messages_are_transmitted_to_an_alternating_handheld(gateway_count):
+    rig = Rig(gateway_count)
+    handheld, rig.coordinator.proves_messages = rig.handhelds[0], True
+    for index in 0, 1, 0, 2, 1, 1, 2, 0:
+        gateway = rig.gateways[index]
+        payload = send_upward(gateway, handheld)
+        assert gateway.radio_packets[0].source == UPLINK_ADDRESS
+        assert pop_transmissions(rig) == [(gateway, b"proof of " + payload)]
+        assert [other for other in rig.gateways if other.has_route(handheld)] == [gateway]
+        rig.assert_reachable(handheld)
+        assert len(pop_transmissions(rig)) == 1
+    rig.advance_time(100)
+    assert not pop_transmissions(rig)
+
+
+@pytest.mark.parametrize("gateway_count", GATEWAY_COUNTS)
+def test_handhelds_exchange_packets_while_both_change_gateways(gateway_count):
+    rig = Rig(gateway_count)
+    sender, recipient = rig.handhelds[:2]
+    send_upward(rig.gateways[1], recipient)
+    for step in range(30):
+        kind = (PacketKind.MESSAGE, PacketKind.PROOF)[step % 2]
+        payload = send_upward(rig.random.choice(rig.gateways[:3]), sender, recipient, kind)
+        assert pop_transmissions(rig) == [(rig.locations[recipient], payload)]
+        sender, recipient = recipient, sender
+
+
+def test_message_that_crosses_a_move_is_transmitted_by_the_new_gateway():
+    rig = Rig()
+    send_upward(rig.gateways[0], rig.handhelds[0])
+    send_upward(rig.gateways[1], rig.handhelds[0], rig.handhelds[1], duration_s=0)
+    rig.assert_reachable(rig.handhelds[0])
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.1, 0.5, 0.9, 1, 1.1, 1.3])
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_packet_that_surfaces_at_two_gateways_leaves_one_server(delay_s, order):
+    rig = Rig()
+    for index in order:
+        send_upward(rig.gateways[index], rig.handhelds[0], duration_s=delay_s)
+    rig.advance_time(3)
+    (rig.locations[rig.handhelds[0]],) = (g for g in rig.gateways if g.has_route(rig.handhelds[0]))
+    rig.assert_reachable(rig.handhelds[0])
+
+
+def test_sender_whose_location_names_a_dead_gateway_searches():
+    rig = Rig()
+    first, second, third = rig.gateways
+    sender, recipient = rig.handhelds[:2]
+    send_upward(third, sender)
+    send_upward(second, recipient)
+    send_upward(first, recipient)
+    send_upward(second, recipient, sender, PacketKind.PROOF)
+    first.crash_node()
+    rig.assert_reachable(recipient, timeout_s=2.5)
+
+
+def test_retry_corrects_a_gateway_that_missed_the_move(monkeypatch):
+    rig = Rig()
+    (stale, server, _), handheld = rig.gateways, rig.handhelds[0]
+    send_upward(server, handheld)
+    send_upward(stale, handheld)
+    with monkeypatch.context() as patch:
+        patch.setattr(stale, "receive_bytes", lambda data: None)
+        send_upward(server, handheld, rig.handhelds[1])
+    for payload in b"first", b"second", b"third":
+        rig.advance_time(35)
+        rig.coordinator.send_message(handheld, payload)
+    rig.advance_time(1)
+    assert server.list_messages() == [b"third"] and not stale.has_route(handheld)
+
+
+def test_route_that_outlasts_its_lease_captures_no_packet():
+    rig = Rig()
+    (former, current, _), (absent, teammate) = rig.gateways, rig.handhelds[:2]
+    send_upward(former, absent)
+    for _ in range(LOCAL_LIFETIME_TICKS):
+        former.boundary.whitelist.advance_tick(former.now_s)
+    assert former.has_route(absent) and not former.get_entry_counts()[0]
+    send_upward(current, absent)
+    payload = send_upward(former, teammate, absent)
+    assert pop_transmissions(rig) == [(current, payload)]
+
+
+def test_gateway_that_regains_its_uplink_concedes_but_keeps_the_routes_that_it_relayed_for():
+    rig = Rig()
+    (relay, root, _), handheld = rig.gateways, rig.handhelds[0]
+    send_upward(relay, handheld)
+    disconnect_uplink(relay)
+    send_upward(root, handheld, duration_s=10)
+    rig.assert_reachable(handheld)
+    assert relay.has_route(handheld) and relay.boundary.get_status()["handhelds"]["attached"] == 0
+
+
+def test_gateway_without_uplink_delivers_within_its_tree():
+    rig = Rig()
+    gateway, (sender, recipient, remote) = rig.gateways[0], rig.handhelds[:3]
+    disconnect_uplink(gateway)
+    gateway.attach_handheld(recipient)
+    assert gateway.deliver_packet(Packet(PacketKind.MESSAGE, sender, recipient, b"local"))
+    assert not gateway.deliver_packet(Packet(PacketKind.MESSAGE, sender, remote, b"remote"))
+    assert gateway.list_messages() == [b"local"]
+
+
+@pytest.mark.parametrize("fault", ["reconnection", "restart", "empty_disk"])
+def test_reply_sent_while_the_gateway_returns_is_transmitted_within_seconds(fault):
+    rig = Rig()
+    gateway, handheld = rig.gateways[0], rig.handhelds[0]
+    send_upward(gateway, handheld)
+    for step in range(24):
+        if fault == "reconnection":
+            disconnect_uplink(gateway)
+        else:
+            gateway.crash_node()
+            gateway.flash = SimulatedFlash() if fault == "empty_disk" else gateway.flash
+            gateway.start_node()
+        rig.advance_time(0.16 * step)
+        rig.assert_reachable(handheld, timeout_s=6)
+
+
+def test_coordinators_resend_when_a_gateway_comes_online_or_newly_hears_a_handheld():
+    rig = Rig(coordinator_count=2)
+    (first, second, _), handheld = rig.gateways, rig.handhelds[0]
+    address = rig.identities[handheld].address
+    for gateway in first, second, first, second, first:
+        send_upward(gateway, handheld)
+    assert [coordinator.resend_addresses for coordinator in rig.coordinators] == [[address] * 2] * 2
+    first.crash_node()
+    first.start_node()
+    rig.advance_time(5)
+    assert [coordinator.resend_addresses for coordinator in rig.coordinators] == [[address] * 3] * 2
+
+
+def test_each_copy_of_a_message_for_command_reaches_every_coordinator_and_gets_one_proof():
+    rig = Rig(coordinator_count=20)
+    gateway, handheld = rig.gateways[0], rig.handhelds[0]
+    for coordinator in rig.coordinators:
+        coordinator.proves_messages = True
+    packet = Packet(PacketKind.MESSAGE, handheld, COMMAND_ADDRESS, b"sos", True)
+    for _ in range(6):
+        gateway.deliver_packet(packet)
+        rig.advance_time(15)
+    assert [coordinator.member_packets for coordinator in rig.coordinators] == [[packet] * 6] * 20
+    signers = [proof.source for proof in gateway.radio_packets]
+    assert len(signers) == 6 and len(set(signers)) > 1 and UPLINK_ADDRESS not in signers
+    for coordinator in rig.coordinators[:-1]:
+        coordinator.close_connection()
+    gateway.deliver_packet(packet)
+    rig.advance_time(1.5)
+    assert [proof.source for proof in gateway.radio_packets[6:]] == [rig.coordinators[-1].short_address]
+
+
+def test_alternation_in_a_region_involves_only_adjacent_gateways():
+    rig = Rig(gateway_count=40)
+    (first, second, *_), handheld = rig.gateways, rig.handhelds[0]
+    for gateway in first, second:
+        send_upward(gateway, handheld, duration_s=10)
+    first.sent_packets.clear()
+    send_upward(first, handheld)
+    assert len({packet.destination for packet in first.sent_packets}) < 10
+    assert not second.has_route(handheld)
