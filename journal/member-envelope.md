@@ -44,3 +44,17 @@ A proof names neither its signer nor the full message id. Seven bits of the id s
 signature check decides between them: with 600 pending messages that is about 5 candidates, and those in
 flight are tried first. The 65-byte proof is 74% of a location exchange's payload, so the next large saving
 is one signature for several messages, not a smaller envelope.
+
+## Salted message ids
+
+The id was an unkeyed hash, and a proof signs it. From uplink bytes alone, a hub picked the sent text from five candidates in
+0.8 s, and found an exact position in 14 s. The id is now an HMAC under a third key from the pair's secret, at no cost in bytes.
+
+| Option | Why not |
+| --- | --- |
+| A random salt in the record | 16 bytes on a 21-byte position. |
+| Keep the id, and sign it together with its HMAC | Whoever is shown `signed_bytes` could still confirm a guess, and the proof's 7-bit reference would select among five candidates. |
+| For a broadcast, salt with the group key | The unicast repair must have the same id, also after that key has been replaced. |
+
+Messages that were pending at the upgrade could have been given new ids. Programs hold those ids, and the recipient may have
+saved the message under one. They keep them instead, with an envelope label that says so, and their proofs sign the id after its HMAC.

@@ -2,6 +2,7 @@
 
 import json
 import re
+import resource
 import signal
 import subprocess
 import sys
@@ -20,9 +21,13 @@ from support.processes import (
     wait_until,
 )
 
+from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.quota import MEMBER_RESERVE_BYTES
+from ridgemesh.node.config import NodeConfig, TcpAddress
+from ridgemesh.node.directory import provision_node
 from ridgemesh.node.layout import NodeLayout
 
 RUN_WITH_CLOCK_ERROR = """
@@ -146,6 +151,21 @@ def test_node_with_a_zeroed_page_keeps_its_inbox_and_sends_an_sos(nodes):
     wait_until(recipient.client.list_sos_alerts)
     assert sender.client.get_status()["messages"]["database_recoveries"] == 1
     assert "Radio check" in sender.run_command("inbox") and path.with_suffix(".sqlite.damaged-1").exists()
+
+
+def test_nearly_full_disk_refuses_a_stranger_and_still_shows_an_sos(nodes, tmp_path, hub_port, start_node):
+    sender, recipient = nodes
+    sender.start_node()
+    recipient.start_node()
+    process_id = recipient.client.get_status()["daemon"]["process_id"]
+    resource.prlimit(process_id, resource.RLIMIT_FSIZE, (MEMBER_RESERVE_BYTES, MEMBER_RESERVE_BYTES))
+    config = NodeConfig(Role.OUTSIDER, hubs=(TcpAddress("127.0.0.1", hub_port),))
+    provision_node(tmp_path / "stranger", config, create_identity("stranger"), None)
+    _, stranger = start_node(tmp_path / "stranger")
+    stranger.send_message({"to": create_identity("Base").address.hex(), "text": "Buy now"})
+    wait_until(lambda: recipient.client.get_status()["messages"]["refused_outsider_messages"])
+    sender.run_command("sos", "send")
+    assert [message["call_sign"] for message in wait_until(recipient.client.list_inbox)] == ["Air Desk"]
 
 
 def test_group_message_goes_to_every_named_team_or_to_none(tmp_path, hub_port, start_node):

@@ -140,6 +140,11 @@ def test_resent_alert_does_not_replace_a_newer_own_position(network, sender, rec
     assert positions.find_own_position(sender.messenger.context).location == Location(47, 8)
 
 
+def test_point_of_interest_goes_to_an_outsider_as_text(sender):
+    message = sender.messenger.send_message(bytes(16), Location(46.5, 7.25, 2140), 0, is_point=True)
+    assert message.content == "Point of interest: 46.50000, 7.25000, altitude 2140 m"
+
+
 def test_idempotency_key_identifies_one_notice(network, sender):
     assert send_alert(network, idempotency_key="key") == send_alert(network, idempotency_key="key")
     assert len(sender.store.list_outbox()) == 2

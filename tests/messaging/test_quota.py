@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 import pytest
+from support.simulation import create_simulation
 
 from ridgemesh.messaging import quota
 from ridgemesh.messaging.conversations import list_conversations
@@ -36,6 +37,17 @@ def test_flood_stops_at_the_quota_and_affects_no_member_or_contact(
     network.now_s += quota.QUOTA_PERIOD_S
     assert accept_text(recipient, STRANGER)
     assert [c.peer for c in list_conversations(recipient.store, limit=3)][-1] == STRANGER
+
+
+def test_message_beyond_the_quota_gets_no_proof(monkeypatch):
+    monkeypatch.setattr(quota, "STRANGER_QUOTA_BYTES", 2000)
+    simulation = create_simulation(handheld_count=0, outsider_count=1)
+    (outsider,), (coordinator,) = simulation.outsiders, simulation.coordinators
+    message_ids = [outsider.send_text(coordinator.address, "Buy now", expiry_s=120) for _ in range(2)]
+    simulation.advance_time(130)
+    assert sorted(map(outsider.get_status, message_ids)) == ["failed", "received"]
+    assert coordinator.list_inbox_contents() == ["Buy now"]
+    assert coordinator.get_node_status()["messages"]["refused_outsider_messages"] > 0
 
 
 def test_last_free_space_is_reserved_for_members(network, sender, recipient):

@@ -100,6 +100,9 @@ class Messenger:
             raise InputError(
                 f"{fix_time_s=} requires a location, and must be between 0 and {CREATED_AT_S_MAX}"
             )
+        if is_lxmf and is_point and isinstance(content, Location):
+            # LXMF telemetry always means the sender's own position.
+            content, is_point = _describe_point(content), False
         exchange = self._get_exchange(is_lxmf)
         records = self._members.records
         if isinstance(content, Location) and not is_point:
@@ -282,6 +285,12 @@ class Messenger:
         except StorageError as error:
             self._storage_error_count += 1
             self._last_storage_error = str(error)
+
+
+def _describe_point(point: Location) -> str:
+    details = {"altitude": point.altitude_m, "accuracy": point.accuracy_m}
+    suffix = "".join(f", {name} {value:.0f} m" for name, value in details.items() if value)
+    return f"Point of interest: {point.lat:.5f}, {point.lon:.5f}{suffix}"
 
 
 def _validate_options(expiry_s: float, idempotency_key: str | None) -> None:
