@@ -2,6 +2,7 @@
 
 import pytest
 from support.gateway_rig import Rig, create_attached_rig
+from support.mentions import open_link, send_data
 
 from ridgemesh.backbone.announce import parse_announce
 from ridgemesh.backbone.framing import encode_frame
@@ -14,6 +15,7 @@ from ridgemesh.backbone.packet import (
     create_path_request,
 )
 from ridgemesh.gateway.entries import EntryKind
+from ridgemesh.gateway.paths import IDLE_HOLDOFF_S, REQUEST_INTERVAL_S
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX
 from ridgemesh.testbed.flash import SimulatedFlash
@@ -229,3 +231,94 @@ def test_forwarded_packets_are_admitted_while_the_serving_gateway_reconnects(siz
         owner.attach_handheld(other)
     rig.advance_time(10)
     assert server.list_messages() == expected
+
+
+def test_announce_requests_wait_for_the_holdoff_and_are_then_slow():
+    rig = Rig(gateway_count=1, handheld_count=20)
+    for handheld in rig.handhelds:
+        rig.gateways[0].attach_handheld(handheld, sends_announce=False)
+    rig.advance_time(IDLE_HOLDOFF_S - 1)
+    assert count_announce_requests(rig) == 0
+    rig.advance_time(10 * REQUEST_INTERVAL_S)
+    assert 8 <= count_announce_requests(rig) <= 10
+    rig.advance_time(15 * REQUEST_INTERVAL_S)
+    assert count_announce_requests(rig) == 20
+    assert all(rig.hub.get_path_connection(rig.identities[handheld].address) for handheld in rig.handhelds)
+
+
+def test_outsider_exchange_continues_through_a_different_gateway_for_each_packet():
+    rig, owner, handheld = create_attached_rig()
+    _, second, third = rig.gateways
+    client = rig.coordinator
+
+    def exchange_payload(gateway, payload):
+        gateway.deliver_payload(handheld, payload)
+        rig.advance_time(2)
+        assert payload[-1] in [packet.body for packet in client.received_packets]
+
+    proof = send_data(second, handheld, client.identity)
+    link_id = open_link(second, handheld, client.identity).destination
+    rig.advance_time(2)
+    exchange_payload(third, payloads.PrefixedData(client.identity.address[:4], b"d" * 96))
+    second.inject_packet(proof)
+    exchange_payload(third, payloads.LinkData(link_id[:4], Context.NONE, b"token"))
+    assert len(third.list_payloads(payloads.InboundProof)) == 1
+    packet_hash = client.send_packet(rig.identities[handheld].address, bytes(96)).compute_hash()
+    rig.advance_time(2)
+    exchange_payload(second, payloads.OutboundProof(packet_hash[:16], b"s" * 64))
+    rig.advance_time(10)
+    assert [len(gateway.radio_packets) for gateway in (owner, second, third)] == [0, 0, 2]
+
+
+@pytest.mark.parametrize("gateway_count", [1, 3])
+def test_prefix_that_no_gateway_knows_is_refused(gateway_count):
+    rig, gateway, handheld = create_attached_rig(gateway_count=gateway_count)
+    gateway.deliver_payload(handheld, payloads.PrefixedData(b"none", bytes(96)))
+    rig.advance_time(5)
+    (refusal,) = gateway.list_payloads(payloads.Refusal)
+    assert (refusal.reason, refusal.prefix) == (payloads.RefusalReason.UNKNOWN_PREFIX, b"none")
+
+
+def test_contacted_outsider_can_reply_after_each_of_several_quick_restarts():
+    rig = Rig(handheld_count=12)
+    gateway = rig.gateways[0]
+    for handheld in rig.handhelds:
+        gateway.attach_handheld(handheld)
+        send_data(gateway, handheld, rig.coordinator.identity)
+    rig.advance_time(70)
+    for _ in range(4):
+        gateway.crash_node()
+        gateway.start_node()
+        rig.advance_time(4)
+        addresses = (rig.identities[handheld].address for handheld in rig.handhelds)
+        assert set(map(rig.hub.get_path_connection, addresses)) == {gateway.connection_id}
+    rig.assert_reachable_by_outsider(rig.handhelds[0])
+
+
+def test_contact_is_restored_although_the_radio_is_faster_than_the_catch_up():
+    rig, gateway, handheld = create_attached_rig()
+    stale_disk = bytes(gateway.flash.data)
+    send_data(gateway, handheld, rig.coordinator.identity)
+    rig.advance_time(2)
+    gateway.crash_node()
+    gateway.flash = SimulatedFlash(stale_disk)
+    gateway.start_node()
+    gateway.attach_handheld(handheld)
+    for _ in range(3):  # Without the contact, these would be taken for retries.
+        rig.advance_time(11)
+        rig.coordinator.send_packet(rig.identities[handheld].address, rig.random.randbytes(96))
+    rig.advance_time(1)
+    assert len(gateway.list_payloads(payloads.InboundData)) == 3
+
+
+def test_path_owner_knows_of_a_contact_through_another_gateway():
+    rig, owner, handheld = create_attached_rig()
+    send_data(rig.gateways[1], handheld, rig.coordinator.identity)
+    rig.advance_time(2)
+    owner.attach_handheld(handheld)
+    for delay_s, is_expected in (1790, True), (320, False):
+        rig.advance_time(delay_s)
+        assert (
+            owner.boundary.whitelist.get_local(rig.identities[handheld].address).may_await_outsider
+            is is_expected
+        )

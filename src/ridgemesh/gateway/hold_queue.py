@@ -27,6 +27,10 @@ class _Item(NamedTuple):
         return self.sequence != _COPY_SEQUENCE
 
 
+def _get_priority(pending: PendingDelivery) -> tuple[bool, bool]:
+    return pending.packet.source != UPLINK_ADDRESS, pending.packet.is_emergency
+
+
 def _encode_copy(pending: PendingDelivery) -> _Item:
     header = _COPY_HEADER.pack(pending.delivery_id, pending.attempt_count, pending.flags)
     return _Item(pending.due_s, _COPY_SEQUENCE, header + encode_radio_packet(pending.packet))
@@ -41,7 +45,7 @@ def _parse_copy(item: _Item) -> PendingDelivery:
 class HoldQueue:
     """First in, first out. The radio brings 125 bytes a second, so one largest packet is enough capacity.
 
-    Copies use the space that held packets leave free. Outsiders' packets are evicted first, then the oldest.
+    Copies use the space that held packets leave free. Outsiders' packets are evicted first, emergencies last.
     """
 
     STATE_BYTES = _HEADER.size + _COPY_HEADER.size + RADIO_PACKET_BYTES_MAX
@@ -90,7 +94,7 @@ class HoldQueue:
     ) -> list[PendingDelivery]:
         remaining, evicted = list(deliveries), []
         while not self._store_items([*held_items, *map(_encode_copy, remaining)]):
-            evicted.append(min(remaining, key=lambda pending: pending.packet.source != UPLINK_ADDRESS))
+            evicted.append(min(remaining, key=_get_priority))
             remaining.remove(evicted[-1])
         return evicted
 
