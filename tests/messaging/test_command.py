@@ -55,9 +55,7 @@ def test_sos_and_its_updates_cross_the_radio_once_each(network, sender, coordina
     def list_states():
         return [alert.state for service in services for alert in service.list_alerts()]
 
-    notice_id = get_notice(
-        services[0].send_alert(None, network.now_s, recipients=[COMMAND_RECIPIENT]).message
-    ).notice_id
+    notice_id = get_notice(services[0].send_alert(None, network.now_s).message).notice_id
     network.advance_time(10)
     assert list_states() == ["open"] * len(services)
     assert [delivery.status for delivery in services[0].get_alert(notice_id).deliveries] == ["delivered"]

@@ -79,7 +79,7 @@ def test_acknowledgement_reaches_sender_and_other_coordinators(network, services
     network.advance_time(10)
     assert [len(service.list_alerts()) for service in services] == [1, 0, 0, 0, 1, 1]
     alert = services[ALPHA].get_alert(notice_id)
-    assert (alert.state, [message.status for message in alert.deliveries]) == ("open", ["delivered"] * 2)
+    assert (alert.state, [message.status for message in alert.deliveries]) == ("open", ["delivered"])
     (position,) = positions.list_newest_positions(network.endpoints[BASE].store)
     assert (position.location, position.fixed_at_s) == (SUMMIT, network.get_utc_s() - 100)
 
@@ -147,7 +147,7 @@ def test_point_of_interest_goes_to_an_outsider_as_text(sender):
 
 def test_idempotency_key_identifies_one_notice(network, sender):
     assert send_alert(network, idempotency_key="key") == send_alert(network, idempotency_key="key")
-    assert len(sender.store.list_outbox()) == 2
+    assert len(sender.store.list_outbox()) == 1
     with pytest.raises(InputError, match="different message"):
         send_alert(network, text="other", idempotency_key="key")
 

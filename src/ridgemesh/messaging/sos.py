@@ -59,11 +59,7 @@ class SosService:
         idempotency_key: str | None = None,
     ) -> SosAlert:
         """Save an SOS for `recipients`, or for `command` if there are none."""
-        recipients = list(dict.fromkeys(recipients)) or [
-            member.address for member in self._context.list_other_coordinators()
-        ]
-        if not recipients:
-            raise InputError("the roster has no other coordinator; name the recipients of the SOS")
+        recipients = list(dict.fromkeys(recipients)) or [COMMAND_RECIPIENT]
         notice = Notice(
             NoticeKind.SOS,
             text=text,

@@ -1,0 +1,40 @@
+"""An SOS to `command` through a simulated relay, gateway and hub."""
+
+import pytest
+from support.simulation import create_simulation
+
+from ridgemesh.messaging.notices import get_notice
+from ridgemesh.messaging.sos import SosService
+
+
+def call_sos_service(node, method, argument):
+    alert = method(SosService(node.node.messenger), argument, node.host.now_s)
+    node.host.schedule_timer()
+    return get_notice(alert.message).notice_id
+
+
+@pytest.mark.parametrize("online_count", [1, 20])
+def test_every_online_coordinator_follows_an_sos_that_is_sent_once(online_count):
+    simulation = create_simulation(handheld_count=1, relay_count=1, coordinator_count=20)
+    (handheld,), online = simulation.handhelds, simulation.coordinators[-online_count:]
+    for coordinator in simulation.coordinators[:-online_count]:
+        simulation.crash_node(coordinator)
+
+    def wait_for_state(state):
+        services = [SosService(node.node.messenger) for node in (handheld, *online)]
+        simulation.wait_until(
+            lambda: (
+                all([alert.state for alert in service.list_alerts()] == [state] for service in services)
+                and not handheld.get_node_status()["messages"]["pending"]
+            ),
+            timeout_s=15,
+        )
+
+    notice_id = call_sos_service(handheld, SosService.send_alert, None)
+    wait_for_state("open")
+    call_sos_service(online[0], SosService.acknowledge_alert, notice_id)
+    wait_for_state("acknowledged")
+    call_sos_service(handheld, SosService.cancel_alert, notice_id)
+    wait_for_state("cancelled")
+    simulation.advance_time(120)
+    assert handheld.get_node_status()["messages"]["attempts"] == 2
