@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from support.commands import run_directory, run_hub, run_line
 from support.membership import boot_as, create_district, list_alerts, revoke_node
-from support.processes import wait_until
+from support.processes import assert_text_is_delivered, reserve_port, start_command, wait_until
 from support.simulation import create_simulation
 
 from ridgemesh.node.updates.alerts import REPORT_COUNT_MAX, RESTART_COUNT_MAX
@@ -23,6 +23,9 @@ def start_clone(simulation, original, computer):
 @pytest.mark.parametrize(
     ("original_name", "computer_name", "utc_error_s"),
     [
+        ("handheld0", "handheld2", 0),
+        ("handheld0", "handheld2", -86_400),
+        ("handheld0", "handheld1", 0),
         ("coordinator1", "coordinator2", 0),
         ("gateway0", "gateway2", 0),
     ],
@@ -60,6 +63,16 @@ def test_restarts_with_any_disk_and_clock_raise_no_alert(disk):
             simulation.restart_node(node)
         simulation.advance_time(uptime_s)
         assert not any(map(list_alerts, simulation.nodes.values()))
+
+
+def test_handheld_does_not_answer_the_report_of_its_own_restart():
+    simulation = create_simulation(startup_s=1200)
+    handheld, gateway_alerts = simulation.handhelds[0], simulation.gateways[0].node.updater.alerts
+    simulation.crash_node(handheld)
+    simulation.restart_node(handheld)
+    simulation.wait_until(gateway_alerts.has_radio_reports, timeout_s=300)
+    simulation.wait_until(lambda: not gateway_alerts.has_radio_reports())
+    assert not handheld.node.updater.alerts.has_radio_reports()
 
 
 def test_alert_of_a_relay_reaches_coordinators_and_expires():
@@ -116,3 +129,20 @@ def test_cloned_coordinator_is_reported_by_real_processes():
         expected_text = "Two devices have run as Desk"
         wait_until(lambda: all(expected_text in path.read_text() for path in log_paths.values()), 300)
         assert all(expected_text in run_line(f"status -n d/nodes/{name}") for name in log_paths)
+
+
+@pytest.mark.slow
+def test_cloned_handheld_is_reported_by_real_processes():
+    with ExitStack() as stack:
+        channel_address = f"127.0.0.1:{stack.enter_context(reserve_port())}"
+        stack.enter_context(start_command("channel", "--listen", channel_address))
+        hub_address = stack.enter_context(run_hub())
+        run_line(f"provision roster.csv d --hub {hub_address} --modem kiss+tcp://{channel_address}")
+        shutil.copytree("d/nodes/alpha-1", "d/nodes/clone")
+        base, _, original = (
+            stack.enter_context(run_directory(name)) for name in ("base", "north", "alpha-1")
+        )
+        assert_text_is_delivered(original, base, "Radio check")
+        clients = base, original, stack.enter_context(run_directory("clone"))
+        wait_until(lambda: all(client.get_status()["membership"]["alerts"] for client in clients), 420)
+        assert "Two devices have run as Alpha 1" in run_line("status -n d/nodes/base")

@@ -1,6 +1,7 @@
 """The roster's limits, and merges of its histories."""
 
 from copy import copy
+from hashlib import sha256
 from random import Random
 
 import pytest
@@ -55,6 +56,13 @@ def assert_roster_reaches(roster, target):
         assert len(update) <= UPDATE_BYTES_MAX
         roster.replace_data(roster.apply_update(update))
     assert bytes(roster) == bytes(target)
+
+
+def test_roster_without_a_merge_keeps_the_bytes_of_format_1():
+    """Updates sign whole rosters, so stored histories verify only while these bytes stay the same."""
+    changes = encode_revocation(1), KEY_REPLACEMENT, encode_addition(create_members(3)[-1])
+    digest = sha256(bytes(extend_roster(create_roster(2), *changes))).hexdigest()
+    assert digest == "ddc1af1cc70835da3cee4db583efc7ed042fe1ffac658457fa9cf837a13b69a0"
 
 
 def test_full_roster_refuses_a_member_and_still_revokes():
