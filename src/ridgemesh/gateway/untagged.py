@@ -1,8 +1,8 @@
 """Decides how much airtime the packets without a member's tag may take.
 
 Each class of packets has a guaranteed share for every handheld, drawn from a pool of the whole gateway.
-Beyond that share, possible replies take spare airtime for as long as the radio has any. Only the handheld can
-tell a reply from junk, and it proves every reply, so packets that draw no proof end that for their handheld.
+Beyond that share, possible replies take spare airtime for as long as the radio has any, unless they turn
+out to be junk.
 """
 
 from collections.abc import Callable
@@ -14,6 +14,7 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.gateway.filter import Verdict
+from ridgemesh.gateway.junk_detector import JunkDetector
 from ridgemesh.gateway.limiter import SLOT_BYTES, Limit, RateLimiter
 from ridgemesh.gateway.retransmissions import FRAME_OVERHEAD_BYTES, is_link_request
 from ridgemesh.gateway.retries import RetryDetector
@@ -26,11 +27,7 @@ _RESERVED_POOL = Limit(b"reserved", 0.15, 90)
 # The next two hops of a packet keep the gateway from transmitting for twice as long again.
 _SPARE_POOL = Limit(b"spare", 1 / 3, 60)
 _POOL_COUNT = 3
-_SLOT_COUNT = 20
-
-# Airtime since the handheld's last proof. The burst is about eight short messages, and the share is
-# below every guaranteed one, so lasting junk gets no spare airtime.
-_UNPROVEN_LIMIT = Limit(b"unproven", 0.01, 16)
+_SLOT_COUNT = 17
 
 _LINK_ACCEPT_BYTES = 116
 
@@ -51,12 +48,13 @@ class TrafficClass(Enum):
 
 
 class UntaggedAirtime:
-    STATE_BYTES = _SLOT_COUNT * SLOT_BYTES
+    STATE_BYTES = _SLOT_COUNT * SLOT_BYTES + JunkDetector.STATE_BYTES
 
     def __init__(self, arena: Arena, parameters: RadioParameters) -> None:
         self._parameters = parameters
         self._pools = RateLimiter(arena, "airtime_pools", _POOL_COUNT)
         self.limits = RateLimiter(arena, "airtime_limits", _SLOT_COUNT - _POOL_COUNT)
+        self._junk = JunkDetector(arena)
         self.retries = RetryDetector(self.limits)
 
     def admit_packet(
@@ -70,12 +68,14 @@ class UntaggedAirtime:
         """Call `send_packet` if there is airtime for `packet`, and charge it if the radio takes it."""
         (limit, pool), key = traffic_class.value, packet.destination.to_bytes(2)
         cost_s = self._compute_cost_s(packet)
-        is_proving = pool is _RESERVED_POOL and self.limits.has_allowance(
-            _UNPROVEN_LIMIT, limit.name + key, cost_s, now_s
+        may_use_spare = pool is _RESERVED_POOL and not self._junk.record_arrival(
+            _compute_flow_id(packet.destination, traffic_class), cost_s, now_s
         )
         if not self._has_guaranteed_share(limit, pool, key, cost_s, now_s):
             pool = _SPARE_POOL
-            if is_radio_congested or not (is_proving and self._pools.has_allowance(pool, b"", cost_s, now_s)):
+            if is_radio_congested or not (
+                may_use_spare and self._pools.has_allowance(pool, b"", cost_s, now_s)
+            ):
                 return Verdict.RATE_LIMITED
         if pool is _OPEN_POOL and is_radio_congested:
             return Verdict.RADIO_UNAVAILABLE
@@ -84,16 +84,13 @@ class UntaggedAirtime:
             self._pools.charge_cost(pool, b"", cost_s, now_s)
             if pool is not _SPARE_POOL:
                 self.limits.charge_cost(limit, key, cost_s, now_s)
-            if is_proving:
-                self.limits.charge_cost(_UNPROVEN_LIMIT, limit.name + key, cost_s, now_s)
         return verdict
 
     def observe_outbound_packet(self, packet: Packet) -> None:
         """Restore the spare airtime of a handheld that answers what it has received."""
         self.retries.observe_outbound_packet(packet)
         for traffic_class in _list_answered_classes(packet):
-            key = traffic_class.value.limit.name + packet.source.to_bytes(2)
-            self.limits.reset_allowance(_UNPROVEN_LIMIT, key)
+            self._junk.record_proof(_compute_flow_id(packet.source, traffic_class))
 
     def _compute_cost_s(self, packet: Packet) -> float:
         cost_s = self._parameters.get_airtime_s(len(packet.payload) + FRAME_OVERHEAD_BYTES)
@@ -109,6 +106,11 @@ class UntaggedAirtime:
         # Half of each pool is only for handhelds with no recent use, so flooded ones cannot starve them.
         is_idle = self.limits.has_allowance(limit, key, limit.burst_s, now_s)
         return self._pools.has_allowance(pool, b"", cost_s + (0 if is_idle else pool.burst_s / 2), now_s)
+
+
+def _compute_flow_id(handheld: int, traffic_class: TrafficClass) -> int:
+    """Return 16 bits; a short address has 13."""
+    return handheld * len(TrafficClass) + list(TrafficClass).index(traffic_class)
 
 
 def _list_answered_classes(packet: Packet) -> list[TrafficClass]:

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
-from ridgemesh.backbone.link import Link, LinkEvent, LinkNotice, LinkState, accept_link, open_link
+from ridgemesh.backbone.link import Link, LinkData, LinkEvent, LinkNotice, LinkState, accept_link, open_link
 from ridgemesh.backbone.packet import BackbonePacket, Context, PacketType, compute_link_id
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.messaging.context import MessagingContext
@@ -27,6 +27,8 @@ class LinkTable:
         self._context = context
         self._send_reply = send_reply
         self._links: dict[bytes, Link] = {}  # By link id prefix, oldest first.
+        # Those whose initiator sent a message before it identified itself, as a stock client does.
+        self._delivery_prefixes: set[bytes] = set()
         self._requests: deque[tuple[float, bytes]] = deque(maxlen=context.profile.link_count_max)
         self._packets: list[BackbonePacket] = []
 
@@ -34,10 +36,22 @@ class LinkTable:
         links = (link for link in self._links.values() if link.is_initiator)
         return next((link for link in links if link.peer_public_key == public_key), None)
 
+    def find_reply_link(self, public_key: bytes) -> Link | None:
+        """Return the newest link that the peer has opened and identified itself on to receive replies."""
+        for prefix, link in reversed(self._links.items()):
+            if link.peer_public_key == public_key and not (
+                link.is_initiator or prefix in self._delivery_prefixes
+            ):
+                return link if link.state is LinkState.ACTIVE else None
+        return None
+
     def replace_outgoing_link(self, public_key: bytes, now_s: float) -> Link:
         """Open a link to `public_key`, and close the previous one."""
         if previous_link := self.find_outgoing_link(public_key):
             previous_link.close()
+        return self.open_outgoing_link(public_key, now_s)
+
+    def open_outgoing_link(self, public_key: bytes, now_s: float) -> Link:
         link = open_link(
             public_key, self._packets.append, self._context.random, now_s, setup_timeout_s=_SETUP_TIMEOUT_S
         )
@@ -55,12 +69,23 @@ class LinkTable:
         if link is None:
             return None
         event = link.receive_packet(create_link_packet(payload, link.link_id, 0), now_s)
+        if isinstance(event, LinkData) and link.peer_public_key is None:
+            self._delivery_prefixes.add(payload.link_prefix)
         if event is LinkNotice.CLOSED and self._context.profile.is_radio:
             # The gateway cannot authenticate the peer's close, so an empty one releases its entry.
             confirmation = payloads.LinkData(payload.link_prefix, Context.LINK_CLOSE, b"")
             self._packets.append(create_link_packet(confirmation, link.link_id, 0))
         self.flush_packets(now_s)
         return link, event
+
+    def prove_packet(self, link: Link, packet_hash: bytes, now_s: float) -> None:
+        link.prove_packet(packet_hash)
+        if link.is_initiator:
+            # That proof has the link's ephemeral key, which a stock client expects. P1 requires the identity.
+            body = packet_hash + self._context.identity.sign(packet_hash)
+            proof = payloads.LinkProof(link.link_id, Context.NONE, body)
+            self._packets.append(create_link_packet(proof, link.link_id, 0))
+        self.flush_packets(now_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
@@ -110,6 +135,7 @@ class LinkTable:
     def _update_table(self) -> None:
         """Remove closed links and recompute `timer_s`."""
         self._links = {key: link for key, link in self._links.items() if link.state is not LinkState.CLOSED}
+        self._delivery_prefixes.intersection_update(self._links)
         request_time_s = self._requests[0][0] if self._requests else math.inf
         self.timer_s = min([request_time_s, *(link.get_timer() for link in self._links.values())])
 

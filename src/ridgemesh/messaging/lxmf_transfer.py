@@ -59,6 +59,7 @@ class OutsiderTransfer:
         self._part_index = 0
         self._attempt_count = 0  # Since the last proof.
         self._link: Link | None = None  # That of an unanswered attempt.
+        self._reply_link: Link | None = None  # The same, if the recipient opened it.
         self._is_prefixed = False  # The last attempt was a `PrefixedData`.
         self._is_prefix_refused = False
 
@@ -77,7 +78,7 @@ class OutsiderTransfer:
         assert peer is not None
         if self._attempt_count >= _LAST_PART_ATTEMPT_COUNT and not self._remaining_part_count:
             self._part_index = 0  # A recipient that lost earlier parts does not prove the last one.
-        packets = self._create_direct_packets(peer, now_s) if self._is_direct else [self._create_packet(peer)]
+        packets = self._create_packets(peer, now_s)
         self._attempt_count += 1
         is_late = self._attempt_count >= _LATE_ATTEMPT_COUNT and not self._message.is_emergency
         size_bytes = sum(len(packet.payload) for packet in packets)
@@ -90,7 +91,7 @@ class OutsiderTransfer:
         if attempt.remaining_part_count != self._remaining_part_count:
             return False
         self._part_index += 1
-        self._attempt_count, self._link = 0, None
+        self._attempt_count, self._link, self._reply_link = 0, None, None
         return True
 
     def handle_link_established(self, link: Link) -> bool:
@@ -109,16 +110,26 @@ class OutsiderTransfer:
     def _remaining_part_count(self) -> int:
         return len(self._parts) - 1 - self._part_index
 
-    def _create_direct_packets(self, peer: Peer, now_s: float) -> list[Packet]:
+    def _create_packets(self, peer: Peer, now_s: float) -> list[Packet]:
+        # A reply link may be dead, so it carries every second attempt.
+        link = self._links.find_reply_link(peer.public_key)
+        self._reply_link = None if link is self._reply_link else link
+        if self._reply_link:
+            return self._create_link_packets(self._reply_link, peer)
+        if not self._is_direct:
+            return [self._create_packet(peer)]
         link = self._links.find_outgoing_link(peer.public_key)
         if link is None or link is self._link:
             link = self._links.replace_outgoing_link(peer.public_key, now_s)
+        self._link = link
+        return self._create_link_packets(link, peer)
+
+    def _create_link_packets(self, link: Link, peer: Peer) -> list[Packet]:
         is_active = link.state is LinkState.ACTIVE
         packet_hash = link.send_data(self._stamp_part(peer).encode_direct()) if is_active else None
         packets = self._links.pop_packets(self._message.is_emergency)
         if packet_hash:
             self._record_attempt(packet_hash, None)
-        self._link = link
         return packets
 
     def _create_packet(self, peer: Peer) -> Packet:

@@ -5,11 +5,11 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from ridgemesh.backbone.announce import Announce
-from ridgemesh.backbone.link import Link, LinkData, LinkNotice, LinkReceipt, LinkState
+from ridgemesh.backbone.link import Link, LinkData, LinkNotice, LinkState
 from ridgemesh.backbone.lxmf import LxmfMessage, parse_message
-from ridgemesh.backbone.packet import BackbonePacket, PacketType
+from ridgemesh.backbone.packet import HASH_BYTES, BackbonePacket, Context, PacketType
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.crypto.identity import ADDRESS_BYTES, KEY_BYTES, verify_signature
+from ridgemesh.crypto.identity import ADDRESS_BYTES, KEY_BYTES, compute_address, verify_signature
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, restore_mac
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.lxmf_content import (
@@ -20,6 +20,7 @@ from ridgemesh.messaging.lxmf_content import (
 )
 from ridgemesh.messaging.lxmf_links import LinkTable
 from ridgemesh.messaging.lxmf_parts import PartAssembler, parse_part
+from ridgemesh.messaging.lxmf_reply_links import ReplyLinks
 from ridgemesh.messaging.lxmf_transfer import OutsiderTransfer, encode_transfer
 from ridgemesh.messaging.model import Content, OutboxMessage
 from ridgemesh.messaging.network import POLL_INTERVAL_S
@@ -57,6 +58,7 @@ class OutsiderExchange:
         self._outbox = outbox
         self._send_reply = send_reply
         self._links = LinkTable(context, send_reply)
+        self._reply_links = ReplyLinks(context.identity, self._links)
         self._assembler = PartAssembler(context.profile.reassembly_count_max)
         self._unverified: dict[bytes, _Reception] = {}
         self._proof_times_s: dict[bytes, float] = {}
@@ -86,7 +88,7 @@ class OutsiderExchange:
         """May raise `MalformedPacketError` or `StorageError`."""
         match payload:
             case payloads.InboundData(body):
-                self._receive_data(restore_mac(self._context.identity, body), now_s)
+                self._receive_data(body, now_s)
             case payloads.InboundProof(hash_prefix, signature):
                 self._receive_proof(hash_prefix, signature, now_s)
             case payloads.PathResponse(public_key):
@@ -94,6 +96,7 @@ class OutsiderExchange:
             case payloads.PathAnnounce():
                 self._receive_key(payload.public_key, parse_path_announce(payload), now_s)
             case payloads.InboundLinkRequest(body):
+                self._reply_links.record_junk(now_s)
                 self._links.receive_request(body, now_s)
             case payloads.LinkData() | payloads.LinkProof():
                 self._receive_link_payload(payload, now_s)
@@ -104,10 +107,11 @@ class OutsiderExchange:
                 self.keys.handle_refusal(prefix, retry_after_s, now_s)
 
     def get_timer(self) -> float:
-        return min(self._timer_s, self._links.timer_s)
+        return min(self._timer_s, self._links.timer_s, self._reply_links.timer_s)
 
     def handle_timer(self, now_s: float) -> None:
         self._links.handle_timer(now_s)
+        self._reply_links.handle_timer(now_s)
         if now_s < self._timer_s:
             return
         receptions = self._select_recent_receptions(now_s)
@@ -125,7 +129,12 @@ class OutsiderExchange:
 
     def _receive_data(self, body: bytes, now_s: float) -> None:
         identity = self._context.identity
-        plaintext, token_mode = decrypt_with_identity(identity, body)
+        try:
+            body = restore_mac(identity, body)
+            plaintext, token_mode = decrypt_with_identity(identity, body)
+        except MalformedPacketError:
+            self._reply_links.record_junk(now_s)
+            raise
         message = parse_message(identity.address + plaintext)
         packet_hash = BackbonePacket(PacketType.DATA, identity.address, body).compute_hash()
         self._receive_message(_Reception(message, packet_hash, now_s, token_mode), now_s)
@@ -136,10 +145,18 @@ class OutsiderExchange:
                 self._receive_message(
                     _Reception(parse_message(plaintext), packet_hash, now_s, link=link), now_s
                 )
-            case _, LinkReceipt(packet_hash, signature):
-                self._receive_proof(packet_hash, signature, now_s)
-            case link, LinkNotice.ESTABLISHED if link.is_initiator:
-                self._continue_transfers(b"", lambda transfer: transfer.handle_link_established(link), now_s)
+            case link, LinkNotice.ESTABLISHED:
+                self._reply_links.handle_link_established(link, now_s)
+                if link.is_initiator:
+                    self._continue_transfers(
+                        b"", lambda transfer: transfer.handle_link_established(link), now_s
+                    )
+            case link, LinkNotice.IDENTIFIED if link.peer_public_key:
+                if self._links.find_reply_link(link.peer_public_key) is link:
+                    self._outbox.restart_attempts(compute_address(link.peer_public_key), now_s)
+            case _, _ if isinstance(payload, payloads.LinkProof) and payload.context == Context.NONE:
+                # It must have the recipient's signature, whichever key the link uses.
+                self._receive_proof(payload.body[:HASH_BYTES], payload.body[HASH_BYTES:], now_s)
 
     def _receive_message(self, reception: _Reception, now_s: float) -> None:
         context, message = self._context, reception.message
@@ -173,6 +190,8 @@ class OutsiderExchange:
         peer = self.keys.get_peer(message.recipient) if message else None
         if not (attempt and peer and verify_signature(peer.public_key, signature, attempt.packet_hash)):
             return
+        if self._context.profile.is_radio:
+            self._reply_links.record_contact(peer.public_key, now_s)
         if attempt.remaining_part_count:
             self._continue_transfers(
                 attempt.message_id, lambda transfer: transfer.handle_part_proof(attempt), now_s
@@ -213,8 +232,7 @@ class OutsiderExchange:
         context, packet_hash = self._context, reception.packet_hash
         if reception.link:
             if reception.link.state is LinkState.ACTIVE:
-                reception.link.prove_packet(packet_hash)
-                self._links.flush_packets(now_s)
+                self._links.prove_packet(reception.link, packet_hash, now_s)
             return
         self._proof_times_s = {
             key: time_s

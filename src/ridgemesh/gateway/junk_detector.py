@@ -1,0 +1,45 @@
+"""Tells junk from replies by the proofs that follow, since only the handheld can decrypt either."""
+
+import struct
+
+from ridgemesh.core.arena import Arena
+
+# About eight short messages, which is more than a radio queue holds before it counts as congested.
+_UNPROVEN_AIRTIME_MS_MAX = 16_000
+# The count saturates here, so that a single proof during a flood does not clear it.
+_SATURATION_MS = 3 * _UNPROVEN_AIRTIME_MS_MAX
+_IDLE_TIMEOUT_S = 110
+_FLOW_COUNT = 6
+_FLOW = struct.Struct(">HHH")  # flow id, unproven airtime in ms, latest arrival in seconds modulo 2**16
+_TIME_MASK = 0xFFFF
+
+
+class JunkDetector:
+    """Counts the unproven airtime that has arrived in each flow, whether it was admitted or not."""
+
+    STATE_BYTES = _FLOW_COUNT * _FLOW.size
+
+    def __init__(self, arena: Arena) -> None:
+        self._buffer = arena.allocate_buffer("unproven_airtime", self.STATE_BYTES)
+
+    def record_arrival(self, flow_id: int, airtime_s: float, now_s: float) -> bool:
+        """Return whether the flow may be junk. So may any for which the table has no room."""
+        flows = {
+            key: (unproven_ms, arrival_s)
+            for key, unproven_ms, arrival_s in _FLOW.iter_unpack(self._buffer)
+            if unproven_ms and (int(now_s) - arrival_s) & _TIME_MASK <= _IDLE_TIMEOUT_S
+        }
+        if flow_id not in flows and len(flows) == _FLOW_COUNT:
+            return True
+        unproven_ms = flows.get(flow_id, (0, 0))[0] + round(1000 * airtime_s)
+        flows[flow_id] = min(unproven_ms, _SATURATION_MS), int(now_s) & _TIME_MASK
+        records = b"".join(_FLOW.pack(key, *values) for key, values in flows.items())
+        self._buffer[:] = records.ljust(self.STATE_BYTES, b"\0")
+        return bool(unproven_ms > _UNPROVEN_AIRTIME_MS_MAX)
+
+    def record_proof(self, flow_id: int) -> None:
+        """Deduct more than one packet, because one proof also answers a client's retries."""
+        for index, (key, unproven_ms, arrival_s) in enumerate(_FLOW.iter_unpack(self._buffer)):
+            if key == flow_id:
+                remaining_ms = max(0, unproven_ms - _UNPROVEN_AIRTIME_MS_MAX)
+                _FLOW.pack_into(self._buffer, index * _FLOW.size, key, remaining_ms, arrival_s)
