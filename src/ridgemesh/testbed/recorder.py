@@ -16,13 +16,11 @@ from ridgemesh.testbed.airtime import RadioTimeCounter
 from ridgemesh.testbed.checker.boundary import BoundaryChecker
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.messages import MessageChecker, is_same_content
+from ridgemesh.testbed.checker.state import StateChecker
 from ridgemesh.testbed.district import District
 from ridgemesh.testbed.medium import Link
 from ridgemesh.testbed.scenario import CalloutEvent, Disk, FaultType, Scenario, SendEvent
 from ridgemesh.testbed.scheduler import SIMULATED_UTC_ORIGIN_S, Scheduler
-
-# Python boxes the counters, timers and other scalars that a node keeps beside its arena.
-HEAP_GROWTH_BYTES_MAX = 8192
 
 
 class Recorder:
@@ -45,8 +43,7 @@ class Recorder:
         self.class_airtimes_s: dict[str, float] = defaultdict(float, payload=0, proof=0, header=0, control=0)
         self.node_airtimes_s: dict[str, float] = defaultdict(float)
         self.backbone_counts: Counter[str] = Counter(received=0, dropped=0, admitted=0)
-        self.peak_state_bytes = 0
-        self.peak_heap_growth_bytes: int | None = None
+        self.state = StateChecker(self._context)
         self.watchdog_reset_count = 0
         self._scenario = scenario
         self._scheduler = scheduler
@@ -141,18 +138,9 @@ class Recorder:
         """Record the end of a frame of node `name`. `margins_db` has the nodes that decoded it."""
         self._write_trace(name, "received", start_s=round(start_s, 6), margins_db=margins_db)
 
-    def record_status(self, name: str, status: dict[str, Any], heap_growth_bytes: int | None = None) -> None:
-        """Take a relay's or gateway's counters and check P3, with `heap_growth_bytes` if it is measured."""
-        state_bytes, budget_bytes = status["state"]["allocated_bytes"], self._scenario.state_budget_bytes
-        self.peak_state_bytes = max(self.peak_state_bytes, state_bytes)
-        if state_bytes > budget_bytes:
-            self.record_violation("P3", name, f"allocated {state_bytes} bytes, exceeding {budget_bytes=}")
-        if heap_growth_bytes is not None:
-            self.peak_heap_growth_bytes = max(self.peak_heap_growth_bytes or 0, heap_growth_bytes)
-            if heap_growth_bytes > HEAP_GROWTH_BYTES_MAX:
-                self.record_violation(
-                    "P3", name, f"heap grew by over {HEAP_GROWTH_BYTES_MAX} bytes after boot"
-                )
+    def record_status(self, name: str, status: dict[str, Any]) -> None:
+        """Take a relay's or gateway's counters and check P3."""
+        self.state.record_state(name, status["state"])
         if "backbone" in status:
             self.boundary.record_status(name, status)
             counts = {key: status["backbone"][key] for key in self.backbone_counts}

@@ -9,7 +9,7 @@ from typing import Any
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.testbed.checker.messages import MessageRecord
-from ridgemesh.testbed.checker.topology import USABLE_LINK_LOSS_MAX as USABLE_LINK_LOSS_MAX
+from ridgemesh.testbed.checker.topology import USABLE_LINK_LOSS_MAX
 from ridgemesh.testbed.medium import Medium, index_links
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.scenario import Scenario, SendEvent
@@ -204,8 +204,10 @@ def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s:
         "airtime_s": {name: round(airtime_s, 3) for name, airtime_s in recorder.class_airtimes_s.items()},
         "max_duty_cycle": round(busiest_airtime_s / measured_s, 5) if measured_s > 0 else 0,
         "frames": dict(sum((Counter(modem.counters) for modem in medium.modems.values()), Counter[str]())),
-        "peak_state_bytes": recorder.peak_state_bytes,
-        "peak_heap_growth_bytes": recorder.peak_heap_growth_bytes,
+        "peak_state_bytes": recorder.state.peak_used_bytes,
+        "allocated_state_bytes": recorder.state.peak_allocated_bytes,
+        "peak_heap_bytes": recorder.state.peak_heap_bytes,
+        "peak_heap_growth_bytes": recorder.state.peak_heap_growth_bytes,
         "backbone": dict(recorder.backbone_counts),
         "replies": recorder.boundary.count_reply_outcomes(),
         "watchdog_resets": recorder.watchdog_reset_count,

@@ -8,11 +8,11 @@ from typing import Any
 from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.database import open_database
 from ridgemesh.node.base import EndpointPorts, Node, NodeContext
-from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES, UPLINK_ROLES
+from ridgemesh.node.config import ENDPOINT_ROLES, UPLINK_ROLES
+from ridgemesh.node.memory import measure_status
 from ridgemesh.testbed.backbone_network import Connection
 from ridgemesh.testbed.district import District, create_random
 from ridgemesh.testbed.flash import SimulatedFlash
-from ridgemesh.testbed.heap import measure_heap_bytes
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario import Scenario
 from ridgemesh.testbed.scheduler import VirtualScheduler
@@ -60,7 +60,6 @@ class SimulatedHost:
         self._timer_count = 0
         self._timer_window_end_s = 0.0
         self._boot_count = 0
-        self._boot_heap_bytes = 0
         self._connection: Connection | None = None
         self._is_connected = False
         self._hub_poll_results: dict[int, bool] = {}
@@ -85,7 +84,7 @@ class SimulatedHost:
         if modem:
             modem.power_on(self)
         emit_event = partial(self._runner.recorder.record_message_event, self.name)
-        context = NodeContext(
+        context = self._context = NodeContext(
             role=self.role,
             identity=self._district.identities[self.name],
             random=create_random(self._scenario.seed, f"node/{self.name}/{self._boot_count}"),
@@ -98,8 +97,6 @@ class SimulatedHost:
             endpoint=EndpointPorts(self.database, self.get_utc_s, emit_event) if self.database else None,
         )
         self.node = create_node(context, self.now_s)
-        if self.role in ROUTER_ROLES:
-            self._boot_heap_bytes = self._measure_heap_bytes()
         self.schedule_timer()
 
     def power_off(self) -> None:
@@ -119,9 +116,9 @@ class SimulatedHost:
         for handle_input in inputs:
             handle_input()
 
-    def measure_heap_growth_bytes(self) -> int:
-        """Return by how much the objects that a relay or gateway retains have grown since it booted."""
-        return self._measure_heap_bytes() - self._boot_heap_bytes
+    def measure_status(self) -> dict[str, Any]:
+        assert self.node is not None
+        return measure_status(self.node, self._context, self.now_s)
 
     def schedule_timer(self) -> None:
         """Read the node's timer. This must follow every call into the node."""
@@ -217,8 +214,3 @@ class SimulatedHost:
             self._call_node("handle_timer")
         else:
             self.schedule_timer()
-
-    def _measure_heap_bytes(self) -> int:
-        modem = self._runner.medium.modems[self.name]
-        assert self.membership is not None
-        return measure_heap_bytes(self.node, excluded=[self, self.flash, modem, self.membership.roster])

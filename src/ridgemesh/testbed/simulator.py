@@ -7,6 +7,7 @@ from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.notices import get_notice, list_deliveries
 from ridgemesh.messaging.store import MessageStore
+from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.endpoint import EndpointNode
 from ridgemesh.node.factory import create_node
 from ridgemesh.testbed.district import create_district
@@ -59,6 +60,8 @@ class Simulator:
 
     def start_node(self, name: str) -> None:
         self.hosts[name].power_on(self._node_factory)
+        if self.hosts[name].role in ROUTER_ROLES:
+            self.request_status(name)  # Heap growth is measured from here.
 
     def stop_node(self, name: str) -> None:
         self.hosts[name].power_off()
@@ -112,8 +115,4 @@ class Simulator:
         host.schedule_timer()
 
     def request_status(self, name: str) -> None:
-        host = self.hosts[name]
-        assert host.node is not None
-        self.runner.recorder.record_status(
-            name, host.node.get_status(host.now_s), host.measure_heap_growth_bytes()
-        )
+        self.runner.recorder.record_status(name, self.hosts[name].measure_status())

@@ -6,9 +6,10 @@ from typing import Any
 from xml.etree.ElementTree import Element
 
 from ridgemesh.crypto.roster import Role
+from ridgemesh.testbed.checker.topology import USABLE_LINK_LOSS_MAX
 from ridgemesh.testbed.pages.charts import compute_tick_step
 from ridgemesh.testbed.pages.markup import create_element, create_legend, create_tooltip
-from ridgemesh.testbed.report import USABLE_LINK_LOSS_MAX, assign_neighborhoods
+from ridgemesh.testbed.report import assign_neighborhoods
 from ridgemesh.testbed.scenario import Scenario
 
 _KM_PER_DEGREE = 111.2
