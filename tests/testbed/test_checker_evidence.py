@@ -333,8 +333,8 @@ def test_airtime_limit_excuses_outsiders_replies_only_under_a_targeted_flood(
     script.contact_outsider()
     script.inject_flood(flood_target, flood_duration_s)
     for index in range(14):
-        script.receive_outsider_reply(200 + 15 * index)
-        script.report_status(201 + 15 * index, limited_count=index + 1)
+        script.receive_outsider_reply(400 + 15 * index)
+        script.report_status(401 + 15 * index, limited_count=index + 1)
     assert script.count_outcomes() == {expected_outcome: 14}
 
 

@@ -6,8 +6,10 @@ from ridgemesh.core.arena import Arena
 
 # About eight short messages, which is more than a radio queue holds before it counts as congested.
 _UNPROVEN_AIRTIME_MS_MAX = 16_000
-# The count saturates here, so that a single proof during a flood does not clear it.
+# The count saturates here, so that a single proof during a flood does not clear it. The excess over
+# the maximum decays within a minute, so that one after a flood does.
 _SATURATION_MS = 3 * _UNPROVEN_AIRTIME_MS_MAX
+_EXCESS_DECAY_MS_PER_S = 500
 _IDLE_TIMEOUT_S = 110
 _FLOW_COUNT = 6
 _FLOW = struct.Struct(">HHH")  # flow id, unproven airtime in ms, latest arrival in seconds modulo 2**16
@@ -31,7 +33,10 @@ class JunkDetector:
         }
         if flow_id not in flows and len(flows) == _FLOW_COUNT:
             return True
-        unproven_ms = flows.get(flow_id, (0, 0))[0] + round(1000 * airtime_s)
+        unproven_ms, arrival_s = flows.get(flow_id, (0, 0))
+        decay_ms = ((int(now_s) - arrival_s) & _TIME_MASK) * _EXCESS_DECAY_MS_PER_S
+        unproven_ms = max(unproven_ms - decay_ms, min(unproven_ms, _UNPROVEN_AIRTIME_MS_MAX))
+        unproven_ms += round(1000 * airtime_s)
         flows[flow_id] = min(unproven_ms, _SATURATION_MS), int(now_s) & _TIME_MASK
         records = b"".join(_FLOW.pack(key, *values) for key, values in flows.items())
         self._buffer[:] = records.ljust(self.STATE_BYTES, b"\0")

@@ -1,7 +1,7 @@
 """P5: a reply that reaches a gateway must be transmitted by that gateway or by a peer that it is handed to.
 
 A missing reply is a violation unless the scenario or the medium shows a cause that no gateway could avoid.
-Such replies are counted by that cause. No rule depends on a limit or a timeout of the nodes.
+Such replies are counted by that cause.
 """
 
 import math
@@ -17,6 +17,7 @@ from ridgemesh.testbed.checker.radio_load import RadioLoad
 
 REPLY_TIMEOUT_S = 120  # A message that waits longer is late.
 BUSY_REPLY_TIMEOUT_S = 600
+FLOOD_RECOVERY_S = 300  # Replies look like junk, so only a long silence shows that a flood has ended.
 RECOVERY_S = 60  # After an interruption, a node reconnects and refreshes its replicas within this time.
 
 _INTERRUPTIONS = ("crash", "pause", "uplink_outage")
@@ -29,6 +30,7 @@ class _Copy:
     reply: Reply  # As of the first copy.
     gateway: str
     received_at_s: float
+    has_no_replica: bool
     recipient: str | None = None  # The node to which `gateway` has handed or returned it.
 
 
@@ -58,11 +60,12 @@ class ReplyChecker:
         now_s = self._context.scheduler.now_s
         if decoded.member_packet and decoded.alternative_id is not None:
             self._alternative_ids[decoded.member_packet.payload] = decoded.alternative_id
+        reply = self.contacts.find_reply(gateway, packet, decoded)
         if copies := self._find_copies(decoded.plaintext):
             # This gateway is now responsible instead of those that handed the reply on.
-            copies[:] = [*(c for c in copies if not c.recipient), _Copy(copies[0].reply, gateway, now_s)]
-        elif reply := self.contacts.find_reply(gateway, packet, decoded):
-            self._pending[reply.content] = [_Copy(reply, gateway, now_s)]
+            copies[:] = [*(c for c in copies if not c.recipient), self._create_copy(copies[0].reply, gateway)]
+        elif reply:
+            self._pending[reply.content] = [self._create_copy(reply, gateway)]
             self._context.scheduler.call_at(now_s + REPLY_TIMEOUT_S, self.check_deadlines)
 
     def record_transmitted_content(self, content: bytes) -> None:
@@ -85,6 +88,11 @@ class ReplyChecker:
 
     def count_outcomes(self) -> dict[str, int]:
         return dict(self._outcomes + Counter(undecided=len(self._pending)))
+
+    def _create_copy(self, reply: Reply, gateway: str) -> _Copy:
+        return _Copy(
+            reply, gateway, self._context.scheduler.now_s, self._is_every_replica_lost(reply, gateway)
+        )
 
     def _find_copies(self, plaintext: bytes) -> list[_Copy]:
         return next((copies for content, copies in self._pending.items() if content in plaintext), [])
@@ -114,8 +122,7 @@ class ReplyChecker:
 
     def _find_external_cause(self, copy: _Copy) -> str | None:
         reply, get_end_s = copy.reply, self._context.get_interruption_end_s
-        recent_s = reply.arrived_at_s - REPLY_TIMEOUT_S
-        if self._decoding_times_s.get(reply.content, -math.inf) >= recent_s:
+        if self._decoding_times_s.get(reply.content, -math.inf) >= reply.arrived_at_s - REPLY_TIMEOUT_S:
             return "duplicate"
         if self._alternative_ids.get(reply.content) in self._transmitted_alternative_ids:
             return "duplicate"  # Another coordinator's reply to the same copy was transmitted.
@@ -128,22 +135,23 @@ class ReplyChecker:
             for name in (copy.gateway, copy.recipient)
         ):
             return "backbone_down"
-        if self._is_every_copy_lost(copy):
+        if copy.has_no_replica:
             return "no_replica"
-        if reply.is_anonymous and self._flood_ends_s.get(reply.handheld, -math.inf) >= recent_s:
+        flood_end_s = self._flood_ends_s.get(reply.handheld, -math.inf)
+        if reply.is_anonymous and flood_end_s >= reply.arrived_at_s - FLOOD_RECOVERY_S:
             return "targeted_flood"
         return "unreachable" if self._is_unreachable(copy) else None
 
-    def _is_every_copy_lost(self, copy: _Copy) -> bool:
+    def _is_every_replica_lost(self, reply: Reply, gateway: str) -> bool:
         """Return whether the gateway lost its disk after the contact and no peer could supply a replica."""
-        reply, get_end_s = copy.reply, self._context.get_interruption_end_s
+        get_end_s = self._context.get_interruption_end_s
         # A member's reply needs only the handheld's own entry, which any of its packets restores.
-        learned_at_s = self.contacts.mention_times_s.get((copy.gateway, reply.handheld), math.inf)
+        learned_at_s = self.contacts.mention_times_s.get((gateway, reply.handheld), math.inf)
         if not reply.is_from_member:
             learned_at_s = min(learned_at_s, reply.contacted_at_s)
-        loss_s = get_end_s(copy.gateway, "disk_loss")
+        loss_s = get_end_s(gateway, "disk_loss")
         return loss_s >= learned_at_s and (
-            get_end_s(copy.gateway, "uplink_outage") >= loss_s - RECOVERY_S
+            get_end_s(gateway, "uplink_outage") >= loss_s - RECOVERY_S
             or all(get_end_s(name, *_INTERRUPTIONS) >= loss_s - RECOVERY_S for name in self.loads)
         )
 
