@@ -55,6 +55,17 @@ class Script:
         packet = self._tag_packet(gateway, self._create_packet("coordinator0", "handheld0", content))
         self._checker.record_uplink_packet(gateway, packet, is_outbound=False)
 
+    def receive_command_reply(self, at_s, content, alternative_id):
+        self._scheduler.run_until(at_s)
+        request = Packet(
+            PacketKind.MESSAGE, self._addresses["handheld0"], payloads.COMMAND_ADDRESS, b"request"
+        )
+        self._checker.record_uplink_packet("gateway0", self._tag_packet("coordinator0", request), True)
+        reply = self._create_packet("coordinator0", "handheld0", content)
+        self._checker.record_uplink_packet(
+            "gateway0", self._tag_packet("gateway0", reply, alternative_id), False
+        )
+
     def receive_outsider_reply(self, at_s):
         self._scheduler.run_until(at_s)
         address = self._district.identities["handheld0"].address
@@ -126,9 +137,9 @@ class Script:
     def _create_packet(self, source, destination, content):
         return Packet(PacketKind.MESSAGE, self._addresses[source], self._addresses[destination], content)
 
-    def _tag_packet(self, recipient, packet):
+    def _tag_packet(self, recipient, packet, alternative_id=None):
         body = len(self._channel_packets).to_bytes(8)
-        self._channel_packets[body] = ChannelPacket(packet.payload, packet, True)
+        self._channel_packets[body] = ChannelPacket(packet.payload, packet, True, alternative_id)
         return BackbonePacket(PacketType.DATA, self._district.identities[recipient].address, body)
 
     def _receive_payload(self, gateway, handheld, payload):
@@ -165,6 +176,17 @@ def test_untransmitted_retry_needs_a_recently_decoded_copy(script, decoder, retr
     script.receive_reply(0)
     script.transmit_reply(1, decoder=decoder)
     script.receive_reply(retry_time_s)
+    assert script.count_outcomes() == {"forwarded": 1, expected_outcome: 1}
+
+
+@pytest.mark.parametrize(
+    ("at_s", "alternative_id", "expected_outcome"),
+    [(2, 7, "duplicate"), (2, 8, "dropped"), (200, 7, "dropped")],
+)
+def test_one_reply_from_command_covers_only_its_alternatives(script, at_s, alternative_id, expected_outcome):
+    script.receive_command_reply(0, REPLY, 7)
+    script.transmit_reply(1)
+    script.receive_command_reply(at_s, OTHER_REPLY, alternative_id)
     assert script.count_outcomes() == {"forwarded": 1, expected_outcome: 1}
 
 

@@ -43,8 +43,8 @@ class ReplyChecker:
         self._outcomes: Counter[str] = Counter()
         self._pending: dict[bytes, list[_Copy]] = {}  # By content.
         self._decoding_times_s: dict[bytes, float] = {}  # By content.
-        self._alternative_ids: dict[bytes, int] = {}  # By content.
-        self._transmitted_alternative_ids: set[int] = set()
+        self._alternative_ids: dict[bytes, tuple[int, int]] = {}  # By content; with the handheld.
+        self._alternative_times_s: dict[tuple[int, int] | None, float] = {}  # Of transmission, by id.
         self._flood_ends_s: dict[str, float] = {}  # By handheld.
 
     def record_flood(self, handheld: str, end_s: float) -> None:
@@ -59,7 +59,8 @@ class ReplyChecker:
     def record_inbound_packet(self, gateway: str, packet: BackbonePacket, decoded: ChannelPacket) -> None:
         now_s = self._context.scheduler.now_s
         if decoded.member_packet and decoded.alternative_id is not None:
-            self._alternative_ids[decoded.member_packet.payload] = decoded.alternative_id
+            alternative_id = decoded.member_packet.destination, decoded.alternative_id
+            self._alternative_ids[decoded.member_packet.payload] = alternative_id
         reply = self.contacts.find_reply(gateway, packet, decoded)
         if copies := self._find_copies(decoded.plaintext):
             # This gateway is now responsible instead of those that handed the reply on.
@@ -71,7 +72,7 @@ class ReplyChecker:
     def record_transmitted_content(self, content: bytes) -> None:
         self._outcomes["forwarded"] += self._pending.pop(content, None) is not None
         if content in self._alternative_ids:
-            self._transmitted_alternative_ids.add(self._alternative_ids[content])
+            self._alternative_times_s[self._alternative_ids[content]] = self._context.scheduler.now_s
 
     def record_decoded_content(self, content: bytes) -> None:
         """Record that a relay, or the handheld itself, decoded a gateway's transmission of `content`."""
@@ -122,10 +123,11 @@ class ReplyChecker:
 
     def _find_external_cause(self, copy: _Copy) -> str | None:
         reply, get_end_s = copy.reply, self._context.get_interruption_end_s
-        if self._decoding_times_s.get(reply.content, -math.inf) >= reply.arrived_at_s - REPLY_TIMEOUT_S:
+        # Another coordinator's reply to the same copy of a message for command is as good as this one.
+        alternative_s = self._alternative_times_s.get(self._alternative_ids.get(reply.content), -math.inf)
+        decoded_at_s = self._decoding_times_s.get(reply.content, -math.inf)
+        if max(alternative_s, decoded_at_s) >= reply.arrived_at_s - REPLY_TIMEOUT_S:
             return "duplicate"
-        if self._alternative_ids.get(reply.content) in self._transmitted_alternative_ids:
-            return "duplicate"  # Another coordinator's reply to the same copy was transmitted.
         if any(
             get_end_s(name, "crash", "pause") > copy.received_at_s for name in (copy.gateway, reply.server)
         ):
