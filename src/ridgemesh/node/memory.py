@@ -16,6 +16,7 @@ from ridgemesh.node.config import ROUTER_ROLES
 
 _CODE_TYPES = (type, ModuleType, Enum, Logger)
 _BUFFER_TYPES = frozenset((bytes, bytearray, array, mmap))
+_UNUSED_BLOCK = bytes(32)
 _DATA_TYPES = _BUFFER_TYPES | {list, dict, set, deque}
 
 
@@ -23,7 +24,7 @@ def measure_status(node: Node, context: NodeContext, now_s: float) -> dict[str, 
     """Return the status of `node`. For a relay or gateway, its `state` has three measurements more.
 
     `buffer_bytes` is the size of all byte buffers, in the arena or not, and `object_bytes` that of all else.
-    Buffers start zeroed and fill from the front, so their last nonzero bytes give the peak, `used_bytes`.
+    Buffers start zeroed, so `used_bytes` is what remains of them without their long runs of zeros.
     """
     status = node.get_status(now_s)
     if context.role in ROUTER_ROLES:
@@ -35,7 +36,7 @@ def measure_status(node: Node, context: NodeContext, now_s: float) -> dict[str, 
         buffers = [bytes(value) for value in objects if type(value) in _BUFFER_TYPES]
         status["state"] |= {
             "buffer_bytes": sum(map(len, buffers)),
-            "used_bytes": sum(len(buffer.rstrip(b"\0")) for buffer in buffers),
+            "used_bytes": sum(len(buffer.replace(_UNUSED_BLOCK, b"")) for buffer in buffers),
             "object_bytes": sum(
                 sys.getsizeof(value) for value in objects if type(value) not in _BUFFER_TYPES
             ),

@@ -17,7 +17,7 @@ from ridgemesh.testbed.checker.radio_load import RadioLoad
 
 REPLY_TIMEOUT_S = 120  # A message that waits longer is late.
 BUSY_REPLY_TIMEOUT_S = 600
-FLOOD_RECOVERY_S = 300  # Replies look like junk, so only a long silence shows that a flood has ended.
+FLOOD_RECOVERY_S = 240  # Replies look like junk, so only a long silence shows that a flood has ended.
 RECOVERY_S = 60  # After an interruption, a node reconnects and refreshes its replicas within this time.
 
 _INTERRUPTIONS = ("crash", "pause", "uplink_outage")
