@@ -326,6 +326,18 @@ def test_reply_that_is_returned_to_its_sender_must_come_back(script, has_outage,
 
 
 @pytest.mark.parametrize(
+    ("gateways", "expected_outcome"), [(["gateway1"], "backbone_down"), (["gateway1", "gateway0"], "dropped")]
+)
+def test_outage_excuses_a_reply_only_if_it_never_reaches_the_handhelds_gateway(
+    script, gateways, expected_outcome
+):
+    script.inject_fault("gateway0", "uplink_outage", 1, 30)
+    for gateway in gateways:
+        script.receive_reply(40, gateway=gateway)
+    assert script.count_outcomes() == {expected_outcome: 1}
+
+
+@pytest.mark.parametrize(
     ("is_peer_down", "is_heard_again", "expected_outcome"),
     [(True, False, "no_replica"), (True, True, "dropped"), (False, False, "dropped")],
 )

@@ -81,7 +81,9 @@ class ReplyChecker:
     def check_deadlines(self) -> None:
         for content, copies in list(self._pending.items()):
             outcome: str | None = "dropped"
-            for copy_outcome in map(self._classify_copy, copies):
+            # Once the handheld's own gateway has a copy, a fault at any other one excuses nothing.
+            server_copies = [c for c in copies if c.gateway == c.reply.server and not c.recipient]
+            for copy_outcome in map(self._classify_copy, server_copies or copies):
                 if copy_outcome != "dropped" and (outcome := copy_outcome):
                     break
             if outcome:
@@ -128,13 +130,12 @@ class ReplyChecker:
         decoded_at_s = self._decoding_times_s.get(reply.content, -math.inf)
         if max(alternative_s, decoded_at_s) >= reply.arrived_at_s - REPLY_TIMEOUT_S:
             return "duplicate"
-        if any(
-            get_end_s(name, "crash", "pause") > copy.received_at_s for name in (copy.gateway, reply.server)
-        ):
+        if get_end_s(copy.gateway, "crash", "pause") > copy.received_at_s:
             return "gateway_down"
-        if copy.recipient and any(
-            get_end_s(name, *_INTERRUPTIONS) >= copy.received_at_s - RECOVERY_S
-            for name in (copy.gateway, copy.recipient)
+        next_node = copy.recipient or reply.server
+        if next_node != copy.gateway and (
+            get_end_s(copy.gateway, "uplink_outage") > copy.received_at_s
+            or get_end_s(next_node, *_INTERRUPTIONS) >= copy.received_at_s - RECOVERY_S
         ):
             return "backbone_down"
         if copy.has_no_replica:
