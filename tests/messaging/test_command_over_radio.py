@@ -1,5 +1,7 @@
 """An SOS to `command` through a simulated relay, gateway and hub."""
 
+from unittest.mock import Mock
+
 import pytest
 from support.simulation import create_simulation
 
@@ -20,6 +22,9 @@ def test_every_online_coordinator_follows_an_sos_that_is_sent_once(online_count)
     for coordinator in simulation.coordinators[:-online_count]:
         simulation.crash_node(coordinator)
 
+    messenger = handheld.node.messenger
+    receive_packet = messenger.receive_member_packet = Mock(wraps=messenger.receive_member_packet)
+
     def wait_for_state(state):
         services = [SosService(node.node.messenger) for node in (handheld, *online)]
         simulation.wait_until(
@@ -38,3 +43,5 @@ def test_every_online_coordinator_follows_an_sos_that_is_sent_once(online_count)
     wait_for_state("cancelled")
     simulation.advance_time(120)
     assert handheld.get_node_status()["messages"]["attempts"] == 2
+    # One key request, the SOS's proof, the acknowledgement and the cancellation's proof.
+    assert [len(call.args[0].payload) for call in receive_packet.call_args_list] == [11, 65, 21, 65]

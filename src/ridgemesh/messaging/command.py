@@ -24,7 +24,8 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.messaging.records import KEY_ROUND_COUNT, KeyGrantRecord, KeyRequestRecord
 from ridgemesh.radio.packet import Packet
 
-_PEER_TIMEOUT_S = 0.5  # Exceeds a round trip through a hub. It is also the range of the random delay.
+_DELAY_MAX_S = 0.5
+_PEER_TIMEOUT_S = 1.2  # A first exchange between two coordinators takes three round trips through the hub.
 _EMERGENCY_RETRY_S = 10.0
 _ROUTINE_RETRY_S = 45.0
 _REQUEST_COUNT_MAX = 3  # Since the last packet. A sender that has no proof retries, which starts over.
@@ -36,7 +37,7 @@ class _Fetch:
     packets: deque[Packet] = field(default_factory=lambda: deque(maxlen=_HELD_PACKET_COUNT_MAX))
     due_s: float = math.inf
     is_awaiting_peers: bool = False
-    has_asked_peers: bool = False
+    is_responsible: bool = False  # Other coordinators may have deferred to this one.
     request_count: int = 0
 
     @property
@@ -82,7 +83,7 @@ class CommandKeys:
         fetch.request_count = 0
         if fetch.due_s == math.inf:
             self._delay_fetch(fetch, now_s)
-        elif fetch.due_s > now_s + fetch.retry_s + _PEER_TIMEOUT_S:  # It has become an emergency.
+        elif fetch.due_s > now_s + fetch.retry_s + _DELAY_MAX_S:  # It has become an emergency.
             self._delay_fetch(fetch, now_s + fetch.retry_s)
 
     def receive_request(
@@ -100,6 +101,7 @@ class CommandKeys:
         if request.owner != self._context.short_address:
             fetch = self._fetches.setdefault(owner, _Fetch())
             if not fetch.is_awaiting_peers or requester.short_address < self._context.short_address:
+                fetch.is_responsible = False
                 self._delay_fetch(fetch, now_s + fetch.retry_s)
 
     def receive_grant(self, granter: Member, grant: KeyGrantRecord, now_s: float) -> list[Packet]:
@@ -119,7 +121,7 @@ class CommandKeys:
                 fetch.packets.remove(packet)
             if not fetch.packets:
                 del self._fetches[owner]
-            if fetch.has_asked_peers and grant.generation <= self.get_generation():
+            if (fetch.is_responsible or granter == owner) and grant.generation <= self.get_generation():
                 self._send_to_peers(owner, grant, now_s)
         return packets
 
@@ -141,14 +143,14 @@ class CommandKeys:
         elif fetch.request_count < _REQUEST_COUNT_MAX:
             self._send_to_peers(owner, request, now_s)
             fetch.request_count += 1
-            fetch.is_awaiting_peers = fetch.has_asked_peers = True
+            fetch.is_awaiting_peers = fetch.is_responsible = True
             fetch.due_s = now_s + _PEER_TIMEOUT_S
         else:
             fetch.due_s = math.inf
 
     def _delay_fetch(self, fetch: _Fetch, start_s: float) -> None:
         fetch.is_awaiting_peers = False
-        fetch.due_s = start_s + self._context.random.uniform(0, _PEER_TIMEOUT_S)
+        fetch.due_s = start_s + self._context.random.uniform(0, _DELAY_MAX_S)
         self.timer_s = min(self.timer_s, fetch.due_s)
 
     def _send_to_peers(self, owner: Member, record: KeyRequestRecord | KeyGrantRecord, now_s: float) -> None:
