@@ -27,10 +27,33 @@ before an SOS. It recurs when no online coordinator has the key, and after a coo
 
 - Twenty coordinators lack the key at the same moment. If each asked all others, a district's first reports would cost
   380 backbone packets per handheld. A random delay of up to 0.5 s, and deferring to whoever asked first, leave one radio request.
+- The wait for the peers was 0.5 s at first. Their first exchange includes a replay challenge and took 0.48 s one way, so three
+  requests reached the radio in one run, and the SOS took 11.5 to 14.5 s. With 1.2 s it takes 9.1 to 9.9 s.
 - Coordinators that get the key from a peer save the held message but send no proof. Their 19 proofs would not be replies to a
   gateway's copy, so the gateway would transmit them all.
 - The id's salt must change with the key, or a revoked coordinator could confirm guesses from proofs. An id cannot change while
   its message is pending, so a message keeps the key generation of its submission. A hash chain lets one grant cover all earlier ones.
+
+## Measurements
+
+One handheld behind one relay, 20 coordinators, five simulated seeds. Bytes are all frames in the two minutes after an SOS, or up to
+its proof if that took longer.
+
+| Online | SOS | First proof before | After | Bytes before | After |
+| --- | --- | --- | --- | --- | --- |
+| 1 | first | 7 to 140 s | 9.0 to 9.9 s | 3,845 to 4,815 | 488 to 559 |
+| 1 | second | 66 to 137 s | 5.8 to 6.4 s | 3,881 to 4,609 | 307 to 335 |
+| 20 | first | 9.3 to 9.9 s | 9.1 to 9.9 s | 8,113 to 11,216 | 488 to 559 |
+| 20 | second | 11 to 35 s | 4.0 to 4.3 s | 10,175 to 10,567 | 298 to 343 |
+
+In one simulated district with static links, each of 600 handhelds sent two positions, at 1,800 an hour. Every online coordinator
+saved all 1,200 that went to command. The cells have the median and the 99th percentile of the time to proof.
+
+| Recipient | First position, with the key exchange | Second position |
+| --- | --- | --- |
+| one named coordinator (no exchange) | 19 s, 65 s | 19 s, 63 s |
+| command, 1 online | 33 s, 150 s | 20 s, 65 s |
+| command, 20 online | 31 s, 120 s | 18 s, 52 s |
 
 ## Left
 
