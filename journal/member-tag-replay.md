@@ -15,3 +15,21 @@ district made 199 challenges in 2,200 s, against 36,863 admitted packets. Peer m
 
 Deriving the pairwise key for every peer message looked cheap enough, but took 5.5% of a simulation's profile.
 Four keys are now cached in 72 bytes; the gain was not measured separately.
+
+## Pairwise keys and one implementation
+
+**Problem.** Only the district key protected a member's packet, so one forged counter cut a sender off. Coordinators had
+their own check, which accepted any unknown session. Hubs could read flags, short addresses and replicas.
+
+| Option | Result |
+| --- | --- |
+| Pairwise keys alone, with the sender in the clear | Not built: each junk packet would cost an X25519 operation, and the hub would read the sender. |
+| A handshake with session keys | Not built: key state for up to 319 peers, and a queue during each handshake. It would add forward secrecy. |
+| **A district-key layer around AES-SIV under the pair's static key** | 58 bytes a packet instead of 42, and no new state. |
+
+The window is tested before decryption and stored after it. A replay within a known session therefore costs no public-key
+operation, and a forgery changes nothing. A challenge is the same plaintext encrypted in the other direction, so it is no
+longer than the message.
+
+Encryption alone did not hide which handheld wrote to an outsider: each packet caused a probe to that handheld's address
+in the same instant. Traffic no longer probes a confirmed path. Sizes are not padded.

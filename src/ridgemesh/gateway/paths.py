@@ -243,16 +243,19 @@ class PathKeeper:
                 self._schedule_announce(now_s)
             if not entry.is_attached or not (entry.path_state or entry.peer or is_full_check):
                 continue
+            self.schedule_sweep(now_s)
+            is_reprobe_due = is_full_check or (self._sweep_count + address[0]) % _REPROBE_SWEEPS == 0
+            if not is_reprobe_due and self._is_waiting(entry, now_s):
+                continue  # This saves the roster lookup.
             handheld = self._channel.roster.find_member(address)
             if handheld is None:
                 continue  # Revoked since the entry was stored.
-            state = self._get_next_state(handheld, entry, is_full_check)
+            state = self._get_next_state(handheld, entry, is_reprobe_due)
             if state in (PathState.PROBE_DUE, PathState.REPROBE_DUE) and probe_count < _PROBES_PER_SWEEP_MAX:
                 probe_count += 1
                 state = self._send_probe(handheld, entry, state, is_full_check, now_s)
             if state != entry.path_state or is_full_check:
                 self._set_state(address, entry, state, now_s)
-            self.schedule_sweep(now_s)
             if state == PathState.REQUEST_DUE and self._is_request_due(handheld, entry, now_s):
                 candidates.append((handheld, entry))
         if candidates:
@@ -260,8 +263,7 @@ class PathKeeper:
                 *min(candidates, key=lambda item: (not _is_urgent(item[1]), item[1].request_count)), now_s
             )
 
-    def _get_next_state(self, handheld: Member, entry: LocalEntry, is_full_check: bool) -> int:
-        is_reprobe_due = is_full_check or (self._sweep_count + handheld.short_address) % _REPROBE_SWEEPS == 0
+    def _get_next_state(self, handheld: Member, entry: LocalEntry, is_reprobe_due: bool) -> int:
         match entry.path_state:
             case PathState.CONFIRMED | PathState.REQUEST_DUE if is_reprobe_due:
                 return PathState.PROBE_DUE
@@ -287,14 +289,19 @@ class PathKeeper:
             self._send_message(sorted(peers), MessageType.ANNOUNCE_QUERY, handheld, b"", now_s)
         return PathState.PROBE_SENT
 
+    def _is_waiting(self, entry: LocalEntry, now_s: float) -> bool:
+        """Return whether `entry` has no next step but its periodic probe."""
+        if entry.path_state != PathState.REQUEST_DUE:
+            return entry.path_state == PathState.CONFIRMED
+        return now_s < self._request_allowed_s or (now_s < self._holdoff_end_s and not _is_urgent(entry))
+
     def _is_request_due(self, handheld: Member, entry: LocalEntry, now_s: float) -> bool:
-        if now_s < self._request_allowed_s:
+        if self._is_waiting(entry, now_s):
             return False
         age_s = self._cache.get_age_s(Fact.ANNOUNCE_REQUEST, handheld.short_address, now_s, math.inf)
         if entry.request_count and age_s < _REQUEST_BACKOFF_S * 2 ** (entry.request_count - 1):
             return False
-        is_holdoff = now_s < self._holdoff_end_s or age_s < IDLE_HOLDOFF_S
-        return _is_urgent(entry) or not (is_holdoff or self._attachments.is_radio_congested())
+        return _is_urgent(entry) or not (age_s < IDLE_HOLDOFF_S or self._attachments.is_radio_congested())
 
     def _request_announce(self, handheld: Member, entry: LocalEntry, now_s: float) -> None:
         # A relay that has just failed over would take an identical request for a duplicate.
