@@ -40,6 +40,7 @@ def create_inbox(directory: Path) -> None:
             " received_at_s, is_emergency) VALUES (?1, ?2, ?3, ?3, 2140, 5, ?4, ?4, 0)",
             rows,
         )
+        database.execute("UPDATE contacts SET is_contacted = 1")  # Strangers are not exported.
         database.commit()
 
 

@@ -10,6 +10,7 @@ from unittest.mock import patch
 import pytest
 from playwright.sync_api import expect
 from support.browser import LAPTOP, PHONE, launch_chromium
+from support.commands import run_hub
 from support.processes import TIMEOUT_S, bind_socket, provision_member, start_command, wait_until
 
 from ridgemesh.crypto.roster import create_member
@@ -70,6 +71,12 @@ def cluster():
 @pytest.fixture(params=[PHONE, LAPTOP], ids=["phone", "laptop"])
 def device(request):
     return request.param
+
+
+@pytest.fixture
+def hub_port():
+    with run_hub() as address:
+        yield int(address.rpartition(":")[2])
 
 
 @pytest.fixture

@@ -60,7 +60,7 @@ def test_long_lists_and_conversations_load_further_pages(start_coordinator, open
         client.send_message({"to": f"{index:032x}", "text": "Hello"})
         client.send_message({"to": "Air Desk", "text": f"Report {index}"})
     page = open_console(client)
-    page.get_by_role("button", name="Show more (1 hidden)").click()
+    page.get_by_role("button", name="Show more (2 hidden)").click()  # Command and Team 1.
     expect(page.get_by_role("link", name="Team 1")).to_be_visible()
     page.get_by_role("link", name="Air Desk").click()
     for message_count in 50, 100:

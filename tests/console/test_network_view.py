@@ -5,6 +5,7 @@ from playwright.sync_api import expect
 from support.browser import LAPTOP, PHONE
 from support.processes import run_command
 
+from ridgemesh.node.config import TcpAddress
 from ridgemesh.node.health import GATEWAY_INTERVAL_S
 
 pytestmark = pytest.mark.browser
@@ -27,3 +28,12 @@ def test_status_explains_an_address_only_on_a_gateway(cluster):
     assert "is_admitted: true" in explain_address("North", "north")
     assert "No handheld has mentioned it" in explain_address("North", "AB" * 16)
     assert "only a gateway" in explain_address("Base", "Ridge 1")
+
+
+def test_gateway_without_a_modem_is_not_up(start_node, hub_port, open_console):
+    _, base = start_node("Base", hub_port)
+    start_node("North", hubs=(TcpAddress("127.0.0.1", hub_port),))
+    for device in LAPTOP, PHONE:
+        page = open_console(base, device)
+        page.get_by_role("link", name="Network").click()
+        expect(page.locator(".card", has_text="North").locator(".chip")).to_have_text("No radio")

@@ -15,6 +15,7 @@ from ridgemesh.messaging.model import Location, Notice, NoticeKind
 START_S = 1_600_000_020  # 2020-09-13 12:27 UTC
 SOS_TEXT = 'Süd </desc> & "ridge"\x01'
 STRANGER = create_identity("stranger").address.hex()
+BOTH_SENDERS = ("--member", "Team 1", "--member", STRANGER)
 
 
 @pytest.fixture(scope="module")
@@ -40,7 +41,7 @@ def run_export(directory, *arguments):
 
 
 def test_gpx_has_tracks_in_fix_order_and_escaped_waypoints(directory, tmp_path):
-    assert run_export(directory, "-o", tmp_path / "search.GPX").exit_code == 0
+    assert run_export(directory, *BOTH_SENDERS, "-o", tmp_path / "search.GPX").exit_code == 0
     document = gpxpy.parse((tmp_path / "search.GPX").read_text(encoding="utf-8"))
     tracks = {track.name: track.segments[0].points for track in document.tracks}
 
@@ -60,9 +61,14 @@ def test_gpx_has_tracks_in_fix_order_and_escaped_waypoints(directory, tmp_path):
     }
 
 
+def test_stranger_is_omitted_by_default(directory):
+    document = gpxpy.parse(run_export(directory).stdout)
+    assert {item.name for item in document.tracks + document.waypoints} == {"Team 1", "SOS Team 1"}
+
+
 def test_geojson_splits_a_long_track_and_has_no_line_of_one_point(directory, monkeypatch):
     monkeypatch.setattr(geojson, "LINE_POINT_COUNT_MAX", 2)
-    features = json.loads(run_export(directory, "--format", "GeoJSON").stdout)["features"]
+    features = json.loads(run_export(directory, *BOTH_SENDERS, "--format", "GeoJSON").stdout)["features"]
     assert [feature["properties"]["kind"] for feature in features] == [
         "newest",
         "newest",

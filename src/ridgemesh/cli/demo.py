@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import shlex
 import sys
+import time
 from typing import TYPE_CHECKING
 
 import click
@@ -23,6 +24,8 @@ PROOF_TIMEOUT_S = 110
 async def _exchange_message(cluster: "Cluster", sender: str, request: SendRequest) -> None:
     """Send `request`, verify its proof, and print the content that the recipient stored."""
     recipient = request["to"]
+    if "location" in request:
+        request = request | {"fix_time_s": time.time()}
     message = await cluster.call_api(sender, lambda client: client.send_message(request))
     message_id = message["message_id"]
     while (proof := message["proof"]) is None:

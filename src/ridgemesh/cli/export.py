@@ -17,6 +17,8 @@ from ridgemesh.feeds.geojson import generate_geojson
 from ridgemesh.feeds.gpx import generate_gpx
 from ridgemesh.feeds.tracks import TrackQuery
 from ridgemesh.messaging.database import open_database
+from ridgemesh.messaging.positions import is_position_source
+from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.files import convert_storage_errors
 from ridgemesh.node.names import format_call_sign, resolve_address
@@ -95,7 +97,10 @@ def command(
     roster = node.membership.roster if node.membership else None
     senders = {resolve_address(member, roster) for member in members}
     with closing(open_database(node.layout.database)) as database:
-        query = TrackQuery(database, partial(format_call_sign, roster=roster), senders, since_s, until_s)
+        is_source = partial(is_position_source, MessageStore(database), roster)
+        query = TrackQuery(
+            database, partial(format_call_sign, roster=roster), is_source, senders, since_s, until_s
+        )
         parts = _GENERATORS[format_name](query)
         try:
             database.execute("BEGIN")  # One snapshot, while the node goes on writing.

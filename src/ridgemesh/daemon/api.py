@@ -72,7 +72,7 @@ class NodeApi:
 
     async def _list_inbox(self, request: Request) -> dict[str, Any]:
         mailbox = self._get_mailbox()
-        messages = mailbox.store.list_inbox(**parse_query(request, **_PAGE_RANGES))
+        messages = mailbox.store.list_inbox(**parse_query(request, is_written_order=range(2), **_PAGE_RANGES))
         return {"messages": list(map(mailbox.format_inbox_message, messages))}
 
     async def _list_outbox(self, request: Request) -> dict[str, Any]:

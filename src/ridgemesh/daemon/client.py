@@ -127,16 +127,23 @@ class NodeClient:
     ) -> tuple[Iterator[Any], bool]:
         """Return an iterator over the newest `limit` messages, or all, and whether older ones are omitted.
 
-        It yields the oldest first, holds one page in memory, and omits messages that are saved meanwhile.
+        It holds one page in memory, and yields the oldest first and each sender's in written order.
         """
-        newest_first = self._generate_messages(mailbox, status=status)
+        parameters = {"status": status, "is_written_order": 1 if mailbox == "inbox" else None}
+        newest_first = self._generate_messages(mailbox, **parameters)
         newest = next(newest_first, None)
         if newest is None:
             return iter(()), False
         older_messages = enumerate(newest_first, 1) if limit else ()
         omitted_row_id = next((message["row_id"] for index, message in older_messages if index == limit), 0)
-        bounds = {"after_row_id": omitted_row_id, "before_row_id": newest["row_id"] + 1}
-        return self._generate_messages(mailbox, status=status, **bounds), omitted_row_id > 0
+
+        def generate_oldest_first() -> Iterator[Any]:
+            for message in self._generate_messages(mailbox, **parameters, after_row_id=omitted_row_id):
+                yield message
+                if message["row_id"] == newest["row_id"]:  # Messages may arrive as fast as they are read.
+                    return
+
+        return generate_oldest_first(), omitted_row_id > 0
 
     def list_members(self) -> list[MemberRecord]:
         return self._get_list("/members", "members")
@@ -160,7 +167,7 @@ class NodeClient:
         return self._get_list(_join_path("conversations", peer), "messages", limit=limit, **cursors)
 
     def mark_read(self, message: InboxRecord) -> None:
-        """Mark `message` and the earlier messages of its sender as read."""
+        """Mark `message` and its sender's messages that arrived before it as read."""
         self._post_json(_join_path("conversations", message["sender"], "read"), {"row_id": message["row_id"]})
 
     def list_positions(self) -> list[PositionRecord]:

@@ -21,7 +21,7 @@ class Point(NamedTuple):
 
 
 class Waypoint(NamedTuple):
-    kind: str  # "newest", "sos" or "emergency".
+    kind: str  # "newest", "sos", "emergency" or "point".
     name: str
     address: bytes
     point: Point
@@ -36,24 +36,25 @@ class Track(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class TrackQuery:
-    """Selects fixes from `since_s` up to but excluding `until_s`, of `senders` or else of everyone."""
+    """Selects fixes from `since_s` to before `until_s`, of `senders` or else of every position source."""
 
     database: sqlite3.Connection
     get_call_sign: Callable[[bytes], str | None]
+    is_position_source: Callable[[bytes], bool]
     senders: Collection[bytes] = ()
     since_s: float = -math.inf
     until_s: float = math.inf
 
     def generate_waypoints(self) -> Iterator[Waypoint]:
-        """Yield each sender's newest position, then every position that was sent as an emergency."""
+        """Yield each sender's newest position, then every emergency position and point of interest."""
         for sender, point in self._find_newest_points():
             yield Waypoint("newest", self._get_name(sender), sender, point, "")
         rows = self._select_rows(
-            f"sender, notice_kind, text, {_POINT_COLUMNS}", "AND is_emergency ORDER BY row_id"
+            f"sender, coalesce(notice_kind, iif(is_emergency, 'emergency', 'point')), text, {_POINT_COLUMNS}",
+            "AND (is_emergency OR is_point) ORDER BY row_id",
         )
-        for sender, notice_kind, text, *values in rows:
-            if not self.senders or sender in self.senders:
-                kind = notice_kind or "emergency"
+        for sender, kind, text, *values in rows:
+            if self._is_selected(sender):
                 name = f"{kind.upper()} {self._get_name(sender)}"
                 yield Waypoint(kind, name, sender, Point(*values), text or "")
 
@@ -64,9 +65,14 @@ class TrackQuery:
 
     def _find_newest_points(self) -> Iterator[tuple[bytes, Point]]:
         rows = self.database.execute("SELECT address FROM contacts WHERE position_row_id IS NOT NULL")
-        for sender in sorted(self.senders or [address for (address,) in rows], key=self._get_name):
+        for sender in sorted(
+            (address for (address,) in rows if self._is_selected(address)), key=self._get_name
+        ):
             for point in self._select_points(sender, "fix_order_key DESC, row_id DESC LIMIT 1"):
                 yield sender, point
+
+    def _is_selected(self, sender: bytes) -> bool:
+        return sender in self.senders if self.senders else self.is_position_source(sender)
 
     def _select_points(self, sender: bytes, order: str) -> Iterator[Point]:
         clause = f"AND sender = ? AND fix_order_key IS NOT NULL ORDER BY {order}"

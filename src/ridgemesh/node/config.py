@@ -101,6 +101,10 @@ def _parse_text(value: object) -> str:
     return value.strip()
 
 
+def _parse_optional_text(value: object) -> str | None:
+    return None if value == "" else _parse_text(value)
+
+
 def _parse_boolean(value: object) -> bool:
     if not isinstance(value, bool):
         raise InputError(f"{value!r} is not true or false, without quotes")
@@ -203,7 +207,10 @@ _SETTINGS = (
     _Setting("limits.watchdog_timeout_s", _Range(0.5, 3600.0), "A stall of this length ends the process."),
     _Setting("position.gpsd", parse_tcp_address, 'gpsd, usually "127.0.0.1:2947".', ENDPOINT_ROLES),
     _Setting(
-        "position.report_to", _parse_text, "Call sign or address that gets position reports.", ENDPOINT_ROLES
+        "position.report_to",
+        _parse_optional_text,
+        'Recipient of position reports; "" for none. A handheld defaults to "command".',
+        ENDPOINT_ROLES,
     ),
     _Setting("position.report_interval_s", _Range(1.0, 86400.0), "Time between reports.", ENDPOINT_ROLES),
     _Setting("feeds.cot", _parse_cot_url, "TAK: tcp://HOST:PORT or udp://HOST:PORT.", MEMBER_ENDPOINT_ROLES),
@@ -289,8 +296,10 @@ def _create_config(document: dict[str, Any]) -> NodeConfig:
         if key not in document and role in setting.roles and setting.is_required:
             raise InputError(f"{key} is required for role {role.name.lower()!r}")
     for key, prerequisite_key in _PREREQUISITE_KEYS.items():
-        if key in document and prerequisite_key not in document:
+        if document.get(key) and prerequisite_key not in document:
             raise InputError(f"{key} requires {prerequisite_key}")
+    if role is Role.HANDHELD and "gpsd" in values:
+        values.setdefault("report_to", "command")
     radio = RadioParameters(**{name: values.pop(name) for name in _RADIO_FIELD_NAMES & values.keys()})
     return NodeConfig(radio=radio, **values)
 
@@ -314,6 +323,8 @@ def format_config(config: NodeConfig) -> str:
         value = getattr(config.radio if name in _RADIO_FIELD_NAMES else config, name)
         if config.role not in setting.roles:
             continue
+        if name == "report_to" and config.gpsd:
+            value = value or ""  # An omitted setting would select the default.
         if table and f"[{table}]" not in lines:
             lines += "", f"[{table}]"
         lines += (

@@ -11,10 +11,26 @@ const TONE_DURATION_S = 0.18;
 const ACKNOWLEDGED_ALERT_LIFETIME_S = 86_400;
 
 /** An acknowledged alert stays current for a day, because its sender may never cancel it. */
-export function isAlertCurrent({ state, created_at_s: createdAtS }) {
-  return (
-    state === "open" || (state === "acknowledged" && getAgeS(createdAtS) < ACKNOWLEDGED_ALERT_LIFETIME_S)
+export function isAlertCurrent(alert) {
+  return alert.state === "open" || (alert.state === "acknowledged" && isAlertRecent(alert));
+}
+
+function isAlertRecent(alert) {
+  return getAgeS(alert.received_at_s ?? alert.created_at_s) < ACKNOWLEDGED_ALERT_LIFETIME_S;
+}
+
+/** Return a tone and a text while this node's cancellation or acknowledgement has no proof, or null. */
+export function describeUndeliveredUpdate(alert) {
+  if (!alert.is_own && alert.state === "cancelled") return null;
+  const deliveries = alert.update_deliveries.filter(
+    (delivery) => !delivery.proven_at_s && (alert.is_own || delivery.address === alert.address),
   );
+  if (!deliveries.length) return null;
+  const update = alert.is_own ? "SOS cancellation" : "acknowledgement";
+  const names = deliveries.map(formatName).join(", ");
+  return deliveries.some(({ status }) => status === "pending")
+    ? ["warning", `Your ${update} has not reached ${names} yet.`]
+    : ["danger", `Your ${update} did not reach ${names}. Resend it.`];
 }
 
 export function createAlertPosition(alert) {
@@ -35,20 +51,17 @@ export function createAlertActions(alert) {
 function describeOwnAlert({ acknowledgements, deliveries }) {
   if (acknowledgements.length)
     return ["success", `Your SOS was acknowledged by ${acknowledgements.map(formatName).join(", ")}`];
-  const provenCount = deliveries.filter((delivery) => delivery.proven_at_s).length;
-  if (provenCount)
-    return [
-      "warning",
-      `Your SOS reached ${provenCount} of ${deliveries.length}. Nobody has acknowledged it yet.`,
-    ];
+  const signers = deliveries.map((delivery) => delivery.proven_by).filter(Boolean);
+  if (signers.length)
+    return ["warning", `Your SOS reached ${signers.join(", ")}. Nobody has acknowledged it yet.`];
   if (deliveries.some(({ status }) => status === "pending"))
     return ["warning", "Sending your SOS. It has reached nobody yet."];
   return ["danger", "Your SOS failed. Send it again."];
 }
 
 function createAlertBanner({ alert }) {
-  if (alert.is_own) {
-    const [tone, text] = describeOwnAlert(alert);
+  if (alert.is_own || alert.state !== "open") {
+    const [tone, text] = describeUndeliveredUpdate(alert) ?? describeOwnAlert(alert);
     return createElement(`a.banner.${tone}`, { href: "#sos" }, createElement("h2", {}, text));
   }
   const heading = createElement("h1", {}, `SOS from ${formatName(alert)}`);
@@ -66,7 +79,8 @@ function createUrgentBanner(message) {
   const heading = createElement("h2", {}, `${formatLabel(message)} from ${formatName(message)}`);
   const openMessage = async () => {
     await postJson(`/urgent/${message.message_id}/dismiss`);
-    location.hash = `${"text" in message ? "messages" : "map"}/${message.sender}`;
+    const viewName = "text" in message || message.is_point_of_interest ? "messages" : "map";
+    location.hash = `${viewName}/${message.sender}`;
   };
   return createElement(
     `div.banner.${message.is_emergency ? "danger" : "warning"}`,
@@ -87,7 +101,8 @@ let isAlarmActive = false;
 export function renderAlerts({ alerts, urgentMessages }) {
   const openAlerts = alerts.filter((alert) => !alert.is_own && alert.state === "open");
   const ownAlert = alerts.find((alert) => alert.is_own && isAlertCurrent(alert));
-  const items = [...openAlerts, ownAlert]
+  const unsettledAlerts = alerts.filter((alert) => isAlertRecent(alert) && describeUndeliveredUpdate(alert));
+  const items = [...openAlerts, ownAlert, ...unsettledAlerts]
     .filter(Boolean)
     .map((alert) => ({ alert, format: getCoordinateFormat() }));
   renderList(document.querySelector("#alerts"), [...items, ...urgentMessages], (item) =>

@@ -11,6 +11,7 @@ const PENDING_REASONS = {
   stamp_cost_exceeded: "The recipient's app demands more proof of work than this node supports",
   transmitting: "Transmitting",
   awaiting_proof: "Sent; waiting for confirmation",
+  proof_deferred: "Broadcast; confirmations are spread over several minutes",
   retry_backoff: "No answer yet; will try again",
   refused: "The gateway is full; will try again",
   storage_failed: "This node cannot write to its disk",
@@ -19,11 +20,12 @@ const PENDING_REASONS = {
 /** `delivery` is an outbox message, or an entry of a notice's `deliveries`. */
 function describeDelivery(delivery) {
   const provenAtS = delivery.proven_at_s ?? delivery.proof?.proven_at_s;
+  const signer = delivery.proven_by ?? delivery.proof?.call_sign;
   switch (delivery.status) {
     case "pending":
       return ["warning", "Pending", PENDING_REASONS[delivery.pending_reason] ?? delivery.pending_reason];
     case "delivered":
-      return ["success", "Delivered", ""];
+      return ["success", "Delivered", signer && signer !== delivery.call_sign && `to ${signer}`];
     case "received":
       return ["info", "Received", "Reached an outside app, which may not have saved it"];
     default:
@@ -31,7 +33,7 @@ function describeDelivery(delivery) {
       return [
         "danger",
         "Failed",
-        delivery.is_resent ? "Sent again as a new message" : "No confirmation in time",
+        delivery.is_resent ? "Sent again" : "No confirmation in time",
       ];
   }
 }
@@ -41,15 +43,15 @@ export function createDeliveryState(delivery) {
   return [createChip(tone, label), explanation && createElement("small", {}, explanation)];
 }
 
-export function isResendable(delivery) {
-  const isLocationReport = delivery.location && !delivery.notice;
+export function isUnresolvedFailure(delivery) {
+  const isLocationReport = delivery.location && !delivery.notice && !delivery.is_point_of_interest;
   const isSettled = delivery.is_resent || delivery.proof || delivery.proven_at_s;
   return delivery.status === "failed" && !isSettled && !isLocationReport;
 }
 
 /** Return a Resend button, or null if `delivery` cannot or need not be resent. */
 export function createResendButton(delivery) {
-  if (!isResendable(delivery)) return null;
+  if (!isUnresolvedFailure(delivery) || delivery.is_point_of_interest) return null;
   return createButton("button", "Resend", () => postJson(`/outbox/${delivery.message_id}/resend`));
 }
 

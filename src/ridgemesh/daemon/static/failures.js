@@ -1,12 +1,12 @@
 // Failed messages that need a person's attention, and which of them this browser has already listed.
 
 import { getJson } from "./api.js";
-import { isResendable } from "./delivery.js";
+import { isUnresolvedFailure } from "./delivery.js";
 
 const STORAGE_KEY = "listed-failures";
 
 export async function fetchFailures() {
-  return (await getJson("/outbox?status=failed&limit=200")).messages.filter(isResendable);
+  return (await getJson("/outbox?status=failed&limit=200")).messages.filter(isUnresolvedFailure);
 }
 
 /** The copies of one call-out or SOS count once. */

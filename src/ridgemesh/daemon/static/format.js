@@ -52,12 +52,13 @@ export function formatGroupTitle(isCallout, team) {
   return `${isCallout ? "Call-out" : "Message"} to ${team ?? "everyone"}`;
 }
 
-const SOS_LABELS = { sos: "SOS", sos_ack: "SOS acknowledged", sos_cancel: "SOS cancelled" };
+const SOS_LABELS = { sos: "SOS", sos_ack: "SOS acknowledgement", sos_cancel: "SOS cancellation" };
 
 /** Return the label that distinguishes `message` from a routine text, or null. */
 export function formatLabel(message) {
   const { notice } = message;
   if (notice) return SOS_LABELS[notice.kind] ?? formatGroupTitle(notice.kind === "callout", notice.team);
   if (message.is_emergency) return "Emergency";
+  if (message.is_point_of_interest) return "Point of interest";
   return message.location ? "Position report" : null;
 }

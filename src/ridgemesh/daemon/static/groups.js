@@ -18,6 +18,12 @@ import { Draft } from "./drafts.js";
 import { compareNames, formatGroupTitle, formatName, formatTime, matchesQuery } from "./format.js";
 
 const PAGE_SIZE = 20;
+const CATEGORY_TITLES = { missing: "Missing", deferred: "Confirmation not due yet", reached: "Reached" };
+
+function getCategory(delivery) {
+  if (delivery.proven_at_s) return "reached";
+  return delivery.pending_reason === "proof_deferred" ? "deferred" : "missing";
+}
 
 function createComposer(members) {
   const teamSizes = new Map();
@@ -80,7 +86,8 @@ function createSummary({ group, failedCount }) {
 function createDeliveryCard(id, title, state) {
   const [heading, rows] = [createElement("h2"), createElement("div")];
   const element = createElement("section.card.stack", { id, hidden: "" }, heading, rows);
-  const renderDeliveries = (deliveries, query) => {
+  const renderDeliveries = (allDeliveries, query) => {
+    const deliveries = allDeliveries.filter((delivery) => getCategory(delivery) === id);
     element.hidden = !deliveries.length;
     heading.textContent = `${title} (${deliveries.length})`;
     renderTruncatedList(
@@ -95,22 +102,10 @@ function createDeliveryCard(id, title, state) {
 function createProgress(noticeId, state) {
   let deliveries = [];
   const summary = createElement("div");
-  const [missing, reached] = [
-    createDeliveryCard("missing", "Missing", state),
-    createDeliveryCard("reached", "Reached", state),
-  ];
-  const renderCards = () => {
-    missing.renderDeliveries(
-      deliveries.filter((delivery) => !delivery.proven_at_s),
-      search.value,
-    );
-    reached.renderDeliveries(
-      deliveries.filter((delivery) => delivery.proven_at_s),
-      search.value,
-    );
-  };
+  const cards = Object.entries(CATEGORY_TITLES).map(([id, title]) => createDeliveryCard(id, title, state));
+  const renderCards = () => cards.forEach((card) => card.renderDeliveries(deliveries, search.value));
   const search = createSearchInput("Find a call sign", renderCards);
-  const page = createElement("div.page.stack", {}, summary, search, missing.element, reached.element);
+  const page = createElement("div.page.stack", {}, summary, search, ...cards.map((card) => card.element));
   return {
     elements: [createDetailToolbar("#groups", "Delivery"), createElement("div.scroll", {}, page)],
     async refreshView() {
@@ -136,7 +131,7 @@ function createGroupRow(group, selectedId) {
     ),
     createLine(
       createElement("p.preview", {}, group.text),
-      missingCount ? createChip("warning", `${missingCount} missing`) : createChip("success", "All reached"),
+      missingCount ? createChip("warning", `${missingCount} unconfirmed`) : createChip("success", "All reached"),
     ),
   );
 }

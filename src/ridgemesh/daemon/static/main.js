@@ -15,6 +15,7 @@ import * as messages from "./messages.js";
 import * as network from "./network.js";
 import * as sos from "./sos.js";
 import * as teams from "./teams.js";
+import { renderWarnings } from "./warnings.js";
 
 const VIEW_MODULES = new Map(Object.entries({ messages, map, teams, groups, network, sos }));
 const POLL_INTERVAL_MS = 3000; // Pending reasons and overdue states change without an event.
@@ -60,10 +61,11 @@ function showSignIn() {
   main.replaceChildren(createElement("section.scroll", {}, form));
 }
 
-async function fetchMembers() {
-  return (await getJson("/members")).members.sort((left, right) =>
-    compareNames(left.call_sign, right.call_sign),
-  );
+async function refreshRoster() {
+  const { members, command } = await getJson("/members");
+  state.members = members.sort((left, right) => compareNames(left.call_sign, right.call_sign));
+  state.teamNames = new Map(members.map(({ address, team }) => [address, team]));
+  state.command = command && { ...command, role: "whichever coordinator is on duty" };
 }
 
 /** The header's link state follows this request alone, so that no other failure leaves it stale. */
@@ -82,17 +84,14 @@ async function fetchStatus() {
 }
 
 async function refreshState() {
-  const [status, { alerts }, urgent, conversationList, teamList, members, failures] = await Promise.all([
+  const [status, { alerts }, urgent, conversationList, teamList, failures] = await Promise.all([
     fetchStatus(),
     ...["/sos", "/urgent", "/conversations", "/teams"].map(getJson),
-    state.members ?? fetchMembers(),
     fetchFailures(),
   ]);
-  const isRosterChanged =
-    state.status && state.status.membership?.roster_number !== status.membership?.roster_number;
-  state.members = isRosterChanged ? await fetchMembers() : members;
+  if (!state.status || state.status.membership?.roster_number !== status.membership?.roster_number)
+    await refreshRoster();
   Object.assign(state, {
-    teamNames: new Map(state.members.map(({ address, team }) => [address, team])),
     status,
     alerts,
     urgentMessages: urgent.messages,
@@ -117,6 +116,7 @@ function renderHeader() {
   const overdueCount =
     status.role === "coordinator" && state.teams.filter((team) => team.state === "overdue").length;
   const openAlertCount = renderAlerts(state);
+  renderWarnings(status);
   document.title = `${openAlertCount ? "SOS! " : ""}${unreadCount ? `(${unreadCount}) ` : ""}${formatName(status)} · ridgemesh`;
   document.querySelector("#call-sign").textContent = formatName(status);
   document.querySelector("#failed-count").textContent = countNewFailures(state.failures) || "";

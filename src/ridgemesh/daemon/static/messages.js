@@ -24,9 +24,9 @@ const READABLE_HEIGHT_MIN_PX = 32;
 
 function createMessage(message, heading) {
   const isSent = "recipient" in message;
-  const label = [heading, formatLabel(message)].filter(Boolean).join(" · ");
+  const label = [heading, message.is_to_command && "To command", formatLabel(message)].filter(Boolean).join(" · ");
   let time = formatTime(message.created_at_s);
-  if (message.received_at_s - message.created_at_s > DELAY_NOTE_MIN_S) {
+  if (message.is_late || message.received_at_s - message.created_at_s > DELAY_NOTE_MIN_S) {
     time = `Written ${time}, arrived ${formatTime(message.received_at_s)}`;
   }
   const element = createElement(
@@ -39,6 +39,7 @@ function createMessage(message, heading) {
       "div.line.wrap",
       {},
       createElement("small", {}, time),
+      message.is_late && createChip("warning", "Arrived late"),
       ...(isSent ? createDeliveryState(message) : []),
     ),
     createResendButton(message),
@@ -97,7 +98,7 @@ function createReadMarker(address, scroller) {
 }
 
 function createConversation(address, state) {
-  const peer = [...state.conversations, ...state.members].find((item) => item.address === address) ?? { address };
+  const peer = listContacts(state, address)[0] ?? { address };
   let pageCount = 1;
   const thread = createElement("div.thread");
   const olderButton = createButton("button", "Show older messages", () => {
@@ -155,14 +156,13 @@ function createContactRow(contact, selectedAddress) {
   );
 }
 
-/** Return the recent conversations, then the other members, coordinators first. */
+/** Return the recent conversations, then command and the other members, coordinators first. */
 function listContacts(state, query) {
   const typedAddress = query.toLowerCase().replace(/[\s:<>-]/g, "");
   const recentAddresses = new Set(state.conversations.map(({ address }) => address));
-  const members = state.members
-    .filter(({ address }) => !recentAddresses.has(address))
-    .sort((left, right) => compareNames(left.role, right.role));
-  const contacts = [...state.conversations, ...members];
+  const members = [...state.members].sort((left, right) => compareNames(left.role, right.role));
+  const others = [state.command, ...members].filter((peer) => peer && !recentAddresses.has(peer.address));
+  const contacts = [...state.conversations, ...others];
   if (/^[0-9a-f]{32}$/.test(typedAddress)) {
     return [contacts.find(({ address }) => address === typedAddress) ?? { address: typedAddress }];
   }

@@ -1,6 +1,6 @@
 // The SOS view: the send button, and the sent and received alerts.
 
-import { createAlertActions, createAlertPosition, isAlertCurrent } from "./alerts.js";
+import { createAlertActions, createAlertPosition, describeUndeliveredUpdate, isAlertCurrent } from "./alerts.js";
 import { getJson, postJson, requestRefresh } from "./api.js";
 import { formatCoordinates } from "./coordinates.js";
 import { createDeliveryRow } from "./delivery.js";
@@ -12,12 +12,23 @@ const FRESH_FIX_AGE_MAX_S = 60;
 const REPEAT_INTERVAL_MIN_S = 60;
 const RETRY_AGE_MAX_S = 600;
 const BROWSER_ACCURACY_MAX_M = 500;
-const DEFAULT_HINT = "One tap alerts every coordinator.";
+const DEFAULT_HINT = "One tap alerts the coordinators on duty.";
 const STATE_CHIPS = {
   open: ["danger", "Not acknowledged"],
   acknowledged: ["success", "Acknowledged"],
   cancelled: ["neutral", "Cancelled"],
 };
+
+function createStateChip(alert) {
+  const [tone] = describeUndeliveredUpdate(alert) ?? [];
+  if (!tone) return createChip(...STATE_CHIPS[alert.state]);
+  return createChip(tone, alert.is_own ? "Cancellation not delivered" : "Sender not told yet");
+}
+
+function createUpdateDeliveries({ is_own: isOwn, update_deliveries: deliveries }) {
+  const heading = createElement("small", {}, isOwn ? "Your cancellation" : "Your acknowledgement");
+  return deliveries.length && createElement("div.update", {}, heading, ...deliveries.map(createDeliveryRow));
+}
 
 function createAlertCard(alert) {
   const cancelAlert = () =>
@@ -35,7 +46,7 @@ function createAlertCard(alert) {
     {},
     createLine(
       createElement("h2", {}, alert.is_own ? "Your SOS" : `SOS from ${formatName(alert)}`),
-      createChip(...STATE_CHIPS[alert.state]),
+      createStateChip(alert),
     ),
     createElement("p.text", {}, alert.text),
     createAlertPosition(alert),
@@ -43,6 +54,7 @@ function createAlertCard(alert) {
     alert.is_own
       ? createElement("div", {}, ...alert.deliveries.map(createDeliveryRow))
       : createElement("div.line.wrap", {}, ...createAlertActions(alert)),
+    createUpdateDeliveries(alert),
     alert.is_own && alert.state !== "cancelled" && createButton("button", "Cancel SOS", cancelAlert),
   );
 }

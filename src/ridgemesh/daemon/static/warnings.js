@@ -1,0 +1,39 @@
+// Banners for faults of the node or the district that a person has to resolve.
+
+import { requestRefresh } from "./api.js";
+import { createButton, createElement, renderList } from "./dom.js";
+
+/** A warning with an `occurrence` can be dismissed until that value changes. */
+function listWarnings({ membership, messages, daemon }) {
+  return [
+    membership?.is_revoked && {
+      text: "This device was revoked. Nobody receives its messages or its SOS. Ask for a new device.",
+    },
+    ...(membership?.alerts ?? []).map(({ text }) => ({ text })),
+    messages.database_recoveries && {
+      text: "This node's message database was damaged and has been rebuilt. Earlier messages may be missing.",
+      occurrence: `recovery:${messages.database_recoveries}`,
+    },
+    messages.refused_outsider_messages && {
+      text: "Messages from outsiders were refused to save disk space. Members' messages have a reserve.",
+      occurrence: `quota:${daemon.process_id}`,
+    },
+  ].filter((warning) => warning && !localStorage.getItem(`dismissed:${warning.occurrence}`));
+}
+
+function createWarningBanner({ text, occurrence }) {
+  const dismissWarning = () => {
+    localStorage.setItem(`dismissed:${occurrence}`, "true");
+    requestRefresh();
+  };
+  return createElement(
+    `div.banner.${occurrence ? "warning" : "danger"}`,
+    {},
+    createElement("div", {}, text),
+    occurrence && createButton("button", "Dismiss", dismissWarning),
+  );
+}
+
+export function renderWarnings(status) {
+  renderList(document.querySelector("#warnings"), listWarnings(status), createWarningBanner);
+}
