@@ -109,10 +109,9 @@ def test_text_for_a_stopped_recipient_is_listed_before_the_one_that_overtook_it(
     sender, recipient = nodes
     sender.start_node()
     sender.run_command("send", "Base", "Send the helicopter")
-    wait_until(lambda: sender.client.get_status()["messages"]["attempts"])
+    sender.run_command("send", "Base", "Cancel the helicopter", "--emergency")
+    sender.kill_node()  # After a restart, both are sent at once, the emergency first.
     recipient.start_node()
-    sender.run_command("send", "Base", "Cancel the helicopter", "--emergency", "--wait")
-    sender.kill_node()  # A restart brings the retry forward.
     sender.start_node()
     wait_until(lambda: len(recipient.client.list_inbox()) == 2)
     output = recipient.run_command("conversations", "Air Desk")
