@@ -24,7 +24,7 @@ class Reply(NamedTuple):
     content: bytes  # The bytes that are the same on the radio.
     arrived_at_s: float
     contacted_at_s: float
-    # The gateway that had last put a packet of the handheld on its uplink, and when.
+    # The gateway that had last shown on its uplink that it hears the handheld, and when.
     server: str
     served_at_s: float
     is_from_member: bool
@@ -62,7 +62,10 @@ class ContactLog:
             if member_packet.payload in self.radio_payloads[gateway]:  # Otherwise it is only handed on.
                 self._record_contact(gateway, member_packet.source, member_packet.destination)
         elif handheld := self._handhelds.get(packet.destination):
+            # A probe or an announce. It is periodic, so it shows a new sighting only at a new gateway.
             self.mention_times_s[gateway, self._names[handheld]] = now_s
+            if handheld in self._servers and self._servers[handheld][0] != gateway:
+                self._servers[handheld] = gateway, now_s
         elif packet.context == Context.LINK_CLOSE:
             self._requests.pop((gateway, packet.destination), None)
         elif not decoded.is_tagged:

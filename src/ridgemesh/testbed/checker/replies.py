@@ -81,9 +81,9 @@ class ReplyChecker:
     def check_deadlines(self) -> None:
         for content, copies in list(self._pending.items()):
             outcome: str | None = "dropped"
-            # Once the handheld's own gateway has a copy, a fault at any other one excuses nothing.
-            server_copies = [c for c in copies if c.gateway == c.reply.server and not c.recipient]
-            for copy_outcome in map(self._classify_copy, server_copies or copies):
+            # A fault at a gateway that has never known the handheld excuses nothing.
+            known = [c for c in copies if (c.gateway, c.reply.handheld) in self.contacts.mention_times_s]
+            for copy_outcome in map(self._classify_copy, known or copies):
                 if copy_outcome != "dropped" and (outcome := copy_outcome):
                     break
             if outcome:
