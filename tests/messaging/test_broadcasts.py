@@ -89,6 +89,8 @@ def test_team_message_is_broadcast_and_shown_only_for_the_team(simulation):
     groups = GroupService(host.node.messenger)
     groups.send_group_message("Ridge", TEXT, host.now_s)
     host.schedule_timer()
+    reasons = host.node.messenger.get_status(host.now_s)["pending_reasons"]
+    assert reasons == {"proof_deferred": len(RIDGE_NAMES)}
     simulation.advance_time(300)
     assert groups.list_group_messages()[0].proven_count == len(RIDGE_NAMES)
     assert [node.name for node in simulation.handhelds if node.list_inbox_contents()] == RIDGE_NAMES

@@ -98,6 +98,7 @@ class PendingReason(StrEnum):
     STAMP_COST_EXCEEDED = "stamp_cost_exceeded"  # The recipient requires more than `STAMP_COST_MAX`.
     TRANSMITTING = "transmitting"  # In the radio queue.
     AWAITING_PROOF = "awaiting_proof"
+    PROOF_DEFERRED = "proof_deferred"  # It was broadcast, and the member's proof is not due yet.
     RETRY_BACKOFF = "retry_backoff"  # An attempt timed out and the next is not due yet.
     REFUSED = "refused"  # The gateway's whitelist is full and it named a retry time.
     STORAGE_FAILED = "storage_failed"  # An attempt cannot be recorded, for example on a full disk.

@@ -175,7 +175,7 @@ class Outbox:
     ) -> None:
         """Schedule the saved `message`, which starts after `delay_s` and fails after `lifetime_s`."""
         # A delayed entry has a flow of its own outside `_flows`, so that it blocks no other message.
-        flow = _Flow(message.recipient, message.is_emergency, reason=PendingReason.AWAITING_PROOF)
+        flow = _Flow(message.recipient, message.is_emergency, reason=PendingReason.PROOF_DEFERRED)
         entry = _Entry(
             message, transfer, flow, now_s + delay_s + self._context.random.uniform(0, _SHUFFLE_INTERVAL_S)
         )
