@@ -112,10 +112,11 @@ def test_text_for_a_stopped_recipient_is_listed_before_the_one_that_overtook_it(
     sender.run_command("send", "Base", "Cancel the helicopter", "--emergency")
     sender.kill_node()  # After a restart, both are sent at once, the emergency first.
     recipient.start_node()
+    wait_until(lambda: recipient.client.get_status()["uplink"]["state"] == "ready")
     sender.start_node()
     wait_until(lambda: len(recipient.client.list_inbox()) == 2)
-    output = recipient.run_command("conversations", "Air Desk")
-    assert re.findall("LATE|Send|Cancel", output) == ["LATE", "Send", "Cancel"]
+    for arguments in ("conversations", "Air Desk"), ("inbox",):
+        assert re.findall("LATE|Send|Cancel", recipient.run_command(*arguments)) == ["LATE", "Send", "Cancel"]
 
 
 def test_point_of_interest_and_strangers_position_move_no_marker(nodes):
