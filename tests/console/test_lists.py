@@ -5,7 +5,9 @@ import time
 import pytest
 from playwright.sync_api import expect
 from support.browser import click_button, click_link
+from support.commands import run_line
 from support.inboxes import add_inbox_messages
+from support.processes import reserve_port, wait_until
 
 pytestmark = pytest.mark.browser
 
@@ -49,3 +51,29 @@ def test_older_callouts_can_be_opened(start_node, open_console, device):
     click_button(page, "Show older")
     click_link(page, "Order 00")
     expect(page.locator(".detail .text")).to_have_text("Order 00")
+
+
+def test_members_whose_proof_is_not_due_are_not_listed_as_missing(
+    start_node, hub_port, open_console, device, tmp_path
+):
+    rows = [
+        "call sign,role",
+        "base,coordinator",
+        "north,gateway",
+        *(f"h{index},handheld" for index in range(12)),
+    ]
+    (tmp_path / "roster.csv").write_text("\n".join(rows))
+    with reserve_port() as port:
+        run_line(
+            f"provision {tmp_path}/roster.csv {tmp_path}/district"
+            f" --hub 127.0.0.1:{hub_port} --modem kiss+tcp://127.0.0.1:{port}"
+        )
+        start_node("district/nodes/north")
+        _, client = start_node("district/nodes/base")
+        wait_until(lambda: client.get_status()["uplink"]["state"] == "ready")
+        client.send_group_message({"is_to_everyone": True, "text": "Muster at noon"})
+        page = open_console(client, device)
+        click_link(page, "Call-outs")
+        click_link(page, "12 unconfirmed")
+        expect(page.locator("#deferred h2")).to_have_text("Confirmation not due yet (12)")
+        expect(page.locator("#missing")).to_be_hidden()
