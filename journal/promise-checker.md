@@ -44,3 +44,34 @@ that remains to be fixed.
 The arena's size is the node's own claim, so the simulator also walks the node's object graph. In about 60
 schedules, relays and gateways grew by at most 902 bytes after boot. The limit of 8 KiB is about 40 queued
 announces.
+
+## Two planted faults passed
+
+A review planted two faults, and the checker above passed both: gateways that dropped 442 packets for moved handhelds, and
+gateways that took an extra megabyte at boot. `moved` excused every reply once the handheld had spoken elsewhere,
+`route_down` every reply after any link change, and the heap was compared only with its size after the boot.
+`expired`, `outsider_share`, `link_backoff` and `congested` copied the gateway's own limits, so they could not show that a limit
+was wrong: 5 of 14 replies refused on an idle channel counted as `outsider_share`. The checker also parsed
+acknowledgements, beacons and queue listings, which tied it to one radio protocol.
+
+A reply is now one obligation of the whole district, and only a transmission ends it. Causes come from the scenario (faults, floods,
+radio paths over time) and from the medium. All runs below are simulated.
+
+| Attempt | Result |
+| --- | --- |
+| Excuse a reply whenever the channel is busy | Not built, because it would excuse every drop under load. The gateway must also have counted a loss for each such reply, so its counters can only narrow the excuse. |
+| Accept any discard counted after the arrival | The planted drop for a moved handheld passed again, because the old gateway discarded an unrelated packet a minute later. A discard now counts only once the reply is 120 s old. |
+| Require a busy channel for any wait | 1 of 60 schedules flagged a reply that waited behind a link with 20% loss. Repeated transmissions now count as congestion too. |
+| Judge only the copy at the gateway that last forwarded the handheld's packet | 2 false violations in several hundred schedules, where the handheld appears to have attached elsewhere without sending. |
+| End the flood excuse 120 s after the flood | One reply of 384 bytes was refused 141 s after a flood. A gateway sees valid junk only every 19 s at one packet a second, so it needs a long silence to know. The excuse lasts 240 s; it was 600 s. |
+
+In a district of 600 handhelds with `--moves` at 1,000 messages/h (seed 13), gateways that silently dropped 43 distinct
+packets for walking handhelds, with all their retries, caused 302 violations. The same run without the fault had none.
+
+The stricter check found one real loss (fault schedule 216): packets that a gateway has accepted are discarded, and not handed on,
+when it concedes their handheld to a peer.
+
+For P3, both drivers now walk the node's objects and check absolute sizes. A gateway has 66 KB of buffers and 56 KB of other Python
+objects. To find the bytes in use, asking every table would have trusted the node again. The last nonzero byte of each buffer failed:
+a gateway with 11 handhelds showed 33 KB, because not every buffer fills from the front. Leaving out runs of zeros gives 15-19 KB for
+the busiest gateway in three districts at 2,000 to 4,000 messages/h.

@@ -1,6 +1,7 @@
 """A district of real processes on stock hubs, with a simulated radio of 1 kbit/s."""
 
 import asyncio
+import time
 
 import pytest
 from support.processes import TIMEOUT_S, wait_until
@@ -14,6 +15,8 @@ from ridgemesh.testbed.generator import DEFAULT_SETTINGS
 from ridgemesh.testbed.scenario import parse_event, parse_scenario
 
 pytestmark = pytest.mark.interop
+
+LINK_SETUP_S = 30  # The handshake waits behind the first junk in the radio queue.
 
 
 def send_text(node, recipient, text, timeout_s=TIMEOUT_S, **fields):
@@ -152,3 +155,23 @@ def test_replies_arrive_after_a_gateway_restart_and_a_move(stock):
 
     links = create_chain("gateway0", "relay0", "handheld0")
     assert_only_unscripted_messages(run_district(hub, run_steps, gateway_count=2, links=links), 3)
+
+
+def test_stock_client_replies_to_a_flooded_handheld(stock):
+    hub = stock.start_hub()
+    client = stock.start_client(hub.port)
+
+    def run_steps(directories, apply_event):
+        gateway = NodeClient(directories["gateway0"])
+        conversation = Conversation(directories["handheld0"], client)
+        conversation.send_to_client("Is the road open?")
+        apply_event(type="backbone_flood", kind="data", rate_per_s=50, duration_s=900, target="handheld0")
+        wait_until(lambda: gateway.get_status()["whitelist"]["links"]["count"] == 1)
+        time.sleep(LINK_SETUP_S)
+        for index in range(5):
+            conversation.send_from_client(f"Open up to km {index}", is_direct=True)
+        status = gateway.get_status()
+        assert status["backbone"]["drops"]["rate_limited"] > 50
+        assert status["whitelist"]["links"]["count"] == 1  # The client opened none of its own.
+
+    assert_only_unscripted_messages(run_district(hub, run_steps, handheld_count=1), 5)

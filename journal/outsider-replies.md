@@ -1,0 +1,44 @@
+# Outsiders' replies: spare airtime and reply links
+
+## Problem
+
+A gateway gave all outsiders' packets for one handheld 2% of the airtime, even on an idle channel and after the handheld had
+written to an outsider. Junk aimed at the handheld used the same 2%. The table counts how many of 14 replies, sent 15 s apart over
+one hop, were proven within 120 s (simulated, seeds 1 to 3; the flood starts 300 s earlier).
+
+| Junk, one packet a second | Before (8c54041) | After |
+| --- | --- | --- |
+| None | 10, 10, 10 | 14, 14, 14 |
+| Data | 2, 0, 2 | 14, 14, 14 |
+| Link requests | 2, 1, 2 | 14, 14, 14 |
+
+Behind two or three relays, nothing was refused either, but the radio did not keep up with one such exchange every 15 s.
+
+## Spare airtime
+
+Replies may now exceed their share while the radio queue is at most half full. The difficulty is to keep junk from doing the same.
+The measure is the junk's share of the gateway's time over 900 s, for a handheld that has a contact and is powered off. The limit is 5%.
+
+| Rule that ends spare airtime | Result |
+| --- | --- |
+| More arrives than the radio could carry | 11%. Only one junk packet in 19 has a valid size, so one packet a second looks like a brisk conversation. |
+| 24 s admitted without a proof | 5.8% |
+| 16 s admitted without a proof | 4.9%, but under a heavy flood each real proof let the junk fill the queue again, and 2 of 14 replies were late. |
+| 16 s arrived without a proof, counted up to 48 s; a proof deducts 16 s | Chosen. The excess decays within a minute and the count ends after 110 s of silence, so that replies recover after a flood. |
+
+An attacker who sends valid messages draws proofs, and can take a third of the gateway's airtime while the queue is short and the
+handheld has a contact. One who pauses for 110 s between bursts gets about an eighth. Both had 2% before. This is the price of not refusing replies.
+
+## Reply links
+
+A link id is unknown to an attacker who is not on the path, and an LXMF client reuses a link whose initiator has identified itself.
+The spare airtime is needed here too: with the link's guaranteed 3% alone, a reply was refused in four of six runs.
+
+- Opening a link for every contact would add about 500 bytes to each conversation, so the handheld waits for three junk packets.
+- The initiator's link proofs have an ephemeral key, which P1 does not accept. Using the identity key for the link would show the hub
+  which handheld wrote to which outsider. The handheld therefore sends a second proof, at 102 bytes a reply.
+- The handheld cannot see a link die with its gateway's connection, so it replaces the link every 330 s. After a gateway restart under
+  a flood, one reply took 310 s.
+
+A stock client (lxmf 0.6.2, on a stock hub, against real processes) delivered 5 of 5 direct replies on such a link under 50 junk
+packets a second. Its opportunistic messages do not use links, and nothing helps a stranger's first message.
