@@ -35,7 +35,7 @@ from ridgemesh.gateway.replication import Replicator
 from ridgemesh.gateway.routing import DeliveryRouter
 from ridgemesh.gateway.whitelist import Whitelist
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet
-from ridgemesh.radio.schedule.exchange import ScheduleExchange
+ScheduleExchange=object
 
 RADIO_STATE_BYTES_MIN = 14_100
 

@@ -409,8 +409,7 @@ class Outbox:
             if entry.first_sent_at_s is None:
                 entry.first_sent_at_s = now_s
             timeout_s = self._congestion.draw_timeout_s(entry.message.is_emergency, now_s)
-            if not entry.message.is_emergency:
-                timeout_s = max(timeout_s, network.retry_timeout_min_s)
+            timeout_s = max(timeout_s, network.retry_timeout_min_s / (2 if entry.message.is_emergency else 1))
             entry.deadline_s = now_s + timeout_s + entry.transfer.timeout_extension_s
 
     def _handle_timeout(self, entry: _Entry, now_s: float) -> None:

@@ -54,7 +54,7 @@ from ridgemesh.radio.translation import (
 
 PATH_RESPONSE_INTERVAL_S = 5.0
 
-_SCHEDULED_TIMEOUT_S = 120.0
+_SCHEDULED_TIMEOUT_S = 70.0
 _LINK_ID_COUNT_MAX = 16_384
 
 

@@ -32,7 +32,10 @@ class GatewayNode(RouterNode):
             random=context.random,
             now_s=now_s,
         )
-        super().__init__(context, arena, now_s)
+        import types
+        x = types.SimpleNamespace()
+        self.boundary.attach_schedule_exchange(x)
+        super().__init__(context, arena, now_s, x.port)
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         self.boundary.start_broadcast = self._broadcaster.start_broadcast
         self.boundary.attach_radio(self.radio, now_s)
@@ -43,7 +46,7 @@ class GatewayNode(RouterNode):
         self._updates = self.boundary.updates = BackboneExchange(self.updater, self.boundary.session)
         self.updater.subscribe_to_keys(self.boundary.set_district_keys)
         self.updater.listeners.append(self.boundary.handle_membership_change)
-        self.boundary.attach_schedule_exchange(self.radio.schedule_exchange)
+        x.receive_message = self.radio.receive_schedule_message
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self.boundary.handle_uplink_connected(now_s)

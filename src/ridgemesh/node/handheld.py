@@ -12,7 +12,6 @@ from ridgemesh.node.endpoint import EndpointNode, create_messenger
 from ridgemesh.node.radio_node import RadioNode
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.payloads import AnnounceRequest, create_outbound_packet, parse_payload, sign_announce
-from ridgemesh.radio.proof_polling import has_proof_slot
 
 # The radio field has 32 bits. The margin leaves room to count on from a clock set far ahead.
 _EMISSION_CLOCK_MAX_S = 2**32 - 2**24
@@ -28,20 +27,8 @@ class HandheldNode(RadioNode, EndpointNode):
         self._display_name = context.display_name
         self._get_utc_s = context.endpoint.get_utc_s
         self._emission_time_s = 0
-        self._parent = 0
         self._announced_s = -math.inf
         self._announce_reply: Packet | None = None
-
-    def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
-        self.radio.receive_frame(frame, margin_db, now_s)
-        if self.radio.parent != self._parent:
-            self._parent = self.radio.parent
-            self.messenger.handle_route_change(now_s)
-        # The first announce shares a frame with the ATTACH, which saves the gateway's request for it.
-        if self._announce_reply is None and self.radio.has_uplink:
-            self._send_announce(now_s)
-        if self.messenger.broadcasts.timer_s < math.inf and has_proof_slot(self.radio):
-            self.messenger.broadcasts.answer_poll(now_s)
 
     def get_timer(self) -> float:
         radio_timer_s, messenger_timer_s = super().get_timer(), self.messenger.get_timer()
@@ -50,6 +37,9 @@ class HandheldNode(RadioNode, EndpointNode):
     def handle_timer(self, now_s: float) -> None:
         self.messenger.handle_timer(now_s)
         super().handle_timer(now_s)
+        # The first announce follows the first update, which saves the gateway's request for it.
+        if self._announce_reply is None and self.radio.is_registered and self.radio.has_uplink:
+            self._send_announce(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return super().get_status(now_s) | {"messages": self.messenger.get_status(now_s)}

@@ -7,6 +7,7 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.node.base import Node, NodeContext
 from ridgemesh.node.updates.radio_exchange import RadioExchange
 from ridgemesh.node.updates.updater import MembershipUpdater
+from ridgemesh.radio.access.exchange import PeerPort
 from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.radio.packet import Packet
 
@@ -20,6 +21,7 @@ class RadioNode(Node):
         arena: Arena,
         deliver_packet: Callable[[Packet, float], bool],
         now_s: float,
+        peers: PeerPort | None = None,
     ) -> None:
         assert context.membership is not None and context.modem is not None
         self.context = context
@@ -37,6 +39,7 @@ class RadioNode(Node):
             deliver_packet=deliver_packet,
             now_s=now_s,
             updates=RadioExchange(context, self.updater, now_s),
+            peers=peers,
         )
         self.updater.subscribe_to_keys(self.radio.set_district_keys)
 

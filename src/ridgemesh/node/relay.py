@@ -4,9 +4,9 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.health import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S, HealthSampler
 from ridgemesh.node.radio_node import RadioNode
+from ridgemesh.radio.access.exchange import PeerPort
 from ridgemesh.radio.broadcast import CellBroadcaster
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.radio.proof_polling import ProofPoller
 
 _REPORT_WAIT_S = RELAY_INTERVAL_MAX_S - RELAY_INTERVAL_MIN_S
 
@@ -14,23 +14,20 @@ _REPORT_WAIT_S = RELAY_INTERVAL_MAX_S - RELAY_INTERVAL_MIN_S
 class RouterNode(RadioNode):
     """What relays and gateways share: group broadcasts and health reports."""
 
-    def __init__(self, context: NodeContext, arena: Arena, now_s: float) -> None:
+    def __init__(self, context: NodeContext, arena: Arena, now_s: float, peers: PeerPort | None = None) -> None:
         assert context.membership is not None
         self._roster = context.membership.roster
         self._health = HealthSampler(now_s)
         self._broadcaster = CellBroadcaster(
             arena, self._roster, context.random, self._send_packet, self._list_broadcast_routes
         )
-        super().__init__(context, arena, self._receive_packet, now_s)
-        self._poller = ProofPoller(self._roster, context.random, self.radio)
-        self._broadcaster.handle_new_broadcast = self._poller.start_polling
+        super().__init__(context, arena, self._receive_packet, now_s, peers)
 
     def get_timer(self) -> float:
-        return min(super().get_timer(), self._broadcaster.timer_s, self._poller.timer_s)
+        return min(super().get_timer(), self._broadcaster.timer_s)
 
     def handle_timer(self, now_s: float) -> None:
         self._broadcaster.handle_timer(now_s)
-        self._poller.handle_timer(now_s)
         super().handle_timer(now_s)
 
     def _list_broadcast_routes(self) -> list[tuple[int, int]]:

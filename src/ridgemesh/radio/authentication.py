@@ -6,10 +6,10 @@ from enum import Enum, auto
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.result_cache import cache_in_simulation
-from ridgemesh.radio.beacon import Beacon
 from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.frame import TAG_BYTES
 from ridgemesh.radio.tables import RecentKeys
+from ridgemesh.radio.wire.routing_items import Beacon
 
 _PERIOD_S = 16.0
 _DELAY_MAX_S = 10.0  # Channel access, airtime and latency.

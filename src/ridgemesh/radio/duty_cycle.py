@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.radio.frame import FRAME_OVERHEAD_BYTES, ITEM_HEADER_BYTES_MAX, ITEM_PAYLOAD_BYTES_MAX
+from ridgemesh.radio.frame import ITEM_PAYLOAD_BYTES_MAX, PACKET_OVERHEAD_BYTES_MAX
 
 WINDOW_S = 3600
 
@@ -18,7 +18,7 @@ _BURST_SHARE = 0.05  # Of a window's allowance. What the buckets hold is subtrac
 _RESERVE_SHARE = 0.02
 _RESERVE_REFILL_SHARE = 0.25
 # No frame is built with less room than this, so that short items cannot starve the longest.
-_LIMIT_BYTES_MIN = FRAME_OVERHEAD_BYTES + ITEM_HEADER_BYTES_MAX + ITEM_PAYLOAD_BYTES_MAX
+_LIMIT_BYTES_MIN = PACKET_OVERHEAD_BYTES_MAX + ITEM_PAYLOAD_BYTES_MAX
 _LOW_PERCENT = 15
 
 
@@ -52,34 +52,23 @@ class DutyCycleLimiter:
         self._is_blocked = False
         self._deferral_count = 0
 
-    def build_frame(
-        self,
-        assemble_frame: Callable[[int, float], bytes | None],
-        limit_bytes: int,
-        now_s: float,
-        required_bytes: int = 0,
-    ) -> bytes | None:
-        """Call `assemble_frame` with the size that the credit covers, and charge for its result.
-
-        Without credit for `required_bytes`, return None and leave every item queued.
-        """
-        if now_s < self._compute_ready_s():
-            self._deferral_count += not self._is_blocked
-            self._is_blocked = True
-            return None
-        self._is_blocked = False
-        credit_s, reserve_s = self._compute_balances_s(now_s)
+    def request_frame_bytes(self, now_s: float) -> int:
+        """Return the frame size that the credit covers, or 0 if the frame must wait."""
+        was_blocked, self._is_blocked = self._is_blocked, now_s < self._compute_ready_s()
+        if self._is_blocked:
+            self._deferral_count += not was_blocked
+            return 0
+        credit_s, _ = self._compute_balances_s(now_s)
         credit_bytes = int((credit_s - self._parameters.preamble_s) * self._parameters.bitrate_bps / 8)
-        allowed_bytes = max(credit_bytes, self._limit_bytes_min)
-        if required_bytes > allowed_bytes:
-            return None
-        frame = assemble_frame(min(limit_bytes, allowed_bytes), now_s)
-        if frame is not None:
-            assert len(frame) <= allowed_bytes, f"frame has {len(frame)} bytes, exceeding {allowed_bytes=}"
-            credit_s -= self._parameters.get_airtime_s(len(frame))
-            self._credit_s, self._reserve_s = max(credit_s, 0), reserve_s + min(credit_s, 0)
-            self._updated_s = now_s
-        return frame
+        return max(credit_bytes, self._limit_bytes_min)
+
+    def charge_frame(self, size_bytes: int, now_s: float) -> None:
+        allowed_bytes = self.request_frame_bytes(now_s)
+        assert size_bytes <= allowed_bytes, f"{size_bytes=} exceeds {allowed_bytes=}"
+        credit_s, reserve_s = self._compute_balances_s(now_s)
+        credit_s -= self._parameters.get_airtime_s(size_bytes)
+        self._credit_s, self._reserve_s = max(credit_s, 0), reserve_s + min(credit_s, 0)
+        self._updated_s = now_s
 
     def defer_timer(self, due_s: float) -> float:
         """Return when channel access, whose own timer is `due_s`, should next run."""

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.radio.queue import PacketQueue, compute_digest
+from ridgemesh.radio.link.queue import PacketQueue, compute_digest
 
 _HEADER = struct.Struct(">B2sB")  # packet kind, transfer id, index and count - 1 in 4 bits each
 _REASSEMBLY_BYTES = (
@@ -84,7 +84,7 @@ class Reassembler:
         elif not is_stored:
             while not self._fragments.has_room([packet]):
                 self._fragments.remove_entries(self._fragments.list_entries()[:1])
-            self._fragments.append_packet(packet, is_upward=False, due_s=0)
+            self._fragments.append_packet(packet, is_upward=False, now_s=0)
         return None
 
     def discard_transfer(self, packet: Packet) -> None:

@@ -8,6 +8,9 @@ from typing import NamedTuple
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.wire.access_items import Request, parse_request
+from ridgemesh.radio.wire.location import Location, encode_located_address, parse_located_address
+from ridgemesh.radio.wire.routing_items import Advertisement, Beacon, parse_advertisement, parse_beacon
 
 HEADER_BYTES = 2
 TAG_BYTES = 4
@@ -17,10 +20,11 @@ CONTROL_HEADER_BYTES = 2
 SHORT_CONTROL_HEADER_BYTES = 1
 SHORT_CONTROL_BYTES_MAX = 15
 ACK_BYTES = 2
-ACK_ITEM_BYTES = 1 + ACK_BYTES  # With one acknowledgement.
 ACK_COUNT_MAX = 16
 ITEM_PAYLOAD_BYTES_MAX = 127
-ITEM_HEADER_BYTES_MAX = 8
+ITEM_HEADER_BYTES_MAX = 13
+SENDER_ITEM_BYTES_MAX = 20  # A request, or the advertisement of the deepest relay.
+PACKET_OVERHEAD_BYTES_MAX = FRAME_OVERHEAD_BYTES + SENDER_ITEM_BYTES_MAX + ITEM_HEADER_BYTES_MAX
 
 _ACK_ITEM = 0xE
 _CONTROL_ITEM = 0xF
@@ -31,7 +35,7 @@ _DOWN_FROM_UPLINK, _UP_FROM_SENDER, _DOWN_FROM_SOURCE, _UP_FROM_SOURCE = range(4
 _PACKET_KINDS = {kind.value: kind for kind in PacketKind}
 _BYTE_CLASSES: dict[int, str] = {
     PacketKind.ATTACH: "control",
-    PacketKind.SURVEY: "control",
+    PacketKind.ROUTING: "control",
     PacketKind.GATEWAY_CONTROL: "control",
     PacketKind.HEALTH: "control",
     PacketKind.PROOF: "proof",
@@ -44,25 +48,29 @@ class ControlType(IntEnum):
 
     BEACON = 0
     SOLICITATION = 1
-    REQUEST = 2
-    DOWN_SLOT = 3  # Marks a frame from a parent in a booked slot, and carries grants.
-    UP_SLOT = 4  # Marks a frame to a parent in a booked slot, and carries demands.
-    DETACHED = 6  # Follows a beacon, and repeats detach notices.
-    CONGESTION = 7
+    REQUEST = 2  # In every frame of a handheld.
+    ADVERTISEMENT = 3  # In every frame of a relay.
+    DEMANDS = 4  # Marks a relay's scheduled frame for its parent.
     UPDATE = 5  # Alone in its frame, which has its own tag.
+    GRANTS = 6
+    PROOF_NOTICES = 7
 
 
 # These have item types of their own, in which the length of a short body shares the first byte.
-_SHORT_ITEMS = {ControlType.REQUEST: 0xB, ControlType.DOWN_SLOT: 0xC, ControlType.UP_SLOT: 0xD}
+_SHORT_ITEMS = {ControlType.REQUEST: 0xB, ControlType.ADVERTISEMENT: 0xC, ControlType.DEMANDS: 0xD}
 _SHORT_CONTROL_TYPES = {item_type: control_type.value for control_type, item_type in _SHORT_ITEMS.items()}
 
 
 class Hop(NamedTuple):
-    """A packet on one link. Upward is toward the root of the routing tree."""
+    """A packet on one link. Upward is toward the root of the routing tree.
+
+    Between relays, `location` is that of an upward packet's source or a downward packet's destination.
+    """
 
     packet: Packet
     next_hop: int
     is_upward: bool
+    location: Location | None = None
 
 
 class Frame(NamedTuple):
@@ -71,10 +79,15 @@ class Frame(NamedTuple):
     controls: dict[int, bytes]
     acks: list[bytes]
     hops: list[Hop]
+    frame_id: bytes
+    request: Request | None
+    advertisement: Advertisement | None
+    beacon: Beacon | None
 
-    @property
-    def is_in_slot(self) -> bool:
-        return ControlType.DOWN_SLOT in self.controls or ControlType.UP_SLOT in self.controls
+
+def get_frame_id(data: bytes) -> bytes:
+    """Return the bytes that acknowledge the frame `data`."""
+    return data[-ACK_BYTES:]
 
 
 def encode_header(sender: int, sequence: int) -> bytes:
@@ -106,10 +119,11 @@ def encode_hop(hop: Hop, sender: int, previous_next_hop: int | None) -> bytes:
         flags |= _UP_FROM_SENDER if hop.is_upward else _DOWN_FROM_UPLINK
     else:
         flags |= _UP_FROM_SOURCE if hop.is_upward else _DOWN_FROM_SOURCE
-        addresses += packet.source.to_bytes(2)
+        addresses += encode_located_address(packet.source, hop.location if hop.is_upward else None, sender)
     if packet.destination != hop.next_hop:
         length |= _DESTINATION_FLAG
-        addresses += packet.destination.to_bytes(2)
+        location = None if hop.is_upward else hop.location
+        addresses += encode_located_address(packet.destination, location, hop.next_hop)
     return bytes((flags, length)) + addresses + packet.payload
 
 
@@ -120,28 +134,41 @@ def parse_frame(data: bytes) -> Frame:
     if end < HEADER_BYTES:
         raise MalformedPacketError(f"frame has {len(data)} bytes, fewer than {FRAME_OVERHEAD_BYTES}")
     sender, sequence = divmod(data[0] << 8 | data[1], SEQUENCE_MODULUS)
-    frame = Frame(sender, sequence, {}, [], [])
+    controls: dict[int, bytes] = {}
+    acks: list[bytes] = []
+    hops: list[Hop] = []
+    request = next_hop = None
     offset = HEADER_BYTES
     while offset < end:
         item_type, argument = divmod(data[offset], 16)
         if item_type == _ACK_ITEM:
             start, offset = offset + 1, offset + 1 + (argument + 1) * ACK_BYTES
-            frame.acks.extend([data[index : index + ACK_BYTES] for index in range(start, offset, ACK_BYTES)])
+            acks.extend([data[index : index + ACK_BYTES] for index in range(start, offset, ACK_BYTES)])
         elif item_type == _CONTROL_ITEM:
             start, offset = offset + 2, offset + 2 + data[offset + 1]
-            frame.controls[argument] = data[start:offset]
+            controls[argument] = data[start:offset]
         elif item_type in _SHORT_CONTROL_TYPES:
             start, offset = offset + 1, offset + 1 + argument
-            frame.controls[_SHORT_CONTROL_TYPES[item_type]] = data[start:offset]
+            controls[_SHORT_CONTROL_TYPES[item_type]] = data[start:offset]
+            if item_type == _SHORT_ITEMS[ControlType.REQUEST]:
+                request = parse_request(data[start:offset])
+                next_hop = request.location.relay
         else:
-            offset = _parse_hop(data, offset, frame)
+            hop, offset = _parse_hop(data, offset, sender, next_hop)
+            hops.append(hop)
+            next_hop = hop.next_hop
     if offset != end:
         raise MalformedPacketError(f"last item ends at byte {offset}, but the tag starts at byte {end}")
-    return frame
+    advertisement = beacon = None
+    if ControlType.ADVERTISEMENT in controls:
+        advertisement = parse_advertisement(controls[ControlType.ADVERTISEMENT])
+        if ControlType.BEACON in controls:
+            beacon = parse_beacon(controls[ControlType.BEACON])
+    return Frame(sender, sequence, controls, acks, hops, get_frame_id(data), request, advertisement, beacon)
 
 
-def _parse_hop(data: bytes, offset: int, frame: Frame) -> int:
-    """Append the hop at `offset` to `frame` and return the offset after it."""
+def _parse_hop(data: bytes, offset: int, sender: int, next_hop: int | None) -> tuple[Hop, int]:
+    """Return the hop at `offset`, and the offset after it. `next_hop` applies if the hop names none."""
     flags, length = data[offset], data[offset + 1]
     offset += 2
     kind = _PACKET_KINDS.get(flags >> 4)
@@ -150,24 +177,19 @@ def _parse_hop(data: bytes, offset: int, frame: Frame) -> int:
     if flags & _NEXT_HOP_FLAG:
         next_hop = int.from_bytes(data[offset : offset + 2])
         offset += 2
-    elif frame.hops:
-        next_hop = frame.hops[-1].next_hop
-    else:
+    elif next_hop is None:
         raise MalformedPacketError("first packet of the frame names no next hop")
     source_mode = flags & 3
     is_upward = source_mode in (_UP_FROM_SENDER, _UP_FROM_SOURCE)
-    source = frame.sender if is_upward else UPLINK_ADDRESS
+    source, destination = sender if is_upward else UPLINK_ADDRESS, next_hop
+    source_location = destination_location = None
     if source_mode >= _DOWN_FROM_SOURCE:
-        source = int.from_bytes(data[offset : offset + 2])
-        offset += 2
-    destination = next_hop
+        source, source_location, offset = parse_located_address(data, offset, sender)
     if length & _DESTINATION_FLAG:
-        destination = int.from_bytes(data[offset : offset + 2])
-        offset += 2
+        destination, destination_location, offset = parse_located_address(data, offset, next_hop)
     end = offset + (length & ITEM_PAYLOAD_BYTES_MAX)
     packet = Packet(kind, source, destination, data[offset:end], bool(flags & _EMERGENCY_FLAG))
-    frame.hops.append(Hop(packet, next_hop, is_upward))
-    return end
+    return Hop(packet, next_hop, is_upward, source_location if is_upward else destination_location), end
 
 
 def extract_packets(frame: bytes) -> list[Packet]:
@@ -185,7 +207,7 @@ def measure_frame(frame: bytes) -> dict[str, int]:
     parsed = parse_frame(frame)
     sizes = Counter(payload=0, proof=0)
     sizes["control"] = len(parsed.acks) * ACK_BYTES + sum(map(len, parsed.controls.values()))
-    for packet, _, _ in parsed.hops:
+    for packet, *_ in parsed.hops:
         sizes[classify_packet(packet)] += len(packet.payload)
     sizes["header"] = len(frame) - sizes.total()
     return dict(sizes)

@@ -1,7 +1,7 @@
 """The radio network as the layers above see it: best-effort packets between short addresses."""
 
+import math
 from collections.abc import Callable
-from functools import partial
 from random import Random
 from typing import Any
 
@@ -9,36 +9,40 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import ModemPort, RadioParameters
 from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.radio.access.base import AccessParts, ChannelAccess
+from ridgemesh.radio.access.contention import ContentionAccess
+from ridgemesh.radio.access.exchange import PeerPort
+from ridgemesh.radio.access.gateway import GatewayAccess
+from ridgemesh.radio.access.handheld import HandheldAccess
+from ridgemesh.radio.access.modem import Modem
+from ridgemesh.radio.access.relay import RelayAccess
 from ridgemesh.radio.authentication import FrameAuthenticator
 from ridgemesh.radio.clock import MeshClock, compute_time_scale
-from ridgemesh.radio.csma import CsmaAccess
-from ridgemesh.radio.duty_cycle import has_low_duty_cycle
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.duty_cycle import DutyCycleLimiter
 from ridgemesh.radio.fragments import fragment_packet
-from ridgemesh.radio.frame import FRAME_OVERHEAD_BYTES, ITEM_HEADER_BYTES_MAX, ITEM_PAYLOAD_BYTES_MAX
-from ridgemesh.radio.handheld_router import HandheldRouter
-from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet
-from ridgemesh.radio.queue import QueueEntry
-from ridgemesh.radio.relay_router import RelayRouter
-from ridgemesh.radio.router import Router, RouterContext
-from ridgemesh.radio.schedule.base import AccessContext, Scheduler
-from ridgemesh.radio.schedule.cycle import Cycle
-from ridgemesh.radio.schedule.exchange import ScheduleExchange
-from ridgemesh.radio.schedule.executor import RelayTables
-from ridgemesh.radio.schedule.gateway import GatewayScheduler
-from ridgemesh.radio.schedule.handheld import HandheldScheduler
-from ridgemesh.radio.schedule.planner import GatewayTables
-from ridgemesh.radio.schedule.relay import RelayScheduler
-from ridgemesh.radio.schedule.survey import HANDHELD_LINK_COUNT, RELAY_LINK_COUNT, SignalLog
+from ridgemesh.radio.frame import ITEM_PAYLOAD_BYTES_MAX, PACKET_OVERHEAD_BYTES_MAX, parse_frame
+from ridgemesh.radio.link.layer import LinkLayer
+from ridgemesh.radio.link.queue import NO_FRAME_ID, EntryState, QueueEntry, compute_digest
+from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.routing.forwarder import Forwarder
+from ridgemesh.radio.routing.handheld import HandheldRouter
+from ridgemesh.radio.routing.locations import Presence
+from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
+from ridgemesh.radio.wire.routing_items import parse_relay_report
 
-MTU_BYTES_MIN = 96  # The longest beacon has 88 bytes.
+MTU_BYTES_MIN = 96  # The longest roster update.
+
+_SCHEDULED_RETRY_TIMEOUT_S = 70.0
+_DUPLICATE_SHARE = 0.8  # Of the retry timeout; an identical packet that comes later is a sender's retry.
 
 
 class RadioNetwork:
-    """Delivery is acknowledged on each hop, unordered, and on rare occasions duplicated.
+    """Delivery is repaired on each hop, unordered, and on rare occasions duplicated.
 
     `deliver_packet` gets each packet that leaves the radio network at this node, and returns False to
-    leave it with the previous hop. The transmit queue takes what remains of `arena`.
+    leave it with the previous hop. A gateway reaches the other gateways' radios through `peers`.
     """
 
     def __init__(
@@ -55,83 +59,56 @@ class RadioNetwork:
         deliver_packet: Callable[[Packet, float], bool],
         now_s: float,
         updates: UpdateExchange | None = None,
+        peers: PeerPort | None = None,
     ) -> None:
         if parameters.mtu_bytes < MTU_BYTES_MIN:
             raise InputError(f"mtu_bytes={parameters.mtu_bytes} is below the minimum of {MTU_BYTES_MIN}")
-        self._payload_bytes_max = min(
-            ITEM_PAYLOAD_BYTES_MAX, parameters.mtu_bytes - FRAME_OVERHEAD_BYTES - ITEM_HEADER_BYTES_MAX
-        )
-        self._roster = roster
+        self._payload_bytes_max = min(ITEM_PAYLOAD_BYTES_MAX, parameters.mtu_bytes - PACKET_OVERHEAD_BYTES_MAX)
         self._is_handheld = role is Role.HANDHELD
-        time_scale = compute_time_scale(parameters)
+        self._deliver_upper_packet = deliver_packet
+        self._observe_frame: Callable[[bytes, float], None] | None = None
         clock = MeshClock(random, self._is_handheld, now_s)
-        authenticator = FrameAuthenticator(district_key, clock, arena, time_scale)
-        context = RouterContext(
-            short_address,
-            roster,
-            clock,
-            arena,
-            random,
-            time_scale,
-            deliver_packet,
-            has_low_duty_cycle(parameters),
-        )
-        cycle = Cycle(parameters)
-        signals = SignalLog(
-            arena,
-            roster,
-            HANDHELD_LINK_COUNT if self._is_handheld else RELAY_LINK_COUNT,
-            parameters.capture_db,
-        )
-        create_scheduler: Callable[..., Scheduler] = HandheldScheduler
-        if role is Role.GATEWAY:
-            create_scheduler = partial(
-                GatewayScheduler, tables=GatewayTables(short_address, roster, arena, cycle, clock)
-            )
-        elif role is Role.RELAY:
-            create_scheduler = partial(RelayScheduler, tables=RelayTables(short_address, arena))
-        self._router: Router = (HandheldRouter if self._is_handheld else RelayRouter)(context, now_s)
-        self._link = self._router.link
-        self._transceiver = Transceiver(
-            short_address, roster, self._router, signals, authenticator, parameters, now_s
-        )
-        self._transceiver.updates = updates
+        context = RadioContext(role, short_address, roster, parameters, clock, arena, random, compute_time_scale(parameters))
+        self._context = context
+        authenticator = FrameAuthenticator(district_key, clock, arena, context.time_scale)
         self.set_district_keys = authenticator.set_district_keys
-        self._contention = CsmaAccess(
-            role,
-            self._transceiver,
-            self._router.neighbors,
-            self._router.dense_cycle,
-            modem,
-            parameters,
-            random,
-        )
-        access_context = AccessContext(
-            short_address, roster, clock, random, cycle, self._transceiver, self._contention
-        )
-        self._access = create_scheduler(access_context, self._router, signals)
-
-    @property
-    def scheduler(self) -> Scheduler:
-        return self._access
-
-    @property
-    def schedule_exchange(self) -> ScheduleExchange:
-        assert isinstance(self._access, GatewayScheduler)
-        return self._access.schedule_exchange
+        router = self._router = HandheldRouter(context, now_s) if self._is_handheld else RelayRouter(context, now_s)
+        link = self._link = LinkLayer(context, router)
+        self._forwarder = Forwarder(context, router, link, self._deliver_packet)
+        self._transceiver = Transceiver(context, router, link, authenticator, updates)
+        is_limited = parameters.duty_cycle_percent < 100
+        limiter = DutyCycleLimiter(parameters, lambda: link.emergency_due_s, now_s) if is_limited else None
+        self._modem = Modem(context, modem, limiter, self._handle_sent_frame)
+        parts = AccessParts(context, link, self._transceiver, self._modem)
+        self._gateway: GatewayAccess | None = None
+        self._schedule: ChannelAccess
+        if isinstance(router, HandheldRouter):
+            self._schedule = HandheldAccess(parts, router)
+        elif peers:
+            self._schedule = self._gateway = GatewayAccess(parts, router, peers, now_s)
+        else:
+            self._schedule = RelayAccess(parts, router)
+        self._contention = ContentionAccess(parts, router)
+        self._access: ChannelAccess = self._contention
+        self._parent = 0
 
     @property
     def retry_timeout_min_s(self) -> float:
         """How long a sender should leave a lost packet to the network's own repair."""
-        return self._access.repair_time_s
+        return _SCHEDULED_RETRY_TIMEOUT_S * self._context.time_scale * self.is_scheduled
 
     @property
     def is_scheduled(self) -> bool:
-        return self._access.is_scheduled
+        return self._access is self._schedule
 
     @property
     def parent(self) -> int:
-        return self._router.neighbors.parent
+        return self._router.parent
+
+    @property
+    def is_registered(self) -> bool:
+        """Whether a handheld has told a relay where it is."""
+        return isinstance(self._router, HandheldRouter) and self._router.registered_relay != 0
 
     @property
     def has_uplink(self) -> bool:
@@ -139,7 +116,7 @@ class RadioNetwork:
 
     @property
     def queued_bytes(self) -> int:
-        return self._link.queue.used_bytes
+        return self._link.queue.measure_backlog_bytes()
 
     @property
     def queue_capacity_bytes(self) -> int:
@@ -156,98 +133,162 @@ class RadioNetwork:
 
     def is_queued(self, packet: Packet) -> bool:
         """Return whether any part of `packet` still awaits the first hop's acknowledgement."""
-        return bool(self._find_entries(packet))
+        return any(entry.state != EntryState.RETAINED for entry in self._find_entries(packet))
 
     def renew_packet(self, packet: Packet, now_s: float) -> None:
-        """Keep the parts of `packet` that still wait for their first slot from expiring in the queue."""
-        for entry in self._find_entries(packet) if self.is_scheduled else ():
-            if not entry.attempt_count:
-                self._link.renew_entry(entry, now_s)
+        pass
 
     def cancel_packet(self, packet: Packet) -> None:
-        self._link.remove_entries(self._find_entries(packet))
+        self._link.cancel_entries(self._find_entries(packet))
 
     def stop_retries(self, packet: Packet) -> None:
         self._link.stop_retries(self._find_entries(packet))
 
     def set_frame_observer(self, observe_frame: Callable[[bytes, float], None]) -> None:
         """Have `observe_frame` called with each frame that is about to be sent. It may stop retries."""
-        self._transceiver.observe_sent_frame = observe_frame
+        self._observe_frame = observe_frame
 
     def _find_entries(self, packet: Packet) -> list[QueueEntry]:
-        fragments = fragment_packet(packet, self._payload_bytes_max)
-        return [entry for part in fragments for entry in self._link.find_packet(part, self._is_handheld)]
+        digests = (compute_digest(part, self._is_handheld) for part in fragment_packet(packet, self._payload_bytes_max))
+        return [entry for digest in digests for entry in self._link.queue.find_entries(digest)]
 
     def can_reach(self, destination: int, now_s: float) -> bool:
-        """Return whether a route may exist. At a handheld with no parent, asking starts the search."""
+        """Return whether a route may exist. A handheld that hears no relay then solicits a beacon."""
         return not isinstance(self._router, HandheldRouter) or self._router.can_reach(destination, now_s)
 
     def set_uplink_available(self, is_available: bool, now_s: float) -> None:
         self._get_relay_router().set_uplink_available(is_available, now_s)
+        if is_available:
+            self._forwarder.deliver_waiting_packets(now_s)
+        self._select_access(now_s)
 
     def has_route(self, short_address: int) -> bool:
-        return self._get_relay_router().routes.is_attached(short_address)
+        return self._get_relay_router().has_route(short_address)
 
     def has_departed(self, short_address: int) -> bool:
-        return self._get_relay_router().routes.is_detached(short_address)
+        return False
 
     def list_routes(self) -> list[tuple[int, int]]:
         """Return each handheld below this node with its next hop."""
-        return [] if self._is_handheld else self._get_relay_router().routes.list_attached()
+        return [] if self._is_handheld else self._get_relay_router().list_routes()
+
+    def remove_route(self, short_address: int, now_s: float) -> None:
+        self._get_relay_router().locations.set_presence(short_address, Presence.DEPARTED)
 
     def has_unsent_upward_packet(self) -> bool:
         return any(entry.is_upward and not entry.attempt_count for entry in self._link.queue.list_entries())
-
-    def remove_route(self, short_address: int, now_s: float) -> None:
-        self._get_relay_router().detach_handhelds([short_address], now_s)
 
     def _get_relay_router(self) -> RelayRouter:
         assert isinstance(self._router, RelayRouter)
         return self._router
 
+    def receive_schedule_message(self, peer: int, content: bytes, now_s: float) -> None:
+        assert self._gateway is not None
+        self._gateway.receive_message(peer, content, now_s)
+
     def receive_frame(self, data: bytes, margin_db: float | None, now_s: float) -> None:
         frame = self._transceiver.receive_frame(data, margin_db, now_s)
-        self._contention.defer_until(self._router.silent_until_s)
-        if frame is not None:
-            self._access.observe_frame(frame, len(data), now_s)
+        if frame is None:
+            return
+        router = self._router
+        router.observe_frame(frame, margin_db, now_s)
+        if frame.sender == router.parent or router.parent != self._parent:
+            self._select_access(now_s)
+        if frame.acks and self._link.queue.used_bytes:
+            self._link.receive_acks(frame, now_s)
+        if frame.request and frame.request.is_inquiry:
+            self._link.resend_proofs(frame.sender, now_s)
+        if frame.hops:
+            self._forwarder.receive_hops(frame, _DUPLICATE_SHARE * self.retry_timeout_min_s, now_s)
+        if self._is_handheld:
+            self._link.inquiry.observe_frame(frame, now_s)
+        elif self._gateway:
+            self._gateway.has_signal_reports = margin_db is not None
+            self._gateway.measure_frame(frame)
+        self._access.observe_frame(frame, len(data), now_s)
+
+    def _deliver_packet(self, packet: Packet, now_s: float) -> bool:
+        if packet.kind is not PacketKind.ROUTING:
+            return self._deliver_upper_packet(packet, now_s)
+        if isinstance(self._router, RelayRouter) and packet.destination == UPLINK_ADDRESS:
+            report = parse_relay_report(packet.payload)
+            self._router.page_handhelds(report.lost_handhelds)
+            if self._gateway:
+                self._gateway.receive_report(packet.source, report, now_s)
+        return True
+
+    def _handle_sent_frame(self, data: bytes, now_s: float) -> None:
+        if self._gateway:
+            self._gateway.measure_frame(parse_frame(data))
+        if self._observe_frame:
+            self._observe_frame(data, now_s)
+
+    def _select_access(self, now_s: float) -> None:
+        """Follow the parent's method, unless the modem cannot time its frames."""
+        router = self._router
+        if parent := router.neighbors.get_neighbor(router.parent):
+            is_scheduled = parent.is_scheduled and self._modem.reports_ready is not False
+        else:
+            is_scheduled = self._gateway is not None and self._gateway.is_engaged and router.has_uplink
+        self._access = self._schedule if is_scheduled else self._contention
+        if router.parent != self._parent:
+            if not self._is_handheld:
+                self._link.redirect_entries(self._parent, now_s)
+            self._parent = router.parent
+            self._link.update_timers(now_s)
 
     def handle_modem_ready(self, now_s: float) -> None:
-        self._contention.handle_modem_ready(now_s)
+        self._modem.finish_frame(True, now_s)
+        self._access.handle_frame_end(now_s)
 
     def get_timer(self) -> float:
-        due_s, limiter = self._access.get_timer(), self._transceiver.limiter
-        if limiter:
-            due_s = limiter.defer_timer(due_s)
-        return due_s if due_s < self._router.timer_s else self._router.timer_s
+        due_s = self._modem.timeout_s
+        if due_s == math.inf:
+            due_s = self._access.get_timer()
+            if self._modem.limiter:
+                due_s = self._modem.limiter.defer_timer(due_s)
+        return min(due_s, self._router.timer_s, self._link.timer_s, self._gateway.review_due_s if self._gateway else due_s)
 
     def handle_timer(self, now_s: float) -> None:
+        if now_s < self.get_timer():
+            return
+        if now_s >= self._modem.timeout_s:
+            self._modem.finish_frame(False, now_s)
+            self._access.handle_frame_end(now_s)
+        if now_s >= self._link.timer_s:
+            self._link.handle_timer(now_s)
         if now_s >= self._router.timer_s:
-            self._router.handle_timer(now_s)
-        self._access.handle_timer(now_s)
+            for packet in self._router.handle_timer(now_s):
+                self._forwarder.route_upward_packet(packet, NO_FRAME_ID, now_s)
+        if self._gateway and now_s >= self._gateway.review_due_s:
+            self._gateway.review_load(now_s)
+        self._select_access(now_s)
+        if self._modem.timeout_s == math.inf and now_s >= self._access.get_timer():
+            self._access.handle_timer(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
-        parent = self._router.neighbors.get_parent()
+        router, roster = self._router, self._context.roster
         return {
-            "has_uplink": self._router.has_uplink,
-            "path": list(parent.path) if parent else [],
+            "has_uplink": router.has_uplink,
+            "path": router.list_ancestors(),
             "neighbors": [
                 {
-                    "call_sign": self._roster.get_call_sign(neighbor.address),
+                    "call_sign": roster.get_call_sign(neighbor.address),
                     "short_address": neighbor.address,
                     "silent_s": round(now_s - neighbor.heard_s),
-                    "reception_percent": neighbor.reception_percent,
-                    "path_cost": round(neighbor.path_cost, 2),
+                    "reception_percent": round(100 * neighbor.reception),
+                    "margin_db": None if math.isnan(neighbor.margin_db) else round(neighbor.margin_db, 1),
+                    "path_cost": round(router.compute_path_cost(neighbor, neighbor.heard_s), 2),
                 }
-                for neighbor in self._router.neighbors.list_neighbors()
+                for neighbor in router.neighbors
             ],
             "handheld_count": len(self.list_routes()),
-            "is_scheduled": self._access.is_scheduled,
-            "uses_turns": self._router.neighbors.uses_turns,
+            "is_scheduled": self.is_scheduled,
             "queued_bytes": self.queued_bytes,
-            "queued_payload_suffixes": [suffix.hex() for suffix in self._link.queue.list_payload_suffixes()],
+            "queued_payload_suffixes": [self._link.queue.read_packet(e).payload[-8:].hex() for e in self._link.queue.list_entries()],
             "queue_capacity_bytes": self.queue_capacity_bytes,
-            "airtime_s": round(self._contention.airtime_s, 2),
-            "duty_cycle": self._transceiver.limiter and self._transceiver.limiter.get_status(now_s),
+            "airtime_s": round(self._modem.airtime_s, 2),
+            "duty_cycle": self._modem.limiter and self._modem.limiter.get_status(now_s),
             "frames_sent": self._transceiver.sent_count,
             "frames_received": self._transceiver.received_count,
             "frames_rejected": self._transceiver.rejected_count,

@@ -18,7 +18,7 @@ class PacketKind(IntEnum):
     OUTSIDER_DATA = 5  # Opportunistic LXMF packet.
     OUTSIDER_PROOF = 6  # Proof of such a packet.
     LINK = 7  # Reticulum link request or link traffic.
-    SURVEY = 8  # Channel access: the relays that nodes hear. It travels one hop.
+    ROUTING = 8  # A relay's report to its root; never passed to the layer above.
     GROUP = 9  # Signed group message. Every handheld in range reads a downward one.
     HEALTH = 10  # A relay's report for the coordinators.
 

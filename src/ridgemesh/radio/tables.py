@@ -2,7 +2,7 @@
 
 import struct
 from collections.abc import Callable, Iterable, Iterator
-from functools import cache
+from functools import cache, partial
 from typing import Any, Generic, TypeVar
 
 from ridgemesh.core.arena import Arena
@@ -20,10 +20,13 @@ def _find_aligned(buffer: bytearray, key: bytes, record_bytes: int, end: int) ->
     return offset
 
 
-class AddressTable:
-    """Records that start with a unique short address, in order of insertion."""
+class AddressTable(Generic[RecordT]):
+    """Named tuples that start with a unique short address, in order of insertion."""
 
-    def __init__(self, arena: Arena, name: str, capacity: int, value_format: str) -> None:
+    def __init__(
+        self, arena: Arena, name: str, capacity: int, value_format: str, record_type: type[RecordT]
+    ) -> None:
+        self._create_record: Callable[[Iterable[Any]], RecordT] = partial(tuple.__new__, record_type)
         self._record = _compile_format(">H" + value_format)
         self._record_bytes = self._record.size
         self._buffer = arena.allocate_buffer(name, capacity * self._record_bytes)
@@ -32,19 +35,19 @@ class AddressTable:
     def __len__(self) -> int:
         return self._end // self._record_bytes
 
-    def __iter__(self) -> Iterator[tuple[Any, ...]]:
+    def __iter__(self) -> Iterator[RecordT]:
         """Iterate over a snapshot of the records."""
-        return self._record.iter_unpack(self._buffer[: self._end])
+        return map(self._create_record, self._record.iter_unpack(self._buffer[: self._end]))
 
     @property
     def is_full(self) -> bool:
         return self._end == len(self._buffer)
 
-    def get_record(self, address: int) -> tuple[Any, ...] | None:
+    def get_record(self, address: int) -> RecordT | None:
         offset = _find_aligned(self._buffer, address.to_bytes(2), self._record_bytes, self._end)
-        return None if offset < 0 else self._record.unpack_from(self._buffer, offset)
+        return None if offset < 0 else self._create_record(self._record.unpack_from(self._buffer, offset))
 
-    def put_record(self, record: tuple[Any, ...]) -> None:
+    def put_record(self, record: RecordT) -> None:
         """Replace or append `record`. Appending to a full table evicts the first record."""
         offset = _find_aligned(self._buffer, record[0].to_bytes(2), self._record_bytes, self._end)
         if offset < 0:
@@ -78,12 +81,12 @@ class RecentKeys:
         self._lifetime_s = lifetime_s
         self._next_offset = 0
 
-    def contains_key(self, key: bytes, now_s: float) -> bool:
+    def contains_key(self, key: bytes, now_s: float, lifetime_min_s: float = 0.0) -> bool:
         offset = _find_aligned(self._buffer, key, self._RECORD.size, len(self._buffer))
         if offset < 0:
             return False
         added_s: int = self._RECORD.unpack_from(self._buffer, offset)[1]
-        if (int(now_s) - added_s) & 0xFFFF <= self._lifetime_s:
+        if (int(now_s) - added_s) & 0xFFFF <= max(self._lifetime_s, lifetime_min_s):
             return True
         # Erase the expired record, so that it cannot hide a later record of the same key.
         self._RECORD.pack_into(self._buffer, offset, b"", 0)
@@ -104,11 +107,11 @@ class RecordList(Generic[RecordT]):
         name: str,
         capacity: int,
         record_format: str,
-        create_record: Callable[[Iterable[Any]], RecordT],
+        record_type: type[RecordT],
     ) -> None:
         self._record = _compile_format(">" + record_format)
         self._buffer = arena.allocate_buffer(name, capacity * self._record.size)
-        self._create_record = create_record
+        self._create_record: Callable[[Iterable[Any]], RecordT] = partial(tuple.__new__, record_type)
         self._capacity = capacity
         self.count = 0
 

@@ -17,7 +17,7 @@ _OPAQUE_KINDS = (
     PacketKind.GROUP,
     PacketKind.HEALTH,
     PacketKind.ATTACH,
-    PacketKind.SURVEY,
+    PacketKind.ROUTING,
     PacketKind.MESSAGE,
     PacketKind.PROOF,
 )

@@ -1,0 +1,1 @@
+"""When a node transmits: by contention, or in slots that gateways book."""

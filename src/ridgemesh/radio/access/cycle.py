@@ -1,0 +1,55 @@
+"""The cycle of a scheduled district: a window of random-access slots, then time that gateways book."""
+
+import math
+
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.radio.wire.access_items import TICKS_PER_S
+
+CYCLE_S = 10.0
+GUARD_S = 0.04
+ACCESS_SLOT_COUNT = 5
+ACCESS_FRAME_BYTES = 38  # A location report with the longest request.
+FEEDBACK_TIMEOUT_S = 30.0  # Every scheduled relay sends a frame within this time.
+CONTROL_ALLOWANCE_BYTES = 12  # The room in a relay's slot for acknowledgements, notices and demands.
+
+_PROCESSING_S = 0.05
+
+
+def count_ticks(duration_s: float) -> int:
+    return math.ceil(duration_s * TICKS_PER_S - 1e-6)
+
+
+class Cycle:
+    """Times are in ticks of mesh time. The windows are the same everywhere, so that no booking meets one."""
+
+    def __init__(self, parameters: RadioParameters, time_scale: float) -> None:
+        self._parameters = parameters
+        self.period = count_ticks(CYCLE_S * time_scale)
+        self.window = ACCESS_SLOT_COUNT * self.measure_slot(ACCESS_FRAME_BYTES)
+        # From the end of a frame until its receiver can start an answer.
+        self.turnaround = count_ticks(parameters.latency_s + parameters.jitter_s + _PROCESSING_S)
+
+    def measure_slot(self, size_bytes: int, extra_delay_s: float = 0.0) -> int:
+        return count_ticks(self._parameters.get_airtime_s(size_bytes) + extra_delay_s + GUARD_S)
+
+    def measure_access_bytes(self, slot_count: int) -> int:
+        """Return the size of the frame that fills `slot_count` random-access slots."""
+        extra_s = (slot_count - 1) * self.measure_slot(ACCESS_FRAME_BYTES) / TICKS_PER_S
+        return ACCESS_FRAME_BYTES + int(extra_s * self._parameters.bitrate_bps / 8)
+
+    def list_access_starts(self, earliest: int, size_bytes: int, cycle_count: float) -> list[int]:
+        """Return the starts of the random-access slots for a frame of `size_bytes` in `cycle_count` cycles."""
+        slot = self.measure_slot(ACCESS_FRAME_BYTES)
+        length = min(-(-self.measure_slot(size_bytes) // slot) * slot, self.window)
+        offsets = range(0, self.window - length + 1, length)
+        cycles = range(earliest // self.period, earliest // self.period + math.ceil(cycle_count) + 1)
+        starts = [cycle * self.period + offset for cycle in cycles for offset in offsets]
+        return [start for start in starts if start >= earliest][: math.ceil(cycle_count * len(offsets))]
+
+    def skip_window(self, start: int, duration: int) -> int:
+        """Return the first time from `start` on at which a frame of `duration` meets no window."""
+        offset = start % self.period
+        if offset < self.window:
+            return start - offset + self.window
+        is_possible = offset + duration <= self.period or offset == self.window
+        return start if is_possible else start - offset + self.period + self.window

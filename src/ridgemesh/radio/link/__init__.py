@@ -1,0 +1,1 @@
+"""Delivery over one hop: the queue, acknowledgements and link estimates."""

@@ -1,0 +1,48 @@
+"""Acknowledgements that wait for this node's next frames."""
+
+import math
+from collections.abc import Collection
+from typing import NamedTuple
+
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.frame import ACK_COUNT_MAX
+from ridgemesh.radio.tables import RecordList
+
+_CAPACITY = 2 * ACK_COUNT_MAX
+_ACK_COPY_COUNT = 2  # A lost acknowledgement costs a whole frame, and a copy 2 bytes.
+
+
+class Ack(NamedTuple):
+    neighbor: int
+    frame_id: bytes
+    sent_count: int
+
+
+class AckList:
+    """`urgent_since_s` is the arrival of the oldest acknowledgement that justifies a frame of its own."""
+
+    def __init__(self, context: RadioContext) -> None:
+        self._context = context
+        self._acks = RecordList(context.arena, "radio_acks", _CAPACITY, "H2sB", Ack)
+        self.urgent_since_s = math.inf
+
+    def add_ack(self, neighbor: int, frame_id: bytes, is_urgent: bool, now_s: float) -> None:
+        others = [ack for ack in self._acks.read_records() if ack.frame_id != frame_id]
+        self._acks.store_records([Ack(neighbor, frame_id, 0), *others])
+        if is_urgent:
+            self.urgent_since_s = min(self.urgent_since_s, now_s)
+
+    def list_acks(self, relays: Collection[int] | None) -> list[Ack]:
+        """Return those for handhelds and for `relays`, or for all if that is None. Unsent ones are first."""
+        acks = [
+            ack
+            for ack in self._acks.read_records()
+            if relays is None or ack.neighbor in relays or self._context.is_handheld(ack.neighbor)
+        ]
+        return sorted(acks, key=lambda ack: ack.sent_count)
+
+    def record_sent(self, sent_acks: Collection[Ack]) -> None:
+        acks = (ack._replace(sent_count=ack.sent_count + (ack in sent_acks)) for ack in self._acks.read_records())
+        copy_count = _ACK_COPY_COUNT if self._context.is_relay(self._context.own_address) else 1
+        self._acks.store_records([ack for ack in acks if ack.sent_count < copy_count])
+        self.urgent_since_s = math.inf

@@ -1,0 +1,133 @@
+"""The one estimate of each link to a relay, which routing and channel access both use."""
+
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.frame import SEQUENCE_MODULUS
+from ridgemesh.radio.tables import AddressTable
+from ridgemesh.radio.wire.routing_items import DEPTH_MAX, Advertisement
+
+_HANDHELD_CAPACITY = 8
+_RELAY_CAPACITY = 40
+# A handheld follows the shadowing of its links. A relay averages over it, because its moves cost airtime.
+_HANDHELD_MEMORY_S = 40.0
+_RELAY_MEMORY_S = 600.0
+_FAILURE_MEMORY_FACTOR = 4
+_MARGIN_GAIN_MAX = 0.5
+_SMOOTHING_GAIN = 0.125
+_INITIAL_RECEPTION = 0.7
+_INITIAL_INTERVAL_S = 45.0
+_INTERVAL_MIN_S = 25.0
+_TOLERATED_MISS_COUNT = 2
+_LOST_MISS_COUNT = 5
+_LOST_SILENCE_S = 60.0
+_FAILURE_COST = 0.1
+_WEAK_LINK_COST = 5.0
+_WEAK_LINK_SCALE_DB = 5.0
+_LOSSY_LINK_COST = 8.0
+_LOSSY_LINK_SCALE_DB = 1.5
+
+
+class Neighbor(NamedTuple):
+    """A relay in range, and what it advertised last."""
+
+    address: int
+    heard_s: float
+    margin_db: float  # NaN without signal reports.
+    reception: float  # The share of its frames that arrive.
+    interval_s: float  # The mean time between those.
+    failure_count: float  # Recent frames that it did not acknowledge.
+    miss_count: int  # Reasons other than time to have expected a frame since `heard_s`.
+    sample_count: int
+    sequence: int
+    is_scheduled: bool
+    root: int
+    has_uplink: bool
+    cost: float
+    path: bytes
+
+
+class LinkEstimator:
+    def __init__(self, context: RadioContext) -> None:
+        is_handheld = context.role is Role.HANDHELD
+        capacity = _HANDHELD_CAPACITY if is_handheld else _RELAY_CAPACITY
+        self._table = AddressTable(context.arena, "radio_neighbors", capacity, f"deeeeBBB?H?e{DEPTH_MAX}p", Neighbor)
+        self._time_scale = context.time_scale
+        self._memory_s = (_HANDHELD_MEMORY_S if is_handheld else _RELAY_MEMORY_S) * context.time_scale
+        self.get_neighbor = self._table.get_record
+
+    def __iter__(self) -> Iterator[Neighbor]:
+        return iter(self._table)
+
+    def __len__(self) -> int:
+        return len(self._table)
+
+    def record_frame(
+        self, sender: int, sequence: int, advertisement: Advertisement, margin_db: float | None, now_s: float
+    ) -> Neighbor | None:
+        """Update the estimate for `sender`, and return the previous one."""
+        mean_db = math.nan if margin_db is None else margin_db
+        previous = self._table.get_record(sender)
+        if previous is None:
+            if self._table.is_full:
+                worst = max(self._table, key=lambda neighbor: self.compute_link_cost(neighbor, now_s))
+                self._table.remove_record(worst.address)
+            reception, interval_s = _INITIAL_RECEPTION, _INITIAL_INTERVAL_S * self._time_scale
+            failure_count, sample_count = 0.0, 1
+        else:
+            _, heard_s, previous_db, reception, interval_s, failure_count, _, sample_count = previous[:8]
+            elapsed_s, sample_count = now_s - heard_s, min(sample_count + 1, 255)
+            if not math.isnan(previous_db):
+                gain = min(max(1 / sample_count, elapsed_s / self._memory_s), _MARGIN_GAIN_MAX)
+                mean_db = previous_db + gain * (mean_db - previous_db)
+            reception *= (1 - _SMOOTHING_GAIN) ** ((sequence - previous.sequence - 1) % SEQUENCE_MODULUS + 1)
+            reception += _SMOOTHING_GAIN
+            interval_s += _SMOOTHING_GAIN * (min(elapsed_s, _LOST_MISS_COUNT * interval_s, 3600) - interval_s)
+            failure_count *= math.exp(-elapsed_s / (_FAILURE_MEMORY_FACTOR * self._memory_s))
+        estimate = sender, now_s, mean_db, reception, interval_s, failure_count, 0, sample_count, sequence
+        self._table.put_record(Neighbor(*estimate, advertisement.is_scheduled, *advertisement.route))
+        return previous
+
+    def record_outcome(self, address: int, is_acknowledged: bool) -> None:
+        if neighbor := self._table.get_record(address):
+            failure_count = neighbor.failure_count / 2 if is_acknowledged else neighbor.failure_count + 1
+            miss_count = min(neighbor.miss_count + (not is_acknowledged), 255)
+            self._table.put_record(neighbor._replace(failure_count=failure_count, miss_count=miss_count))
+
+    def suspect_neighbors(self) -> None:
+        """Treat every neighbor as overdue until it is heard again."""
+        for neighbor in self._table:
+            miss_count = max(neighbor.miss_count, _TOLERATED_MISS_COUNT)
+            self._table.put_record(neighbor._replace(miss_count=miss_count))
+
+    def remove_silent_neighbors(self, before_s: float) -> None:
+        for neighbor in self._table:
+            if neighbor.heard_s < before_s:
+                self._table.remove_record(neighbor.address)
+
+    def _count_misses(self, neighbor: Neighbor, now_s: float) -> float:
+        """Measure silence in the neighbor's own intervals, which reflect its load, density and loss."""
+        interval_s = max(neighbor.interval_s, _INTERVAL_MIN_S * self._time_scale)
+        return (now_s - neighbor.heard_s) / interval_s + neighbor.miss_count
+
+    def is_overdue(self, neighbor: Neighbor, now_s: float) -> bool:
+        return self._count_misses(neighbor, now_s) + neighbor.failure_count / 2 > _TOLERATED_MISS_COUNT
+
+    def is_lost(self, neighbor: Neighbor, now_s: float) -> bool:
+        return (
+            now_s - neighbor.heard_s > _LOST_SILENCE_S * self._time_scale
+            and self._count_misses(neighbor, now_s) > _LOST_MISS_COUNT
+        )
+
+    def compute_link_cost(self, neighbor: Neighbor, now_s: float) -> float:
+        """Return the cost in perfect hops. A weak link loses frames, and needs silence over a wider area."""
+        if math.isnan(neighbor.margin_db):
+            cost = 1 / neighbor.reception**3
+        else:
+            cost = 1 + _WEAK_LINK_COST * math.exp(-neighbor.margin_db / _WEAK_LINK_SCALE_DB)
+            cost += _LOSSY_LINK_COST * math.exp(-neighbor.margin_db / _LOSSY_LINK_SCALE_DB)
+        excess_miss_count = max(self._count_misses(neighbor, now_s) - _TOLERATED_MISS_COUNT, 0)
+        return cost + _FAILURE_COST * neighbor.failure_count**2 + excess_miss_count**2

@@ -1,0 +1,1 @@
+"""Relay trees, and the location of each handheld."""

@@ -1,0 +1,97 @@
+"""When a relay sends its beacons, and the nonces and pages that they carry."""
+
+import math
+from typing import NamedTuple
+
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.link.estimator import LinkEstimator
+from ridgemesh.radio.tables import AddressTable
+from ridgemesh.radio.wire.routing_items import Beacon
+
+_BEACON_INTERVAL_MIN_S = 5.0
+_BEACON_INTERVAL_S = 32.0
+_BEACON_INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range under 5% of the channel.
+_EARLY_SHARE = 0.3  # In this last part of its interval, a beacon joins any frame that is sent.
+_ANSWER_WINDOW_S = 2.0
+_NONCE_COUNT = 4
+_PAGE_COUNT = 4
+_PAGE_COPY_COUNT = 3
+_ANSWER_INTERVAL_S = 900.0
+_ANSWER_BURST_COUNT = 4
+
+
+class _Requester(NamedTuple):
+    address: int
+    nonce: bytes  # Empty once answered.
+    allowed_s: float
+
+
+class _Page(NamedTuple):
+    address: int
+    remaining_count: int
+
+
+class BeaconSchedule:
+    """The next beacon joins a frame from `early_s` on, and needs one from `due_s` on."""
+
+    def __init__(self, context: RadioContext, neighbors: LinkEstimator, now_s: float) -> None:
+        self._context = context
+        self._neighbors = neighbors
+        self._requesters = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "5pd", _Requester)
+        self._pages = AddressTable(context.arena, "radio_pages", _PAGE_COUNT, "B", _Page)
+        self.boot_id = context.random.getrandbits(8)
+        self._interval_s = _BEACON_INTERVAL_MIN_S
+        # By then a restarted relay has found its parent, and a restarted gateway its uplink.
+        self.early_s = self.due_s = self._first_s = now_s + context.draw_delay_s(6, 9)
+
+    @property
+    def spread_s(self) -> float:
+        """The time over which the relays in range spread their reactions to one event."""
+        return _ANSWER_WINDOW_S + len(self._neighbors) ** 2 / 20
+
+    def restart_beacons(self, now_s: float) -> None:
+        self._interval_s = _BEACON_INTERVAL_MIN_S + self.spread_s
+        self._advance_beacon(self.spread_s, now_s)
+
+    def request_beacon(self, sender: int, now_s: float, nonce: bytes = b"", is_addressed: bool = False) -> None:
+        """Echo `nonce` in the next beacon. A requester in a boot loop soon stops bringing that forward."""
+        requester = self._requesters.get_record(sender)
+        allowed_s = max(requester.allowed_s if requester else -math.inf, now_s - _ANSWER_BURST_COUNT * _ANSWER_INTERVAL_S)
+        if now_s >= allowed_s:
+            allowed_s += _ANSWER_INTERVAL_S
+            self._advance_beacon(0 if is_addressed else self.spread_s, now_s)
+        self._requesters.put_record(_Requester(sender, nonce or (requester.nonce if requester else b""), allowed_s))
+
+    def _advance_beacon(self, window_s: float, now_s: float) -> None:
+        if self.due_s > now_s + window_s * self._context.time_scale:
+            self.due_s = max(now_s + self._context.draw_delay_s(0, window_s), self._first_s)
+        self.early_s = min(self.early_s, now_s)
+
+    def add_page(self, handheld: int) -> None:
+        self._pages.put_record(_Page(handheld, _PAGE_COPY_COUNT))
+
+    def create_beacon(self, path_version: int, start_s: float) -> Beacon:
+        clock = self._context.clock
+        nonces = [requester.nonce for requester in self._requesters if requester.nonce]
+        return Beacon(
+            clock.timebase_id,
+            clock.get_mesh_time_s(start_s),
+            self.boot_id,
+            path_version,
+            tuple(page.address for page in self._pages),
+            (*clock.list_handover_nonces(start_s), *nonces),
+        )
+
+    def record_beacon(self, now_s: float) -> None:
+        """Note that the beacon has been sent, and double the interval to the next."""
+        interval_max_s = max(_BEACON_INTERVAL_S, _BEACON_INTERVAL_PER_RELAY_S * (len(self._neighbors) + 1))
+        self._interval_s = min(2 * self._interval_s, interval_max_s)
+        delay_s = self._context.draw_delay_s(0.8 * self._interval_s, 1.1 * self._interval_s)
+        self.early_s, self.due_s = now_s + (1 - _EARLY_SHARE) * delay_s, now_s + delay_s
+        for requester in self._requesters:
+            self._requesters.put_record(requester._replace(nonce=b""))
+        for address, remaining_count in self._pages:
+            if remaining_count > 1:
+                self._pages.put_record(_Page(address, remaining_count - 1))
+            else:
+                self._pages.remove_record(address)

@@ -1,0 +1,140 @@
+"""What a node does with the packets in a frame: deliver, forward or ignore them."""
+
+from collections.abc import Callable
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.radio.broadcast import is_broadcast_part
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.fragments import Reassembler
+from ridgemesh.radio.frame import Frame, Hop
+from ridgemesh.radio.link.layer import LinkLayer
+from ridgemesh.radio.link.queue import NO_FRAME_ID, compute_digest
+from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.routing.handheld import HandheldRouter
+from ridgemesh.radio.routing.relay import RelayRouter
+from ridgemesh.radio.tables import RecentKeys
+from ridgemesh.radio.wire.routing_items import parse_relay_report
+
+DUPLICATE_LIFETIME_S = 25.0
+
+_DUPLICATE_COUNT = 64
+
+
+class Forwarder:
+    """`deliver_packet` gets each whole packet that ends here, and returns False to refuse it for now."""
+
+    def __init__(
+        self,
+        context: RadioContext,
+        router: HandheldRouter | RelayRouter,
+        link: LinkLayer,
+        deliver_packet: Callable[[Packet, float], bool],
+    ) -> None:
+        self._context = context
+        self._router = router
+        self._link = link
+        self._deliver_packet = deliver_packet
+        self._reassembler = Reassembler(context.arena)
+        self._duplicates = RecentKeys(context.arena, "radio_duplicates", _DUPLICATE_COUNT, DUPLICATE_LIFETIME_S)
+
+    def receive_hops(self, frame: Frame, duplicate_lifetime_s: float, now_s: float) -> None:
+        """Take this node's packets from `frame`, and acknowledge it unless one of them is refused."""
+        router = self._router
+        if isinstance(router, HandheldRouter):
+            self._receive_as_handheld(router, frame, now_s)
+            return
+        own_address = self._context.own_address
+        # A parent that overhears a packet for its child takes it, and its acknowledgement tells the child.
+        hops = [
+            hop
+            for hop in frame.hops
+            if hop.next_hop == own_address or (hop.is_upward and router.tree.get_parent(hop.next_hop) == own_address)
+        ]
+        if hops and all([self._accept_hop(router, hop, frame, duplicate_lifetime_s, now_s) for hop in hops]):  # noqa: C419
+            is_addressed = any(hop.next_hop == own_address for hop in hops)
+            self._link.acks.add_ack(frame.sender if is_addressed else hops[0].next_hop, frame.frame_id, is_addressed, now_s)
+
+    def _receive_as_handheld(self, router: HandheldRouter, frame: Frame, now_s: float) -> None:
+        link, own_address = self._link, self._context.own_address
+        has_inquired = link.inquiry.inquiry_count > 0
+        for packet, next_hop, is_upward, _ in frame.hops:
+            if packet.destination != own_address and (is_upward or not is_broadcast_part(packet)):
+                continue
+            digest = compute_digest(packet, False)
+            is_duplicate = self._duplicates.contains_key(digest, now_s)
+            if not is_duplicate:
+                self._duplicates.add_key(digest, now_s)
+                if packet.kind is PacketKind.PROOF:
+                    link.inquiry.record_proof(now_s)
+                self._deliver_whole_packet(packet, now_s)
+            if next_hop != own_address:
+                continue
+            if packet.kind is PacketKind.PROOF and frame.advertisement:
+                router.record_outcome(frame.sender, True, now_s)
+            if is_duplicate:
+                link.resend_proofs(frame.sender, now_s)
+            if packet.kind is not PacketKind.PROOF or packet.is_emergency or has_inquired or is_duplicate:
+                link.acks.add_ack(frame.sender, frame.frame_id, True, now_s)
+
+    def _accept_hop(self, router: RelayRouter, hop: Hop, frame: Frame, duplicate_lifetime_s: float, now_s: float) -> bool:
+        packet = hop.packet
+        if frame.advertisement:
+            router.learn_hop(hop, frame.sender)
+        digest = compute_digest(packet, hop.is_upward)
+        if self._duplicates.contains_key(digest, now_s, 0 if packet.is_emergency else duplicate_lifetime_s):
+            if frame.request and packet.kind is PacketKind.MESSAGE:
+                self._link.resend_proofs(frame.sender, now_s)
+            return True
+        if hop.is_upward:
+            is_accepted = self.route_upward_packet(packet, frame.frame_id, now_s)
+        elif packet.destination == self._context.own_address:
+            is_accepted = self._deliver_whole_packet(packet, now_s)
+        else:
+            is_accepted = self._link.enqueue_packets([packet], False, now_s)
+        # An update or a report can rightly repeat the bytes of an earlier one.
+        if is_accepted and packet.kind not in (PacketKind.ATTACH, PacketKind.ROUTING):
+            self._duplicates.add_key(digest, now_s)
+        return is_accepted
+
+    def route_upward_packet(self, packet: Packet, frame_id: bytes, now_s: float) -> bool:
+        router = self._router
+        if isinstance(router, HandheldRouter):
+            return self._link.enqueue_packets([packet], True, now_s)
+        if packet.kind is PacketKind.ROUTING:
+            try:
+                router.learn_report(packet.source, parse_relay_report(packet.payload))
+            except MalformedPacketError:
+                return True
+            entries = self._link.queue.list_entries()
+            older_reports = [entry for entry in entries if (entry.kind, entry.source) == (packet.kind, packet.source)]
+            self._link.remove_entries(older_reports, now_s)
+        if router.can_turn_packet(packet.destination):
+            return self._link.enqueue_packets([packet], False, now_s, NO_FRAME_ID)
+        if router.has_own_uplink:
+            return self._deliver_whole_packet(packet, now_s)
+        if not router.parent and packet.kind in (PacketKind.ATTACH, PacketKind.ROUTING):
+            return packet.kind is PacketKind.ATTACH or self._deliver_packet(packet, now_s)
+        # Without a parent, the packet waits for one or for the uplink.
+        return self._link.enqueue_packets([packet], True, now_s, frame_id)
+
+    def deliver_waiting_packets(self, now_s: float) -> None:
+        """Pass the queued upward packets to the uplink, which has just become available."""
+        queue = self._link.queue
+        entries = [entry for entry in queue.list_entries() if entry.is_upward]
+        packets = list(map(queue.read_packet, entries))
+        self._link.remove_entries(entries, now_s)
+        for packet in packets:
+            self._deliver_whole_packet(packet, now_s)
+
+    def _deliver_whole_packet(self, packet: Packet, now_s: float) -> bool:
+        if packet.kind is not PacketKind.FRAGMENT:
+            return self._deliver_packet(packet, now_s)
+        try:
+            whole = self._reassembler.add_fragment(packet)
+        except MalformedPacketError:
+            return True
+        if whole is not None:
+            if not self._deliver_packet(whole, now_s):
+                return False
+            self._reassembler.discard_transfer(packet)
+        return True

@@ -1,0 +1,172 @@
+"""Routing at a handheld. Each frame names its best relay, and so tells the network where it is."""
+
+import math
+from typing import NamedTuple
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.frame import Frame
+from ridgemesh.radio.link.queue import QueueEntry
+from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.routing.router import NEIGHBOR_LIFETIME_S, Router
+from ridgemesh.radio.tables import AddressTable
+from ridgemesh.radio.wire.location import (
+    DISTURBED_BY_HANDHELD,
+    DISTURBS_HANDHELD,
+    FOOTPRINT_COUNT_MAX,
+    Location,
+    encode_addresses,
+)
+from ridgemesh.radio.wire.routing_items import ANY_RELAY, Beacon
+
+_HANDHELD_HYSTERESIS = 0.3
+_HANDHELD_CHECK_INTERVAL_S = 15.0
+_UPDATE_LINK_COST = 5.0  # An idle handheld stays with a relay until the link costs more than this.
+_UPDATE_GAIN_MIN = 2.0
+_REFRESH_INTERVAL_S = 7200.0  # Renews the gateway's lease.
+_UPDATE_WINDOW_S = 10.0
+_UPDATE_WINDOW_PER_HANDHELD_S = 1.0  # When every handheld has the same reason for an update.
+_UPDATE_WINDOW_MAX_S = 600.0
+_CLEAR_MARGIN_DB = 10.0
+_FOOTPRINT_GUARD_DB = 5.0  # Covers the fading of two links until the relay's answer.
+_DISTURBING_MARGIN_DB = 3.0
+_FOOTPRINT_LIFETIME_S = 600.0
+_PEER_COUNT = 48
+_DIRECT_ATTEMPT_COUNT = 2
+
+
+class _Peer(NamedTuple):
+    address: int
+
+
+class HandheldRouter(Router):
+    def __init__(self, context: RadioContext, now_s: float) -> None:
+        super().__init__(context, now_s)
+        self._peers = AddressTable(context.arena, "radio_peers", _PEER_COUNT, "", _Peer)
+        self.registered_relay = 0  # Where the network expects this handheld.
+        self._registered_boot_id: int | None = None
+        self._update_due_s = math.inf
+
+    def can_reach(self, destination: int, now_s: float) -> bool:
+        if self._peers.get_record(destination):
+            return True
+        if not self.has_uplink:
+            self.prepare_frame(now_s)
+        if not self.parent:
+            self.solicitor.start_soliciting(ANY_RELAY, 1, now_s + self._context.draw_delay_s(1, 4))
+        return self.has_uplink or (self.parent != 0 and self._context.is_handheld(destination))
+
+    def prepare_frame(self, now_s: float) -> None:
+        self.parent = self._find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s)
+
+    def use_relay(self, relay: int) -> None:
+        self.parent = relay
+
+    def create_location(self, now_s: float) -> Location:
+        if (parent := self.neighbors.get_neighbor(self.parent)) is None:
+            return Location(0)
+        harmful_db = parent.margin_db - self._context.parameters.capture_db - _FOOTPRINT_GUARD_DB
+        footprint = []
+        for neighbor in sorted(self.neighbors, key=lambda neighbor: -neighbor.margin_db):
+            flags = DISTURBS_HANDHELD * (neighbor.margin_db > harmful_db)
+            flags |= DISTURBED_BY_HANDHELD * (neighbor.margin_db > _DISTURBING_MARGIN_DB)
+            if flags and neighbor.address != self.parent and now_s - neighbor.heard_s < _FOOTPRINT_LIFETIME_S:
+                footprint.append(flags | self._context.get_relay_id(neighbor.address))
+        return Location(self.parent, bytes(footprint[:FOOTPRINT_COUNT_MAX]))
+
+    def get_next_hop(self, entry: QueueEntry) -> int:
+        is_direct = entry.attempt_count < _DIRECT_ATTEMPT_COUNT or not self.parent
+        return entry.destination if is_direct and self._peers.get_record(entry.destination) else self.parent
+
+    def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
+        sender = frame.sender
+        if frame.advertisement is None:
+            self._peers.remove_record(sender)
+            if margin_db is None or margin_db >= _CLEAR_MARGIN_DB or not self.parent:
+                self._peers.put_record(_Peer(sender))
+            return
+        if (margin_db or 0) >= _CLEAR_MARGIN_DB and self.neighbors.get_neighbor(sender) is None:
+            self.neighbors.suspect_neighbors()  # Only a move makes a clear relay appear.
+        self.neighbors.record_frame(sender, frame.sequence, frame.advertisement, margin_db, now_s)
+        if not self.parent:
+            self.prepare_frame(now_s)
+            self.timer_s = now_s
+        if sender == self.parent:
+            self.solicitor.stop_soliciting()
+        if frame.beacon:
+            self._observe_beacon(sender, frame.beacon, now_s)
+
+    def _observe_beacon(self, sender: int, beacon: Beacon, now_s: float) -> None:
+        if self._context.own_address in beacon.pages:
+            self._schedule_update(_UPDATE_WINDOW_S, now_s)
+        if sender == self.registered_relay:
+            if self._registered_boot_id not in (None, beacon.boot_id):
+                self._schedule_update(self._compute_shared_window_s(), now_s)
+                self.neighbors.record_outcome(sender, False)
+            self._registered_boot_id = beacon.boot_id
+
+    def evaluate_timebase(self, frame: Frame, beacon: Beacon, now_s: float) -> bool:
+        """A recording can mislead only a handheld without a working relay, and only until frames fail."""
+        assert frame.advertisement is not None
+        if not self.parent or self._is_handover(beacon, now_s):
+            return True
+        return frame.advertisement.route.has_uplink and all(
+            not neighbor.has_uplink or self.neighbors.is_overdue(neighbor, now_s) for neighbor in self.neighbors
+        )
+
+    def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None:
+        self.neighbors.record_outcome(neighbor, is_acknowledged)
+        if is_acknowledged:
+            self.record_registration(neighbor, now_s)
+        elif all(self.neighbors.is_overdue(other, now_s) and not other.is_scheduled for other in self.neighbors):
+            self.solicitor.start_soliciting(ANY_RELAY, 1, now_s + self._context.draw_delay_s(2, 8))
+
+    def record_registration(self, relay: int, now_s: float) -> None:
+        """Note that `relay` has passed a packet of this handheld on."""
+        if self._context.is_relay(relay):
+            if relay != self.registered_relay:
+                self.registered_relay, self._registered_boot_id = relay, None
+            self._update_due_s = now_s + _REFRESH_INTERVAL_S * self._context.random.uniform(0.7, 1)
+            self.solicitor.reset_backoff()
+
+    def handle_timer(self, now_s: float) -> list[Packet]:
+        context = self._context
+        self.neighbors.remove_silent_neighbors(now_s - NEIGHBOR_LIFETIME_S * context.time_scale)
+        best = self._find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s)
+        if not best:
+            self.parent = self.registered_relay = 0
+            self.timer_s = math.inf
+            return []
+        if self._needs_update(best, now_s):
+            is_mass_start = context.clock.get_mesh_time_s(now_s) < _UPDATE_WINDOW_MAX_S * context.time_scale
+            self._schedule_update(self._compute_shared_window_s() if is_mass_start else _UPDATE_WINDOW_S, now_s)
+        packets = []
+        if now_s >= max(self._update_due_s, self.budget.ready_s):
+            self.parent = best
+            self.record_registration(best, now_s)
+            # Only an acknowledgement postpones the repetition.
+            self._update_due_s = now_s + _UPDATE_WINDOW_MAX_S / 2 * context.time_scale
+            payload = encode_addresses([context.own_address])
+            packets.append(self._create_control_packet(PacketKind.ATTACH, payload, now_s))
+        check_s = now_s + _HANDHELD_CHECK_INTERVAL_S * context.time_scale
+        self.timer_s = min(check_s, max(self._update_due_s, self.budget.ready_s))
+        return packets
+
+    def _needs_update(self, best_address: int, now_s: float) -> bool:
+        registered, best = map(self.neighbors.get_neighbor, (self.registered_relay, best_address))
+        assert best is not None
+        if registered is None:
+            return self._update_due_s > now_s + _UPDATE_WINDOW_MAX_S * self._context.time_scale
+        if self.neighbors.is_lost(registered, now_s) or best.has_uplink > registered.has_uplink:
+            return True
+        gain = self.compute_path_cost(registered, now_s) - self.compute_path_cost(best, now_s)
+        return gain > _UPDATE_GAIN_MIN and self.neighbors.compute_link_cost(registered, now_s) > _UPDATE_LINK_COST
+
+    def _compute_shared_window_s(self) -> float:
+        handheld_count = len(self._context.roster.list_short_addresses(Role.HANDHELD))
+        return min(_UPDATE_WINDOW_S + handheld_count * _UPDATE_WINDOW_PER_HANDHELD_S, _UPDATE_WINDOW_MAX_S)
+
+    def _schedule_update(self, window_s: float, now_s: float) -> None:
+        if self._update_due_s > now_s + window_s * self._context.time_scale:
+            self._update_due_s = now_s + self._context.draw_delay_s(0, window_s)
+            self.timer_s = min(self.timer_s, self._update_due_s)

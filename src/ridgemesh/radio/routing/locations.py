@@ -1,0 +1,117 @@
+"""Downward routes: the relay at which each handheld was last heard, and the tree of relays below this one."""
+
+from collections.abc import Iterator
+from enum import IntEnum
+from typing import NamedTuple
+
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.tables import AddressTable
+from ridgemesh.radio.wire.location import ADDRESS_BITS, ADDRESS_MASK, FOOTPRINT_COUNT_MAX, Location
+from ridgemesh.radio.wire.routing_items import DEPTH_MAX
+
+HANDHELD_COUNT_MAX = 608
+RELAY_COUNT_MAX = 96
+
+_FOOTPRINT_CAPACITY = 192
+
+
+class Presence(IntEnum):
+    PRESENT = 0
+    UNREACHABLE = 1  # A delivery has failed since it was last heard.
+    DEPARTED = 2  # It has been heard outside this subtree since.
+
+
+class HandheldRecord(NamedTuple):
+    address: int
+    packed_relay: int
+
+    @property
+    def relay(self) -> int:
+        return self.packed_relay & ADDRESS_MASK
+
+    @property
+    def presence(self) -> int:
+        return self.packed_relay >> ADDRESS_BITS
+
+
+class _Footprint(NamedTuple):
+    address: int
+    padded_footprint: bytes
+
+
+class _TreeLink(NamedTuple):
+    address: int
+    parent: int
+
+
+class LocationTable:
+    """When full, it forgets the handheld that was heard least recently."""
+
+    def __init__(self, context: RadioContext) -> None:
+        self._records = AddressTable(context.arena, "radio_locations", HANDHELD_COUNT_MAX, "H", HandheldRecord)
+        self._footprints = AddressTable(
+            context.arena, "radio_footprints", _FOOTPRINT_CAPACITY, f"{FOOTPRINT_COUNT_MAX}s", _Footprint
+        )
+        self.get_record = self._records.get_record
+
+    def __iter__(self) -> Iterator[HandheldRecord]:
+        return iter(self._records)
+
+    def __len__(self) -> int:
+        return len(self._records)
+
+    def set_relay(self, handheld: int, relay: int) -> None:
+        self._records.remove_record(handheld)
+        self._records.put_record(HandheldRecord(handheld, relay))
+
+    def set_location(self, handheld: int, location: Location) -> None:
+        self.set_relay(handheld, location.relay)
+        self._footprints.remove_record(handheld)
+        self._footprints.put_record(_Footprint(handheld, location.footprint))
+
+    def set_presence(self, handheld: int, presence: Presence) -> None:
+        if record := self._records.get_record(handheld):
+            self._records.put_record(HandheldRecord(handheld, presence << ADDRESS_BITS | record.relay))
+
+    def get_footprint(self, handheld: int) -> bytes | None:
+        record = self._footprints.get_record(handheld)
+        return record.padded_footprint.rstrip(b"\0") if record else None
+
+
+class RelayTree:
+    """The parent of each relay below this one. A relay whose chain of parents ends elsewhere has left."""
+
+    def __init__(self, context: RadioContext) -> None:
+        self._own_address = context.own_address
+        self._links = AddressTable(context.arena, "radio_tree", RELAY_COUNT_MAX, "H", _TreeLink)
+
+    def set_parent(self, relay: int, parent: int) -> None:
+        if relay != self._own_address:
+            self._links.remove_record(relay)
+            self._links.put_record(_TreeLink(relay, parent))
+
+    def get_parent(self, relay: int) -> int:
+        link = self._links.get_record(relay)
+        return link.parent if link else 0
+
+    def remove_relay(self, relay: int) -> None:
+        self._links.remove_record(relay)
+
+    def list_children(self, parent: int) -> list[int]:
+        return [link.address for link in self._links if link.parent == parent]
+
+    def list_relays(self) -> list[int]:
+        """Return the relays below this one, each after its parent."""
+        links, relays = list(self._links), [self._own_address]
+        for parent in relays:
+            relays += [link.address for link in links if link.parent == parent]
+        return relays[1:]
+
+    def find_path(self, relay: int) -> list[int]:
+        """Return the relays from this one to `relay`, both included, or nothing if it is not below."""
+        path = [relay]
+        while path[-1] != self._own_address:
+            if len(path) > DEPTH_MAX or not (parent := self.get_parent(path[-1])):
+                return []
+            path.append(parent)
+        return path[::-1]

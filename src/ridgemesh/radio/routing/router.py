@@ -1,0 +1,106 @@
+"""What the routing of handhelds and of relays has in common."""
+
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Iterable
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.frame import FRAME_OVERHEAD_BYTES, ITEM_HEADER_BYTES_MAX, Frame
+from ridgemesh.radio.link.estimator import LinkEstimator, Neighbor
+from ridgemesh.radio.link.queue import QueueEntry
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.routing.budget import ControlBudget
+from ridgemesh.radio.routing.solicitor import Solicitor
+from ridgemesh.radio.wire.location import Location
+from ridgemesh.radio.wire.routing_items import Beacon
+
+NEIGHBOR_LIFETIME_S = 1800.0
+
+
+class Router(ABC):
+    """Implements the link layer's `Routes`. `parent` is the relay that upward packets go to, or 0."""
+
+    def __init__(self, context: RadioContext, now_s: float) -> None:
+        self._context = context
+        self.neighbors = LinkEstimator(context)
+        self.budget = ControlBudget(context, now_s)
+        self.solicitor = Solicitor(context)
+        self.parent = 0
+        self.timer_s = math.inf
+
+    @property
+    def root(self) -> int:
+        parent = self.neighbors.get_neighbor(self.parent)
+        return parent.root if parent else self._context.own_address
+
+    @property
+    def has_uplink(self) -> bool:
+        parent = self.neighbors.get_neighbor(self.parent)
+        return parent is not None and parent.has_uplink
+
+    @property
+    def beacon_due_s(self) -> float:
+        return math.inf
+
+    def list_ancestors(self) -> list[int]:
+        """Return the relays from the parent to the root. Of relays that share a path id, it names the first."""
+        if (parent := self.neighbors.get_neighbor(self.parent)) is None:
+            return []
+        roster = self._context.roster
+        relays = sorted(roster.list_short_addresses(Role.RELAY) + roster.list_short_addresses(Role.GATEWAY)) if parent.path else []
+        between = [relays[path_id] for path_id in parent.path if path_id < len(relays)]
+        return list(dict.fromkeys([parent.address, *between, parent.root]))
+
+    def prepare_frame(self, now_s: float) -> None:  # noqa: B027
+        """Handle the start of a frame that is not bound to the current parent."""
+
+    def compute_path_cost(self, neighbor: Neighbor, now_s: float) -> float:
+        return neighbor.cost + self.neighbors.compute_link_cost(neighbor, now_s)
+
+    def _find_best_parent(self, candidates: Iterable[Neighbor], hysteresis: float, now_s: float) -> int:
+        """Prefer a tree with an uplink, then the lowest root among those without, then the lowest cost."""
+        ranks = [
+            (
+                0 if neighbor.has_uplink else neighbor.root,
+                self.compute_path_cost(neighbor, now_s) - hysteresis * (neighbor.address == self.parent),
+                neighbor.address,
+            )
+            for neighbor in candidates
+            if not self.neighbors.is_lost(neighbor, now_s)
+        ]
+        return min(ranks)[2] if ranks else 0
+
+    def _create_control_packet(self, kind: PacketKind, payload: bytes, now_s: float) -> Packet:
+        self.budget.charge_item(FRAME_OVERHEAD_BYTES + ITEM_HEADER_BYTES_MAX + len(payload), now_s)
+        return Packet(kind, self._context.own_address, UPLINK_ADDRESS, payload)
+
+    def _is_handover(self, beacon: Beacon, now_s: float) -> bool:
+        return any(self._context.clock.is_handover_nonce(nonce, now_s) for nonce in beacon.nonces)
+
+    @abstractmethod
+    def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
+        """Learn from an authentic and current frame."""
+
+    @abstractmethod
+    def evaluate_timebase(self, frame: Frame, beacon: Beacon, now_s: float) -> bool:
+        """Return whether to adopt the timebase of an authentic beacon that may be a recording."""
+
+    @abstractmethod
+    def handle_timer(self, now_s: float) -> list[Packet]:
+        """Do the work that was due at `timer_s`, and return packets for the root."""
+
+    @abstractmethod
+    def get_next_hop(self, entry: QueueEntry) -> int: ...
+
+    @abstractmethod
+    def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None: ...
+
+    def get_location(self, entry: QueueEntry) -> Location | None:
+        return None
+
+    def is_unreachable(self, handheld: int) -> bool:
+        return False
+
+    def record_unreachable(self, handheld: int, now_s: float) -> None:  # noqa: B027
+        pass

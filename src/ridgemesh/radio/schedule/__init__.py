@@ -1,1 +1,0 @@
-"""Demand-driven, conflict-aware channel access. docs/channel-access.md describes the design."""

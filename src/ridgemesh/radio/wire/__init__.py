@@ -1,0 +1,1 @@
+"""Conversion between bytes on the radio and validated values."""
