@@ -6,6 +6,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import ControlType, Frame
 from ridgemesh.radio.link.acks import AckList
+from ridgemesh.radio.link.queue import compute_age_s, create_stamp
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import RecordList
 from ridgemesh.radio.wire.access_items import Demand, parse_demands
@@ -23,6 +24,7 @@ class _Record(NamedTuple):
     is_downward: bool
     size_bytes: int
     grant_count: int
+    stamp: int
 
 
 class DemandTable:
@@ -35,7 +37,7 @@ class DemandTable:
         self._context = context
         self._router = router
         self._acks = acks
-        self._records = RecordList(context.arena, "radio_demands", DEMAND_COUNT_MAX, "HHH?HB", _Record)
+        self._records = RecordList(context.arena, "radio_demands", DEMAND_COUNT_MAX, "HHH?HBH", _Record)
 
     def __len__(self) -> int:
         return self._records.count
@@ -55,7 +57,7 @@ class DemandTable:
                 return False
         records = [record for record in self._records.read_records() if record.child != sender]
         for address, location, is_downward, size_bytes in demands:
-            records.append(_Record(sender, address, location.relay, is_downward, size_bytes, 0))
+            records.append(_Record(sender, address, location.relay, is_downward, size_bytes, 0, create_stamp(now_s)))
             if not is_downward and self._context.is_handheld(address):
                 self._router.locations.set_location(address, location)
         self._records.store_records(records)
@@ -67,8 +69,11 @@ class DemandTable:
         get_footprint = self._router.locations.get_footprint
         return [
             Demand(address, Location(parent, (not is_downward and get_footprint(address)) or b""), is_downward, size_bytes)
-            for _, address, parent, is_downward, size_bytes, _ in self._records.read_records()
+            for _, address, parent, is_downward, size_bytes, *_ in self._records.read_records()
         ]
+
+    def list_ages_s(self, now_s: float) -> list[float]:
+        return [compute_age_s(record.stamp, now_s) for record in self._records.read_records()]
 
     def record_grants(self, addresses: set[int]) -> None:
         """Forget the demands that children in `addresses` will report again if they remain."""

@@ -1,6 +1,8 @@
 """A gateway decides whether its tree is scheduled, and plans the tree's rounds."""
 
 import math
+from collections.abc import Iterator
+from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Role
@@ -10,11 +12,11 @@ from ridgemesh.radio.access.cycle import CONTROL_ALLOWANCE_BYTES, count_ticks
 from ridgemesh.radio.access.exchange import PeerPort, ScheduleExchange
 from ridgemesh.radio.access.interference import InterferenceModel, create_mask
 from ridgemesh.radio.access.relay import RelayAccess
-from ridgemesh.radio.access.round import ROUND_BYTES_MAX, Round
+from ridgemesh.radio.access.round import Job, Round
 from ridgemesh.radio.access.slots import Slot
 from ridgemesh.radio.duty_cycle import has_low_duty_cycle
 from ridgemesh.radio.frame import ControlType, Frame
-from ridgemesh.radio.link.queue import EntryState, QueueEntry
+from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_age_s
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import AddressTable
@@ -30,22 +32,29 @@ _SCHEDULED_HANDHELD_COUNT_MIN = 8
 _STATE_INTERVAL_S = 10.0
 _TURN_S = 0.2
 _TURN_COUNT_MAX = 12
-_ROUND_INTERVAL_S = 5.0
+_ROUND_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 25.0
 _POLL_BYTES = 60
-_POLL_EARLY_SHARE = 0.6
+_POLL_EARLY_S = 2.0
+_POLL_WEIGHT = 1
+_MERGE = 1
+_EARLY_DOWN = 1
+_DELAY_MAX_S = 1.5
+_JOB_COUNT_MAX = 24
+_DEMAND_AGE_S = 8.0
+_EMERGENCY_AGE_S = 100.0
 _POLL_INTERVAL_PER_RELAY_S = 1.0
 _SLACK_SHARE = 1.0
 _SLACK_BYTES = 22
 _LOAD_PRICE = 0.0
 _REPLY_BYTES = 70
-_LOCATION_BYTES = 5
 _BRANCH_COUNT = 32
 
 
 class _Branch(NamedTuple):
     address: int
     busy_until_s: float
+    down_until_s: float
 
 
 class _Poll(NamedTuple):
@@ -64,7 +73,7 @@ class GatewayAccess(RelayAccess):
         self._calendar = Calendar(context.arena, self._cycle)
         self._model = InterferenceModel(context, router.locations)
         self._exchange = ScheduleExchange(context, port)
-        self._branches = AddressTable(context.arena, "radio_branches", _BRANCH_COUNT, "d", _Branch)
+        self._branches = AddressTable(context.arena, "radio_branches", _BRANCH_COUNT, "dd", _Branch)
         self._polls = AddressTable(context.arena, "radio_polls", 40, "deB", _Poll)
         self._turn = context.roster.get_gateway_index(context.own_address)
         self.is_engaged = False
@@ -149,61 +158,63 @@ class GatewayAccess(RelayAccess):
         elif is_own_turn:
             self._plan_round(now_s)
 
-    def _is_free(self, path: list[int], now_s: float) -> bool:
-        branch = self._branches.get_record(path[1]) if len(path) > 1 else None
-        return len(path) > 1 and (branch is None or branch.busy_until_s <= now_s)
+    def _list_jobs(self, pressure: float, now_s: float) -> Iterator[Job]:
+        router, link = self._router, self._link
+        for entry in link.list_sendable_entries():
+            path = router.find_path(entry.destination)
+            last_hop = entry._replace(next_hop=entry.destination, attempt_count=entry.attempt_count * (len(path) == 2))
+            reply_bytes = _REPLY_BYTES * (entry.kind == PacketKind.MESSAGE) if link.needs_ack(last_hop) else None
+            age_s = compute_age_s(entry.queued_stamp, now_s) + _EMERGENCY_AGE_S * entry.is_emergency
+            yield Job(age_s, path, link.measure_entries([entry]), 0, reply_bytes, entry)
+        for demand, age_s in zip(self._demands.list_demands(), self._demands.list_ages_s(now_s), strict=True):
+            if path := router.tree.find_path(demand.location.relay):
+                if demand.is_downward:
+                    yield Job(age_s + _DEMAND_AGE_S, [*path, demand.address], demand.size_bytes, len(path) - 1, 0)
+                else:
+                    yield Job(age_s + _DEMAND_AGE_S, [*path, demand.address], upward_bytes=demand.size_bytes)
+
+    def _is_free(self, job: Job, now_s: float) -> bool:
+        branch = self._branches.get_record(job.path[1]) if len(job.path) > 1 else None
+        if branch is None:
+            return len(job.path) > 1
+        return (branch.down_until_s if job.upward_bytes is None and _EARLY_DOWN else branch.busy_until_s) <= now_s
 
     def _plan_round(self, now_s: float) -> None:
         context, router, link = self._context, self._router, self._link
         pressure = min(self._area_load / _FULL_LOAD, 1) * context.time_scale
-        if now_s < self._planned_s + _ROUND_INTERVAL_S * pressure and link.emergency_due_s > now_s:
-            return
-        round_ = Round(context, self._cycle, self._calendar, self._model, self._modem.extra_delay_s)
-        entries = []
-        for entry in link.list_sendable_entries():
-            path = router.find_path(entry.destination)
-            if self._is_free(path, now_s) and round_.add_downward_bytes(path, 0, link.measure_entries([entry])):
-                entries.append(entry)
-                if entry.kind == PacketKind.MESSAGE:
-                    round_.add_upward_bytes(path, _REPLY_BYTES, _REPLY_BYTES + _LOCATION_BYTES)
-                elif link.needs_ack(entry._replace(next_hop=entry.destination, attempt_count=entry.attempt_count * (len(path) == 2))):
-                    round_.add_upward_bytes(path, 0, 0)
-        granted_bytes = 0
-        for demand in self._demands.list_demands():
-            path = router.tree.find_path(demand.location.relay)
-            path += [demand.address] * bool(path)
-            if not self._is_free(path, now_s):
-                continue
-            if demand.is_downward:
-                if round_.add_downward_bytes(path, len(path) - 2, demand.size_bytes):
-                    round_.add_upward_bytes(path, 0, 0)
-            elif not context.is_handheld(demand.address):
-                round_.add_upward_bytes(path, demand.size_bytes, demand.size_bytes * 9 // 8)
-            elif granted_bytes < ROUND_BYTES_MAX:
-                granted_bytes += demand.size_bytes
-                round_.add_upward_bytes(path, demand.size_bytes, demand.size_bytes + _LOCATION_BYTES * (1 + demand.size_bytes // 130))
         tick = self._get_tick(now_s)
-        relays = router.tree.list_relays()
+        jobs = list(self._list_jobs(pressure, now_s))
+        hold_s = _ROUND_INTERVAL_S * pressure
         # A poll finds something new only once a window has passed.
         window_start_s = now_s - tick % self._cycle.period / TICKS_PER_S
         interval_s = max(_POLL_INTERVAL_S * pressure, _POLL_INTERVAL_PER_RELAY_S * len(router.neighbors))
-        polls = {relay: self._polls.get_record(relay) or _Poll(relay, -math.inf, 0.0, 0) for relay in relays}
-        urgencies = {
-            relay: 1 if 0 < poll.miss_count < 3 else (poll.polled_s < window_start_s) and (now_s - poll.polled_s) * (1 / (interval_s + 1) + poll.byte_rate / _POLL_BYTES)
-            for relay, poll in polls.items()
-            if self._is_free(router.tree.find_path(relay), now_s)
-        }
-        is_needed = min(link.acks.urgent_since_s, router.beacon_due_s) <= now_s
-        if not (is_needed or round_.children[context.own_address] or max(urgencies.values(), default=0) >= 1):
+        polls = {relay: self._polls.get_record(relay) or _Poll(relay, now_s - 60, 0.0, 0) for relay in router.tree.list_relays()}
+        poll_jobs = []
+        for relay, poll in polls.items():
+            elapsed_s = now_s - poll.polled_s
+            has_news = poll.polled_s < window_start_s or poll.miss_count > 0
+            age_s = elapsed_s - 1 / (1 / (interval_s + 1) + poll.byte_rate / _POLL_BYTES) + hold_s
+            if 0 < poll.miss_count < 3:
+                age_s = _DEMAND_AGE_S + elapsed_s
+            if has_news:
+                slack_bytes = int(poll.byte_rate * min(max(elapsed_s, 0), 60) * _SLACK_SHARE) + _SLACK_BYTES
+                poll_jobs.append(Job(age_s * _POLL_WEIGHT, router.tree.find_path(relay), upward_bytes=slack_bytes))
+        jobs = sorted((job for job in jobs + poll_jobs if self._is_free(job, now_s)), key=lambda job: -job.age_s)
+        is_needed = min(link.acks.urgent_since_s + hold_s, router.beacon_due_s) <= now_s
+        if not (is_needed or (jobs and jobs[0].age_s >= hold_s)):
             return
-        for relay, urgency in sorted(urgencies.items(), key=lambda item: -item[1]):
-            if urgency >= _POLL_EARLY_SHARE or relay in round_.upward_bytes:
-                poll = polls[relay]
-                expected_bytes = poll.byte_rate * min(now_s - poll.polled_s, 60) * _SLACK_SHARE * (poll.polled_s < window_start_s or poll.miss_count > 0)
-                slack_bytes = int(expected_bytes) + _SLACK_BYTES
-                round_.add_upward_bytes(router.tree.find_path(relay), slack_bytes, slack_bytes * 9 // 8)
-        builder = self._transceiver.start_frame(0, round_.children[context.own_address], now_s)
-        control_bytes = max(builder.feedback_bytes + self._transceiver.measure_beacon_bytes(now_s + 2) + 2, CONTROL_ALLOWANCE_BYTES)
+        builder = self._transceiver.start_frame(0, None, now_s)
+        control_bytes = builder.feedback_bytes + self._transceiver.measure_beacon_bytes(now_s + 2) + 4
+        create_round = partial(Round, context, self._cycle, self._calendar, self._model, self._modem.extra_delay_s)
+        round_ = create_round([job for job in jobs[:1] if job.age_s >= 0])
+        deadline = round_.find_own_start(tick + 1, control_bytes) + count_ticks(_DELAY_MAX_S)
+        for job in jobs[len(round_.jobs) : _JOB_COUNT_MAX]:
+            if job.age_s < -_POLL_EARLY_S * _POLL_WEIGHT and job.path[-1] not in round_.upward_bytes and not (_MERGE and round_.children[job.path[-1]]):
+                continue
+            larger_round = create_round([*round_.jobs, job])
+            if not larger_round.is_oversized and larger_round.find_own_start(tick + 1, control_bytes) <= deadline:
+                round_ = larger_round
+        entries = [job.entry for job in round_.jobs if job.entry]
         own_grant, *grants = round_.book_frames(tick + 1, control_bytes)
         self._calendar.add_bookings(round_.bookings, tick)
         self._exchange.send_message(self._get_own_load(), (), round_.bookings, now_s)
@@ -216,7 +227,10 @@ class GatewayAccess(RelayAccess):
             if branch.busy_until_s <= now_s:
                 self._branches.remove_record(branch.address)
         for child in round_.children[context.own_address]:
-            self._branches.put_record(_Branch(child, self._get_local_time_s(round_.branch_ends[child], now_s)))
+            end_s, previous = self._get_local_time_s(round_.branch_ends[child], now_s), self._branches.get_record(child)
+            first_tick = next((grant.start_tick for grant in grants if grant.address == child), tick)
+            down_until_s = self._get_local_time_s(tick + (first_tick - tick) % START_MODULUS, now_s)
+            self._branches.put_record(_Branch(child, max(end_s, previous.busy_until_s if previous else 0), down_until_s))
         for grant in grants:
             if grant.direction & 1 and (poll := polls.get(grant.address)):
                 polled_s = self._get_local_time_s(tick + (grant.start_tick - tick) % START_MODULUS, now_s)

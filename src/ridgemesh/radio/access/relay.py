@@ -66,7 +66,8 @@ class RelayAccess(SlotAccess):
             self._attempt_count += 1
             self._expect_poll(_POLL_TIMEOUT_S / 3, now_s)
         grants = self._grants.read_records() if slot.direction == Direction.DOWN else []
-        self._grants.store_records(())
+        if grants:
+            self._grants.store_records(())
         entries = group_by_next_hop(self._list_downward_entries()) if direction & Direction.DOWN else []
         receivers = {grant.address for grant in grants}
         self._demands.record_grants(receivers)

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from itertools import pairwise
+from typing import NamedTuple
 
 from ridgemesh.radio.access.calendar import Booking, Calendar, Footprint
 from ridgemesh.radio.access.cycle import CONTROL_ALLOWANCE_BYTES, Cycle
@@ -9,62 +10,78 @@ from ridgemesh.radio.access.interference import InterferenceModel
 from ridgemesh.radio.access.relay import GRANT_COUNT_MAX
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, FRAME_OVERHEAD_BYTES
+from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.wire.access_items import GRANT_BYTES, START_MODULUS, Direction, Grant, round_grant_bytes
 from ridgemesh.radio.wire.routing_items import ADVERTISEMENT_BYTES_MIN
 
-ROUND_BYTES_MAX = 330
+ROUND_BYTES_MAX = 280
+UPWARD_BYTES_MAX = 260
+_LOCATION_BYTES = 5
 
 _NEXT_HOP_BYTES = 2
 _HANDHELD_OVERHEAD_BYTES = FRAME_OVERHEAD_BYTES + 10  # With the longest request and one acknowledgement.
 _RELAY_OVERHEAD_BYTES = FRAME_OVERHEAD_BYTES + 1 + ADVERTISEMENT_BYTES_MIN
 
 
+class Job(NamedTuple):
+    """Work along `path`, which starts at the gateway."""
+
+    age_s: float
+    path: list[int]
+    downward_bytes: int = 0  # From `path[first_index]` to the end.
+    first_index: int = 0
+    upward_bytes: int | None = None  # From the end to the gateway. With 0, the last node only answers.
+    entry: QueueEntry | None = None
+
+
 class Round:
-    """Collects bytes along paths that start at the gateway, and then books a frame for each sender."""
+    """The frames that do `jobs`: at most one down and one up from each node."""
 
     def __init__(
-        self, context: RadioContext, cycle: Cycle, calendar: Calendar, model: InterferenceModel, extra_delay_s: float
+        self, context: RadioContext, cycle: Cycle, calendar: Calendar, model: InterferenceModel, extra_delay_s: float, jobs: list[Job]
     ) -> None:
         self._context = context
         self._cycle = cycle
         self._calendar = calendar
         self._model = model
         self._extra_delay_s = extra_delay_s
-        self._limit_bytes = min(ROUND_BYTES_MAX, context.parameters.mtu_bytes * 2 // 3)
+        self.jobs = jobs
         self._downward_bytes: Counter[int] = Counter()
         self.upward_bytes: Counter[int] = Counter()
         self.children: defaultdict[int, list[int]] = defaultdict(list)
         self.bookings: list[Booking] = []
         self.branch_ends: dict[int, int] = {}
+        for job in jobs:
+            for parent, child in pairwise(job.path):
+                if child not in self.children[parent]:
+                    self.children[parent].append(child)
+            for sender in job.path[job.first_index : -1]:
+                self._downward_bytes[sender] += min(job.downward_bytes, ROUND_BYTES_MAX)
+            if job.upward_bytes is not None:
+                size_bytes = min(job.upward_bytes, UPWARD_BYTES_MAX)
+                self.upward_bytes[job.path[-1]] += size_bytes
+                for sender in job.path[1:-1]:
+                    self.upward_bytes[sender] += size_bytes and size_bytes + _LOCATION_BYTES * (1 + size_bytes // 130)
 
-    def _add_path(self, path: list[int]) -> bool:
-        links = [(parent, child) for parent, child in pairwise(path) if child not in self.children[parent]]
-        nodes = [child for children in self.children.values() for child in children]
-        grant_count = len(nodes) + sum(bool(self.children.get(node)) for node in nodes) + 2 * len(links)
-        if (links and grant_count > GRANT_COUNT_MAX) or any(child in nodes for _, child in links):
-            return False
-        for parent, child in links:
-            self.children[parent].append(child)
-        return True
+    @property
+    def is_oversized(self) -> bool:
+        return (
+            max(self._downward_bytes.values(), default=0) > ROUND_BYTES_MAX
+            or max(self.upward_bytes.values(), default=0) > UPWARD_BYTES_MAX + 60
+            or self._count_grants(self._context.own_address) > GRANT_COUNT_MAX
+        )
 
-    def add_downward_bytes(self, path: list[int], first_index: int, size_bytes: int) -> bool:
-        """Carry `size_bytes` from `path[first_index]` to the end of `path`, unless the round is full."""
-        senders = path[first_index:-1]
-        used_bytes = max(self._downward_bytes[sender] for sender in senders)
-        if (used_bytes and used_bytes + size_bytes > self._limit_bytes) or not self._add_path(path):
-            return False
-        for sender in senders:
-            self._downward_bytes[sender] += min(size_bytes, self._limit_bytes)
-        return True
+    def find_own_start(self, earliest: int, own_control_bytes: int) -> int:
+        own_address = self._context.own_address
+        size_bytes = round_grant_bytes(self._measure_downward_frame(own_address, 0, own_control_bytes))
+        footprint = self._model.create_relay_footprint(own_address, None, self.children[own_address])
+        return self._calendar.find_start(footprint, earliest, self._cycle.measure_slot(size_bytes, self._extra_delay_s), [])
 
-    def add_upward_bytes(self, path: list[int], size_bytes: int, forwarded_bytes: int) -> bool:
-        """Give the last node of `path` a slot for `size_bytes`, and its ancestors room for `forwarded_bytes`."""
-        if not self._add_path(path):
-            return False
-        for node in path[1:]:
-            added_bytes = size_bytes if node == path[-1] else forwarded_bytes
-            self.upward_bytes[node] = min(self.upward_bytes[node] + added_bytes, self._limit_bytes)
-        return True
+    def _measure_downward_frame(self, node: int, depth: int, control_bytes: int) -> int:
+        grant_count = self._count_grants(node)
+        size_bytes = _RELAY_OVERHEAD_BYTES + max(depth - 1, 0) + control_bytes + self._downward_bytes[node]
+        next_hops = {job.path[job.path.index(node) + 1] for job in self.jobs if job.downward_bytes and node in job.path[job.first_index : -1]}
+        return size_bytes + _NEXT_HOP_BYTES * len(next_hops) + (grant_count and CONTROL_HEADER_BYTES + GRANT_BYTES * grant_count)
 
     def book_frames(self, earliest: int, own_control_bytes: int) -> list[Grant]:
         """Return the grants of the round. The gateway's own is first."""
@@ -88,13 +105,12 @@ class Round:
             return self._book_frame(node, Direction.UP, self._model.create_handheld_footprint(node, parent), size_bytes, earliest)
         overhead_bytes = _RELAY_OVERHEAD_BYTES + max(depth - 1, 0) + control_bytes
         upward_bytes = self.upward_bytes[node] and self.upward_bytes[node] + _NEXT_HOP_BYTES
-        size_bytes = overhead_bytes + self._downward_bytes[node] + _NEXT_HOP_BYTES * len(children)
+        size_bytes = self._measure_downward_frame(node, depth, control_bytes)
         grant_count = self._count_grants(node)
         if is_upward and not grant_count:
             footprint = self._model.create_relay_footprint(node, parent, children)
             direction = Direction.UP | Direction.DOWN if children else Direction.UP
             return self._book_frame(node, direction, footprint, size_bytes + upward_bytes, earliest)
-        size_bytes += grant_count and CONTROL_HEADER_BYTES + GRANT_BYTES * grant_count
         footprint = self._model.create_relay_footprint(node, None, children)
         grants, received = self._book_frame(node, Direction.DOWN, footprint, size_bytes, earliest)
         end = received

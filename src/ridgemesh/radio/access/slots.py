@@ -100,7 +100,7 @@ class SlotAccess(ChannelAccess):
             Slot(tick + (start_tick - tick) % START_MODULUS, direction, size_bytes)
             for _, direction, start_tick, size_bytes in (grants[index] for index in indexes)
         ]
-        self._store_slots(slots, now_s)
+        self._store_slots(slots + [slot for slot in self._slots.read_records() if slot.direction != RANDOM_ACCESS], now_s)
         self._attempt_count = 0
         return grants[indexes[0] + 1 : indexes[-1]]
 

@@ -69,6 +69,7 @@ class LinkLayer:
         self.inquiry = ProofInquiry(context.own_address, context.time_scale)
         self.queue = PacketQueue(context.arena, "radio_queue", _QUEUE_BYTES[context.role])
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
+        self._updated_s = 0.0
         self.retransmission_count = self.drop_count = 0
 
     def enqueue_packets(
@@ -234,8 +235,7 @@ class LinkLayer:
             self.queue.store_entry(entry._replace(attempt_count=_ATTEMPT_COUNT_MAX))
 
     def cancel_entries(self, entries: Iterable[QueueEntry]) -> None:
-        self.queue.remove_entries(entries)
-        self.timer_s = min(self.timer_s, self.due_s)
+        self.remove_entries(entries, self._updated_s)
 
     def remove_entries(self, entries: Iterable[QueueEntry], now_s: float) -> None:
         self.queue.remove_entries(entries)
@@ -244,6 +244,7 @@ class LinkLayer:
     def update_timers(self, now_s: float) -> None:
         """Recompute the three times after a change to the queue or the routes."""
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
+        self._updated_s = now_s
         for entry in self.queue.list_entries():
             if entry.state != EntryState.WAITING:
                 self.timer_s = min(self.timer_s, entry.due_s)
