@@ -34,7 +34,7 @@ from ridgemesh.radio.wire.routing_items import parse_relay_report
 
 MTU_BYTES_MIN = 96  # The longest roster update.
 
-_SCHEDULED_RETRY_TIMEOUT_S = 70.0
+_SCHEDULED_RETRY_TIMEOUT_S = 100.0
 _DUPLICATE_SHARE = 0.8  # Of the retry timeout; an identical packet that comes later is a sender's retry.
 
 
@@ -196,6 +196,8 @@ class RadioNetwork:
             self._select_access(now_s)
         if frame.acks and self._link.queue.used_bytes:
             self._link.receive_acks(frame, now_s)
+        if frame.acks and frame.sender == router.parent and not self._is_handheld:
+            self._link.acks.observe_acks(frame.acks)
         if frame.request and frame.request.is_inquiry:
             self._link.resend_proofs(frame.sender, now_s)
         if frame.hops:

@@ -33,6 +33,7 @@ from ridgemesh.radio.wire.routing_items import (
 )
 
 UPDATE_FRAME_BYTES_MAX = 96
+BEACON_GRACE_S = 30.0
 
 _TIMESTAMP_LEAD_MAX_S = 0.15  # A larger lead is the wrapped timestamp of a frame that was handled late.
 
@@ -118,7 +119,7 @@ class Transceiver:
         if now_s >= max(router.beacons.early_s, router.budget.ready_s):
             beacon = router.beacons.create_beacon(router.path_version, start_s or now_s)
             item = encode_control(ControlType.BEACON, encode_beacon(beacon))
-            if has_beacon := builder.add_item(item, builder.feedback_bytes * (now_s < router.beacon_due_s)):
+            if has_beacon := builder.add_item(item, builder.feedback_bytes * (now_s < router.beacon_due_s + BEACON_GRACE_S * is_scheduled)):
                 router.beacons.record_beacon(now_s)
                 router.budget.charge_item(FRAME_OVERHEAD_BYTES + len(item), now_s)
         timestamp = NO_TIMESTAMP

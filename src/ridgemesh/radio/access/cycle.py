@@ -5,11 +5,11 @@ import math
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.wire.access_items import TICKS_PER_S
 
-CYCLE_S = 10.0
+CYCLE_S = 15.0
 GUARD_S = 0.04
-ACCESS_SLOT_COUNT = 5
+ACCESS_SLOT_COUNT = 6
 ACCESS_FRAME_BYTES = 38  # A location report with the longest request.
-FEEDBACK_TIMEOUT_S = 30.0  # Every scheduled relay sends a frame within this time.
+FEEDBACK_TIMEOUT_S = 40.0  # Every scheduled relay sends a frame within this time.
 CONTROL_ALLOWANCE_BYTES = 12  # The room in a relay's slot for acknowledgements, notices and demands.
 
 _PROCESSING_S = 0.05

@@ -32,8 +32,8 @@ _SCHEDULED_HANDHELD_COUNT_MIN = 8
 _STATE_INTERVAL_S = 10.0
 _TURN_S = 0.2
 _TURN_COUNT_MAX = 12
-_ROUND_INTERVAL_S = 2.0
-_POLL_INTERVAL_S = 25.0
+_ROUND_INTERVAL_S = 4.0
+_POLL_INTERVAL_S = 35.0
 _POLL_BYTES = 60
 _POLL_EARLY_S = 2.0
 _POLL_WEIGHT = 1
@@ -136,9 +136,6 @@ class GatewayAccess(RelayAccess):
     def _get_access_due_s(self) -> float:
         return self._plan_due_s if self._router.has_own_uplink else super()._get_access_due_s()
 
-    def _list_downward_entries(self) -> list[QueueEntry]:
-        return self._link.list_sendable_entries(EntryState.RESERVED) if self._router.has_own_uplink else super()._list_downward_entries()
-
     def _obtain_slot(self, now_s: float) -> None:
         if not self._router.has_own_uplink:
             super()._obtain_slot(now_s)
@@ -167,7 +164,8 @@ class GatewayAccess(RelayAccess):
             age_s = compute_age_s(entry.queued_stamp, now_s) + _EMERGENCY_AGE_S * entry.is_emergency
             yield Job(age_s, path, link.measure_entries([entry]), 0, reply_bytes, entry)
         for demand, age_s in zip(self._demands.list_demands(), self._demands.list_ages_s(now_s), strict=True):
-            if path := router.tree.find_path(demand.location.relay):
+            is_child = self._context.is_handheld(demand.address) or router.tree.get_parent(demand.address) == demand.location.relay
+            if is_child and (path := router.tree.find_path(demand.location.relay)):
                 if demand.is_downward:
                     yield Job(age_s + _DEMAND_AGE_S, [*path, demand.address], demand.size_bytes, len(path) - 1, 0)
                 else:

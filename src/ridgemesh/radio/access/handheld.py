@@ -10,9 +10,9 @@ from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.routing.handheld import HandheldRouter
 
-_DATA_SLOT_COUNT = 1
+_DATA_SLOT_COUNT = 2
 _URGENT_SLOT_COUNT = 2  # For an emergency, and for a handheld in range, for which no gateway books a slot.
-_GRANT_TIMEOUT_S = 40.0
+_GRANT_TIMEOUT_S = 50.0
 _UPDATE_CYCLE_COUNT = 2
 
 

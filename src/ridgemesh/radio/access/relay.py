@@ -9,16 +9,19 @@ from ridgemesh.radio.access.demands import DemandTable
 from ridgemesh.radio.access.slots import RANDOM_ACCESS, Slot, SlotAccess
 from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, ControlType, Frame, encode_control
 from ridgemesh.radio.link.builder import FrameBuilder
-from ridgemesh.radio.link.queue import QueueEntry
+from ridgemesh.radio.link.queue import EntryState, QueueEntry, create_stamp
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import RecordList
+from ridgemesh.radio.transceiver import BEACON_GRACE_S
 from ridgemesh.radio.wire.access_items import Demand, Direction, Grant, encode_backlog, encode_demand, encode_grants
 from ridgemesh.radio.wire.location import Location
 
 GRANT_COUNT_MAX = 24
+RESERVATION_MARGIN_S = 0.5
 
 _RELAY_SLOT_COUNT = 2
-_POLL_TIMEOUT_S = 45.0
+_POLL_TIMEOUT_S = 60.0
+_RELAY_ACK_TIMEOUT_S = 50.0
 
 
 class RelayAccess(SlotAccess):
@@ -50,12 +53,29 @@ class RelayAccess(SlotAccess):
         if frame.sender == self._router.parent and (grants := self._accept_grants(frame, now_s)) is not None:
             is_addressed = True
             self._grants.store_records(grants)
+            self._reserve_new_entries(now_s)
             self._expect_poll(_POLL_TIMEOUT_S, now_s)
         if is_addressed and (frame.advertisement is None or frame.advertisement.is_complete):
             self._link.detect_losses(frame.sender, self._compute_blind_time_s(size_bytes), now_s)
 
-    def _list_downward_entries(self) -> list[QueueEntry]:
-        return [entry for entry in self._link.list_sendable_entries() if not entry.is_upward]
+    def _reserve_new_entries(self, now_s: float) -> None:
+        """Keep the last downward slot for the packets that came with its grant."""
+        starts = [slot.start for slot in self._slots.read_records() if slot.direction & Direction.DOWN]
+        stamp = create_stamp(now_s)
+        entries = [entry for entry in self._link.list_sendable_entries() if not entry.is_upward and entry.queued_stamp == stamp]
+        if starts and entries:
+            self._link.reserve_entries(entries, self._get_local_time_s(starts[-1], now_s) + RESERVATION_MARGIN_S, now_s)
+
+    def _list_downward_entries(self, receivers: set[int], is_granted: bool) -> list[QueueEntry]:
+        """Return the reserved packets, and then those whose next hops can answer without further slots."""
+        entries = self._link.list_sendable_entries(EntryState.RESERVED)
+        if self._router.has_own_uplink:
+            return group_by_next_hop(entries)
+        return group_by_next_hop(entries) + group_by_next_hop([
+            entry
+            for entry in self._link.list_sendable_entries()
+            if not entry.is_upward and (entry.next_hop in receivers or not is_granted)
+        ])
 
     def _build_frame(self, slot: Slot, now_s: float) -> bytes | None:
         direction = slot.direction
@@ -68,8 +88,8 @@ class RelayAccess(SlotAccess):
         grants = self._grants.read_records() if slot.direction == Direction.DOWN else []
         if grants:
             self._grants.store_records(())
-        entries = group_by_next_hop(self._list_downward_entries()) if direction & Direction.DOWN else []
         receivers = {grant.address for grant in grants}
+        entries = self._list_downward_entries(receivers, slot.direction != RANDOM_ACCESS) if direction & Direction.DOWN else []
         self._demands.record_grants(receivers)
         if direction & Direction.UP:
             receivers.add(self._router.parent)
@@ -77,10 +97,11 @@ class RelayAccess(SlotAccess):
         builder = self._transceiver.start_frame(slot.size_bytes, receivers, now_s)
         if grants:
             builder.add_item(encode_control(ControlType.GRANTS, encode_grants(grants)))
-        control_bytes = builder.feedback_bytes + self._transceiver.measure_beacon_bytes(now_s)
+        control_bytes = builder.feedback_bytes + self._transceiver.measure_beacon_bytes(now_s - BEACON_GRACE_S)
         if direction & Direction.UP:
             control_bytes += len(self._encode_demands(entries, builder.room_bytes)) + 1
-        builder.add_packets(sorted(entries, key=lambda entry: not entry.is_emergency), min(control_bytes, CONTROL_ALLOWANCE_BYTES))
+        builder.add_packets([entry for entry in entries if not entry.is_upward], 2 * bool(direction & Direction.UP))
+        builder.add_packets([entry for entry in entries if entry.is_upward], min(control_bytes, max(CONTROL_ALLOWANCE_BYTES, builder.room_bytes // 5)))
         if direction & Direction.UP:
             builder.add_item(self._encode_demands(builder.entries, builder.room_bytes))
         return self._transceiver.finish_relay_frame(builder, True, now_s + self._modem.extra_delay_s, now_s)
@@ -109,7 +130,7 @@ class RelayAccess(SlotAccess):
         """A handheld answers before this relay's upward slot, in which a loss can then be reported."""
         if self._slots.count and not entry.is_upward and self._context.is_handheld(entry.next_hop):
             return self._slot_start_s - now_s - 1e-3
-        return FEEDBACK_TIMEOUT_S * self._context.time_scale / (4 if entry.is_emergency else 1)
+        return _RELAY_ACK_TIMEOUT_S * self._context.time_scale / (4 if entry.is_emergency else 1)
 
 
 def group_by_next_hop(entries: list[QueueEntry]) -> list[QueueEntry]:

@@ -9,7 +9,7 @@ from ridgemesh.radio.frame import ACK_COUNT_MAX
 from ridgemesh.radio.tables import RecordList
 
 _CAPACITY = 2 * ACK_COUNT_MAX
-_ACK_COPY_COUNT = 2  # A lost acknowledgement costs a whole frame, and a copy 2 bytes.
+_ACK_COPY_COUNT = 3  # A lost acknowledgement costs a whole frame, and a copy 2 bytes.
 
 
 class Ack(NamedTuple):
@@ -32,6 +32,13 @@ class AckList:
         if is_urgent:
             self.urgent_since_s = min(self.urgent_since_s, now_s)
 
+    def remove_sent_acks(self, neighbor: int) -> None:
+        self._acks.store_records([ack for ack in self._acks.read_records() if ack.neighbor != neighbor or not ack.sent_count])
+
+    def observe_acks(self, frame_ids: list[bytes]) -> None:
+        """Count another relay's acknowledgement of a handheld's frame as a copy."""
+        self.record_sent([ack for ack in self._acks.read_records() if ack.frame_id in frame_ids], False)
+
     def list_acks(self, relays: Collection[int] | None) -> list[Ack]:
         """Return those for handhelds and for `relays`, or for all if that is None. Unsent ones are first."""
         acks = [
@@ -41,8 +48,9 @@ class AckList:
         ]
         return sorted(acks, key=lambda ack: ack.sent_count)
 
-    def record_sent(self, sent_acks: Collection[Ack]) -> None:
+    def record_sent(self, sent_acks: Collection[Ack], is_own: bool = True) -> None:
         acks = (ack._replace(sent_count=ack.sent_count + (ack in sent_acks)) for ack in self._acks.read_records())
         copy_count = _ACK_COPY_COUNT if self._context.is_relay(self._context.own_address) else 1
-        self._acks.store_records([ack for ack in acks if ack.sent_count < copy_count])
-        self.urgent_since_s = math.inf
+        self._acks.store_records([ack for ack in acks if ack.sent_count < min(copy_count, 9 if self._context.is_handheld(ack.neighbor) else 2)])
+        if is_own:
+            self.urgent_since_s = math.inf

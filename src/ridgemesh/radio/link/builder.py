@@ -47,8 +47,9 @@ class FrameBuilder:
 
     def add_feedback(self) -> bool:
         """Add acknowledgements and proof notices, and return whether all had room."""
+        has_notices = self.add_item(self._notices)
         acks = self._acks[: max(min((self.room_bytes - 1) // ACK_BYTES, ACK_COUNT_MAX), 0)]
         if acks:
             self.add_item(encode_acks([ack.frame_id for ack in acks]))
         self._link.acks.record_sent(acks)
-        return self.add_item(self._notices) and len(acks) == len(self._acks)
+        return has_notices and len(acks) == len(self._acks)

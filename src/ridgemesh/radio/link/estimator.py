@@ -24,8 +24,9 @@ _INTERVAL_MIN_S = 25.0
 _TOLERATED_MISS_COUNT = 2
 _LOST_MISS_COUNT = 5
 _LOST_SILENCE_S = 60.0
-_FAILURE_COST = 0.1
-_WEAK_LINK_COST = 5.0
+_FAILURE_COST = 0.03
+_HANDHELD_WEAK_COST = 4.0
+_WEAK_LINK_COST = 4.0
 _WEAK_LINK_SCALE_DB = 5.0
 _LOSSY_LINK_COST = 8.0
 _LOSSY_LINK_SCALE_DB = 1.5
@@ -52,7 +53,7 @@ class Neighbor(NamedTuple):
 
 class LinkEstimator:
     def __init__(self, context: RadioContext) -> None:
-        is_handheld = context.role is Role.HANDHELD
+        is_handheld = self._is_handheld = context.role is Role.HANDHELD
         capacity = _HANDHELD_CAPACITY if is_handheld else _RELAY_CAPACITY
         self._table = AddressTable(context.arena, "radio_neighbors", capacity, f"deeeeBBB?H?e{DEPTH_MAX}p", Neighbor)
         self._time_scale = context.time_scale
@@ -127,7 +128,7 @@ class LinkEstimator:
         if math.isnan(neighbor.margin_db):
             cost = 1 / neighbor.reception**3
         else:
-            cost = 1 + _WEAK_LINK_COST * math.exp(-neighbor.margin_db / _WEAK_LINK_SCALE_DB)
+            cost = 1 + (_HANDHELD_WEAK_COST if self._is_handheld else _WEAK_LINK_COST) * math.exp(-neighbor.margin_db / _WEAK_LINK_SCALE_DB)
             cost += _LOSSY_LINK_COST * math.exp(-neighbor.margin_db / _LOSSY_LINK_SCALE_DB)
         excess_miss_count = max(self._count_misses(neighbor, now_s) - _TOLERATED_MISS_COUNT, 0)
         return cost + _FAILURE_COST * neighbor.failure_count**2 + excess_miss_count**2

@@ -44,7 +44,7 @@ class ProofInquiry:
             return
         if self._notice in frame.controls.get(ControlType.PROOF_NOTICES, b""):
             self._noticed_s = min(self._noticed_s, now_s)
-        elif frame.advertisement and frame.advertisement.is_complete:
+        else:
             self._waiting_since_s = now_s  # The relay has sent no proof yet.
 
     def get_due_s(self, timeout_s: float) -> float:

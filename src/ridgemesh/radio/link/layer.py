@@ -137,6 +137,8 @@ class LinkLayer:
     def record_transmission(self, entries: Iterable[QueueEntry], frame_id: bytes, now_s: float) -> None:
         for entry in entries:
             self.retransmission_count += entry.attempt_count > 0
+            if not self.needs_ack(entry):
+                self.acks.remove_sent_acks(entry.next_hop)
             entry = entry._replace(attempt_count=entry.attempt_count + 1, frame_id=frame_id)
             self.queue.store_entry(entry._replace(state=EntryState.IN_MODEM, due_s=math.inf))
         self.update_timers(now_s)
@@ -165,7 +167,7 @@ class LinkLayer:
             for entry in self.queue.list_entries()
             if entry.frame_id in frame.acks
             and (entry.frame_id != NO_FRAME_ID or entry.attempt_count)
-            and frame.sender in (entry.next_hop or self._routes.get_next_hop(entry), entry.is_upward and self._routes.root)
+            and (self._context.role is Role.HANDHELD or frame.sender in (entry.next_hop or self._routes.get_next_hop(entry), entry.is_upward and self._routes.root))
         ]
         if not entries:
             return

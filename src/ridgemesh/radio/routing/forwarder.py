@@ -17,6 +17,7 @@ from ridgemesh.radio.wire.routing_items import parse_relay_report
 
 DUPLICATE_LIFETIME_S = 25.0
 
+BACKUP = 0
 _DUPLICATE_COUNT = 64
 
 
@@ -49,10 +50,11 @@ class Forwarder:
             hop
             for hop in frame.hops
             if hop.next_hop == own_address or (hop.is_upward and router.tree.get_parent(hop.next_hop) == own_address)
+            or (BACKUP and frame.request and hop.next_hop == router.parent != 0)
         ]
         if hops and all([self._accept_hop(router, hop, frame, duplicate_lifetime_s, now_s) for hop in hops]):  # noqa: C419
             is_addressed = any(hop.next_hop == own_address for hop in hops)
-            self._link.acks.add_ack(frame.sender if is_addressed else hops[0].next_hop, frame.frame_id, is_addressed, now_s)
+            self._link.acks.add_ack(frame.sender if is_addressed or hops[0].next_hop == router.parent else hops[0].next_hop, frame.frame_id, is_addressed, now_s)
 
     def _receive_as_handheld(self, router: HandheldRouter, frame: Frame, now_s: float) -> None:
         link, own_address = self._link, self._context.own_address

@@ -107,7 +107,7 @@ class RelayRouter(Router):
         if frame.request:
             location = frame.request.location
             if frame.request.backlog_bytes or any(hop.next_hop == location.relay for hop in frame.hops):
-                if self.tree.find_path(location.relay):
+                if self.tree.find_path(location.relay) or location.relay == self.parent != 0:
                     self.locations.set_location(sender, location)
                 elif not self.has_own_uplink:  # A gateway learns over the backbone whether the frame arrived.
                     self.locations.set_presence(sender, Presence.DEPARTED)
