@@ -131,6 +131,15 @@ class RadioNetwork:
         is_upward = self._is_handheld or packet.destination == UPLINK_ADDRESS
         return self._link.enqueue_packets(fragments, is_upward, now_s)
 
+    def withdraw_packet(self, packet: Packet) -> bool:
+        """Remove `packet` if no frame has been planned for it yet, and return whether it was removed."""
+        entries = [entry for entry in self._find_entries(packet) if entry.state == EntryState.WAITING and not entry.attempt_count]
+        self._link.cancel_entries(entries)
+        return bool(entries)
+
+    def find_last_relay(self, handheld: int) -> int:
+        return self._get_relay_router().find_path(handheld)[-2]
+
     def is_queued(self, packet: Packet) -> bool:
         """Return whether any part of `packet` still awaits the first hop's acknowledgement."""
         return any(entry.state != EntryState.RETAINED for entry in self._find_entries(packet))
@@ -198,8 +207,8 @@ class RadioNetwork:
             self._link.receive_acks(frame, now_s)
         if frame.acks and frame.sender == router.parent and not self._is_handheld:
             self._link.acks.observe_acks(frame.acks)
-        if frame.request and frame.request.is_inquiry:
-            self._link.resend_proofs(frame.sender, now_s)
+        if frame.request and frame.request.is_inquiry and self._link.resend_proofs(frame.sender, now_s):
+            self._link.acks.add_ack(frame.sender, frame.frame_id, False, now_s)
         if frame.hops:
             self._forwarder.receive_hops(frame, _DUPLICATE_SHARE * self.retry_timeout_min_s, now_s)
         if self._is_handheld:

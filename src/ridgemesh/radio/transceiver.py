@@ -107,9 +107,10 @@ class Transceiver:
     def finish_handheld_frame(self, builder: FrameBuilder, backlog_bytes: int, is_inquiry: bool, now_s: float) -> bytes:
         assert isinstance(self._router, HandheldRouter)
         builder.add_feedback()
+        frame = self._seal_frame(self._encode_request(self._router, backlog_bytes, is_inquiry, now_s), builder, False, now_s)
         if is_inquiry:
-            self._link.inquiry.record_inquiry(now_s)
-        return self._seal_frame(self._encode_request(self._router, backlog_bytes, is_inquiry, now_s), builder, False, now_s)
+            self._link.inquiry.record_inquiry(get_frame_id(frame), now_s)
+        return frame
 
     def finish_relay_frame(self, builder: FrameBuilder, is_scheduled: bool, start_s: float | None, now_s: float) -> bytes:
         """`start_s` is when the frame seems to start to its receivers, or None if it waits for the channel."""

@@ -8,7 +8,8 @@ from ridgemesh.radio.wire.access_items import TICKS_PER_S
 CYCLE_S = 15.0
 GUARD_S = 0.04
 ACCESS_SLOT_COUNT = 6
-ACCESS_FRAME_BYTES = 38  # A location report with the longest request.
+PRIORITY_SLOT_COUNT = 1
+ACCESS_FRAME_BYTES = 44  # A location report with the longest request.
 FEEDBACK_TIMEOUT_S = 40.0  # Every scheduled relay sends a frame within this time.
 CONTROL_ALLOWANCE_BYTES = 12  # The room in a relay's slot for acknowledgements, notices and demands.
 
@@ -37,11 +38,12 @@ class Cycle:
         extra_s = (slot_count - 1) * self.measure_slot(ACCESS_FRAME_BYTES) / TICKS_PER_S
         return ACCESS_FRAME_BYTES + int(extra_s * self._parameters.bitrate_bps / 8)
 
-    def list_access_starts(self, earliest: int, size_bytes: int, cycle_count: float) -> list[int]:
+    def list_access_starts(self, earliest: int, size_bytes: int, cycle_count: float, is_priority: bool) -> list[int]:
         """Return the starts of the random-access slots for a frame of `size_bytes` in `cycle_count` cycles."""
         slot = self.measure_slot(ACCESS_FRAME_BYTES)
-        length = min(-(-self.measure_slot(size_bytes) // slot) * slot, self.window)
-        offsets = range(0, self.window - length + 1, length)
+        general = self.window - PRIORITY_SLOT_COUNT * slot
+        length = min(-(-self.measure_slot(size_bytes) // slot) * slot, general)
+        offsets = range(general, self.window, slot) if is_priority else range(0, general - length + 1, length)
         cycles = range(earliest // self.period, earliest // self.period + math.ceil(cycle_count) + 1)
         starts = [cycle * self.period + offset for cycle in cycles for offset in offsets]
         return [start for start in starts if start >= earliest][: math.ceil(cycle_count * len(offsets))]

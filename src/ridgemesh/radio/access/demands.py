@@ -55,9 +55,11 @@ class DemandTable:
                 demands = parse_demands(frame.controls[ControlType.DEMANDS], sender, own_address)
             except (KeyError, MalformedPacketError):
                 return False
-        records = [record for record in self._records.read_records() if record.child != sender]
+        records = self._records.read_records()
+        stamps = {(record.address, record.is_downward): record.stamp for record in records}
+        records = [record for record in records if record.child != sender]
         for address, location, is_downward, size_bytes in demands:
-            records.append(_Record(sender, address, location.relay, is_downward, size_bytes, 0, create_stamp(now_s)))
+            records.append(_Record(sender, address, location.relay, is_downward, size_bytes, 0, stamps.get((address, is_downward), create_stamp(now_s))))
             if not is_downward and self._context.is_handheld(address):
                 self._router.locations.set_location(address, location)
         self._records.store_records(records)
@@ -79,7 +81,7 @@ class DemandTable:
         """Forget the demands that children in `addresses` will report again if they remain."""
         records = []
         for record in self._records.read_records():
-            grant_count = record.grant_count + (record.child in addresses)
+            grant_count = record.grant_count + (record.address in addresses)
             if grant_count < (_GRANT_COUNT_MAX if self._context.is_handheld(record.child) else 1):
                 records.append(record._replace(grant_count=grant_count))
         self._records.store_records(records)

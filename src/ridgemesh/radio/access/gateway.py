@@ -38,7 +38,7 @@ _POLL_BYTES = 60
 _POLL_EARLY_S = 2.0
 _POLL_WEIGHT = 1
 _MERGE = 1
-_EARLY_DOWN = 1
+_EARLY_DOWN = 0
 _DELAY_MAX_S = 1.5
 _JOB_COUNT_MAX = 24
 _DEMAND_AGE_S = 8.0
@@ -47,7 +47,7 @@ _POLL_INTERVAL_PER_RELAY_S = 1.0
 _SLACK_SHARE = 1.0
 _SLACK_BYTES = 22
 _LOAD_PRICE = 0.0
-_REPLY_BYTES = 70
+_REPLY_BYTES: dict[int, int] = {PacketKind.MESSAGE: 70, PacketKind.FRAGMENT: 42}
 _BRANCH_COUNT = 32
 
 
@@ -160,9 +160,9 @@ class GatewayAccess(RelayAccess):
         for entry in link.list_sendable_entries():
             path = router.find_path(entry.destination)
             last_hop = entry._replace(next_hop=entry.destination, attempt_count=entry.attempt_count * (len(path) == 2))
-            reply_bytes = _REPLY_BYTES * (entry.kind == PacketKind.MESSAGE) if link.needs_ack(last_hop) else None
+            reply_bytes = _REPLY_BYTES.get(entry.kind, 0) if link.needs_ack(last_hop) else None
             age_s = compute_age_s(entry.queued_stamp, now_s) + _EMERGENCY_AGE_S * entry.is_emergency
-            yield Job(age_s, path, link.measure_entries([entry]), 0, reply_bytes, entry)
+            yield Job(age_s, path, link.measure_entries([entry]), 0, reply_bytes, entry, link.list_recipients(entry)[1:])
         for demand, age_s in zip(self._demands.list_demands(), self._demands.list_ages_s(now_s), strict=True):
             is_child = self._context.is_handheld(demand.address) or router.tree.get_parent(demand.address) == demand.location.relay
             if is_child and (path := router.tree.find_path(demand.location.relay)):

@@ -39,9 +39,9 @@ class HandheldAccess(SlotAccess):
         is_urgent = any(entry.is_emergency or entry.next_hop == entry.destination for entry in entries)
         limit_bytes = self._cycle.measure_access_bytes(_URGENT_SLOT_COUNT if is_urgent else _DATA_SLOT_COUNT)
         builder = self._transceiver.start_frame(limit_bytes, None, now_s)
-        builder.add_packets(entries, builder.feedback_bytes)
+        builder.add_packets(entries, builder.new_feedback_bytes)
         size_bytes = self._cycle.measure_access_bytes(1)
-        if limit_bytes - builder.room_bytes + builder.feedback_bytes > size_bytes:
+        if limit_bytes - builder.room_bytes + builder.new_feedback_bytes > size_bytes:
             size_bytes = limit_bytes
         is_update = bool(entries) and entries[0].kind == PacketKind.ATTACH
         self._select_random_slot(size_bytes, _UPDATE_CYCLE_COUNT if is_update else 1, now_s)
@@ -54,7 +54,7 @@ class HandheldAccess(SlotAccess):
             self._router.prepare_frame(now_s)
             self._attempt_count += 1
         builder = self._transceiver.start_frame(slot.size_bytes, None, now_s)
-        backlog_bytes = link.measure_entries(builder.add_packets(link.list_sendable_entries(), builder.feedback_bytes))
+        backlog_bytes = link.measure_entries(builder.add_packets(link.list_sendable_entries(), builder.new_feedback_bytes))
         is_inquiry = now_s >= link.inquiry.get_due_s(self._feedback_timeout_s)
         frame = self._transceiver.finish_handheld_frame(builder, backlog_bytes, is_inquiry, now_s)
         self._frame_id, self._frame_end_s = get_frame_id(frame), now_s + self._context.parameters.get_airtime_s(len(frame))

@@ -90,7 +90,7 @@ class RelayAccess(SlotAccess):
             self._grants.store_records(())
         receivers = {grant.address for grant in grants}
         entries = self._list_downward_entries(receivers, slot.direction != RANDOM_ACCESS) if direction & Direction.DOWN else []
-        self._demands.record_grants(receivers)
+        self._demands.record_grants({grant.address for grant in grants if grant.direction & Direction.UP})
         if direction & Direction.UP:
             receivers.add(self._router.parent)
             entries += [entry for entry in self._link.list_sendable_entries() if entry.is_upward]

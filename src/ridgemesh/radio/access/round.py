@@ -1,6 +1,7 @@
 """One round of a gateway's tree: a pass of frames down each branch, and a pass back up."""
 
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -14,8 +15,8 @@ from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.wire.access_items import GRANT_BYTES, START_MODULUS, Direction, Grant, round_grant_bytes
 from ridgemesh.radio.wire.routing_items import ADVERTISEMENT_BYTES_MIN
 
-ROUND_BYTES_MAX = 280
-UPWARD_BYTES_MAX = 260
+ROUND_BYTES_MAX = 400
+UPWARD_BYTES_MAX = 380
 _LOCATION_BYTES = 5
 
 _NEXT_HOP_BYTES = 2
@@ -32,6 +33,7 @@ class Job(NamedTuple):
     first_index: int = 0
     upward_bytes: int | None = None  # From the end to the gateway. With 0, the last node only answers.
     entry: QueueEntry | None = None
+    listeners: Sequence[int] = ()
 
 
 class Round:
@@ -52,7 +54,7 @@ class Round:
         self.bookings: list[Booking] = []
         self.branch_ends: dict[int, int] = {}
         for job in jobs:
-            for parent, child in pairwise(job.path):
+            for parent, child in [*pairwise(job.path), *((job.path[-2], listener) for listener in job.listeners)]:
                 if child not in self.children[parent]:
                     self.children[parent].append(child)
             for sender in job.path[job.first_index : -1]:

@@ -19,6 +19,8 @@ _LATENESS_MAX_S = 2 * GUARD_S
 _ACCESS_BACKOFF_GROWTH = 1.4
 _ACCESS_BACKOFF_CYCLES_MAX = 8.0
 _PROMPT_ATTEMPT_COUNT = 4
+_PRIORITY_ATTEMPT_COUNT = 2
+_PRIORITY_SHARE = 0.6
 
 
 class Slot(NamedTuple):
@@ -82,7 +84,10 @@ class SlotAccess(ChannelAccess):
         if self._link.emergency_due_s > now_s:
             exponent = min(max(self._attempt_count - _PROMPT_ATTEMPT_COUNT, 0), 20)
             cycle_count *= min(_ACCESS_BACKOFF_GROWTH**exponent, _ACCESS_BACKOFF_CYCLES_MAX)
-        starts = self._cycle.list_access_starts(self._get_tick(now_s), size_bytes, cycle_count)
+        is_priority = (self._attempt_count >= _PRIORITY_ATTEMPT_COUNT or self._link.emergency_due_s <= now_s) and self._context.random.random() < _PRIORITY_SHARE
+        if is_priority:
+            size_bytes = self._cycle.measure_access_bytes(1)
+        starts = self._cycle.list_access_starts(self._get_tick(now_s), size_bytes, cycle_count, is_priority)
         self._store_slots([Slot(self._context.random.choice(starts), RANDOM_ACCESS, size_bytes)], now_s)
 
     def _accept_grants(self, frame: Frame, now_s: float) -> list[Grant] | None:

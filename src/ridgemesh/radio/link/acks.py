@@ -50,7 +50,7 @@ class AckList:
 
     def record_sent(self, sent_acks: Collection[Ack], is_own: bool = True) -> None:
         acks = (ack._replace(sent_count=ack.sent_count + (ack in sent_acks)) for ack in self._acks.read_records())
-        copy_count = _ACK_COPY_COUNT if self._context.is_relay(self._context.own_address) else 1
+        copy_count = _ACK_COPY_COUNT if self._context.is_relay(self._context.own_address) else 2
         self._acks.store_records([ack for ack in acks if ack.sent_count < min(copy_count, 9 if self._context.is_handheld(ack.neighbor) else 2)])
         if is_own:
             self.urgent_since_s = math.inf

@@ -27,6 +27,12 @@ class FrameBuilder:
         """The room that `add_feedback` needs for all acknowledgements and proof notices."""
         return bool(self._acks) + ACK_BYTES * len(self._acks) + len(self._notices)
 
+    @property
+    def new_feedback_bytes(self) -> int:
+        """The room for the acknowledgements that no frame has carried yet."""
+        ack_count = sum(not ack.sent_count for ack in self._acks)
+        return bool(ack_count) + ACK_BYTES * ack_count
+
     def add_item(self, item: bytes, reserved_bytes: int = 0) -> bool:
         if len(item) > self.room_bytes - reserved_bytes:
             return False

@@ -9,7 +9,7 @@ import math
 from ridgemesh.radio.frame import ControlType, Frame
 
 RETENTION_S = 90.0
-NOTICE_DURATION_S = 35.0
+NOTICE_DURATION_S = 40.0
 
 _INQUIRY_COUNT_MAX = 4
 
@@ -24,16 +24,19 @@ class ProofInquiry:
         self._time_scale = time_scale
         self._relay = self._expected_count = 0
         self.inquiry_count = 0
+        self._is_missing = False
+        self._frame_id = b""
         self._waiting_since_s = self._noticed_s = math.inf
         self._end_s = self._notices_ignored_until_s = -math.inf
 
     def expect_proof(self, relay: int, now_s: float) -> None:
         self._expected_count = self._expected_count + 1 if now_s < self._end_s else 1
         self._relay, self.inquiry_count = relay, 0
-        self._waiting_since_s, self._end_s = now_s, now_s + RETENTION_S * self._time_scale
+        self._waiting_since_s, self._end_s = now_s, now_s + 2 * RETENTION_S * self._time_scale
 
-    def record_proof(self, now_s: float) -> None:
-        self._expected_count -= 1
+    def record_proof(self, share_count: int, now_s: float) -> None:
+        self._expected_count -= share_count
+        self._is_missing = False
         self._noticed_s, self.inquiry_count = math.inf, 0
         self._notices_ignored_until_s = now_s + NOTICE_DURATION_S * self._time_scale
         if self._expected_count <= 0:
@@ -42,7 +45,11 @@ class ProofInquiry:
     def observe_frame(self, frame: Frame, now_s: float) -> None:
         if frame.sender != self._relay or not self._notices_ignored_until_s < now_s < self._end_s:
             return
-        if self._notice in frame.controls.get(ControlType.PROOF_NOTICES, b""):
+        self._is_missing |= self._notice in frame.controls.get(ControlType.PROOF_NOTICES, b"")
+        if self._frame_id in frame.acks:
+            self._is_missing, self._noticed_s, self._waiting_since_s = False, math.inf, now_s
+            self._notices_ignored_until_s = now_s + NOTICE_DURATION_S * self._time_scale
+        elif self._is_missing:
             self._noticed_s = min(self._noticed_s, now_s)
         else:
             self._waiting_since_s = now_s  # The relay has sent no proof yet.
@@ -52,7 +59,8 @@ class ProofInquiry:
         due_s = min(self._noticed_s, self._waiting_since_s + timeout_s)
         return due_s if due_s < self._end_s else math.inf
 
-    def record_inquiry(self, now_s: float) -> None:
+    def record_inquiry(self, frame_id: bytes, now_s: float) -> None:
+        self._frame_id = frame_id
         self.inquiry_count += 1
         self._waiting_since_s, self._noticed_s = now_s, math.inf
         if self.inquiry_count >= _INQUIRY_COUNT_MAX:

@@ -27,6 +27,7 @@ from ridgemesh.radio.link.queue import (
 )
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.wire.location import Location
+from ridgemesh.radio.wire.proofs import list_recipients, readdress_proof
 
 _QUEUE_BYTES = {Role.HANDHELD: 6000, Role.RELAY: 6000, Role.GATEWAY: 3000}  # More would outlast the packets' lifetime.
 # A full queue refuses new work first, and so pushes the backlog toward the senders' outboxes.
@@ -36,6 +37,7 @@ _PROOF_SHARE = 0.93
 _FORWARDED_LIFETIME_S = 150.0
 _OWN_LIFETIME_S = 600.0
 _ATTEMPT_COUNT_MAX = 10
+_RESEND_COUNT = 2
 _LAST_HOP_ATTEMPT_COUNT_MAX = 5
 
 
@@ -73,7 +75,7 @@ class LinkLayer:
         self.retransmission_count = self.drop_count = 0
 
     def enqueue_packets(
-        self, packets: list[Packet], is_upward: bool, now_s: float, frame_id: bytes = NO_FRAME_ID
+        self, packets: list[Packet], is_upward: bool, now_s: float, frame_id: bytes = NO_FRAME_ID, attempt_count: int = 0
     ) -> bool:
         """Queue all of `packets` or none. One that is already queued gets a new lifetime and new attempts."""
         new_packets = []
@@ -87,7 +89,7 @@ class LinkLayer:
                     self._release_entry(entry._replace(attempt_count=1), now_s)
         has_room = not new_packets or self._make_room(new_packets, is_upward)
         for packet in new_packets if has_room else ():
-            self.queue.append_packet(packet, is_upward, now_s, frame_id)
+            self.queue.append_packet(packet, is_upward, now_s, frame_id, attempt_count)
         self.update_timers(now_s)
         return has_room
 
@@ -123,11 +125,16 @@ class LinkLayer:
         """Return the bytes that `entries` take in a frame, without their next hops."""
         return sum(len(self.encode_entry(entry, entry.next_hop)) for entry in entries)
 
+    def list_recipients(self, entry: QueueEntry) -> list[int]:
+        return list_recipients(self.queue.read_packet(entry))
+
     def list_proof_notices(self, now_s: float) -> bytes:
+        if self._context.role is Role.HANDHELD:
+            return b""
         duration_s = NOTICE_DURATION_S * self._context.time_scale
         entries = self.list_entries(EntryState.RETAINED)
         recent_entries = (entry for entry in entries if compute_age_s(entry.sent_stamp, now_s) < duration_s)
-        return bytes({create_notice(entry.destination) for entry in recent_entries})
+        return bytes({create_notice(handheld) for entry in recent_entries for handheld in self.list_recipients(entry)})
 
     def reserve_entries(self, entries: Iterable[QueueEntry], until_s: float, now_s: float) -> None:
         for entry in entries:
@@ -188,11 +195,13 @@ class LinkLayer:
         if entries:
             self._fail_entries(entries, now_s)
 
-    def resend_proofs(self, handheld: int, now_s: float) -> None:
-        for entry in self.list_entries(EntryState.RETAINED):
-            if entry.destination == handheld:
-                self._release_entry(entry._replace(queued_stamp=create_stamp(now_s)), now_s)
-        self.update_timers(now_s)
+    def resend_proofs(self, handheld: int, now_s: float) -> bool:
+        """Return whether any proof was retained for `handheld`."""
+        packets = list(map(self.queue.read_packet, self.list_entries(EntryState.RETAINED)))
+        packets = [readdress_proof(packet, handheld) for packet in packets if handheld in list_recipients(packet)][-_RESEND_COUNT:]
+        if packets:
+            self.enqueue_packets(packets, self._context.role is Role.HANDHELD, now_s, attempt_count=1)
+        return bool(packets)
 
     def handle_timer(self, now_s: float) -> None:
         self._fail_entries([entry for entry in self.list_entries(EntryState.SENT) if entry.due_s <= now_s], now_s)

@@ -87,7 +87,7 @@ class PacketQueue:
         return sum(_HEADER.size + entry.payload_bytes for entry in entries)
 
     def append_packet(
-        self, packet: Packet, is_upward: bool, now_s: float, frame_id: bytes = NO_FRAME_ID
+        self, packet: Packet, is_upward: bool, now_s: float, frame_id: bytes = NO_FRAME_ID, attempt_count: int = 0
     ) -> None:
         """Append `packet`, for which there must be room."""
         entry = QueueEntry(
@@ -98,7 +98,7 @@ class PacketQueue:
             queued_stamp=create_stamp(now_s),
             sent_stamp=0,
             next_hop=0,
-            attempt_count=0,
+            attempt_count=attempt_count,
             frame_id=frame_id,
             flags=packet.kind | _UPWARD_FLAG * is_upward | _EMERGENCY_FLAG * packet.is_emergency,
             source=packet.source,

@@ -13,11 +13,12 @@ from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import RecentKeys
+from ridgemesh.radio.wire.proofs import list_recipients
 from ridgemesh.radio.wire.routing_items import parse_relay_report
 
 DUPLICATE_LIFETIME_S = 25.0
 
-BACKUP = 0
+BACKUP = 1
 _DUPLICATE_COUNT = 64
 
 
@@ -60,14 +61,14 @@ class Forwarder:
         link, own_address = self._link, self._context.own_address
         has_inquired = link.inquiry.inquiry_count > 0
         for packet, next_hop, is_upward, _ in frame.hops:
-            if packet.destination != own_address and (is_upward or not is_broadcast_part(packet)):
+            if not (share_count := list_recipients(packet).count(own_address)) and (is_upward or not is_broadcast_part(packet)):
                 continue
             digest = compute_digest(packet, False)
             is_duplicate = self._duplicates.contains_key(digest, now_s)
             if not is_duplicate:
                 self._duplicates.add_key(digest, now_s)
                 if packet.kind is PacketKind.PROOF:
-                    link.inquiry.record_proof(now_s)
+                    link.inquiry.record_proof(share_count, now_s)
                 self._deliver_whole_packet(packet, now_s)
             if next_hop != own_address:
                 continue
