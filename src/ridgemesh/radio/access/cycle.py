@@ -9,7 +9,7 @@ CYCLE_S = 15.0
 GUARD_S = 0.04
 ACCESS_SLOT_COUNT = 6
 PRIORITY_SLOT_COUNT = 1
-ACCESS_FRAME_BYTES = 44  # A location report with the longest request.
+ACCESS_FRAME_BYTES = 42  # A location report with the longest request.
 FEEDBACK_TIMEOUT_S = 40.0  # Every scheduled relay sends a frame within this time.
 CONTROL_ALLOWANCE_BYTES = 12  # The room in a relay's slot for acknowledgements, notices and demands.
 

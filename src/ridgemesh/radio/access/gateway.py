@@ -35,11 +35,14 @@ _TURN_COUNT_MAX = 12
 _ROUND_INTERVAL_S = 4.0
 _POLL_INTERVAL_S = 35.0
 _POLL_BYTES = 60
-_POLL_EARLY_S = 2.0
+_POLL_EARLY_S = 12.0
+_POLL_LEAD_S = 4.0
+_POLL_PRIORITY_S = 10.0
+_BRANCH_WAIT_S = 3.0
 _POLL_WEIGHT = 1
 _MERGE = 1
 _EARLY_DOWN = 0
-_DELAY_MAX_S = 1.5
+_JOIN_DELAY_S = 1.5
 _JOB_COUNT_MAX = 24
 _DEMAND_AGE_S = 8.0
 _EMERGENCY_AGE_S = 100.0
@@ -183,32 +186,34 @@ class GatewayAccess(RelayAccess):
         tick = self._get_tick(now_s)
         jobs = list(self._list_jobs(pressure, now_s))
         hold_s = _ROUND_INTERVAL_S * pressure
-        # A poll finds something new only once a window has passed.
-        window_start_s = now_s - tick % self._cycle.period / TICKS_PER_S
+        # A poll finds something new only after a window, so its slot follows the next one.
+        window_end = (tick - self._cycle.window) // self._cycle.period * self._cycle.period + self._cycle.period + self._cycle.window
+        lead_s = (window_end - tick) / TICKS_PER_S
         interval_s = max(_POLL_INTERVAL_S * pressure, _POLL_INTERVAL_PER_RELAY_S * len(router.neighbors))
         polls = {relay: self._polls.get_record(relay) or _Poll(relay, now_s - 60, 0.0, 0) for relay in router.tree.list_relays()}
-        poll_jobs = []
+        jobs = [job for job in jobs if self._is_free(job, now_s)]
+        spare_s = lead_s - self._cycle.window / TICKS_PER_S - _POLL_LEAD_S
         for relay, poll in polls.items():
-            elapsed_s = now_s - poll.polled_s
-            has_news = poll.polled_s < window_start_s or poll.miss_count > 0
-            age_s = elapsed_s - 1 / (1 / (interval_s + 1) + poll.byte_rate / _POLL_BYTES) + hold_s
-            if 0 < poll.miss_count < 3:
-                age_s = _DEMAND_AGE_S + elapsed_s
-            if has_news:
-                slack_bytes = int(poll.byte_rate * min(max(elapsed_s, 0), 60) * _SLACK_SHARE) + _SLACK_BYTES
-                poll_jobs.append(Job(age_s * _POLL_WEIGHT, router.tree.find_path(relay), upward_bytes=slack_bytes))
-        jobs = sorted((job for job in jobs + poll_jobs if self._is_free(job, now_s)), key=lambda job: -job.age_s)
+            elapsed_s = now_s + lead_s - poll.polled_s
+            overdue_s = elapsed_s - 1 / (1 / (interval_s + 1) + poll.byte_rate / _POLL_BYTES)
+            is_retry = 0 < poll.miss_count < 3
+            has_job = any(relay in job.path and (_MERGE or job.upward_bytes is not None) for job in jobs)
+            if (overdue_s >= 0 or is_retry or has_job) and spare_s < _POLL_EARLY_S * pressure:
+                slack_bytes = int(poll.byte_rate * min(max(elapsed_s, 0) + is_retry * 15, 60) * _SLACK_SHARE) + _SLACK_BYTES
+                job = Job(hold_s - spare_s + max(overdue_s - 15, 0) * _POLL_WEIGHT, router.tree.find_path(relay), upward_bytes=slack_bytes, earliest_upward=window_end + self._cycle.turnaround)
+                jobs += [job] * self._is_free(job, now_s)
         is_needed = min(link.acks.urgent_since_s + hold_s, router.beacon_due_s) <= now_s
-        if not (is_needed or (jobs and jobs[0].age_s >= hold_s)):
+        if not (is_needed or any(job.age_s >= hold_s for job in jobs)):
             return
+        if link.emergency_due_s > now_s and any(-0.5 < branch.busy_until_s - now_s < _BRANCH_WAIT_S * pressure for branch in self._branches if branch.address in polls):
+            return
+        jobs.sort(key=lambda job: -job.age_s - _POLL_PRIORITY_S * bool(job.earliest_upward))
         builder = self._transceiver.start_frame(0, None, now_s)
         control_bytes = builder.feedback_bytes + self._transceiver.measure_beacon_bytes(now_s + 2) + 4
         create_round = partial(Round, context, self._cycle, self._calendar, self._model, self._modem.extra_delay_s)
-        round_ = create_round([job for job in jobs[:1] if job.age_s >= 0])
-        deadline = round_.find_own_start(tick + 1, control_bytes) + count_ticks(_DELAY_MAX_S)
+        round_ = create_round(jobs[:1])
+        deadline = round_.find_own_start(tick + 1, control_bytes) + count_ticks(_JOIN_DELAY_S)
         for job in jobs[len(round_.jobs) : _JOB_COUNT_MAX]:
-            if job.age_s < -_POLL_EARLY_S * _POLL_WEIGHT and job.path[-1] not in round_.upward_bytes and not (_MERGE and round_.children[job.path[-1]]):
-                continue
             larger_round = create_round([*round_.jobs, job])
             if not larger_round.is_oversized and larger_round.find_own_start(tick + 1, control_bytes) <= deadline:
                 round_ = larger_round

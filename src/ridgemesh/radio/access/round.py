@@ -18,6 +18,7 @@ from ridgemesh.radio.wire.routing_items import ADVERTISEMENT_BYTES_MIN
 ROUND_BYTES_MAX = 400
 UPWARD_BYTES_MAX = 380
 _LOCATION_BYTES = 5
+SPLIT = 1
 
 _NEXT_HOP_BYTES = 2
 _HANDHELD_OVERHEAD_BYTES = FRAME_OVERHEAD_BYTES + 10  # With the longest request and one acknowledgement.
@@ -34,6 +35,7 @@ class Job(NamedTuple):
     upward_bytes: int | None = None  # From the end to the gateway. With 0, the last node only answers.
     entry: QueueEntry | None = None
     listeners: Sequence[int] = ()
+    earliest_upward: int = 0
 
 
 class Round:
@@ -91,8 +93,16 @@ class Round:
 
     def _count_grants(self, node: int) -> int:
         """Return the count of grants for the nodes below `node`."""
-        counts = [(child, self._count_grants(child)) for child in self.children[node]]
-        return sum(count + 2 if count else child in self.upward_bytes or bool(self.children[child]) for child, count in counts)
+        return sum(
+            self._count_grants(child) + 2 if self._has_two_frames(child) else child in self.upward_bytes or bool(self.children[child])
+            for child in self.children[node]
+        )
+
+    def _has_two_frames(self, node: int) -> bool:
+        children = self.children[node]
+        if SPLIT and children and node in self.upward_bytes:
+            return True
+        return any(child in self.upward_bytes or self.children[child] for child in children)
 
     def _book_branch(self, node: int, parent: int | None, depth: int, earliest: int, control_bytes: int) -> tuple[list[Grant], int]:
         """Return the grants of `node` and those below it, and when its parent has received the last frame.
@@ -108,11 +118,11 @@ class Round:
         overhead_bytes = _RELAY_OVERHEAD_BYTES + max(depth - 1, 0) + control_bytes
         upward_bytes = self.upward_bytes[node] and self.upward_bytes[node] + _NEXT_HOP_BYTES
         size_bytes = self._measure_downward_frame(node, depth, control_bytes)
-        grant_count = self._count_grants(node)
-        if is_upward and not grant_count:
+        earliest_upward = max((job.earliest_upward for job in self.jobs if job.path[-1] == node), default=0)
+        if is_upward and not self._has_two_frames(node):
             footprint = self._model.create_relay_footprint(node, parent, children)
             direction = Direction.UP | Direction.DOWN if children else Direction.UP
-            return self._book_frame(node, direction, footprint, size_bytes + upward_bytes, earliest)
+            return self._book_frame(node, direction, footprint, size_bytes + upward_bytes, max(earliest, earliest_upward))
         footprint = self._model.create_relay_footprint(node, None, children)
         grants, received = self._book_frame(node, Direction.DOWN, footprint, size_bytes, earliest)
         end = received
@@ -120,10 +130,10 @@ class Round:
             child_grants, child_end = self._book_branch(child, node, depth + 1, received, CONTROL_ALLOWANCE_BYTES)
             self.branch_ends[child] = child_end
             grants, end = grants + child_grants, max(end, child_end)
-        if parent and grant_count:
+        if parent and self._has_two_frames(node):
             self.upward_bytes[node] += 0
             footprint = self._model.create_relay_footprint(node, parent, ())
-            last_grants, end = self._book_frame(node, Direction.UP, footprint, overhead_bytes + upward_bytes, end)
+            last_grants, end = self._book_frame(node, Direction.UP, footprint, overhead_bytes + upward_bytes, max(end, earliest_upward))
             grants += last_grants
         return grants, end
 

@@ -18,7 +18,7 @@ from ridgemesh.radio.wire.routing_items import parse_relay_report
 
 DUPLICATE_LIFETIME_S = 25.0
 
-BACKUP = 1
+BACKUP = 0
 _DUPLICATE_COUNT = 64
 
 
