@@ -210,7 +210,7 @@ class RadioNetwork:
         if frame.request and frame.request.is_inquiry and self._link.resend_proofs(frame.sender, now_s):
             self._link.acks.add_ack(frame.sender, frame.frame_id, False, now_s)
         if frame.hops:
-            self._forwarder.receive_hops(frame, _DUPLICATE_SHARE * self.retry_timeout_min_s, now_s)
+            self._forwarder.receive_hops(frame, margin_db, _DUPLICATE_SHARE * self.retry_timeout_min_s, now_s)
         if self._is_handheld:
             self._link.inquiry.observe_frame(frame, now_s)
         elif self._gateway:

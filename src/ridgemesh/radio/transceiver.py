@@ -104,10 +104,10 @@ class Transceiver:
             return 0
         return CONTROL_HEADER_BYTES + len(encode_beacon(router.beacons.create_beacon(0, at_s)))
 
-    def finish_handheld_frame(self, builder: FrameBuilder, backlog_bytes: int, is_inquiry: bool, now_s: float) -> bytes:
+    def finish_handheld_frame(self, builder: FrameBuilder, backlog_bytes: int, is_inquiry: bool, now_s: float, is_anycast: bool = False) -> bytes:
         assert isinstance(self._router, HandheldRouter)
         builder.add_feedback()
-        frame = self._seal_frame(self._encode_request(self._router, backlog_bytes, is_inquiry, now_s), builder, False, now_s)
+        frame = self._seal_frame(self._encode_request(self._router, backlog_bytes, is_inquiry, now_s, is_anycast), builder, False, now_s)
         if is_inquiry:
             self._link.inquiry.record_inquiry(get_frame_id(frame), now_s)
         return frame
@@ -130,8 +130,8 @@ class Transceiver:
         return self._seal_frame(item, builder, has_beacon, now_s)
 
     @staticmethod
-    def _encode_request(router: HandheldRouter, backlog_bytes: int, is_inquiry: bool, now_s: float) -> bytes:
-        request = Request(router.create_location(now_s), backlog_bytes, is_inquiry)
+    def _encode_request(router: HandheldRouter, backlog_bytes: int, is_inquiry: bool, now_s: float, is_anycast: bool = False) -> bytes:
+        request = Request(router.create_location(now_s), backlog_bytes, is_inquiry, is_anycast)
         return encode_control(ControlType.REQUEST, encode_request(request))
 
     @staticmethod

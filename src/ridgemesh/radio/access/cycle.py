@@ -5,13 +5,16 @@ import math
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.wire.access_items import TICKS_PER_S
 
-CYCLE_S = 15.0
+CYCLE_S = 12.0
 GUARD_S = 0.04
-ACCESS_SLOT_COUNT = 6
+SHORT_SLOT_COUNT = 4
+LONG_SLOT_COUNT = 1
 PRIORITY_SLOT_COUNT = 1
-ACCESS_FRAME_BYTES = 42  # A location report with the longest request.
+SHORT_SLOT_BYTES = 40
+LONG_SLOT_BYTES = 62
+DOUBLE_SLOT_BYTES = 104
 FEEDBACK_TIMEOUT_S = 40.0  # Every scheduled relay sends a frame within this time.
-CONTROL_ALLOWANCE_BYTES = 12  # The room in a relay's slot for acknowledgements, notices and demands.
+CONTROL_ALLOWANCE_BYTES = 14  # The room in a relay's slot for acknowledgements, notices and demands.
 
 _PROCESSING_S = 0.05
 
@@ -26,24 +29,29 @@ class Cycle:
     def __init__(self, parameters: RadioParameters, time_scale: float) -> None:
         self._parameters = parameters
         self.period = count_ticks(CYCLE_S * time_scale)
-        self.window = ACCESS_SLOT_COUNT * self.measure_slot(ACCESS_FRAME_BYTES)
+        self.window = SHORT_SLOT_COUNT * self.measure_slot(SHORT_SLOT_BYTES) + (LONG_SLOT_COUNT + PRIORITY_SLOT_COUNT) * self.measure_slot(LONG_SLOT_BYTES)
         # From the end of a frame until its receiver can start an answer.
         self.turnaround = count_ticks(parameters.latency_s + parameters.jitter_s + _PROCESSING_S)
 
     def measure_slot(self, size_bytes: int, extra_delay_s: float = 0.0) -> int:
         return count_ticks(self._parameters.get_airtime_s(size_bytes) + extra_delay_s + GUARD_S)
 
-    def measure_access_bytes(self, slot_count: int) -> int:
-        """Return the size of the frame that fills `slot_count` random-access slots."""
-        extra_s = (slot_count - 1) * self.measure_slot(ACCESS_FRAME_BYTES) / TICKS_PER_S
-        return ACCESS_FRAME_BYTES + int(extra_s * self._parameters.bitrate_bps / 8)
+    def round_access_bytes(self, size_bytes: int) -> int:
+        """Return the size of the smallest random-access slot for `size_bytes`. Two short ones make the largest."""
+        return next((size for size in (SHORT_SLOT_BYTES, LONG_SLOT_BYTES) if size_bytes <= size), DOUBLE_SLOT_BYTES)
 
     def list_access_starts(self, earliest: int, size_bytes: int, cycle_count: float, is_priority: bool) -> list[int]:
         """Return the starts of the random-access slots for a frame of `size_bytes` in `cycle_count` cycles."""
-        slot = self.measure_slot(ACCESS_FRAME_BYTES)
-        general = self.window - PRIORITY_SLOT_COUNT * slot
-        length = min(-(-self.measure_slot(size_bytes) // slot) * slot, general)
-        offsets = range(general, self.window, slot) if is_priority else range(0, general - length + 1, length)
+        short, long = self.measure_slot(SHORT_SLOT_BYTES), self.measure_slot(LONG_SLOT_BYTES)
+        long_start = SHORT_SLOT_COUNT * short
+        if is_priority and size_bytes <= LONG_SLOT_BYTES:
+            offsets = range(long_start + LONG_SLOT_COUNT * long, self.window, long)
+        elif size_bytes <= SHORT_SLOT_BYTES:
+            offsets = range(0, long_start, short)
+        elif size_bytes <= LONG_SLOT_BYTES:
+            offsets = range(long_start, long_start + LONG_SLOT_COUNT * long, long)
+        else:
+            offsets = range(0, long_start - short, short)
         cycles = range(earliest // self.period, earliest // self.period + math.ceil(cycle_count) + 1)
         starts = [cycle * self.period + offset for cycle in cycles for offset in offsets]
         return [start for start in starts if start >= earliest][: math.ceil(cycle_count * len(offsets))]

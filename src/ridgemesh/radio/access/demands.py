@@ -60,7 +60,7 @@ class DemandTable:
         records = [record for record in records if record.child != sender]
         for address, location, is_downward, size_bytes in demands:
             records.append(_Record(sender, address, location.relay, is_downward, size_bytes, 0, stamps.get((address, is_downward), create_stamp(now_s))))
-            if not is_downward and self._context.is_handheld(address):
+            if not is_downward and location.footprint or self._context.is_handheld(address) and not self._router.locations.get_record(address):
                 self._router.locations.set_location(address, location)
         self._records.store_records(records)
         if request and demands and len(records) <= DEMAND_COUNT_MAX and not frame.hops:

@@ -32,19 +32,23 @@ _SCHEDULED_HANDHELD_COUNT_MIN = 8
 _STATE_INTERVAL_S = 10.0
 _TURN_S = 0.2
 _TURN_COUNT_MAX = 12
-_ROUND_INTERVAL_S = 4.0
+_ROUND_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 35.0
 _POLL_BYTES = 60
-_POLL_EARLY_S = 12.0
+_POLL_EARLY_S = 5.0
 _POLL_LEAD_S = 4.0
-_POLL_PRIORITY_S = 10.0
+_POLL_PRIORITY_S = 0.0
 _BRANCH_WAIT_S = 3.0
 _POLL_WEIGHT = 1
 _MERGE = 1
-_EARLY_DOWN = 0
+_KEY_REPLY_BYTES = 250
+_OUTSIDER_AGE_S = 10
+_EAGER = 1
+_RETRY_NOW = 1
+_EARLY_DOWN = 1
 _JOIN_DELAY_S = 1.5
 _JOB_COUNT_MAX = 24
-_DEMAND_AGE_S = 8.0
+_DEMAND_AGE_S = 15.0
 _EMERGENCY_AGE_S = 100.0
 _POLL_INTERVAL_PER_RELAY_S = 1.0
 _SLACK_SHARE = 1.0
@@ -165,6 +169,10 @@ class GatewayAccess(RelayAccess):
             last_hop = entry._replace(next_hop=entry.destination, attempt_count=entry.attempt_count * (len(path) == 2))
             reply_bytes = _REPLY_BYTES.get(entry.kind, 0) if link.needs_ack(last_hop) else None
             age_s = compute_age_s(entry.queued_stamp, now_s) + _EMERGENCY_AGE_S * entry.is_emergency
+            if entry.kind not in (PacketKind.MESSAGE, PacketKind.PROOF):
+                age_s += _OUTSIDER_AGE_S
+            if entry.kind == PacketKind.GATEWAY_CONTROL and entry.payload_bytes > 60:
+                reply_bytes = _KEY_REPLY_BYTES
             yield Job(age_s, path, link.measure_entries([entry]), 0, reply_bytes, entry, link.list_recipients(entry)[1:])
         for demand, age_s in zip(self._demands.list_demands(), self._demands.list_ages_s(now_s), strict=True):
             is_child = self._context.is_handheld(demand.address) or router.tree.get_parent(demand.address) == demand.location.relay
@@ -199,8 +207,8 @@ class GatewayAccess(RelayAccess):
             is_retry = 0 < poll.miss_count < 3
             has_job = any(relay in job.path and (_MERGE or job.upward_bytes is not None) for job in jobs)
             if (overdue_s >= 0 or is_retry or has_job) and spare_s < _POLL_EARLY_S * pressure:
-                slack_bytes = int(poll.byte_rate * min(max(elapsed_s, 0) + is_retry * 15, 60) * _SLACK_SHARE) + _SLACK_BYTES
-                job = Job(hold_s - spare_s + max(overdue_s - 15, 0) * _POLL_WEIGHT, router.tree.find_path(relay), upward_bytes=slack_bytes, earliest_upward=window_end + self._cycle.turnaround)
+                slack_bytes = int(poll.byte_rate * min(max(elapsed_s, 0) + is_retry * 15, 60) * _SLACK_SHARE) + _SLACK_BYTES + 20 * is_retry
+                job = Job(hold_s - spare_s * (not (is_retry and _RETRY_NOW)) + max(overdue_s - 15, 0) * _POLL_WEIGHT, router.tree.find_path(relay), upward_bytes=slack_bytes, earliest_upward=(window_end + self._cycle.turnaround) * (not (is_retry and _RETRY_NOW and spare_s > 0)))
                 jobs += [job] * self._is_free(job, now_s)
         is_needed = min(link.acks.urgent_since_s + hold_s, router.beacon_due_s) <= now_s
         if not (is_needed or any(job.age_s >= hold_s for job in jobs)):
@@ -242,7 +250,7 @@ class GatewayAccess(RelayAccess):
 
     def get_ack_timeout_s(self, entry: QueueEntry, now_s: float) -> float:
         branch = self._branches.get_record(entry.next_hop)
-        if branch and self._router.has_own_uplink and self._context.is_handheld(entry.next_hop):
+        if branch and self._router.has_own_uplink and (self._context.is_handheld(entry.next_hop) or (_EAGER and (poll := self._polls.get_record(entry.next_hop)) and poll.polled_s > now_s)):
             return branch.busy_until_s - now_s
         return super().get_ack_timeout_s(entry, now_s)
 

@@ -3,14 +3,15 @@
 import math
 
 from ridgemesh.radio.access.base import AccessParts
-from ridgemesh.radio.access.cycle import FEEDBACK_TIMEOUT_S
+from ridgemesh.radio.access.cycle import DOUBLE_SLOT_BYTES, FEEDBACK_TIMEOUT_S, LONG_SLOT_BYTES
 from ridgemesh.radio.access.slots import RANDOM_ACCESS, Slot, SlotAccess
 from ridgemesh.radio.frame import ControlType, Frame, get_frame_id
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.routing.handheld import HandheldRouter
 
-_DATA_SLOT_COUNT = 2
+_SPILL_SHARE = 0.5
+_ANYCAST_ATTEMPT_COUNT = 2
 _URGENT_SLOT_COUNT = 2  # For an emergency, and for a handheld in range, for which no gateway books a slot.
 _GRANT_TIMEOUT_S = 50.0
 _UPDATE_CYCLE_COUNT = 2
@@ -37,12 +38,12 @@ class HandheldAccess(SlotAccess):
     def _obtain_slot(self, now_s: float) -> None:
         entries = self._link.list_sendable_entries()
         is_urgent = any(entry.is_emergency or entry.next_hop == entry.destination for entry in entries)
-        limit_bytes = self._cycle.measure_access_bytes(_URGENT_SLOT_COUNT if is_urgent else _DATA_SLOT_COUNT)
+        limit_bytes = DOUBLE_SLOT_BYTES if is_urgent else LONG_SLOT_BYTES
         builder = self._transceiver.start_frame(limit_bytes, None, now_s)
         builder.add_packets(entries, builder.new_feedback_bytes)
-        size_bytes = self._cycle.measure_access_bytes(1)
-        if limit_bytes - builder.room_bytes + builder.new_feedback_bytes > size_bytes:
-            size_bytes = limit_bytes
+        size_bytes = self._cycle.round_access_bytes(limit_bytes - builder.room_bytes + builder.new_feedback_bytes)
+        if size_bytes == LONG_SLOT_BYTES and self._context.random.random() < _SPILL_SHARE * (self._attempt_count > 0):
+            size_bytes = DOUBLE_SLOT_BYTES
         is_update = bool(entries) and entries[0].kind == PacketKind.ATTACH
         self._select_random_slot(size_bytes, _UPDATE_CYCLE_COUNT if is_update else 1, now_s)
 
@@ -56,7 +57,7 @@ class HandheldAccess(SlotAccess):
         builder = self._transceiver.start_frame(slot.size_bytes, None, now_s)
         backlog_bytes = link.measure_entries(builder.add_packets(link.list_sendable_entries(), builder.new_feedback_bytes))
         is_inquiry = now_s >= link.inquiry.get_due_s(self._feedback_timeout_s)
-        frame = self._transceiver.finish_handheld_frame(builder, backlog_bytes, is_inquiry, now_s)
+        frame = self._transceiver.finish_handheld_frame(builder, backlog_bytes, is_inquiry, now_s, self._attempt_count >= _ANYCAST_ATTEMPT_COUNT or any(e.is_emergency for e in builder.entries))
         self._frame_id, self._frame_end_s = get_frame_id(frame), now_s + self._context.parameters.get_airtime_s(len(frame))
         self._grant_deadline_s = now_s + self._feedback_timeout_s if backlog_bytes else -math.inf
         return frame

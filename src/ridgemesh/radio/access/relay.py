@@ -4,7 +4,7 @@ import math
 from itertools import groupby
 
 from ridgemesh.radio.access.base import AccessParts
-from ridgemesh.radio.access.cycle import CONTROL_ALLOWANCE_BYTES, FEEDBACK_TIMEOUT_S
+from ridgemesh.radio.access.cycle import CONTROL_ALLOWANCE_BYTES, DOUBLE_SLOT_BYTES, LONG_SLOT_BYTES
 from ridgemesh.radio.access.demands import DemandTable
 from ridgemesh.radio.access.slots import RANDOM_ACCESS, Slot, SlotAccess
 from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, ControlType, Frame, encode_control
@@ -42,7 +42,7 @@ class RelayAccess(SlotAccess):
         return min(due_s, link.emergency_due_s, self._transceiver.standalone_due_s)
 
     def _obtain_slot(self, now_s: float) -> None:
-        self._select_random_slot(self._cycle.measure_access_bytes(_RELAY_SLOT_COUNT if self._link.emergency_due_s <= now_s else 1), 1, now_s)
+        self._select_random_slot(DOUBLE_SLOT_BYTES if self._link.emergency_due_s <= now_s else LONG_SLOT_BYTES, 1, now_s)
 
     def _expect_poll(self, timeout_s: float, now_s: float) -> None:
         self._polling_parent = self._router.parent
@@ -116,6 +116,12 @@ class RelayAccess(SlotAccess):
             for next_hop, group in groupby((entry for entry in entries if not entry.is_upward), lambda entry: entry.next_hop)
         ]
         demands += self._demands.list_demands()
+        requesters = {demand.address for demand in demands if not demand.is_downward}
+        demands += [
+            Demand(entry.next_hop, Location(own_address, self._router.locations.get_footprint(entry.next_hop) or b""), False, 68)
+            for entry in entries
+            if entry.kind == 2 and entry.next_hop == entry.destination and entry.next_hop not in requesters
+        ]
         body = encode_backlog(backlog_bytes) if backlog_bytes or demands else b""
         for demand in demands:
             part = encode_demand(demand, own_address)

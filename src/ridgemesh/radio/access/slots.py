@@ -5,6 +5,7 @@ from abc import abstractmethod
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.radio.access import cycle
 from ridgemesh.radio.access.base import AccessParts, ChannelAccess
 from ridgemesh.radio.access.cycle import GUARD_S, Cycle, count_ticks
 from ridgemesh.radio.access.modem import IMMEDIATE_PERSISTENCE
@@ -85,8 +86,9 @@ class SlotAccess(ChannelAccess):
             exponent = min(max(self._attempt_count - _PROMPT_ATTEMPT_COUNT, 0), 20)
             cycle_count *= min(_ACCESS_BACKOFF_GROWTH**exponent, _ACCESS_BACKOFF_CYCLES_MAX)
         is_priority = (self._attempt_count >= _PRIORITY_ATTEMPT_COUNT or self._link.emergency_due_s <= now_s) and self._context.random.random() < _PRIORITY_SHARE
+        is_priority = is_priority and cycle.PRIORITY_SLOT_COUNT > 0
         if is_priority:
-            size_bytes = self._cycle.measure_access_bytes(1)
+            size_bytes = max(size_bytes, cycle.LONG_SLOT_BYTES)
         starts = self._cycle.list_access_starts(self._get_tick(now_s), size_bytes, cycle_count, is_priority)
         self._store_slots([Slot(self._context.random.choice(starts), RANDOM_ACCESS, size_bytes)], now_s)
 

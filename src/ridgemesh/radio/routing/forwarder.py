@@ -18,7 +18,6 @@ from ridgemesh.radio.wire.routing_items import parse_relay_report
 
 DUPLICATE_LIFETIME_S = 25.0
 
-BACKUP = 0
 _DUPLICATE_COUNT = 64
 
 
@@ -39,23 +38,24 @@ class Forwarder:
         self._reassembler = Reassembler(context.arena)
         self._duplicates = RecentKeys(context.arena, "radio_duplicates", _DUPLICATE_COUNT, DUPLICATE_LIFETIME_S)
 
-    def receive_hops(self, frame: Frame, duplicate_lifetime_s: float, now_s: float) -> None:
+    def receive_hops(self, frame: Frame, margin_db: float | None, duplicate_lifetime_s: float, now_s: float) -> None:
         """Take this node's packets from `frame`, and acknowledge it unless one of them is refused."""
         router = self._router
         if isinstance(router, HandheldRouter):
             self._receive_as_handheld(router, frame, now_s)
             return
         own_address = self._context.own_address
+        is_anycast = router.accepts_anycast(frame, margin_db)
         # A parent that overhears a packet for its child takes it, and its acknowledgement tells the child.
         hops = [
             hop
             for hop in frame.hops
             if hop.next_hop == own_address or (hop.is_upward and router.tree.get_parent(hop.next_hop) == own_address)
-            or (BACKUP and frame.request and hop.next_hop == router.parent != 0)
+            or (is_anycast and hop.next_hop != hop.packet.destination and hop.packet.kind not in (PacketKind.FRAGMENT, PacketKind.ATTACH))
         ]
         if hops and all([self._accept_hop(router, hop, frame, duplicate_lifetime_s, now_s) for hop in hops]):  # noqa: C419
             is_addressed = any(hop.next_hop == own_address for hop in hops)
-            self._link.acks.add_ack(frame.sender if is_addressed or hops[0].next_hop == router.parent else hops[0].next_hop, frame.frame_id, is_addressed, now_s)
+            self._link.acks.add_ack(frame.sender if is_addressed or is_anycast else hops[0].next_hop, frame.frame_id, is_addressed, now_s)
 
     def _receive_as_handheld(self, router: HandheldRouter, frame: Frame, now_s: float) -> None:
         link, own_address = self._link, self._context.own_address

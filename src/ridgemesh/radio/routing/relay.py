@@ -10,7 +10,7 @@ from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.routing.beacons import BeaconSchedule
 from ridgemesh.radio.routing.locations import LocationTable, Presence, RelayTree
 from ridgemesh.radio.routing.router import NEIGHBOR_LIFETIME_S, Router
-from ridgemesh.radio.wire.location import RELAY_ID_COUNT, Location, encode_addresses, parse_addresses
+from ridgemesh.radio.wire.location import DISTURBED_BY_HANDHELD, DISTURBS_HANDHELD, RELAY_ID_COUNT, Location, encode_addresses, parse_addresses
 from ridgemesh.radio.wire.routing_items import (
     ANY_RELAY,
     DEPTH_MAX,
@@ -26,6 +26,7 @@ from ridgemesh.radio.wire.routing_items import (
 
 _RELAY_HYSTERESIS = 1.0
 _RELAY_CHECK_INTERVAL_S = 5.0
+_ANYCAST_MARGIN_DB = 6
 _SOLICITATION_COUNT = 3
 _RESTART_FAILURE_COUNT = 2  # A parent's restart counts as this many failures, so a boot loop repels children.
 _REPORT_INTERVAL_S = 900.0
@@ -107,7 +108,14 @@ class RelayRouter(Router):
         if frame.request:
             location = frame.request.location
             if frame.request.backlog_bytes or any(hop.next_hop == location.relay for hop in frame.hops):
-                if self.tree.find_path(location.relay) or location.relay == self.parent != 0:
+                if self.tree.find_path(location.relay):
+                    self.locations.set_location(sender, location)
+                elif self.accepts_anycast(frame, margin_db):
+                    named = self.neighbors.get_neighbor(location.relay)
+                    if not (named and named.root == self.root):
+                        entry = DISTURBS_HANDHELD | DISTURBED_BY_HANDHELD | self._context.get_relay_id(location.relay)
+                        others = (other for other in location.footprint if other % RELAY_ID_COUNT != self._path_id % RELAY_ID_COUNT)
+                        location = Location(own_address, bytes([entry, *others])[:3])
                     self.locations.set_location(sender, location)
                 elif not self.has_own_uplink:  # A gateway learns over the backbone whether the frame arrived.
                     self.locations.set_presence(sender, Presence.DEPARTED)
@@ -127,6 +135,9 @@ class RelayRouter(Router):
             self._observe_parent_beacon(frame.beacon, now_s)
         if frame.beacon and self.solicitor.is_answer(frame.beacon, now_s):
             self.solicitor.stop_soliciting()
+
+    def accepts_anycast(self, frame: Frame, margin_db: float | None) -> bool:
+        return bool(frame.request and frame.request.is_anycast and (margin_db or 0) >= _ANYCAST_MARGIN_DB and self.has_uplink)
 
     def _remove_child(self, child: int, now_s: float) -> None:
         self.tree.remove_relay(child)
@@ -188,7 +199,7 @@ class RelayRouter(Router):
         elif packet.kind is PacketKind.ATTACH:
             for handheld in filter(self._context.is_handheld, parse_addresses(packet.payload)):
                 self.locations.set_relay(handheld, relay)
-        if relay != sender and self._context.is_relay(relay) and sender not in self.tree.find_path(relay):
+        if relay != sender and self._context.is_relay(relay) and not self.tree.find_path(relay):
             self.tree.set_parent(relay, sender)  # The relay's own report corrects this.
 
     def learn_report(self, relay: int, report: RelayReport) -> None:

@@ -21,7 +21,8 @@ START_MODULUS = 2**16
 
 _GRANT = struct.Struct(">HHB")  # direction and address, start, size
 GRANT_BYTES = _GRANT.size
-_INQUIRY_FLAG = 0x8000
+_ANYCAST_FLAG = 0x8000
+_INQUIRY_FLAG = 0x80
 _DOWNWARD_FLAG = 0x80
 _GRANT_STEP_BYTES = 2
 _BACKLOG_STEP_BYTES = 4
@@ -40,6 +41,7 @@ class Request(NamedTuple):
     location: Location
     backlog_bytes: int  # What did not fit the frame, and needs a slot.
     is_inquiry: bool  # Asks for the proofs that any node in range has retained for the sender.
+    is_anycast: bool  # Any relay that hears the frame clearly may take its packets.
 
 
 class Demand(NamedTuple):
@@ -68,8 +70,8 @@ def _parse_backlog(data: bytes) -> int:
 
 def encode_request(request: Request) -> bytes:
     relay, footprint = request.location
-    value = _INQUIRY_FLAG * request.is_inquiry | len(footprint) << ADDRESS_BITS | relay
-    backlog = encode_backlog(request.backlog_bytes) if request.backlog_bytes else b""
+    value = _ANYCAST_FLAG * request.is_anycast | len(footprint) << ADDRESS_BITS | relay
+    backlog = encode_backlog(request.backlog_bytes, _INQUIRY_FLAG * request.is_inquiry).strip(b"\0")
     return value.to_bytes(2) + footprint + backlog
 
 
@@ -79,7 +81,7 @@ def parse_request(body: bytes) -> Request:
     if len(body) not in (end, end + 1):
         raise MalformedPacketError(f"request has {len(body)} bytes, expected {end} or {end + 1}")
     location = Location(value & ADDRESS_MASK, body[2:end])
-    return Request(location, _parse_backlog(body[end:]), bool(value & _INQUIRY_FLAG))
+    return Request(location, _parse_backlog(body[end:]), int.from_bytes(body[end:]) >= _INQUIRY_FLAG, bool(value & _ANYCAST_FLAG))
 
 
 def encode_demand(demand: Demand, sender: int) -> bytes:
