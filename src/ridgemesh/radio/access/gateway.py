@@ -42,8 +42,11 @@ _BRANCH_WAIT_S = 3.0
 _POLL_WEIGHT = 1
 _MERGE = 1
 _KEY_REPLY_BYTES = 250
-_OUTSIDER_AGE_S = 10
-_EAGER = 1
+_OUTSIDER_AGE_S = 0
+_EAGER = 0
+_HORIZON_S = 99
+_HORIZON_SHARE = 0.3
+_SOLO = 0
 _RETRY_NOW = 1
 _EARLY_DOWN = 1
 _JOIN_DELAY_S = 1.5
@@ -52,7 +55,7 @@ _DEMAND_AGE_S = 15.0
 _EMERGENCY_AGE_S = 100.0
 _POLL_INTERVAL_PER_RELAY_S = 1.0
 _SLACK_SHARE = 1.0
-_SLACK_BYTES = 22
+_SLACK_BYTES = 18
 _LOAD_PRICE = 0.0
 _REPLY_BYTES: dict[int, int] = {PacketKind.MESSAGE: 70, PacketKind.FRAGMENT: 42}
 _BRANCH_COUNT = 32
@@ -219,6 +222,16 @@ class GatewayAccess(RelayAccess):
         builder = self._transceiver.start_frame(0, None, now_s)
         control_bytes = builder.feedback_bytes + self._transceiver.measure_beacon_bytes(now_s + 2) + 4
         create_round = partial(Round, context, self._cycle, self._calendar, self._model, self._modem.extra_delay_s)
+        for index, job in enumerate(jobs):
+            if (create_round([job]).find_own_start(tick + 1, control_bytes) - self._cycle.skip_window(tick, 0)) / TICKS_PER_S <= _HORIZON_S + _HORIZON_SHARE * job.age_s:
+                jobs.insert(0, jobs.pop(index))
+                break
+        else:
+            if jobs:
+                return
+        if _SOLO:
+            key = lambda job: job.path[1] * (job.path[1] in polls)
+            jobs = [job for job in jobs if key(job) == key(jobs[0]) or (_SOLO == 2 and not job.downward_bytes)]
         round_ = create_round(jobs[:1])
         deadline = round_.find_own_start(tick + 1, control_bytes) + count_ticks(_JOIN_DELAY_S)
         for job in jobs[len(round_.jobs) : _JOB_COUNT_MAX]:

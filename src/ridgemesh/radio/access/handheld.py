@@ -11,7 +11,7 @@ from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.routing.handheld import HandheldRouter
 
 _SPILL_SHARE = 0.5
-_ANYCAST_ATTEMPT_COUNT = 2
+_ANYCAST_ATTEMPT_COUNT = 3
 _URGENT_SLOT_COUNT = 2  # For an emergency, and for a handheld in range, for which no gateway books a slot.
 _GRANT_TIMEOUT_S = 50.0
 _UPDATE_CYCLE_COUNT = 2

@@ -9,7 +9,7 @@ import math
 from ridgemesh.radio.frame import ControlType, Frame
 
 RETENTION_S = 90.0
-NOTICE_DURATION_S = 40.0
+NOTICE_DURATION_S = 28.0
 
 _INQUIRY_COUNT_MAX = 4
 

@@ -26,7 +26,7 @@ from ridgemesh.radio.wire.routing_items import (
 
 _RELAY_HYSTERESIS = 1.0
 _RELAY_CHECK_INTERVAL_S = 5.0
-_ANYCAST_MARGIN_DB = 6
+_ANYCAST_MARGIN_DB = 8
 _SOLICITATION_COUNT = 3
 _RESTART_FAILURE_COUNT = 2  # A parent's restart counts as this many failures, so a boot loop repels children.
 _REPORT_INTERVAL_S = 900.0
