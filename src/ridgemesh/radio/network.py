@@ -200,6 +200,7 @@ class RadioNetwork:
         if frame is None:
             return
         router = self._router
+        gap_count = router.neighbors.count_missed_frames(frame) if now_s < self._link.inquiry._end_s or frame.acks else 0
         router.observe_frame(frame, margin_db, now_s)
         if frame.sender == router.parent or router.parent != self._parent:
             self._select_access(now_s)
@@ -207,12 +208,12 @@ class RadioNetwork:
             self._link.receive_acks(frame, now_s)
         if frame.acks and frame.sender == router.parent and not self._is_handheld:
             self._link.acks.observe_acks(frame.acks)
-        if frame.request and frame.request.is_inquiry and self._link.resend_proofs(frame.sender, now_s):
+        if frame.request and frame.request.is_inquiry and (self._link.resend_proofs(frame.sender, 0, now_s) or frame.request.location.relay == self._context.own_address):
             self._link.acks.add_ack(frame.sender, frame.frame_id, False, now_s)
         if frame.hops:
             self._forwarder.receive_hops(frame, margin_db, _DUPLICATE_SHARE * self.retry_timeout_min_s, now_s)
         if self._is_handheld:
-            self._link.inquiry.observe_frame(frame, now_s)
+            self._link.inquiry.observe_frame(frame, gap_count, now_s)
         elif self._gateway:
             self._gateway.has_signal_reports = margin_db is not None
             self._gateway.measure_frame(frame)

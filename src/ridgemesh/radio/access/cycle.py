@@ -5,7 +5,7 @@ import math
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.wire.access_items import TICKS_PER_S
 
-CYCLE_S = 15.0
+CYCLE_S = 12.0
 GUARD_S = 0.035
 SHORT_SLOT_COUNT = 4
 LONG_SLOT_COUNT = 1

@@ -38,7 +38,7 @@ _POLL_BYTES = 60
 _POLL_EARLY_S = 5.0
 _POLL_LEAD_S = 4.0
 _POLL_PRIORITY_S = 0.0
-_BRANCH_WAIT_S = 3.0
+_BRANCH_WAIT_S = 0.0
 _POLL_WEIGHT = 1
 _MERGE = 1
 _KEY_REPLY_BYTES = 250
@@ -46,7 +46,10 @@ _OUTSIDER_AGE_S = 0
 _EAGER = 0
 _HORIZON_S = 99
 _HORIZON_SHARE = 0.3
-_SOLO = 0
+_SPARE_BYTES = 30
+_FULL_DELAY_S = 3.0
+_USE_DELAY = 1
+_ADJACENT_SHARE = 0.7
 _RETRY_NOW = 1
 _EARLY_DOWN = 1
 _JOIN_DELAY_S = 1.5
@@ -194,6 +197,8 @@ class GatewayAccess(RelayAccess):
     def _plan_round(self, now_s: float) -> None:
         context, router, link = self._context, self._router, self._link
         pressure = min(self._area_load / _FULL_LOAD, 1) * context.time_scale
+        if _USE_DELAY:
+            pressure = min(max(self._exchange.delay_s, self._exchange.get_adjacent_delay_s() * _ADJACENT_SHARE) / _FULL_DELAY_S, 1)
         tick = self._get_tick(now_s)
         jobs = list(self._list_jobs(pressure, now_s))
         hold_s = _ROUND_INTERVAL_S * pressure
@@ -210,7 +215,7 @@ class GatewayAccess(RelayAccess):
             is_retry = 0 < poll.miss_count < 3
             has_job = any(relay in job.path and (_MERGE or job.upward_bytes is not None) for job in jobs)
             if (overdue_s >= 0 or is_retry or has_job) and spare_s < _POLL_EARLY_S * pressure:
-                slack_bytes = int(poll.byte_rate * min(max(elapsed_s, 0) + is_retry * 15, 60) * _SLACK_SHARE) + _SLACK_BYTES + 20 * is_retry
+                slack_bytes = int(poll.byte_rate * min(max(elapsed_s, 0) + is_retry * 15, 60) * _SLACK_SHARE) + _SLACK_BYTES + 20 * is_retry + int(_SPARE_BYTES * (1 - pressure))
                 job = Job(hold_s - spare_s * (not (is_retry and _RETRY_NOW)) + max(overdue_s - 15, 0) * _POLL_WEIGHT, router.tree.find_path(relay), upward_bytes=slack_bytes, earliest_upward=(window_end + self._cycle.turnaround) * (not (is_retry and _RETRY_NOW and spare_s > 0)))
                 jobs += [job] * self._is_free(job, now_s)
         is_needed = min(link.acks.urgent_since_s + hold_s, router.beacon_due_s) <= now_s
@@ -222,16 +227,6 @@ class GatewayAccess(RelayAccess):
         builder = self._transceiver.start_frame(0, None, now_s)
         control_bytes = builder.feedback_bytes + self._transceiver.measure_beacon_bytes(now_s + 2) + 4
         create_round = partial(Round, context, self._cycle, self._calendar, self._model, self._modem.extra_delay_s)
-        for index, job in enumerate(jobs):
-            if (create_round([job]).find_own_start(tick + 1, control_bytes) - self._cycle.skip_window(tick, 0)) / TICKS_PER_S <= _HORIZON_S + _HORIZON_SHARE * job.age_s:
-                jobs.insert(0, jobs.pop(index))
-                break
-        else:
-            if jobs:
-                return
-        if _SOLO:
-            key = lambda job: job.path[1] * (job.path[1] in polls)
-            jobs = [job for job in jobs if key(job) == key(jobs[0]) or (_SOLO == 2 and not job.downward_bytes)]
         round_ = create_round(jobs[:1])
         deadline = round_.find_own_start(tick + 1, control_bytes) + count_ticks(_JOIN_DELAY_S)
         for job in jobs[len(round_.jobs) : _JOB_COUNT_MAX]:
@@ -245,7 +240,7 @@ class GatewayAccess(RelayAccess):
         start = tick + (own_grant.start_tick - tick) % START_MODULUS
         self._store_slots([Slot(start, own_grant.direction, own_grant.size_bytes)], now_s)
         self._grants.store_records(grants)
-        self._planned_s = now_s
+        self._exchange.delay_s += ((start - self._cycle.skip_window(tick, 0)) / TICKS_PER_S - self._exchange.delay_s) / 8
         link.reserve_entries(entries, self._slot_start_s + 0.5, now_s)
         for branch in self._branches:
             if branch.busy_until_s <= now_s:
@@ -263,9 +258,9 @@ class GatewayAccess(RelayAccess):
 
     def get_ack_timeout_s(self, entry: QueueEntry, now_s: float) -> float:
         branch = self._branches.get_record(entry.next_hop)
-        if branch and self._router.has_own_uplink and (self._context.is_handheld(entry.next_hop) or (_EAGER and (poll := self._polls.get_record(entry.next_hop)) and poll.polled_s > now_s)):
+        if branch and self._router.has_own_uplink and (self._context.is_handheld(entry.next_hop) or (self._exchange.delay_s < _EAGER and (poll := self._polls.get_record(entry.next_hop)) and poll.polled_s > now_s)):
             return branch.busy_until_s - now_s
         return super().get_ack_timeout_s(entry, now_s)
 
     def get_debug(self):
-        return round(self._load, 2)
+        return round(self._load, 2), round(self._exchange.delay_s, 1)

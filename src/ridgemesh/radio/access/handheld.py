@@ -11,6 +11,8 @@ from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.routing.handheld import HandheldRouter
 
 _SPILL_SHARE = 0.5
+_REPEAT_ATTEMPT_COUNT = 3
+_FEEDBACK_INTERVAL_COUNT = 1.5
 _ANYCAST_ATTEMPT_COUNT = 3
 _URGENT_SLOT_COUNT = 2  # For an emergency, and for a handheld in range, for which no gateway books a slot.
 _GRANT_TIMEOUT_S = 50.0
@@ -45,7 +47,7 @@ class HandheldAccess(SlotAccess):
         if size_bytes == LONG_SLOT_BYTES and self._context.random.random() < _SPILL_SHARE * (self._attempt_count > 0):
             size_bytes = DOUBLE_SLOT_BYTES
         is_update = bool(entries) and entries[0].kind == PacketKind.ATTACH
-        self._select_random_slot(size_bytes, _UPDATE_CYCLE_COUNT if is_update else 1, now_s)
+        self._select_random_slot(size_bytes, _UPDATE_CYCLE_COUNT if is_update else 0.5 if now_s - self._frame_end_s < 0.5 else 1, now_s)
 
     def _build_frame(self, slot: Slot, now_s: float) -> bytes | None:
         link = self._link
@@ -81,6 +83,10 @@ class HandheldAccess(SlotAccess):
                 router.record_outcome(router.parent, False, now_s)
 
     def get_ack_timeout_s(self, entry: QueueEntry, now_s: float) -> float:
+        if (entry.attempt_count >= _REPEAT_ATTEMPT_COUNT or entry.is_emergency) and entry.attempt_count % 2 and self._get_tick(now_s) % self._cycle.period < self._cycle.window:
+            return 0
         if entry.is_emergency:
             return self._feedback_timeout_s / 4
+        if neighbor := self._router.neighbors.get_neighbor(entry.next_hop):
+            return min(self._feedback_timeout_s, 5 + _FEEDBACK_INTERVAL_COUNT * neighbor.interval_s)
         return self._feedback_timeout_s / (2 if entry.next_hop == entry.destination else 1)

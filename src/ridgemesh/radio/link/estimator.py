@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.frame import SEQUENCE_MODULUS
+from ridgemesh.radio.frame import SEQUENCE_MODULUS, Frame
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.routing_items import DEPTH_MAX, Advertisement
 
@@ -18,6 +18,8 @@ _RELAY_MEMORY_S = 600.0
 _FAILURE_MEMORY_FACTOR = 4
 _MARGIN_GAIN_MAX = 0.5
 _SMOOTHING_GAIN = 0.125
+_RECEPTION_GAIN = 0.2
+_RECEPTION_COST = 0.7
 _INITIAL_RECEPTION = 0.7
 _INITIAL_INTERVAL_S = 45.0
 _INTERVAL_MIN_S = 40.0
@@ -84,13 +86,18 @@ class LinkEstimator:
             if not math.isnan(previous_db):
                 gain = min(max(1 / sample_count, elapsed_s / self._memory_s), _MARGIN_GAIN_MAX)
                 mean_db = previous_db + gain * (mean_db - previous_db)
-            reception *= (1 - _SMOOTHING_GAIN) ** ((sequence - previous.sequence - 1) % SEQUENCE_MODULUS + 1)
-            reception += _SMOOTHING_GAIN
+            reception *= (1 - _RECEPTION_GAIN) ** ((sequence - previous.sequence - 1) % SEQUENCE_MODULUS + 1)
+            reception += _RECEPTION_GAIN
             interval_s += _SMOOTHING_GAIN * (min(elapsed_s, _LOST_MISS_COUNT * interval_s, 3600) - interval_s)
             failure_count *= math.exp(-elapsed_s / (_FAILURE_MEMORY_FACTOR * self._memory_s))
         estimate = sender, now_s, mean_db, reception, interval_s, failure_count, 0, sample_count, sequence
         self._table.put_record(Neighbor(*estimate, advertisement.is_scheduled, *advertisement.route))
         return previous
+
+    def count_missed_frames(self, frame: Frame) -> int:
+        """Return how many frames of its sender were missed before `frame`, which is not recorded yet."""
+        neighbor = self._table.get_record(frame.sender)
+        return (frame.sequence - neighbor.sequence - 1) % SEQUENCE_MODULUS if neighbor else 0
 
     def record_outcome(self, address: int, is_acknowledged: bool) -> None:
         if neighbor := self._table.get_record(address):
@@ -130,5 +137,8 @@ class LinkEstimator:
         else:
             cost = 1 + (_HANDHELD_WEAK_COST if self._is_handheld else _WEAK_LINK_COST) * math.exp(-neighbor.margin_db / _WEAK_LINK_SCALE_DB)
             cost += _LOSSY_LINK_COST * math.exp(-neighbor.margin_db / _LOSSY_LINK_SCALE_DB)
+            if self._is_handheld:
+                overdue_count = min(max((now_s - neighbor.heard_s) / neighbor.interval_s - 1, 0), 8)
+                cost += _RECEPTION_COST * (1 / (neighbor.reception * (1 - _RECEPTION_GAIN) ** overdue_count) - 1)
         excess_miss_count = max(self._count_misses(neighbor, now_s) - _TOLERATED_MISS_COUNT, 0)
         return cost + _FAILURE_COST * neighbor.failure_count**2 + excess_miss_count**2

@@ -195,9 +195,9 @@ class LinkLayer:
         if entries:
             self._fail_entries(entries, now_s)
 
-    def resend_proofs(self, handheld: int, now_s: float) -> bool:
+    def resend_proofs(self, handheld: int, age_min_s: float, now_s: float) -> bool:
         """Return whether any proof was retained for `handheld`."""
-        packets = list(map(self.queue.read_packet, self.list_entries(EntryState.RETAINED)))
+        packets = [self.queue.read_packet(entry) for entry in self.list_entries(EntryState.RETAINED) if compute_age_s(entry.sent_stamp, now_s) >= age_min_s]
         packets = [readdress_proof(packet, handheld) for packet in packets if handheld in list_recipients(packet)][-_RESEND_COUNT:]
         if packets:
             self.enqueue_packets(packets, self._context.role is Role.HANDHELD, now_s, attempt_count=1)

@@ -75,7 +75,7 @@ class Forwarder:
             if packet.kind is PacketKind.PROOF and frame.advertisement:
                 router.record_outcome(frame.sender, True, now_s)
             if is_duplicate:
-                link.resend_proofs(frame.sender, now_s)
+                link.resend_proofs(frame.sender, 0, now_s)
             if packet.kind is not PacketKind.PROOF or packet.is_emergency or has_inquired or is_duplicate:
                 link.acks.add_ack(frame.sender, frame.frame_id, True, now_s)
 
@@ -85,8 +85,8 @@ class Forwarder:
             router.learn_hop(hop, frame.sender)
         digest = compute_digest(packet, hop.is_upward)
         if self._duplicates.contains_key(digest, now_s, 0 if packet.is_emergency else duplicate_lifetime_s):
-            if frame.request and packet.kind is PacketKind.MESSAGE:
-                self._link.resend_proofs(frame.sender, now_s)
+            if hop.is_upward and packet.kind is PacketKind.MESSAGE:
+                self._link.resend_proofs(packet.source, 0 if frame.request else DUPLICATE_LIFETIME_S, now_s)
             return True
         if hop.is_upward:
             is_accepted = self.route_upward_packet(packet, frame.frame_id, now_s)

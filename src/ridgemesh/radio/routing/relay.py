@@ -85,7 +85,7 @@ class RelayRouter(Router):
             and self._path_id not in neighbor.path
             and len(neighbor.path) + 1 < DEPTH_MAX
         )
-        self.parent = 0 if self.has_own_uplink else self._find_best_parent(candidates, _RELAY_HYSTERESIS, now_s)
+        self.parent = 0 if self.has_own_uplink else self._find_best_parent(candidates, _RELAY_HYSTERESIS * min(0.2 + self._context.clock.get_mesh_time_s(now_s) / 700, 1), now_s)
         position = self.parent, self.root, self.has_uplink
         if position != self._position:
             self._position, self._parent_versions = position, None
