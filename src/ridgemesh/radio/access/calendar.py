@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.radio.access.cycle import Cycle
+from ridgemesh.radio.access.cycle import PHASED, Cycle
 from ridgemesh.radio.tables import RecordList
 from ridgemesh.radio.wire.access_items import START_MODULUS
 
@@ -54,15 +54,22 @@ class Calendar:
         current = [booking for booking in self._bookings.read_records() + bookings if get_end(booking) > now_tick]
         self._bookings.store_records(sorted(current, key=get_end, reverse=True))
 
-    def find_start(self, footprint: Footprint, earliest: int, duration: int, tentative: list[Booking]) -> int:
+    def find_start(self, footprint: Footprint, earliest: int, duration: int, tentative: list[Booking], is_gateway: bool) -> int:
         """Return the first start from `earliest` on that conflicts with no window and no booking."""
         intervals = sorted(
             (start := _unwrap_tick(booking.start_tick, earliest), start + booking.duration)
             for booking in self._bookings.read_records() + tentative
             if _is_harmed_by(footprint, booking) or _is_harmed_by(booking, footprint)
         )
-        start = self._cycle.skip_window(earliest, duration)
+        if is_gateway and PHASED:
+            end = earliest - earliest % self._cycle.period + self._cycle.period
+            for busy_start, busy_end in sorted(intervals, key=lambda interval: -interval[1]):
+                if busy_start < end and end - duration < busy_end:
+                    end = busy_start
+            if end - duration >= self._cycle.skip_window(earliest, 0):
+                return end - duration
+        start = self._cycle.skip_window(earliest, duration, is_gateway)
         for busy_start, busy_end in intervals:
             if busy_start < start + duration and start < busy_end:
-                start = self._cycle.skip_window(busy_end, duration)
+                start = self._cycle.skip_window(busy_end, duration, is_gateway)
         return start

@@ -12,7 +12,7 @@ from ridgemesh.radio.routing.handheld import HandheldRouter
 
 _SPILL_SHARE = 0.5
 _REPEAT_ATTEMPT_COUNT = 3
-_FEEDBACK_INTERVAL_COUNT = 1.5
+_FEEDBACK_INTERVAL_COUNT = 9
 _ANYCAST_ATTEMPT_COUNT = 3
 _URGENT_SLOT_COUNT = 2  # For an emergency, and for a handheld in range, for which no gateway books a slot.
 _GRANT_TIMEOUT_S = 50.0

@@ -12,7 +12,7 @@ RETENTION_S = 90.0
 NOTICE_DURATION_S = 28.0
 
 _INQUIRY_COUNT_MAX = 4
-_UNNOTICED_GAP_COUNT = 3  # This many frames in a row can hold a proof and all its notices.
+_UNNOTICED_GAP_COUNT = 4  # This many frames in a row can hold a proof and all its notices.
 
 
 def create_notice(address: int) -> int:

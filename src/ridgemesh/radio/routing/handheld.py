@@ -21,7 +21,7 @@ from ridgemesh.radio.wire.routing_items import ANY_RELAY, Beacon
 
 _HANDHELD_HYSTERESIS = 0.3
 _HANDHELD_CHECK_INTERVAL_S = 15.0
-_UPDATE_LINK_COST = 5.0  # An idle handheld stays with a relay until the link costs more than this.
+_UPDATE_LINK_COST = 7.0  # An idle handheld stays with a relay until the link costs more than this.
 _UPDATE_GAIN_MIN = 2.0
 _REFRESH_INTERVAL_S = 7200.0  # Renews the gateway's lease.
 _UPDATE_WINDOW_S = 10.0
