@@ -3,12 +3,14 @@
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.radio.access.cycle import PHASED, Cycle
+from ridgemesh.radio.access.cycle import Cycle
 from ridgemesh.radio.tables import RecordList
 from ridgemesh.radio.wire.access_items import START_MODULUS
 
 BOOKING_FORMAT = "HHB?QQ"
 BOOKING_COUNT_MAX = 96
+_DELAY_COST = 0.1
+_BASE_WEIGHT = 0.3
 
 
 class Footprint(NamedTuple):
@@ -54,22 +56,32 @@ class Calendar:
         current = [booking for booking in self._bookings.read_records() + bookings if get_end(booking) > now_tick]
         self._bookings.store_records(sorted(current, key=get_end, reverse=True))
 
-    def find_start(self, footprint: Footprint, earliest: int, duration: int, tentative: list[Booking], is_gateway: bool) -> int:
+    def find_start(self, footprint: Footprint, earliest: int, duration: int, tentative: list[Booking], is_flexible: bool) -> int:
         """Return the first start from `earliest` on that conflicts with no window and no booking."""
-        intervals = sorted(
-            (start := _unwrap_tick(booking.start_tick, earliest), start + booking.duration)
-            for booking in self._bookings.read_records() + tentative
-            if _is_harmed_by(footprint, booking) or _is_harmed_by(booking, footprint)
-        )
-        if is_gateway and PHASED:
-            end = earliest - earliest % self._cycle.period + self._cycle.period
-            for busy_start, busy_end in sorted(intervals, key=lambda interval: -interval[1]):
-                if busy_start < end and end - duration < busy_end:
-                    end = busy_start
-            if end - duration >= self._cycle.skip_window(earliest, 0):
-                return end - duration
-        start = self._cycle.skip_window(earliest, duration, is_gateway)
-        for busy_start, busy_end in intervals:
-            if busy_start < start + duration and start < busy_end:
-                start = self._cycle.skip_window(busy_end, duration, is_gateway)
-        return start
+        intervals, companions = [], []
+        area_mask = footprint.harmful_mask | footprint.exposed_mask
+        for booking in self._bookings.read_records() + tentative:
+            start = _unwrap_tick(booking.start_tick, earliest)
+            if start + booking.duration <= earliest:
+                continue
+            if _is_harmed_by(footprint, booking) or _is_harmed_by(booking, footprint):
+                intervals.append((start, start + booking.duration))
+            elif is_flexible:
+                weight = ((booking.harmful_mask | booking.exposed_mask) & area_mask).bit_count() / area_mask.bit_count()
+                companions.append((start, start + booking.duration, weight + _BASE_WEIGHT))
+        intervals.sort()
+
+        def find_first_start(start: int) -> int:
+            start = self._cycle.skip_window(start, duration)
+            for busy_start, busy_end in intervals:
+                if busy_start < start + duration and start < busy_end:
+                    start = self._cycle.skip_window(busy_end, duration)
+            return start
+
+        def compute_gain(start: int) -> float:
+            overlap = sum(weight * max(min(end, start + duration) - max(other, start), 0) for other, end, weight in companions)
+            return overlap - _DELAY_COST * (start - first)
+
+        first = find_first_start(earliest)
+        starts = {find_first_start(start) for other, end, _ in companions for start in (other, end - duration) if start > first}
+        return max(sorted({first, *starts}), key=compute_gain)

@@ -5,10 +5,8 @@ import math
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.wire.access_items import TICKS_PER_S
 
-CYCLE_S = 14.0
+CYCLE_S = 13.0
 GUARD_S = 0.035
-ZONE_S = 2.0
-PHASED = 1
 SHORT_SLOT_COUNT = 4
 LONG_SLOT_COUNT = 1
 PRIORITY_SLOT_COUNT = 0
@@ -58,10 +56,10 @@ class Cycle:
         starts = [cycle * self.period + offset for cycle in cycles for offset in offsets]
         return [start for start in starts if start >= earliest][: math.ceil(cycle_count * len(offsets))]
 
-    def skip_window(self, start: int, duration: int, is_gateway: bool = True) -> int:
+    def skip_window(self, start: int, duration: int) -> int:
         """Return the first time from `start` on at which a frame of `duration` meets no window."""
         offset = start % self.period
         if offset < self.window:
             return start - offset + self.window
-        is_possible = offset + duration <= self.period - count_ticks(ZONE_S) * (not is_gateway) or offset == self.window
+        is_possible = offset + duration <= self.period or offset == self.window
         return start if is_possible else start - offset + self.period + self.window

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.access.base import AccessParts
 from ridgemesh.radio.access.calendar import Calendar
-from ridgemesh.radio.access.cycle import CONTROL_ALLOWANCE_BYTES, PHASED, count_ticks
+from ridgemesh.radio.access.cycle import CONTROL_ALLOWANCE_BYTES, count_ticks
 from ridgemesh.radio.access.exchange import PeerPort, ScheduleExchange
 from ridgemesh.radio.access.interference import InterferenceModel, create_mask
 from ridgemesh.radio.access.relay import RelayAccess
@@ -41,17 +41,14 @@ _POLL_PRIORITY_S = 0.0
 _BRANCH_WAIT_S = 0.0
 _POLL_WEIGHT = 1
 _MERGE = 1
-_FORCE_AGE_S = 35
 _KEY_REPLY_BYTES = 250
 _OUTSIDER_AGE_S = 0
 _EAGER = 0
 _HORIZON_S = 99
 _HORIZON_SHARE = 0.3
-_SPARE_BYTES = 0
-_PLAN_LEAD_S = 6.0
+_SPARE_BYTES = 30
 _FULL_DELAY_S = 3.0
 _USE_DELAY = 1
-_POLL_AGE_S = 8
 _ADJACENT_SHARE = 0.7
 _RETRY_NOW = 1
 _EARLY_DOWN = 1
@@ -203,21 +200,15 @@ class GatewayAccess(RelayAccess):
         if _USE_DELAY:
             pressure = min(max(self._exchange.delay_s, self._exchange.get_adjacent_delay_s() * _ADJACENT_SHARE) / _FULL_DELAY_S, 1)
         tick = self._get_tick(now_s)
-        remaining_s = (self._cycle.period - tick % self._cycle.period) / TICKS_PER_S
-        if PHASED and remaining_s > _PLAN_LEAD_S:
-            return
         jobs = list(self._list_jobs(pressure, now_s))
-        hold_s = _ROUND_INTERVAL_S * pressure * (not PHASED)
+        hold_s = _ROUND_INTERVAL_S * pressure
         # A poll finds something new only after a window, so its slot follows the next one.
         window_end = (tick - self._cycle.window) // self._cycle.period * self._cycle.period + self._cycle.period + self._cycle.window
         lead_s = (window_end - tick) / TICKS_PER_S
         interval_s = max(_POLL_INTERVAL_S * pressure, _POLL_INTERVAL_PER_RELAY_S * len(router.neighbors))
         polls = {relay: self._polls.get_record(relay) or _Poll(relay, now_s - 60, 0.0, 0) for relay in router.tree.list_relays()}
-        jobs = [job for job in jobs if self._is_free(job, now_s + remaining_s * PHASED)]
+        jobs = [job for job in jobs if self._is_free(job, now_s)]
         spare_s = lead_s - self._cycle.window / TICKS_PER_S - _POLL_LEAD_S
-        if PHASED:
-            spare_s = -_POLL_AGE_S
-            pressure = min(self._area_load / _FULL_LOAD, 1)
         for relay, poll in polls.items():
             elapsed_s = now_s + lead_s - poll.polled_s
             overdue_s = elapsed_s - 1 / (1 / (interval_s + 1) + poll.byte_rate / _POLL_BYTES)
@@ -226,7 +217,7 @@ class GatewayAccess(RelayAccess):
             if (overdue_s >= 0 or is_retry or has_job) and spare_s < _POLL_EARLY_S * pressure:
                 slack_bytes = int(poll.byte_rate * min(max(elapsed_s, 0) + is_retry * 15, 60) * _SLACK_SHARE) + _SLACK_BYTES + 20 * is_retry + int(_SPARE_BYTES * (1 - pressure))
                 job = Job(hold_s - spare_s * (not (is_retry and _RETRY_NOW)) + max(overdue_s - 15, 0) * _POLL_WEIGHT, router.tree.find_path(relay), upward_bytes=slack_bytes, earliest_upward=(window_end + self._cycle.turnaround) * (not (is_retry and _RETRY_NOW and spare_s > 0)))
-                jobs += [job] * self._is_free(job, now_s + remaining_s * PHASED)
+                jobs += [job] * self._is_free(job, now_s)
         is_needed = min(link.acks.urgent_since_s + hold_s, router.beacon_due_s) <= now_s
         if not (is_needed or any(job.age_s >= hold_s for job in jobs)):
             return
@@ -238,10 +229,6 @@ class GatewayAccess(RelayAccess):
         create_round = partial(Round, context, self._cycle, self._calendar, self._model, self._modem.extra_delay_s)
         round_ = create_round(jobs[:1])
         deadline = round_.find_own_start(tick + 1, control_bytes) + count_ticks(_JOIN_DELAY_S)
-        if PHASED and not (jobs and jobs[0].age_s > _FORCE_AGE_S):
-            round_, deadline = create_round([]), tick + count_ticks(remaining_s)
-            if round_.find_own_start(tick + 1, control_bytes) > deadline:
-                return
         for job in jobs[len(round_.jobs) : _JOB_COUNT_MAX]:
             larger_round = create_round([*round_.jobs, job])
             if not larger_round.is_oversized and larger_round.find_own_start(tick + 1, control_bytes) <= deadline:

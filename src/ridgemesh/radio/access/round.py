@@ -18,7 +18,7 @@ from ridgemesh.radio.wire.routing_items import ADVERTISEMENT_BYTES_MIN
 ROUND_BYTES_MAX = 400
 UPWARD_BYTES_MAX = 380
 _LOCATION_BYTES = 5
-SPLIT = 1
+SPLIT = 0
 
 _NEXT_HOP_BYTES = 2
 _HANDHELD_OVERHEAD_BYTES = FRAME_OVERHEAD_BYTES + 10  # With the longest request and one acknowledgement.
@@ -79,7 +79,7 @@ class Round:
         own_address = self._context.own_address
         size_bytes = round_grant_bytes(self._measure_downward_frame(own_address, 0, own_control_bytes))
         footprint = self._model.create_relay_footprint(own_address, None, self.children[own_address])
-        return self._calendar.find_start(footprint, earliest, self._cycle.measure_slot(size_bytes, self._extra_delay_s), [], True)
+        return self._calendar.find_start(footprint, earliest, self._cycle.measure_slot(size_bytes, self._extra_delay_s), [], False)
 
     def _measure_downward_frame(self, node: int, depth: int, control_bytes: int) -> int:
         grant_count = self._count_grants(node)
@@ -140,6 +140,6 @@ class Round:
     def _book_frame(self, node: int, direction: int, footprint: Footprint, size_bytes: int, earliest: int) -> tuple[list[Grant], int]:
         size_bytes = round_grant_bytes(min(size_bytes, self._context.parameters.mtu_bytes, 500))
         duration = self._cycle.measure_slot(size_bytes, self._extra_delay_s)
-        start = self._calendar.find_start(footprint, earliest, duration, self.bookings, node == self._context.own_address)
+        start = self._calendar.find_start(footprint, earliest, duration, self.bookings, node != self._context.own_address)
         self.bookings.append(Booking(start % START_MODULUS, duration, *footprint))
         return [Grant(node, direction, start % START_MODULUS, size_bytes)], start + duration + self._cycle.turnaround
