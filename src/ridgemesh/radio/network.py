@@ -259,6 +259,8 @@ class RadioNetwork:
             due_s = self._access.get_timer()
             if self._modem.limiter:
                 due_s = self._modem.limiter.defer_timer(due_s)
+        elif self._access is self._gateway and self._router.has_own_uplink:
+            due_s = min(due_s, self._gateway._plan_due_s)
         return min(due_s, self._router.timer_s, self._link.timer_s, self._gateway.review_due_s if self._gateway else due_s)
 
     def handle_timer(self, now_s: float) -> None:
@@ -277,6 +279,8 @@ class RadioNetwork:
         self._select_access(now_s)
         if self._modem.timeout_s == math.inf and now_s >= self._access.get_timer():
             self._access.handle_timer(now_s)
+        elif self._access is self._gateway and self._router.has_own_uplink and now_s >= self._gateway._plan_due_s:
+            self._gateway._obtain_slot(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         router, roster = self._router, self._context.roster

@@ -10,7 +10,7 @@ from ridgemesh.radio.wire.access_items import START_MODULUS
 BOOKING_FORMAT = "HHB?QQ"
 BOOKING_COUNT_MAX = 96
 _DELAY_COST = 0.1
-_BASE_WEIGHT = 0.3
+_BASE_WEIGHT = 0
 
 
 class Footprint(NamedTuple):

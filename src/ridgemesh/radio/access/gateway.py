@@ -40,14 +40,18 @@ _POLL_LEAD_S = 4.0
 _POLL_PRIORITY_S = 0.0
 _BRANCH_WAIT_S = 0.0
 _POLL_WEIGHT = 1
-_MERGE = 1
+_MERGE = 0
+_PENDING_COUNT = 3
+_PENDING_HOLD_S = 0
+_SOLO = 0
+_REGRANT = 1
 _KEY_REPLY_BYTES = 250
 _OUTSIDER_AGE_S = 0
 _EAGER = 0
 _HORIZON_S = 99
 _HORIZON_SHARE = 0.3
 _SPARE_BYTES = 30
-_FULL_DELAY_S = 3.0
+_FULL_DELAY_S = 4.0
 _USE_DELAY = 1
 _ADJACENT_SHARE = 0.7
 _RETRY_NOW = 1
@@ -59,7 +63,7 @@ _EMERGENCY_AGE_S = 100.0
 _POLL_INTERVAL_PER_RELAY_S = 1.0
 _SLACK_SHARE = 1.0
 _SLACK_BYTES = 18
-_LOAD_PRICE = 0.0
+_LOAD_PRICE = 3.0
 _REPLY_BYTES: dict[int, int] = {PacketKind.MESSAGE: 70, PacketKind.FRAGMENT: 42}
 _BRANCH_COUNT = 32
 
@@ -75,6 +79,7 @@ class _Poll(NamedTuple):
     polled_s: float
     byte_rate: float
     miss_count: int
+    size_bytes: int = 0
 
 
 class GatewayAccess(RelayAccess):
@@ -87,7 +92,7 @@ class GatewayAccess(RelayAccess):
         self._model = InterferenceModel(context, router.locations)
         self._exchange = ScheduleExchange(context, port)
         self._branches = AddressTable(context.arena, "radio_branches", _BRANCH_COUNT, "dd", _Branch)
-        self._polls = AddressTable(context.arena, "radio_polls", 40, "deB", _Poll)
+        self._polls = AddressTable(context.arena, "radio_polls", 40, "deBH", _Poll)
         self._turn = context.roster.get_gateway_index(context.own_address)
         self.is_engaged = False
         self._load = self._area_load = 0.0
@@ -146,6 +151,15 @@ class GatewayAccess(RelayAccess):
                 if poll := self._polls.get_record(hop.location.relay):
                     self._polls.put_record(poll._replace(byte_rate=poll.byte_rate + (len(hop.packet.payload) + 8) / _LOAD_MEMORY_S))
 
+    def get_timer(self) -> float:
+        return min(self._slot_start_s, self._plan_due_s) if self._router.has_own_uplink else super().get_timer()
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s < self._slot_start_s:
+            self._obtain_slot(now_s)
+        else:
+            super().handle_timer(now_s)
+
     def _get_access_due_s(self) -> float:
         return self._plan_due_s if self._router.has_own_uplink else super()._get_access_due_s()
 
@@ -163,10 +177,14 @@ class GatewayAccess(RelayAccess):
             self._plan_due_s = self._get_local_time_s(start, now_s)
             return
         self._plan_due_s = self._get_local_time_s((period_index * turn_count + turn) * turn_length, now_s)
-        if now_s >= self._transceiver.standalone_due_s and tick % self._cycle.period > self._cycle.period - turn_length * turn_count:
+        if not self._slots.count and now_s >= self._transceiver.standalone_due_s and tick % self._cycle.period > self._cycle.period - turn_length * turn_count:
             super()._obtain_slot(now_s)
         elif is_own_turn:
-            self._plan_round(now_s)
+            for _ in range(_PENDING_COUNT - self._slots.count):
+                count = self._slots.count
+                self._plan_round(now_s)
+                if count == self._slots.count:
+                    break
 
     def _list_jobs(self, pressure: float, now_s: float) -> Iterator[Job]:
         router, link = self._router, self._link
@@ -201,7 +219,7 @@ class GatewayAccess(RelayAccess):
             pressure = min(max(self._exchange.delay_s, self._exchange.get_adjacent_delay_s() * _ADJACENT_SHARE) / _FULL_DELAY_S, 1)
         tick = self._get_tick(now_s)
         jobs = list(self._list_jobs(pressure, now_s))
-        hold_s = _ROUND_INTERVAL_S * pressure
+        hold_s = _ROUND_INTERVAL_S * pressure + _PENDING_HOLD_S * self._slots.count
         # A poll finds something new only after a window, so its slot follows the next one.
         window_end = (tick - self._cycle.window) // self._cycle.period * self._cycle.period + self._cycle.period + self._cycle.window
         lead_s = (window_end - tick) / TICKS_PER_S
@@ -216,9 +234,11 @@ class GatewayAccess(RelayAccess):
             has_job = any(relay in job.path and (_MERGE or job.upward_bytes is not None) for job in jobs)
             if (overdue_s >= 0 or is_retry or has_job) and spare_s < _POLL_EARLY_S * pressure:
                 slack_bytes = int(poll.byte_rate * min(max(elapsed_s, 0) + is_retry * 15, 60) * _SLACK_SHARE) + _SLACK_BYTES + 20 * is_retry + int(_SPARE_BYTES * (1 - pressure))
+                if is_retry and _REGRANT:
+                    slack_bytes = max(slack_bytes, min(poll.size_bytes, 200))
                 job = Job(hold_s - spare_s * (not (is_retry and _RETRY_NOW)) + max(overdue_s - 15, 0) * _POLL_WEIGHT, router.tree.find_path(relay), upward_bytes=slack_bytes, earliest_upward=(window_end + self._cycle.turnaround) * (not (is_retry and _RETRY_NOW and spare_s > 0)))
                 jobs += [job] * self._is_free(job, now_s)
-        is_needed = min(link.acks.urgent_since_s + hold_s, router.beacon_due_s) <= now_s
+        is_needed = not self._slots.count and min(link.acks.urgent_since_s + hold_s, router.beacon_due_s) <= now_s
         if not (is_needed or any(job.age_s >= hold_s for job in jobs)):
             return
         if link.emergency_due_s > now_s and any(-0.5 < branch.busy_until_s - now_s < _BRANCH_WAIT_S * pressure for branch in self._branches if branch.address in polls):
@@ -227,6 +247,9 @@ class GatewayAccess(RelayAccess):
         builder = self._transceiver.start_frame(0, None, now_s)
         control_bytes = builder.feedback_bytes + self._transceiver.measure_beacon_bytes(now_s + 2) + 4
         create_round = partial(Round, context, self._cycle, self._calendar, self._model, self._modem.extra_delay_s)
+        if _SOLO:
+            key = lambda job: job.path[1] * (job.path[1] in polls)
+            jobs = [job for job in jobs if key(job) == key(jobs[0]) or (_SOLO == 2 and not job.downward_bytes)]
         round_ = create_round(jobs[:1])
         deadline = round_.find_own_start(tick + 1, control_bytes) + count_ticks(_JOIN_DELAY_S)
         for job in jobs[len(round_.jobs) : _JOB_COUNT_MAX]:
@@ -238,10 +261,10 @@ class GatewayAccess(RelayAccess):
         self._calendar.add_bookings(round_.bookings, tick)
         self._exchange.send_message(self._get_own_load(), (), round_.bookings, now_s)
         start = tick + (own_grant.start_tick - tick) % START_MODULUS
-        self._store_slots([Slot(start, own_grant.direction, own_grant.size_bytes)], now_s)
-        self._grants.store_records(grants)
+        self._store_slots([*self._slots.read_records(), Slot(start, own_grant.direction, own_grant.size_bytes)], now_s)
+        self._hold_grants([own_grant, *grants])
         self._exchange.delay_s += ((start - self._cycle.skip_window(tick, 0)) / TICKS_PER_S - self._exchange.delay_s) / 8
-        link.reserve_entries(entries, self._slot_start_s + 0.5, now_s)
+        link.reserve_entries(entries, self._get_local_time_s(start, now_s) + 0.5, now_s)
         for branch in self._branches:
             if branch.busy_until_s <= now_s:
                 self._branches.remove_record(branch.address)
@@ -254,7 +277,7 @@ class GatewayAccess(RelayAccess):
             if grant.direction & 1 and (poll := polls.get(grant.address)):
                 polled_s = self._get_local_time_s(tick + (grant.start_tick - tick) % START_MODULUS, now_s)
                 is_child = grant.address in round_.children[context.own_address]
-                self._polls.put_record(poll._replace(polled_s=polled_s, miss_count=min(poll.miss_count + 1, 9) * is_child))
+                self._polls.put_record(poll._replace(polled_s=polled_s, size_bytes=round_.upward_bytes[grant.address], miss_count=min(poll.miss_count + 1, 9) * is_child))
 
     def get_ack_timeout_s(self, entry: QueueEntry, now_s: float) -> float:
         branch = self._branches.get_record(entry.next_hop)

@@ -13,7 +13,7 @@ from ridgemesh.radio.link.queue import EntryState, QueueEntry, create_stamp
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import RecordList
 from ridgemesh.radio.transceiver import BEACON_GRACE_S
-from ridgemesh.radio.wire.access_items import Demand, Direction, Grant, encode_backlog, encode_demand, encode_grants
+from ridgemesh.radio.wire.access_items import START_MODULUS, Demand, Direction, Grant, encode_backlog, encode_demand, encode_grants
 from ridgemesh.radio.wire.location import Location
 
 GRANT_COUNT_MAX = 24
@@ -29,7 +29,7 @@ class RelayAccess(SlotAccess):
         super().__init__(parts)
         self._router = router
         self._demands = DemandTable(self._context, router, self._link.acks)
-        self._grants = RecordList(self._context.arena, "radio_grants", GRANT_COUNT_MAX, "HBHH", Grant)
+        self._grants = RecordList(self._context.arena, "radio_grants", 2 * GRANT_COUNT_MAX, "HBHH", Grant)
         self._polling_parent = 0
         self._poll_deadline_s = -math.inf
 
@@ -52,11 +52,23 @@ class RelayAccess(SlotAccess):
         is_addressed = self._demands.observe_frame(frame, now_s)
         if frame.sender == self._router.parent and (grants := self._accept_grants(frame, now_s)) is not None:
             is_addressed = True
-            self._grants.store_records(grants)
+            self._hold_grants(grants)
             self._reserve_new_entries(now_s)
             self._expect_poll(_POLL_TIMEOUT_S, now_s)
         if is_addressed and (frame.advertisement is None or frame.advertisement.is_complete):
             self._link.detect_losses(frame.sender, self._compute_blind_time_s(size_bytes), now_s)
+
+    def _list_held_grants(self, slots: list[Slot]) -> list[Grant]:
+        """Return the grant of each of `slots`, followed by the grants that its frame passes on."""
+        starts, grants, is_held = {slot.start % START_MODULUS for slot in slots}, [], False
+        for grant in self._grants.read_records():
+            if grant.address == self._context.own_address:
+                is_held = grant.start_tick in starts
+            grants += [grant] * is_held
+        return grants
+
+    def _hold_grants(self, grants: list[Grant]) -> None:
+        self._grants.store_records(self._list_held_grants(self._slots.read_records()) + grants)
 
     def _reserve_new_entries(self, now_s: float) -> None:
         """Keep the last downward slot for the packets that came with its grant."""
@@ -66,9 +78,9 @@ class RelayAccess(SlotAccess):
         if starts and entries:
             self._link.reserve_entries(entries, self._get_local_time_s(starts[-1], now_s) + RESERVATION_MARGIN_S, now_s)
 
-    def _list_downward_entries(self, receivers: set[int], is_granted: bool) -> list[QueueEntry]:
+    def _list_downward_entries(self, receivers: set[int], is_granted: bool, now_s: float) -> list[QueueEntry]:
         """Return the reserved packets, and then those whose next hops can answer without further slots."""
-        entries = self._link.list_sendable_entries(EntryState.RESERVED)
+        entries = [entry for entry in self._link.list_sendable_entries(EntryState.RESERVED) if entry.due_s < now_s + RESERVATION_MARGIN_S + 0.2 or not self._router.has_own_uplink]
         if self._router.has_own_uplink:
             return group_by_next_hop(entries)
         return group_by_next_hop(entries) + group_by_next_hop([
@@ -85,11 +97,9 @@ class RelayAccess(SlotAccess):
             direction = Direction.UP | Direction.DOWN
             self._attempt_count += 1
             self._expect_poll(_POLL_TIMEOUT_S / 3, now_s)
-        grants = self._grants.read_records() if slot.direction == Direction.DOWN else []
-        if grants:
-            self._grants.store_records(())
+        grants = self._list_held_grants([slot])[1:]
         receivers = {grant.address for grant in grants}
-        entries = self._list_downward_entries(receivers, slot.direction != RANDOM_ACCESS) if direction & Direction.DOWN else []
+        entries = self._list_downward_entries(receivers, slot.direction != RANDOM_ACCESS, now_s) if direction & Direction.DOWN else []
         self._demands.record_grants({grant.address for grant in grants if grant.direction & Direction.UP})
         if direction & Direction.UP:
             receivers.add(self._router.parent)

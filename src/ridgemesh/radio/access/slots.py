@@ -109,7 +109,7 @@ class SlotAccess(ChannelAccess):
         ]
         self._store_slots(slots + [slot for slot in self._slots.read_records() if slot.direction != RANDOM_ACCESS], now_s)
         self._attempt_count = 0
-        return grants[indexes[0] + 1 : indexes[-1]]
+        return grants[indexes[0] : indexes[-1]]
 
     def _compute_blind_time_s(self, size_bytes: int) -> float:
         """Return how long before its arrival a frame of `size_bytes` stopped taking acknowledgements."""

@@ -115,7 +115,7 @@ class LinkLayer:
             for entry in self.list_entries(state)
             if (next_hop := self._routes.get_next_hop(entry))
         ]
-        return sorted(entries, key=lambda entry: not entry.is_emergency)
+        return sorted(entries, key=lambda entry: (not entry.is_emergency, entry.kind in (PacketKind.ATTACH, PacketKind.HEALTH)))
 
     def encode_entry(self, entry: QueueEntry, previous_next_hop: int | None) -> bytes:
         hop = Hop(self.queue.read_packet(entry), entry.next_hop, entry.is_upward, self._routes.get_location(entry))
