@@ -142,7 +142,7 @@ class RadioNetwork:
 
     def is_queued(self, packet: Packet) -> bool:
         """Return whether any part of `packet` still awaits the first hop's acknowledgement."""
-        return any(entry.state != EntryState.RETAINED for entry in self._find_entries(packet))
+        return any(entry.state < EntryState.RETAINED for entry in self._find_entries(packet))
 
     def renew_packet(self, packet: Packet, now_s: float) -> None:
         pass
@@ -215,8 +215,7 @@ class RadioNetwork:
         if self._is_handheld:
             self._link.inquiry.observe_frame(frame, gap_count, now_s)
         elif self._gateway:
-            self._gateway.has_signal_reports = margin_db is not None
-            self._gateway.measure_frame(frame)
+            self._gateway.measure_frame(frame, margin_db)
         self._access.observe_frame(frame, len(data), now_s)
 
     def _deliver_packet(self, packet: Packet, now_s: float) -> bool:
@@ -231,7 +230,7 @@ class RadioNetwork:
 
     def _handle_sent_frame(self, data: bytes, now_s: float) -> None:
         if self._gateway:
-            self._gateway.measure_frame(parse_frame(data))
+            self._gateway.measure_frame(parse_frame(data), None)
         if self._observe_frame:
             self._observe_frame(data, now_s)
 
@@ -259,9 +258,7 @@ class RadioNetwork:
             due_s = self._access.get_timer()
             if self._modem.limiter:
                 due_s = self._modem.limiter.defer_timer(due_s)
-        elif self._access is self._gateway and self._router.has_own_uplink:
-            due_s = min(due_s, self._gateway._plan_due_s)
-        return min(due_s, self._router.timer_s, self._link.timer_s, self._gateway.review_due_s if self._gateway else due_s)
+        return min(due_s, self._router.timer_s, self._link.timer_s, self._gateway.planning_timer_s if self._gateway else due_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.get_timer():
@@ -274,13 +271,11 @@ class RadioNetwork:
         if now_s >= self._router.timer_s:
             for packet in self._router.handle_timer(now_s):
                 self._forwarder.route_upward_packet(packet, NO_FRAME_ID, now_s)
-        if self._gateway and now_s >= self._gateway.review_due_s:
-            self._gateway.review_load(now_s)
+        if self._gateway and now_s >= self._gateway.planning_timer_s:
+            self._gateway.handle_planning_timer(now_s)
         self._select_access(now_s)
         if self._modem.timeout_s == math.inf and now_s >= self._access.get_timer():
             self._access.handle_timer(now_s)
-        elif self._access is self._gateway and self._router.has_own_uplink and now_s >= self._gateway._plan_due_s:
-            self._gateway._obtain_slot(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         router, roster = self._router, self._context.roster

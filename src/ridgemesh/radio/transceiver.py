@@ -95,7 +95,7 @@ class Transceiver:
             next_hop, item = router.parent, self._encode_request(router, 1, False, now_s)
         else:
             next_hop, item = None, self._encode_advertisement(router, False, False, NO_TIMESTAMP, now_s)
-        return FrameBuilder(self._link, limit_bytes - FRAME_OVERHEAD_BYTES - len(item), next_hop, relays, now_s)
+        return FrameBuilder(self._link, limit_bytes - FRAME_OVERHEAD_BYTES - len(item), next_hop, relays)
 
     def measure_beacon_bytes(self, at_s: float) -> int:
         """Return the size of the beacon that a frame at `at_s` must carry, or 0."""

@@ -3,14 +3,12 @@
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.radio.access.cycle import Cycle
+from ridgemesh.radio.access.cycle import Cycle, unwrap_tick
 from ridgemesh.radio.tables import RecordList
 from ridgemesh.radio.wire.access_items import START_MODULUS
 
 BOOKING_FORMAT = "HHB?QQ"
 BOOKING_COUNT_MAX = 96
-_DELAY_COST = 0.1
-_BASE_WEIGHT = 0
 
 
 class Footprint(NamedTuple):
@@ -38,50 +36,35 @@ def _is_harmed_by(frame: Footprint | Booking, other: Footprint | Booking) -> boo
     return bool(receiver_mask & other.exposed_mask)
 
 
-def _unwrap_tick(tick: int, now_tick: int) -> int:
-    return now_tick + (tick - now_tick + START_MODULUS // 2) % START_MODULUS - START_MODULUS // 2
-
-
 class Calendar:
     """When full, it forgets the bookings that end first, because a new one is least likely to meet those."""
 
     def __init__(self, arena: Arena, cycle: Cycle) -> None:
         self._cycle = cycle
         self._bookings = RecordList(arena, "radio_calendar", BOOKING_COUNT_MAX, BOOKING_FORMAT, Booking)
+        self._updated_tick = 0
+
+    def _list_bookings(self, tick: int) -> list[Booking]:
+        """After a long pause, the stored ticks would wrap into the future."""
+        return self._bookings.read_records() if abs(tick - self._updated_tick) < START_MODULUS // 4 else []
 
     def add_bookings(self, bookings: list[Booking], now_tick: int) -> None:
         def get_end(booking: Booking) -> int:
-            return _unwrap_tick(booking.start_tick, now_tick) + booking.duration
+            return unwrap_tick(booking.start_tick, now_tick) + booking.duration
 
-        current = [booking for booking in self._bookings.read_records() + bookings if get_end(booking) > now_tick]
+        current = [booking for booking in self._list_bookings(now_tick) + bookings if get_end(booking) > now_tick]
+        self._updated_tick = now_tick
         self._bookings.store_records(sorted(current, key=get_end, reverse=True))
 
-    def find_start(self, footprint: Footprint, earliest: int, duration: int, tentative: list[Booking], is_flexible: bool) -> int:
+    def find_start(self, footprint: Footprint, earliest: int, duration: int, tentative: list[Booking]) -> int:
         """Return the first start from `earliest` on that conflicts with no window and no booking."""
-        intervals, companions = [], []
-        area_mask = footprint.harmful_mask | footprint.exposed_mask
-        for booking in self._bookings.read_records() + tentative:
-            start = _unwrap_tick(booking.start_tick, earliest)
-            if start + booking.duration <= earliest:
-                continue
-            if _is_harmed_by(footprint, booking) or _is_harmed_by(booking, footprint):
-                intervals.append((start, start + booking.duration))
-            elif is_flexible:
-                weight = ((booking.harmful_mask | booking.exposed_mask) & area_mask).bit_count() / area_mask.bit_count()
-                companions.append((start, start + booking.duration, weight + _BASE_WEIGHT))
-        intervals.sort()
-
-        def find_first_start(start: int) -> int:
-            start = self._cycle.skip_window(start, duration)
-            for busy_start, busy_end in intervals:
-                if busy_start < start + duration and start < busy_end:
-                    start = self._cycle.skip_window(busy_end, duration)
-            return start
-
-        def compute_gain(start: int) -> float:
-            overlap = sum(weight * max(min(end, start + duration) - max(other, start), 0) for other, end, weight in companions)
-            return overlap - _DELAY_COST * (start - first)
-
-        first = find_first_start(earliest)
-        starts = {find_first_start(start) for other, end, _ in companions for start in (other, end - duration) if start > first}
-        return max(sorted({first, *starts}), key=compute_gain)
+        intervals = sorted(
+            (start := unwrap_tick(booking.start_tick, earliest), start + booking.duration)
+            for booking in self._list_bookings(earliest) + tentative
+            if _is_harmed_by(footprint, booking) or _is_harmed_by(booking, footprint)
+        )
+        start = self._cycle.skip_window(earliest, duration)
+        for busy_start, busy_end in intervals:
+            if busy_start < start + duration and start < busy_end:
+                start = self._cycle.skip_window(busy_end, duration)
+        return start

@@ -58,13 +58,14 @@ class ContentionAccess(ChannelAccess):
         """Take packets for only one neighbor that answers, because two answers would collide."""
         link, transceiver = self._link, self._transceiver
         self._router.prepare_frame(now_s)
+        if is_inquiry := now_s >= link.inquiry.get_due_s(self._inquiry_timeout_s):
+            link.resend_messages(self._router.parent, now_s)
         builder = transceiver.start_frame(limit_bytes, None, now_s)
         entries = link.list_sendable_entries()
         neighbor = next((entry.next_hop for entry in entries if link.needs_ack(entry)), 0)
         entries = [entry for entry in entries if entry.next_hop == neighbor or not link.needs_ack(entry)]
         builder.add_packets(entries, builder.feedback_bytes + transceiver.measure_beacon_bytes(now_s))
         if self._is_handheld:
-            is_inquiry = now_s >= link.inquiry.get_due_s(self._inquiry_timeout_s)
             return transceiver.finish_handheld_frame(builder, 0, is_inquiry, now_s)
         return transceiver.finish_relay_frame(builder, False, None, now_s)
 

@@ -16,7 +16,7 @@ from ridgemesh.radio.wire.routing_items import MESH_TIME_MAX_S
 PEER_COUNT_MAX = 20
 
 # timebase id, mesh time, load, masks of own and of heard relays, counts of adjacent gateways and of pages
-_HEADER = struct.Struct(">4sdeeQQBB")
+_HEADER = struct.Struct(">4sdeQQBB")
 _BOOKING = struct.Struct(">" + BOOKING_FORMAT)
 _MESSAGE_BOOKING_COUNT_MAX = 16
 _LOAD_LIFETIME_S = 60.0
@@ -45,7 +45,6 @@ class _Peer(NamedTuple):
 class _PeerLoad(NamedTuple):
     address: int
     load: float
-    delay_s: float
     stamp: int
 
 
@@ -56,12 +55,8 @@ class ScheduleExchange:
         self._context = context
         self._port = port
         self._peers = AddressTable(context.arena, "radio_peer_gateways", PEER_COUNT_MAX, "BH", _Peer)
-        self._loads = AddressTable(context.arena, "radio_peer_loads", PEER_COUNT_MAX, "eeH", _PeerLoad)
+        self._loads = AddressTable(context.arena, "radio_peer_loads", PEER_COUNT_MAX, "eH", _PeerLoad)
         self.own_mask = self.heard_mask = 0
-        self.delay_s = 0.0
-
-    def get_adjacent_delay_s(self) -> float:
-        return max((record.delay_s for record in self._loads), default=0.0)
 
     def get_adjacent_load(self, now_s: float) -> float:
         """Return the highest load among the trees that this one can disturb."""
@@ -87,7 +82,7 @@ class ScheduleExchange:
             gateways = [peer.address for peer in self._peers if peer.address in gateways]
             adjacent = [peer.address for peer in self._peers if peer.distance == 1]
         time = context.clock.timebase_id, context.clock.get_mesh_time_s(now_s)
-        header = _HEADER.pack(*time, load, self.delay_s, self.own_mask, self.heard_mask, len(adjacent), len(pages))
+        header = _HEADER.pack(*time, load, self.own_mask, self.heard_mask, len(adjacent), len(pages))
         header += encode_addresses([*adjacent, *pages])
         for index in range(0, max(len(bookings), 1), _MESSAGE_BOOKING_COUNT_MAX):
             body = b"".join(_BOOKING.pack(*booking) for booking in bookings[index : index + _MESSAGE_BOOKING_COUNT_MAX])
@@ -99,7 +94,7 @@ class ScheduleExchange:
         """Return what `content` says, with only the bookings that can conflict with this tree's frames."""
         if len(content) < _HEADER.size:
             raise MalformedPacketError(f"schedule message has {len(content)} bytes, fewer than {_HEADER.size}")
-        timebase_id, mesh_time_s, load, delay_s, own_mask, heard_mask, adjacent_count, page_count = _HEADER.unpack_from(content)
+        timebase_id, mesh_time_s, load, own_mask, heard_mask, adjacent_count, page_count = _HEADER.unpack_from(content)
         offset = _HEADER.size + 2 * (adjacent_count + page_count)
         if offset > len(content) or (len(content) - offset) % _BOOKING.size:
             raise MalformedPacketError(f"schedule message cannot have {len(content)} bytes")
@@ -110,7 +105,7 @@ class ScheduleExchange:
         if adjacent_count and (self._context.own_address in addresses[:adjacent_count] or (known and known.distance == 1)):
             self.add_peers([peer, *addresses[:adjacent_count]], 2, now_s)
         if own_mask & self.heard_mask or heard_mask & self.own_mask:
-            self._loads.put_record(_PeerLoad(peer, load, delay_s, create_stamp(now_s)))
+            self._loads.put_record(_PeerLoad(peer, load, create_stamp(now_s)))
         range_mask = self.own_mask | self.heard_mask
         bookings = [
             booking

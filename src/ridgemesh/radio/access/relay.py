@@ -1,14 +1,13 @@
 """A relay in a scheduled tree. It reports demands upward, and passes grants downward."""
 
 import math
-from itertools import groupby
+from collections import Counter
 
 from ridgemesh.radio.access.base import AccessParts
-from ridgemesh.radio.access.cycle import CONTROL_ALLOWANCE_BYTES, DOUBLE_SLOT_BYTES, LONG_SLOT_BYTES
-from ridgemesh.radio.access.demands import DemandTable
+from ridgemesh.radio.access.cycle import CONTROL_ALLOWANCE_BYTES, DOUBLE_SLOT_BYTES, SHORT_SLOT_BYTES, unwrap_tick
+from ridgemesh.radio.access.demands import DemandTable, estimate_reply_bytes
 from ridgemesh.radio.access.slots import RANDOM_ACCESS, Slot, SlotAccess
 from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, ControlType, Frame, encode_control
-from ridgemesh.radio.link.builder import FrameBuilder
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, create_stamp
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import RecordList
@@ -16,12 +15,16 @@ from ridgemesh.radio.transceiver import BEACON_GRACE_S
 from ridgemesh.radio.wire.access_items import START_MODULUS, Demand, Direction, Grant, encode_backlog, encode_demand, encode_grants
 from ridgemesh.radio.wire.location import Location
 
-GRANT_COUNT_MAX = 24
-RESERVATION_MARGIN_S = 0.5
+HELD_GRANT_COUNT_MAX = 40
 
-_RELAY_SLOT_COUNT = 2
+_RESERVATION_MARGIN_S = 0.2
 _POLL_TIMEOUT_S = 60.0
+_UNPOLLED_INTERVAL_S = 10.0
 _RELAY_ACK_TIMEOUT_S = 50.0
+_DEMANDS_BYTES_MIN = 2
+_DEMANDS_BYTES_MAX = 255
+_CONTROL_SHARE = 0.2  # Of a large slot.
+_PARENT_ACK = 0
 
 
 class RelayAccess(SlotAccess):
@@ -29,7 +32,7 @@ class RelayAccess(SlotAccess):
         super().__init__(parts)
         self._router = router
         self._demands = DemandTable(self._context, router, self._link.acks)
-        self._grants = RecordList(self._context.arena, "radio_grants", 2 * GRANT_COUNT_MAX, "HBHH", Grant)
+        self._grants = RecordList(self._context.arena, "radio_grants", HELD_GRANT_COUNT_MAX, "HBHH", Grant)
         self._polling_parent = 0
         self._poll_deadline_s = -math.inf
 
@@ -42,7 +45,8 @@ class RelayAccess(SlotAccess):
         return min(due_s, link.emergency_due_s, self._transceiver.standalone_due_s)
 
     def _obtain_slot(self, now_s: float) -> None:
-        self._select_random_slot(DOUBLE_SLOT_BYTES if self._link.emergency_due_s <= now_s else LONG_SLOT_BYTES, 1, now_s)
+        has_emergency = self._link.emergency_due_s <= now_s
+        self._select_random_slot(DOUBLE_SLOT_BYTES if has_emergency else SHORT_SLOT_BYTES, 1, now_s)
 
     def _expect_poll(self, timeout_s: float, now_s: float) -> None:
         self._polling_parent = self._router.parent
@@ -50,12 +54,14 @@ class RelayAccess(SlotAccess):
 
     def observe_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
         is_addressed = self._demands.observe_frame(frame, now_s)
-        if frame.sender == self._router.parent and (grants := self._accept_grants(frame, now_s)) is not None:
+        if frame.sender == self._router.parent and (grants := self._accept_grants(frame, now_s)):
             is_addressed = True
-            self._hold_grants(grants)
-            self._reserve_new_entries(now_s)
-            self._expect_poll(_POLL_TIMEOUT_S, now_s)
-        if is_addressed and (frame.advertisement is None or frame.advertisement.is_complete):
+            self._expect_poll(max(_POLL_TIMEOUT_S, 3 * len(self._router.neighbors)), now_s)
+            if grants[0].direction & Direction.DOWN:
+                entries = self._link.list_sendable_entries()
+                entries = [entry for entry in entries if not entry.is_upward and entry.queued_stamp == create_stamp(now_s)]
+                self._hold_round(grants[:-1], entries, unwrap_tick(grants[0].start_tick, self._get_tick(now_s)), now_s)
+        if is_addressed:
             self._link.detect_losses(frame.sender, self._compute_blind_time_s(size_bytes), now_s)
 
     def _list_held_grants(self, slots: list[Slot]) -> list[Grant]:
@@ -67,89 +73,71 @@ class RelayAccess(SlotAccess):
             grants += [grant] * is_held
         return grants
 
-    def _hold_grants(self, grants: list[Grant]) -> None:
+    def _count_free_grants(self) -> int:
+        return HELD_GRANT_COUNT_MAX - len(self._list_held_grants(self._slots.read_records()))
+
+    def _hold_round(self, grants: list[Grant], entries: list[QueueEntry], start: int, now_s: float) -> None:
+        """Keep the downward slot at `start` for the packets and grants for which it was booked."""
         self._grants.store_records(self._list_held_grants(self._slots.read_records()) + grants)
-
-    def _reserve_new_entries(self, now_s: float) -> None:
-        """Keep the last downward slot for the packets that came with its grant."""
-        starts = [slot.start for slot in self._slots.read_records() if slot.direction & Direction.DOWN]
-        stamp = create_stamp(now_s)
-        entries = [entry for entry in self._link.list_sendable_entries() if not entry.is_upward and entry.queued_stamp == stamp]
-        if starts and entries:
-            self._link.reserve_entries(entries, self._get_local_time_s(starts[-1], now_s) + RESERVATION_MARGIN_S, now_s)
-
-    def _list_downward_entries(self, receivers: set[int], is_granted: bool, now_s: float) -> list[QueueEntry]:
-        """Return the reserved packets, and then those whose next hops can answer without further slots."""
-        entries = [entry for entry in self._link.list_sendable_entries(EntryState.RESERVED) if entry.due_s < now_s + RESERVATION_MARGIN_S + 0.2 or not self._router.has_own_uplink]
-        if self._router.has_own_uplink:
-            return group_by_next_hop(entries)
-        return group_by_next_hop(entries) + group_by_next_hop([
-            entry
-            for entry in self._link.list_sendable_entries()
-            if not entry.is_upward and (entry.next_hop in receivers or not is_granted)
-        ])
+        self._link.reserve_entries(entries, self._get_local_time_s(start, now_s) + _RESERVATION_MARGIN_S, now_s)
 
     def _build_frame(self, slot: Slot, now_s: float) -> bytes | None:
-        direction = slot.direction
-        if direction == RANDOM_ACCESS:
+        link, is_granted = self._link, slot.direction != RANDOM_ACCESS
+        if not is_granted:
             if now_s < self._get_access_due_s():
                 return None
-            direction = Direction.UP | Direction.DOWN
             self._attempt_count += 1
-            self._expect_poll(_POLL_TIMEOUT_S / 3, now_s)
+            self._expect_poll(_UNPOLLED_INTERVAL_S, now_s)
         grants = self._list_held_grants([slot])[1:]
+        self._demands.record_grants(grants, now_s)
         receivers = {grant.address for grant in grants}
-        entries = self._list_downward_entries(receivers, slot.direction != RANDOM_ACCESS, now_s) if direction & Direction.DOWN else []
-        self._demands.record_grants({grant.address for grant in grants if grant.direction & Direction.UP})
-        if direction & Direction.UP:
-            receivers.add(self._router.parent)
-            entries += [entry for entry in self._link.list_sendable_entries() if entry.is_upward]
-        builder = self._transceiver.start_frame(slot.size_bytes, receivers, now_s)
+        builder = self._transceiver.start_frame(slot.size_bytes, receivers | {self._router.parent} if _PARENT_ACK or slot.direction != Direction.DOWN else receivers, now_s)
         if grants:
             builder.add_item(encode_control(ControlType.GRANTS, encode_grants(grants)))
-        control_bytes = builder.feedback_bytes + self._transceiver.measure_beacon_bytes(now_s - BEACON_GRACE_S)
-        if direction & Direction.UP:
-            control_bytes += len(self._encode_demands(entries, builder.room_bytes)) + 1
-        builder.add_packets([entry for entry in entries if not entry.is_upward], 2 * bool(direction & Direction.UP))
-        builder.add_packets([entry for entry in entries if entry.is_upward], min(control_bytes, max(CONTROL_ALLOWANCE_BYTES, builder.room_bytes // 5)))
-        if direction & Direction.UP:
-            builder.add_item(self._encode_demands(builder.entries, builder.room_bytes))
+        # Other downward packets go only to neighbors that have a slot in which to answer.
+        entries = [entry for entry in link.list_sendable_entries(EntryState.RESERVED) if entry.due_s < now_s + 2 * _RESERVATION_MARGIN_S]
+        entries += [
+            entry for entry in link.list_sendable_entries() if not entry.is_upward and (entry.next_hop in receivers or not is_granted)
+        ]
+        next_hops = [entry.next_hop for entry in entries]
+        entries.sort(key=lambda entry: (entry.state != EntryState.RESERVED, next_hops.index(entry.next_hop)))
+        builder.add_packets(entries, _DEMANDS_BYTES_MIN * (slot.direction != Direction.DOWN))
+        if slot.direction != Direction.DOWN:
+            entries = [entry for entry in link.list_sendable_entries() if entry.is_upward]
+            control_bytes = builder.feedback_bytes + self._transceiver.measure_beacon_bytes(now_s - BEACON_GRACE_S)
+            control_bytes += len(self._encode_demands(builder.entries + entries, builder.room_bytes, now_s)) + 1
+            builder.add_packets(entries, min(control_bytes, max(CONTROL_ALLOWANCE_BYTES, int(builder.room_bytes * _CONTROL_SHARE))))
+            builder.add_item(self._encode_demands(builder.entries, builder.room_bytes - builder.new_feedback_bytes, now_s))
         return self._transceiver.finish_relay_frame(builder, True, now_s + self._modem.extra_delay_s, now_s)
 
-    def _encode_demands(self, sent_entries: list[QueueEntry], room_bytes: int) -> bytes:
+    def _encode_demands(self, sent_entries: list[QueueEntry], room_bytes: int, now_s: float) -> bytes:
         """Return the item with as many demands as fit, counting the queued packets but `sent_entries`."""
         link, own_address = self._link, self._context.own_address
-        entries = group_by_next_hop([entry for entry in link.list_sendable_entries() if entry not in sent_entries])
+        entries = [entry for entry in link.list_sendable_entries() if entry not in sent_entries]
         backlog_bytes = link.measure_entries(entry for entry in entries if entry.is_upward)
-        demands = [
-            Demand(next_hop, Location(own_address), True, link.measure_entries(group))
-            for next_hop, group in groupby((entry for entry in entries if not entry.is_upward), lambda entry: entry.next_hop)
-        ]
-        demands += self._demands.list_demands()
-        requesters = {demand.address for demand in demands if not demand.is_downward}
-        demands += [
-            Demand(entry.next_hop, Location(own_address, self._router.locations.get_footprint(entry.next_hop) or b""), False, 68)
-            for entry in entries
-            if entry.kind == 2 and entry.next_hop == entry.destination and entry.next_hop not in requesters
-        ]
-        body = encode_backlog(backlog_bytes) if backlog_bytes or demands else b""
-        for demand in demands:
-            part = encode_demand(demand, own_address)
-            if CONTROL_HEADER_BYTES + len(body + part) <= room_bytes:
+        demands = [demand for demand, _ in self._demands.list_aged_demands(now_s)]
+        sizes: Counter[tuple[int, bool]] = Counter()
+        for entry in (entry for entry in entries if not entry.is_upward):
+            sizes[entry.next_hop, True] += link.measure_entries([entry])
+            if entry.next_hop == entry.destination and all(demand.address != entry.next_hop for demand in demands):
+                sizes[entry.next_hop, False] += estimate_reply_bytes(entry)
+        for (child, is_downward), size_bytes in (+sizes).items():
+            footprint = None if is_downward else self._router.locations.get_footprint(child)
+            demands.insert(0, Demand(child, Location(own_address, footprint or b""), is_downward, size_bytes))
+        body = b""
+        for part in (encode_demand(demand, own_address) for demand in demands):
+            if CONTROL_HEADER_BYTES + 1 + len(body + part) <= min(room_bytes, _DEMANDS_BYTES_MAX):
                 body += part
             else:  # The backlog asks for room to report the rest.
                 backlog_bytes += len(part)
-                body = encode_backlog(backlog_bytes) + body[1:]
-        return encode_control(ControlType.DEMANDS, body)
+        return encode_control(ControlType.DEMANDS, encode_backlog(backlog_bytes) + body if backlog_bytes or body else b"")
+
+    def _get_answer_deadline_s(self, child: int, now_s: float) -> float:
+        """A child answers before this relay's upward slot, in which a loss can then be reported."""
+        return self._slot_start_s - _RESERVATION_MARGIN_S / 100
 
     def get_ack_timeout_s(self, entry: QueueEntry, now_s: float) -> float:
-        """A handheld answers before this relay's upward slot, in which a loss can then be reported."""
-        if self._slots.count and not entry.is_upward and self._context.is_handheld(entry.next_hop):
-            return self._slot_start_s - now_s - 1e-3
-        return _RELAY_ACK_TIMEOUT_S * self._context.time_scale / (4 if entry.is_emergency else 1)
-
-
-def group_by_next_hop(entries: list[QueueEntry]) -> list[QueueEntry]:
-    """Order `entries` so that a frame names each next hop once. The oldest packet's next hop is first."""
-    next_hops = [entry.next_hop for entry in entries]
-    return sorted(entries, key=lambda entry: next_hops.index(entry.next_hop))
+        timeout_s = _RELAY_ACK_TIMEOUT_S * self._context.time_scale / (4 if entry.is_emergency else 1)
+        if not entry.is_upward and (entry.is_emergency or self._context.is_handheld(entry.next_hop)):
+            return min(self._get_answer_deadline_s(entry.next_hop, now_s) - now_s, timeout_s)
+        return timeout_s

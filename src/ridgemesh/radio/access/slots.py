@@ -5,23 +5,20 @@ from abc import abstractmethod
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.radio.access import cycle
 from ridgemesh.radio.access.base import AccessParts, ChannelAccess
-from ridgemesh.radio.access.cycle import GUARD_S, Cycle, count_ticks
+from ridgemesh.radio.access.cycle import GUARD_S, Cycle, count_ticks, round_access_bytes, unwrap_tick
 from ridgemesh.radio.access.modem import IMMEDIATE_PERSISTENCE
 from ridgemesh.radio.frame import ControlType, Frame
 from ridgemesh.radio.tables import RecordList
 from ridgemesh.radio.wire.access_items import START_MODULUS, TICKS_PER_S, Grant, parse_grants
 
 RANDOM_ACCESS = 0  # The direction of a slot that was not granted.
+SLOT_COUNT_MAX = 4
 
-_SLOT_COUNT = 4
 _LATENESS_MAX_S = 2 * GUARD_S
 _ACCESS_BACKOFF_GROWTH = 1.4
-_ACCESS_BACKOFF_CYCLES_MAX = 8.0
+_ACCESS_BACKOFF_EXPONENT_MAX = 6
 _PROMPT_ATTEMPT_COUNT = 6
-_PRIORITY_ATTEMPT_COUNT = 2
-_PRIORITY_SHARE = 0.6
 
 
 class Slot(NamedTuple):
@@ -34,7 +31,7 @@ class SlotAccess(ChannelAccess):
     def __init__(self, parts: AccessParts) -> None:
         super().__init__(parts)
         self._cycle = Cycle(self._context.parameters, self._context.time_scale)
-        self._slots = RecordList(self._context.arena, "radio_slots", _SLOT_COUNT, "qBH", Slot)
+        self._slots = RecordList(self._context.arena, "radio_slots", SLOT_COUNT_MAX + 1, "qBH", Slot)
         self._slot_start_s = math.inf
         self._attempt_count = 0  # Random-access frames since the last answer.
 
@@ -81,35 +78,34 @@ class SlotAccess(ChannelAccess):
 
     def _select_random_slot(self, size_bytes: int, cycle_count: float, now_s: float) -> None:
         """Draw a slot within `cycle_count` cycles, or more of them after many attempts."""
-        size_bytes = max(size_bytes, self._transceiver.measure_standalone_bytes(now_s))
+        slots = self._slots.read_records()
+        if any(slot.direction == RANDOM_ACCESS for slot in slots):
+            return
+        size_bytes = round_access_bytes(max(size_bytes, self._transceiver.measure_standalone_bytes(now_s)))
         if self._link.emergency_due_s > now_s:
-            exponent = min(max(self._attempt_count - _PROMPT_ATTEMPT_COUNT, 0), 20)
-            cycle_count *= min(_ACCESS_BACKOFF_GROWTH**exponent, _ACCESS_BACKOFF_CYCLES_MAX)
-        is_priority = (self._attempt_count >= _PRIORITY_ATTEMPT_COUNT or self._link.emergency_due_s <= now_s) and self._context.random.random() < _PRIORITY_SHARE
-        is_priority = is_priority and cycle.PRIORITY_SLOT_COUNT > 0
-        if is_priority:
-            size_bytes = max(size_bytes, cycle.LONG_SLOT_BYTES)
-        starts = self._cycle.list_access_starts(self._get_tick(now_s), size_bytes, cycle_count, is_priority)
-        self._store_slots([Slot(self._context.random.choice(starts), RANDOM_ACCESS, size_bytes)], now_s)
+            exponent = min(max(self._attempt_count - _PROMPT_ATTEMPT_COUNT, 0), _ACCESS_BACKOFF_EXPONENT_MAX)
+            cycle_count *= _ACCESS_BACKOFF_GROWTH**exponent
+        start = self._context.random.choice(self._cycle.list_access_starts(self._get_tick(now_s), size_bytes, cycle_count))
+        self._store_slots([*slots, Slot(start, RANDOM_ACCESS, size_bytes)], now_s)
 
-    def _accept_grants(self, frame: Frame, now_s: float) -> list[Grant] | None:
-        """Take this node's slots from `frame`. Return the grants that they enclose, or None without any."""
+    def _accept_grants(self, frame: Frame, now_s: float) -> list[Grant]:
+        """Take this node's slots from `frame`. Return their grants with those that they enclose."""
         try:
             grants = parse_grants(frame.controls.get(ControlType.GRANTS, b""))
         except MalformedPacketError:
-            return None
-        indexes = [index for index, grant in enumerate(grants) if grant.address == self._context.own_address]
+            return []
+        addresses = [grant.address for grant in grants]
+        indexes = [index for index, address in enumerate(addresses) if address == self._context.own_address]
         # Between another relay's two grants, this node's are for that relay to pass on.
-        if not indexes or {grant.address for grant in grants[: indexes[0]]} & {grant.address for grant in grants[indexes[0] :]}:
-            return None
+        if not indexes or set(addresses[: indexes[0]]).intersection(filter(self._context.is_relay, addresses[indexes[0] :])):
+            return []
         tick = self._get_tick(now_s)
-        slots = [
-            Slot(tick + (start_tick - tick) % START_MODULUS, direction, size_bytes)
-            for _, direction, start_tick, size_bytes in (grants[index] for index in indexes)
-        ]
-        self._store_slots(slots + [slot for slot in self._slots.read_records() if slot.direction != RANDOM_ACCESS], now_s)
+        slots = [slot for slot in self._slots.read_records() if slot.direction != RANDOM_ACCESS or self._link.emergency_due_s <= now_s]
+        for _, direction, start_tick, size_bytes in (grants[index] for index in indexes):
+            slots.append(Slot(unwrap_tick(start_tick, tick), direction, size_bytes))
+        self._store_slots(slots, now_s)
         self._attempt_count = 0
-        return grants[indexes[0] : indexes[-1]]
+        return grants[indexes[0] : indexes[-1] + 1]
 
     def _compute_blind_time_s(self, size_bytes: int) -> float:
         """Return how long before its arrival a frame of `size_bytes` stopped taking acknowledgements."""

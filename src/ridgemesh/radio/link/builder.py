@@ -11,12 +11,12 @@ class FrameBuilder:
     """The frame acknowledges handhelds and `relays`, or all neighbors if that is None."""
 
     def __init__(
-        self, link: LinkLayer, room_bytes: int, next_hop: int | None, relays: Collection[int] | None, now_s: float
+        self, link: LinkLayer, room_bytes: int, next_hop: int | None, relays: Collection[int] | None
     ) -> None:
         self._link = link
         self._next_hop = next_hop
         self._acks = link.acks.list_acks(relays)
-        notices = link.list_proof_notices(now_s)
+        notices = link.list_proof_notices()
         self._notices = encode_control(ControlType.PROOF_NOTICES, notices) if notices else b""
         self.room_bytes = room_bytes
         self.items = b""
@@ -53,7 +53,8 @@ class FrameBuilder:
 
     def add_feedback(self) -> bool:
         """Add acknowledgements and proof notices, and return whether all had room."""
-        has_notices = self.add_item(self._notices)
+        if has_notices := self.add_item(self._notices, self.new_feedback_bytes):
+            self._link.record_proof_notices()
         acks = self._acks[: max(min((self.room_bytes - 1) // ACK_BYTES, ACK_COUNT_MAX), 0)]
         if acks:
             self.add_item(encode_acks([ack.frame_id for ack in acks]))

@@ -9,7 +9,7 @@ import math
 from ridgemesh.radio.frame import ControlType, Frame
 
 RETENTION_S = 90.0
-NOTICE_DURATION_S = 28.0
+NOTICE_COUNT = 3
 
 _INQUIRY_COUNT_MAX = 4
 _UNNOTICED_GAP_COUNT = 4  # This many frames in a row can hold a proof and all its notices.
@@ -23,21 +23,21 @@ class ProofInquiry:
     def __init__(self, own_address: int, time_scale: float) -> None:
         self._notice = create_notice(own_address)
         self._time_scale = time_scale
-        self._relay = self._expected_count = 0
+        self._relay = self.expected_count = 0
         self.inquiry_count = 0
         self._frame_id = b""  # Of an inquiry that awaits its acknowledgement.
         self._waiting_since_s = self._noticed_s = math.inf
         self._end_s = -math.inf
 
     def expect_proof(self, relay: int, now_s: float) -> None:
-        self._expected_count = self._expected_count + 1 if now_s < self._end_s else 1
+        self.expected_count = self.expected_count + 1 if now_s < self._end_s else 1
         self._relay, self.inquiry_count = relay, 0
         self._waiting_since_s, self._end_s = now_s, now_s + 2 * RETENTION_S * self._time_scale
 
     def record_proof(self, share_count: int, now_s: float) -> None:
-        self._expected_count -= share_count
+        self.expected_count -= share_count
         self._frame_id, self._noticed_s, self.inquiry_count = b"", math.inf, 0
-        if self._expected_count <= 0:
+        if self.expected_count <= 0:
             self._end_s = -math.inf
 
     def observe_frame(self, frame: Frame, gap_count: int, now_s: float) -> None:

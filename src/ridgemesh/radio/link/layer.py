@@ -15,7 +15,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame, Hop, encode_hop
 from ridgemesh.radio.link.acks import AckList
-from ridgemesh.radio.link.inquiry import NOTICE_DURATION_S, RETENTION_S, ProofInquiry, create_notice
+from ridgemesh.radio.link.inquiry import NOTICE_COUNT, RETENTION_S, ProofInquiry, create_notice
 from ridgemesh.radio.link.queue import (
     NO_FRAME_ID,
     EntryState,
@@ -38,6 +38,7 @@ _FORWARDED_LIFETIME_S = 150.0
 _OWN_LIFETIME_S = 600.0
 _ATTEMPT_COUNT_MAX = 10
 _RESEND_COUNT = 2
+RESEND = 1
 _LAST_HOP_ATTEMPT_COUNT_MAX = 5
 
 
@@ -85,7 +86,7 @@ class LinkLayer:
             for entry in entries:
                 entry = entry._replace(queued_stamp=create_stamp(now_s), attempt_count=0)
                 self.queue.store_entry(entry)
-                if entry.state == EntryState.RETAINED:
+                if entry.state >= EntryState.RETAINED:
                     self._release_entry(entry._replace(attempt_count=1), now_s)
         has_room = not new_packets or self._make_room(new_packets, is_upward)
         for packet in new_packets if has_room else ():
@@ -128,13 +129,18 @@ class LinkLayer:
     def list_recipients(self, entry: QueueEntry) -> list[int]:
         return list_recipients(self.queue.read_packet(entry))
 
-    def list_proof_notices(self, now_s: float) -> bytes:
-        if self._context.role is Role.HANDHELD:
-            return b""
-        duration_s = NOTICE_DURATION_S * self._context.time_scale
+    def _list_noticed_entries(self) -> list[QueueEntry]:
+        """A retained proof's attempt count continues with each frame that names its handhelds."""
         entries = self.list_entries(EntryState.RETAINED)
-        recent_entries = (entry for entry in entries if compute_age_s(entry.sent_stamp, now_s) < duration_s)
-        return bytes({create_notice(handheld) for entry in recent_entries for handheld in self.list_recipients(entry)})
+        return [entry for entry in entries if not entry.is_upward and entry.attempt_count <= NOTICE_COUNT]
+
+    def list_proof_notices(self) -> bytes:
+        handhelds = (handheld for entry in self._list_noticed_entries() for handheld in self.list_recipients(entry))
+        return bytes(set(map(create_notice, handhelds)))[:255]
+
+    def record_proof_notices(self) -> None:
+        for entry in self._list_noticed_entries():
+            self.queue.store_entry(entry._replace(attempt_count=entry.attempt_count + 1))
 
     def reserve_entries(self, entries: Iterable[QueueEntry], until_s: float, now_s: float) -> None:
         for entry in entries:
@@ -173,17 +179,26 @@ class LinkLayer:
             entry
             for entry in self.queue.list_entries()
             if entry.frame_id in frame.acks
+            and entry.state != EntryState.ACCEPTED
             and (entry.frame_id != NO_FRAME_ID or entry.attempt_count)
             and (self._context.role is Role.HANDHELD or frame.sender in (entry.next_hop or self._routes.get_next_hop(entry), entry.is_upward and self._routes.root))
         ]
         if not entries:
             return
-        self.remove_entries(entries, now_s)
+        is_handheld = self._context.role is Role.HANDHELD
+        messages = [entry for entry in entries if is_handheld and entry.kind == PacketKind.MESSAGE]
+        for entry in messages:
+            self.inquiry.expect_proof(entry.next_hop, now_s)
+            self.queue.store_entry(entry._replace(state=EntryState.ACCEPTED, due_s=now_s + RETENTION_S * self._context.time_scale))
+        self.remove_entries([entry for entry in entries if entry not in messages], now_s)
         if entries[0].next_hop:
             self._routes.record_outcome(entries[0].next_hop, True, now_s)
-        for entry in entries:
-            if entry.kind == PacketKind.MESSAGE and self._context.role is Role.HANDHELD:
-                self.inquiry.expect_proof(entry.next_hop, now_s)
+
+    def resend_messages(self, relay: int, now_s: float) -> None:
+        """Send a handheld's unproven messages again if it can no longer use the relay that accepted them."""
+        for entry in self.list_entries(EntryState.ACCEPTED)[::-1][: self.inquiry.expected_count]:
+            if entry.next_hop not in (relay, entry.destination) and RESEND:
+                self._release_entry(entry, now_s)
 
     def detect_losses(self, neighbor: int, age_min_s: float, now_s: float) -> None:
         """Fail the frames older than `age_min_s`, since `neighbor` has sent all its acknowledgements."""
@@ -207,7 +222,7 @@ class LinkLayer:
         self._fail_entries([entry for entry in self.list_entries(EntryState.SENT) if entry.due_s <= now_s], now_s)
         expired_entries = []
         for entry in self.queue.list_entries():
-            if entry.state == EntryState.RETAINED:
+            if entry.state >= EntryState.RETAINED:
                 expired_entries += [entry] * (entry.due_s <= now_s)
             elif compute_age_s(entry.queued_stamp, now_s) >= self._lifetime_s:
                 expired_entries.append(entry)

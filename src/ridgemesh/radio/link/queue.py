@@ -39,6 +39,7 @@ class EntryState(IntEnum):
     IN_MODEM = 2
     SENT = 3  # Awaits the acknowledgement of `frame_id` until `due_s`.
     RETAINED = 4  # A proof that gets no acknowledgement, kept until `due_s` in case its handheld asks for it.
+    ACCEPTED = 5  # A handheld's acknowledged message, kept until `due_s` in case that relay fades.
 
 
 class QueueEntry(NamedTuple):
@@ -83,7 +84,7 @@ class PacketQueue:
 
     def measure_backlog_bytes(self) -> int:
         """Return the bytes in use, less the retained proofs, which give way to any new packet."""
-        entries = (entry for entry in self.list_entries() if entry.state != EntryState.RETAINED)
+        entries = (entry for entry in self.list_entries() if entry.state < EntryState.RETAINED)
         return sum(_HEADER.size + entry.payload_bytes for entry in entries)
 
     def append_packet(

@@ -82,6 +82,9 @@ class Forwarder:
     def _accept_hop(self, router: RelayRouter, hop: Hop, frame: Frame, duplicate_lifetime_s: float, now_s: float) -> bool:
         packet = hop.packet
         if frame.advertisement:
+            record = router.locations.get_record(packet.source)
+            if hop.is_upward and record and hop.location and record.relay != hop.location.relay:
+                duplicate_lifetime_s = 0  # The handheld has lost the relay through which its proof went.
             router.learn_hop(hop, frame.sender)
         digest = compute_digest(packet, hop.is_upward)
         if self._duplicates.contains_key(digest, now_s, 0 if packet.is_emergency else duplicate_lifetime_s):

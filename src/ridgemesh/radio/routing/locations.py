@@ -66,8 +66,11 @@ class LocationTable:
 
     def set_location(self, handheld: int, location: Location) -> None:
         self.set_relay(handheld, location.relay)
+        self.set_footprint(handheld, location.footprint)
+
+    def set_footprint(self, handheld: int, footprint: bytes) -> None:
         self._footprints.remove_record(handheld)
-        self._footprints.put_record(_Footprint(handheld, location.footprint))
+        self._footprints.put_record(_Footprint(handheld, footprint))
 
     def set_presence(self, handheld: int, presence: Presence) -> None:
         if record := self._records.get_record(handheld):

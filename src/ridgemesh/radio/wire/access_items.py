@@ -103,7 +103,7 @@ def parse_demands(body: bytes, sender: int, parent: int) -> list[Demand]:
 
 
 def round_grant_bytes(size_bytes: int) -> int:
-    return size_bytes + -size_bytes % _GRANT_STEP_BYTES
+    return min(size_bytes + -size_bytes % _GRANT_STEP_BYTES, 255 * _GRANT_STEP_BYTES)
 
 
 def encode_grants(grants: Iterable[Grant]) -> bytes:
