@@ -5,6 +5,8 @@ from dataclasses import replace
 from unittest.mock import patch
 
 import pytest
+from ridgemesh.radio.schedule.gateway import GatewayScheduler
+from ridgemesh.radio.schedule.relay import RelayScheduler
 from support.simulation import create_chain, create_simulation
 
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, create_member, encode_revocation
@@ -20,8 +22,6 @@ from ridgemesh.messaging.records import MessageRecord
 from ridgemesh.radio.broadcast import CELL_COPY_COUNT_MAX, CellBroadcaster, is_broadcast_part
 from ridgemesh.radio.frame import ControlType, extract_packets, parse_frame
 from ridgemesh.radio.packet import UPLINK_ADDRESS
-from ridgemesh.radio.schedule.gateway import GatewayScheduler
-from ridgemesh.radio.schedule.relay import RelayScheduler
 from ridgemesh.testbed.authority import publish_changes
 
 TEXT = "Storm front expected by 15:00. Leave the ridge, return to base and confirm by radio."

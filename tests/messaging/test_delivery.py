@@ -209,13 +209,3 @@ def test_each_message_is_shown_once_under_loss_duplication_reordering_and_restar
     assert Counter(
         (event.kind, event.message.message_id, event.message.content) for event in events
     ) == Counter((kind, *item) for item in submitted.items() for kind in ("shown", "delivered"))
-
-
-def test_route_change_brings_the_retry_forward(network, sender, recipient):
-    network.drop_packets(lambda packet: network.now_s < 5)
-    sender.retry_timeout_min_s = 120
-    sender.send_message(recipient, "one")
-    network.advance_time(10)
-    sender.messenger.handle_route_change(network.now_s)
-    network.advance_time(15)
-    assert sender.list_event_contents("delivered") == ["one"]

@@ -2,16 +2,16 @@ from itertools import pairwise
 from random import Random
 
 import pytest
-
-from ridgemesh.core.arena import Arena
-from ridgemesh.core.ports import RadioParameters
-from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.schedule.batch import Batch
 from ridgemesh.radio.schedule.calendar import Calendar, create_booking
 from ridgemesh.radio.schedule.cycle import Cycle
 from ridgemesh.radio.schedule.footprint import IdTranslator, RelayDirectory, compute_footprint
 from ridgemesh.radio.schedule.items import SlotKind
 from ridgemesh.radio.schedule.survey import Survey
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.crypto.roster import Role
 
 CYCLE = Cycle(RadioParameters())
 CAPTURE_DB = 6

@@ -1,6 +1,7 @@
-from ridgemesh.core.arena import Arena
 from ridgemesh.radio.schedule.demands import DemandTable
 from ridgemesh.radio.schedule.items import Demand
+
+from ridgemesh.core.arena import Arena
 
 DEMAND = Demand(100, 0, 30)
 

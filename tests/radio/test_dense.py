@@ -2,10 +2,9 @@ from collections import Counter
 from itertools import combinations
 
 import pytest
+from ridgemesh.radio.dense import PERIOD_S
 from support.simulation import create_simulation
 from support.traffic import list_transmissions
-
-from ridgemesh.radio.dense import PERIOD_S
 
 RELAYS = ["gateway0", *(f"relay{index}" for index in range(23))]
 HANDHELD_LINKS = [[f"handheld{index}", RELAYS[index], 6, 0] for index in range(6)]

@@ -2,10 +2,10 @@ from contextlib import suppress
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from ridgemesh.radio.beacon import parse_beacon, parse_solicitation
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.radio.beacon import parse_beacon, parse_solicitation
 from ridgemesh.radio.fragments import Reassembler, fragment_packet
 from ridgemesh.radio.frame import Hop, encode_acks, encode_header, encode_hop, measure_frame, parse_frame
 from ridgemesh.radio.packet import Packet, PacketKind

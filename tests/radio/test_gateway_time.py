@@ -1,10 +1,10 @@
 """Gateways share their mesh time over the backbone."""
 
+from ridgemesh.radio.beacon import parse_beacon
 from support.busy_district import create_scheduled_district, run_traffic
 from support.simulation import create_simulation
 from support.traffic import list_transmissions
 
-from ridgemesh.radio.beacon import parse_beacon
 from ridgemesh.radio.frame import ControlType, parse_frame
 
 

@@ -1,10 +1,10 @@
 from random import Random
 
 import pytest
-
 from ridgemesh.radio.beacon import Beacon
-from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.join_delay import JoinDelay
+
+from ridgemesh.radio.frame import Frame
 
 YOUNG_BEACON = Beacon(bytes(4), 10.0, 1, 0.0, 0, True, False, False, (), ())
 FRAME = Frame(1, 0, {}, [], [])

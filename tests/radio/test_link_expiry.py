@@ -3,12 +3,12 @@
 from unittest.mock import Mock
 
 import pytest
+from ridgemesh.radio.queue import compute_digest
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.radio.frame import ACK_BYTES, Frame
 from ridgemesh.radio.link import LinkLayer
 from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.radio.queue import compute_digest
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,8 @@
 import pytest
-
-from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.schedule.cycle import Cycle
 from ridgemesh.radio.schedule.load import LoadMonitor
+
+from ridgemesh.core.ports import RadioParameters
 
 CYCLE = Cycle(RadioParameters())
 

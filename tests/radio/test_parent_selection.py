@@ -1,9 +1,9 @@
 import pytest
+from ridgemesh.radio.beacon import UNKNOWN_TREE_LOAD, Beacon
+from ridgemesh.radio.neighbors import NeighborTable
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.radio.beacon import UNKNOWN_TREE_LOAD, Beacon
 from ridgemesh.radio.frame import Frame
-from ridgemesh.radio.neighbors import NeighborTable
 
 
 def receive_gateway_beacon(table, gateway, tree_load, now_s=0, cost=0.0):

@@ -4,11 +4,12 @@ import math
 from random import Random
 from unittest.mock import Mock
 
+from ridgemesh.radio.relay_router import RelayRouter
+from ridgemesh.radio.router import RouterContext
+
 from ridgemesh.core.arena import Arena
 from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.frame import ControlType, Frame
-from ridgemesh.radio.relay_router import RelayRouter
-from ridgemesh.radio.router import RouterContext
 
 SLOT_FRAME = Frame(2, 0, {ControlType.UP_SLOT: b""}, [], [])
 

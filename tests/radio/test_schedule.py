@@ -1,4 +1,6 @@
 import pytest
+from ridgemesh.radio.schedule.gateway import GatewayScheduler
+from ridgemesh.radio.schedule.survey import TREE_RELAY_COUNT
 from support.busy_district import (
     compute_on_time_share,
     create_district,
@@ -13,8 +15,6 @@ from support.simulation import create_chain
 from support.traffic import assert_delivered, list_transmissions
 
 from ridgemesh.radio.frame import parse_frame
-from ridgemesh.radio.schedule.gateway import GatewayScheduler
-from ridgemesh.radio.schedule.survey import TREE_RELAY_COUNT
 
 
 def measure_collision_share(simulation, duration_s, load_per_hour):

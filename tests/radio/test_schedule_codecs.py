@@ -4,11 +4,6 @@ from random import Random
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-
-from ridgemesh.core.arena import Arena
-from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.ports import RadioParameters
-from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.schedule import items
 from ridgemesh.radio.schedule.cycle import Cycle
 from ridgemesh.radio.schedule.footprint import TreeFootprint
@@ -22,6 +17,11 @@ from ridgemesh.radio.schedule.survey import (
     encode_surveys,
     parse_surveys,
 )
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.radio.clock import MeshClock
 
 seeded = settings(derandomize=True, deadline=None, max_examples=60)
 addresses = st.integers(1, 8191)

@@ -220,6 +220,7 @@ class Gateway(HubClient):
 
     def remove_route(self, short_address, now_s):
         self.routes.discard(short_address)
+        return []
 
     def set_uplink_available(self, is_available, now_s):
         self.is_uplink_available = is_available

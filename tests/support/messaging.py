@@ -134,9 +134,6 @@ class Endpoint:
     def is_queued(self, packet):
         return packet in self.queued_packets
 
-    def renew_packet(self, packet, now_s):
-        assert packet in self.queued_packets
-
     def cancel_packet(self, packet):
         self.queued_packets = [queued for queued in self.queued_packets if queued != packet]
 

@@ -49,13 +49,16 @@ class RadioPort(Protocol):
     def has_route(self, short_address: int) -> bool:
         """Return whether the radio remembers where it last heard the handheld, however long ago."""
 
-    def remove_route(self, short_address: int, now_s: float) -> None: ...
+    def remove_route(self, short_address: int, now_s: float) -> list[Packet]:
+        """Return the packets for the handheld that the radio has given back."""
+
+    def receive_schedule_message(self, peer: int, content: bytes, now_s: float) -> None: ...
 
     def set_uplink_available(self, is_available: bool, now_s: float) -> None: ...
 
 
 class Attachments:
-    radio: RadioPort  # Assigned after construction, because the radio takes the rest of the arena.
+    radio: RadioPort  # Assigned after construction, because the radio uses the peer channel.
 
     def __init__(self, whitelist: Whitelist, channel: PeerChannel, cache: HandheldCache) -> None:
         self.timer_s = math.inf
@@ -152,15 +155,19 @@ class Attachments:
                 self._report_allowed_s = now_s + len(recipients) * _REPORT_INTERVAL_PER_RECIPIENT_S
                 self._send_report(recipients, SightingReport(sightings), now_s)
 
-    def receive_report(self, peer: int, report: SightingReport, is_online: bool, now_s: float) -> None:
+    def receive_report(
+        self, peer: int, report: SightingReport, is_online: bool, now_s: float
+    ) -> list[Packet]:
         """Concede the handhelds that `peer` has heard later, and answer with the sightings of the others.
 
         An empty answer tells `peer` that the two gateways are adjacent. Routes stay unless `is_online`,
         because until then this radio may be the relay through which `peer` hears the handhelds.
+        Return the packets that the radio had queued for the conceded ones.
         """
         was_adjacent = peer in self._channel.list_adjacent_gateways()
         shares_handheld = False
         newer_sightings = []
+        packets = []
         for sighting in report.sightings:
             handheld, entry = sighting.handheld, self.get_entry(sighting.handheld)
             shares_handheld |= entry is not None
@@ -171,7 +178,7 @@ class Attachments:
                     and self._channel.roster.get_role(handheld) is Role.HANDHELD
                 ):
                     self._cache.remove_fact(Fact.LOCATION, handheld)
-                    self.radio.remove_route(handheld, now_s)  # A route can outlast the lease.
+                    packets += self.radio.remove_route(handheld, now_s)  # A route can outlast the lease.
             elif entry.is_attached and not self._is_superseded(entry, peer, sighting, now_s):
                 newer_sightings.append(Sighting(handheld, self._get_age_s(handheld, entry, now_s)))
             elif entry.is_attached or sighting.is_recent or report.lease_ticks:
@@ -182,11 +189,12 @@ class Attachments:
                 )
                 self.record_server(handheld, entry, peer, now_s)
                 if is_online:
-                    self.radio.remove_route(handheld, now_s)
+                    packets += self.radio.remove_route(handheld, now_s)
         if shares_handheld or report == SightingReport():
             self._channel.add_adjacent_gateway(peer)
         if newer_sightings or (report.has_come_online if was_adjacent else shares_handheld):
             self._send_report([peer], SightingReport(newer_sightings), now_s)
+        return packets
 
     def _is_superseded(self, entry: LocalEntry, peer: int, sighting: Sighting, now_s: float) -> bool:
         difference_s = self._get_age_s(sighting.handheld, entry, now_s) - sighting.age_s

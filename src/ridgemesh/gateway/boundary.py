@@ -34,8 +34,7 @@ from ridgemesh.gateway.peers import PeerChannel
 from ridgemesh.gateway.replication import Replicator
 from ridgemesh.gateway.routing import DeliveryRouter
 from ridgemesh.gateway.whitelist import Whitelist
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet
-ScheduleExchange=object
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 RADIO_STATE_BYTES_MIN = 14_100
 
@@ -104,7 +103,7 @@ class Boundary:
             now_s=now_s,
             is_paced=True,
         )
-        channel = self._channel = PeerChannel(
+        channel = self.channel = PeerChannel(
             arena, identity, short_address, roster, district_key, self._session, random, now_s
         )
         self.set_district_keys = channel.set_district_keys
@@ -148,10 +147,6 @@ class Boundary:
     def attach_radio(self, radio: RadioPort, now_s: float) -> None:
         self._attachments.radio = radio
         radio.set_uplink_available(False, now_s)
-
-    def attach_schedule_exchange(self, exchange: ScheduleExchange) -> None:
-        self._schedule_exchange = exchange
-        exchange.port = self._channel
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self._filter.reset_stream()
@@ -242,7 +237,7 @@ class Boundary:
         if self.phase is Phase.CATCHING_UP and self._replicator.is_caught_up:
             self.phase = Phase.SURVEYING
             self._attachments.report_all_handhelds(False, now_s)
-            needs_answers = len(self.whitelist.tables[EntryKind.LOCAL]) and self._channel.list_peers()
+            needs_answers = len(self.whitelist.tables[EntryKind.LOCAL]) and self.channel.list_peers()
             self._survey_time_s = now_s + (_SURVEY_DURATION_S if needs_answers else 0)
         if now_s >= self._survey_time_s:
             self._tunnel_hash = self._tunnel_hash or self._select_tunnel_hash()
@@ -294,7 +289,7 @@ class Boundary:
             return Verdict.MALFORMED
 
     def _receive_own_packet(self, packet: BackbonePacket, now_s: float) -> Verdict:
-        channel = self._channel
+        channel = self.channel
         if self.updates and self.updates.has_valid_tag(packet.body):
             if not channel.acquire_work(packet.body, now_s):
                 return Verdict.RATE_LIMITED
@@ -339,10 +334,13 @@ class Boundary:
             self._outbound.release_held_packets(now_s)
             self._advance_phase(now_s)
         elif message_type == MessageType.SCHEDULE:
-            self._schedule_exchange.receive_message(peer, content, now_s)
+            self._attachments.radio.receive_schedule_message(peer, content, now_s)
         elif message_type == MessageType.SIGHTINGS:
             report = parse_report(content)
-            self._attachments.receive_report(peer, report, self.phase is Phase.ONLINE, now_s)
+            for packet in self._attachments.receive_report(peer, report, self.phase is Phase.ONLINE, now_s):
+                # A queued proof has lost its source, but a peer admits only a member's proof.
+                source = packet.source or self.channel.own_short_address * (packet.kind is PacketKind.PROOF)
+                self._router.dispatcher.send_packet(packet._replace(source=source), now_s)
             self._router.dispatcher.repeat_packets(report.list_reachable_handhelds(), now_s)
             if report.has_come_online:
                 self._paths.handle_peer_restart(now_s)
@@ -352,7 +350,7 @@ class Boundary:
     def _receive_handheld_message(self, peer: int, message_type: int, content: bytes, now_s: float) -> None:
         """Handle a peer message whose content starts with a handheld's short address."""
         short_address, content = int.from_bytes(content[:2]), content[2:]
-        handheld = self._channel.roster.get_member(short_address)
+        handheld = self.channel.roster.get_member(short_address)
         if handheld is None:
             raise MalformedPacketError(f"peer message names {short_address=}, which is not in the roster")
         entry = self.whitelist.get_local(handheld.address)

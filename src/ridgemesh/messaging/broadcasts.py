@@ -4,6 +4,7 @@ A broadcast holds the same record as each member's unicast copy. Both give the s
 shows the message once, and one proof answers either.
 """
 
+import heapq
 import math
 import struct
 from collections.abc import Callable, Sequence
@@ -24,17 +25,13 @@ from ridgemesh.messaging.records import (
 )
 from ridgemesh.radio.broadcast import (
     BROADCAST_BYTES_MAX,
-    BROADCAST_HEADER_BYTES,
     GROUP_BYTES,
     GROUP_EVERYONE,
-    POLL_WINDOW_STEP_S,
-    get_poll_window_s,
 )
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 # A copy is twice as long as a unicast envelope and a cell gets up to three, so unicast is cheaper below this.
 HANDHELD_COUNT_MIN = 10
-POLLED_HANDHELD_COUNT_MIN = 40  # Fewer do not overload the request slots, even in one cell.
 
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
 _HEADER = struct.Struct(">HH")  # sender, proof window in seconds
@@ -44,12 +41,6 @@ _RADIO_PROOF_INTERVAL_S = 3.0  # Every proof for a handheld crosses that handhel
 _PROOF_RANGE = (0.07, 1.0)  # The start of the window is left to the broadcast's first copies.
 # Of the window. An earlier repair would mostly duplicate a proof that waits in a busy tree.
 _REPAIR_DELAY_SHARE = 0.75
-# With polling, in proof windows: the polls, the requests of members that got none, and the unicast repairs.
-_POLL_WINDOW_SHARE = 0.75
-# These requests spread over _PROOF_WINDOW_BASE_S, since a restarted relay polls none of its cell.
-_UNPOLLED_START_SHARE = 0.85
-_POLLED_REPAIR_RANGE = (1.25, 1 + _REPAIR_DELAY_SHARE)
-_RENEWAL_INTERVAL_S = 30.0
 
 
 class Broadcast(NamedTuple):
@@ -62,15 +53,7 @@ class Broadcast(NamedTuple):
         if message.recipient not in self.recipients:
             return 0.0
         message_id, window_s = message.message_id, self.proof_window_s
-        if get_poll_window_s(self.packet.payload):
-            return _compute_delay_s(message_id, window_s, _POLLED_REPAIR_RANGE)
         return _compute_delay_s(message_id, window_s, _PROOF_RANGE) + _REPAIR_DELAY_SHARE * window_s
-
-
-class _HeldProof(NamedTuple):
-    packet: Packet
-    due_s: float
-    poll_deadline_s: float | None  # Replaces `due_s` in a scheduled cell. None without polling.
 
 
 def _compute_delay_s(message_id: bytes, window_s: float, share_range: tuple[float, float]) -> float:
@@ -84,8 +67,7 @@ class BroadcastExchange:
         self.timer_s = math.inf
         self._context = context
         self._send_reply = send_reply
-        self._held_proofs: list[_HeldProof] = []  # After a restart, unicast repair replaces these.
-        self._queued_proofs: list[Packet] = []
+        self._held_proofs: list[tuple[float, Packet]] = []  # After a restart, unicast repair replaces these.
         self._accepted_payload = b""
 
     def create_broadcast(
@@ -106,12 +88,7 @@ class BroadcastExchange:
         group = handhelds[0].short_address if record.content.team else GROUP_EVERYONE
         body = _HEADER.pack(context.short_address, window_s) + encode_record(record)
         signature = context.identity.sign(_SIGNATURE_DOMAIN + body)
-        is_polled = len(handhelds) >= POLLED_HANDHELD_COUNT_MIN and not context.profile.is_radio
-        poll_step_count = (
-            min(int(_POLL_WINDOW_SHARE * window_s / POLL_WINDOW_STEP_S), 255) if is_polled else 0
-        )
-        header = group.to_bytes(GROUP_BYTES) + poll_step_count.to_bytes()
-        payload = header + encrypt_group_envelope(group_key, body + signature)
+        payload = group.to_bytes(GROUP_BYTES) + encrypt_group_envelope(group_key, body + signature)
         if len(payload) > BROADCAST_BYTES_MAX:
             return None
         packet = Packet(PacketKind.GROUP, context.short_address, UPLINK_ADDRESS, payload)
@@ -122,9 +99,7 @@ class BroadcastExchange:
         context = self._context
         if payload == self._accepted_payload or context.roster is None or context.group_keys is None:
             return
-        plaintext = decrypt_group_envelope(
-            context.group_keys.list_group_keys(), payload[BROADCAST_HEADER_BYTES:]
-        )
+        plaintext = decrypt_group_envelope(context.group_keys.list_group_keys(), payload[GROUP_BYTES:])
         body, signature = plaintext[:-SIGNATURE_BYTES], plaintext[-SIGNATURE_BYTES:]
         if len(body) <= _HEADER.size:
             raise MalformedPacketError(f"broadcast of {len(payload)} bytes has no record")
@@ -148,35 +123,11 @@ class BroadcastExchange:
             proof = create_proof(context.identity, message_id)
             packet = Packet(PacketKind.PROOF, context.short_address, source, proof)
             due_s = now_s + _compute_delay_s(message_id, window_s, _PROOF_RANGE)
-            deadline_s = now_s + _UNPOLLED_START_SHARE * window_s
-            deadline_s += _compute_delay_s(message_id, _PROOF_WINDOW_BASE_S, (0, 1))
-            self._held_proofs.append(
-                _HeldProof(packet, due_s, deadline_s if get_poll_window_s(payload) else None)
-            )
+            heapq.heappush(self._held_proofs, (due_s, packet))
             self.timer_s = min(self.timer_s, due_s)
         self._accepted_payload = payload
 
-    def answer_poll(self, now_s: float) -> None:
-        """Send the proofs of polled broadcasts, because the parent has granted a slot."""
-        self._send_proofs([held for held in self._held_proofs if held.poll_deadline_s is not None], now_s)
-
     def handle_timer(self, now_s: float) -> None:
-        if now_s < self.timer_s:
-            return
-        for index, held in enumerate(self._held_proofs):
-            if held.poll_deadline_s is not None and self._context.network.is_scheduled:
-                self._held_proofs[index] = held._replace(due_s=held.poll_deadline_s)
-        self._send_proofs([held for held in self._held_proofs if held.due_s <= now_s], now_s)
-
-    def _send_proofs(self, proofs: list[_HeldProof], now_s: float) -> None:
-        for held in proofs:
-            self._held_proofs.remove(held)
-            self._send_reply(held.packet, now_s)
-            self._queued_proofs.append(held.packet)
-        # A proof that expired in the queue of a busy cell would cost that cell a unicast repair.
-        network = self._context.network
-        self._queued_proofs = list(filter(network.is_queued, self._queued_proofs))
-        for packet in self._queued_proofs:
-            network.renew_packet(packet, now_s)
-        renewal_due_s = now_s + _RENEWAL_INTERVAL_S if self._queued_proofs else math.inf
-        self.timer_s = min([renewal_due_s, *(held.due_s for held in self._held_proofs)])
+        while self.timer_s <= now_s:
+            self._send_reply(heapq.heappop(self._held_proofs)[1], now_s)
+            self.timer_s = self._held_proofs[0][0] if self._held_proofs else math.inf

@@ -36,7 +36,6 @@ IDEMPOTENCY_KEY_BYTES_MAX = 256
 
 _REPLY_COUNT_MAX = 256
 _REPLY_LIFETIME_S = 60.0
-_ROUTE_CHANGE_TIMEOUT_S = 8.0  # What is under way on the former route is probably lost.
 
 
 class Messenger:
@@ -196,9 +195,6 @@ class Messenger:
         with self._count_errors():
             self._outsiders.receive_payload(payload, now_s)
         self._outbox.resume_key_lookups(now_s)
-
-    def handle_route_change(self, now_s: float) -> None:
-        self._outbox.shorten_timeouts(now_s + _ROUTE_CHANGE_TIMEOUT_S)
 
     def resend_pending(self, address: bytes, now_s: float) -> None:
         """Retry the messages to `address` at once, because a new path to it is known."""

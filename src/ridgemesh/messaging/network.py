@@ -14,18 +14,12 @@ class PacketNetwork(Protocol):
     @property
     def retry_timeout_min_s(self) -> float: ...
 
-    @property
-    def is_scheduled(self) -> bool:
-        """Whether this endpoint sends in slots that its parent grants."""
-
     def can_reach(self, destination: int, now_s: float) -> bool: ...
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:
         """Return False if `packet` was not accepted."""
 
     def is_queued(self, packet: Packet) -> bool: ...
-
-    def renew_packet(self, packet: Packet, now_s: float) -> None: ...
 
     def cancel_packet(self, packet: Packet) -> None: ...
 

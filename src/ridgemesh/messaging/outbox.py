@@ -256,11 +256,6 @@ class Outbox:
                 entry.flow.waiting.appendleft(entry)
         self.record_contact(address, now_s)
 
-    def shorten_timeouts(self, deadline_s: float) -> None:
-        for entry in self._in_flight.values():
-            entry.deadline_s = min(entry.deadline_s, deadline_s)
-            self._timer_s = min(self._timer_s, deadline_s)
-
     def resume_key_lookups(self, now_s: float) -> None:
         """Check at once for awaited keys, because a scheduled radio holds a slot for the message."""
         for flow in self._flows.values():
@@ -397,9 +392,6 @@ class Outbox:
             entry.queued_packets.append(entry.unsent_packets.pop(0))
         entry.queued_packets = list(filter(network.is_queued, entry.queued_packets))
         if entry.queued_packets:
-            # An attempt that expired unsent would be followed by a whole timeout with nothing in flight.
-            for packet in entry.queued_packets:
-                network.renew_packet(packet, now_s)
             entry.deadline_s = now_s + POLL_INTERVAL_S
         elif entry.unsent_packets:
             self._detach_entry(entry, now_s)

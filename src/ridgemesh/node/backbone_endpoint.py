@@ -34,7 +34,7 @@ from ridgemesh.node.health_exchange import HealthExchange
 from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
 from ridgemesh.node.updates.updater import MembershipUpdater
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.packet import SCHEDULED_RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.radio.payloads import (
     PREFIX_BYTES,
     InboundData,
@@ -54,7 +54,6 @@ from ridgemesh.radio.translation import (
 
 PATH_RESPONSE_INTERVAL_S = 5.0
 
-_SCHEDULED_TIMEOUT_S = 70.0
 _LINK_ID_COUNT_MAX = 16_384
 
 
@@ -168,11 +167,7 @@ class BackboneEndpointNode(EndpointNode):
 
     @property
     def retry_timeout_min_s(self) -> float:
-        return _SCHEDULED_TIMEOUT_S * self._transport.scheduled_share if self._transport else 0.0
-
-    @property
-    def is_scheduled(self) -> bool:
-        return False
+        return SCHEDULED_RETRY_TIMEOUT_S * self._transport.scheduled_share if self._transport else 0.0
 
     def can_reach(self, destination: int, now_s: float) -> bool:
         return self._session.is_ready
@@ -192,9 +187,6 @@ class BackboneEndpointNode(EndpointNode):
 
     def is_queued(self, packet: Packet) -> bool:
         return False
-
-    def renew_packet(self, packet: Packet, now_s: float) -> None:
-        """Do nothing: no packet waits in a queue."""
 
     def cancel_packet(self, packet: Packet) -> None:
         """Do nothing: a packet is written to the connection at once."""

@@ -32,10 +32,7 @@ class GatewayNode(RouterNode):
             random=context.random,
             now_s=now_s,
         )
-        import types
-        x = types.SimpleNamespace()
-        self.boundary.attach_schedule_exchange(x)
-        super().__init__(context, arena, now_s, x.port)
+        super().__init__(context, arena, now_s, self.boundary.channel)
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         self.boundary.start_broadcast = self._broadcaster.start_broadcast
         self.boundary.attach_radio(self.radio, now_s)
@@ -46,7 +43,6 @@ class GatewayNode(RouterNode):
         self._updates = self.boundary.updates = BackboneExchange(self.updater, self.boundary.session)
         self.updater.subscribe_to_keys(self.boundary.set_district_keys)
         self.updater.listeners.append(self.boundary.handle_membership_change)
-        x.receive_message = self.radio.receive_schedule_message
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self.boundary.handle_uplink_connected(now_s)
@@ -106,6 +102,8 @@ class GatewayNode(RouterNode):
         assert self.context.membership is not None and self.context.modem is not None
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         status = self.radio.get_status(now_s)
+        self._neighbors.observe_neighbors(status["neighbors"], now_s)
         report = self._health.create_report(status, now_s, self.context.modem.is_connected)
+        report += self._neighbors.encode_changes(now_s)
         message = encode_health_message(self.context.membership.short_address, report, status["neighbors"])
         self.boundary.send_to_members(list_collectors(self._roster), MessageType.HEALTH, message, now_s)

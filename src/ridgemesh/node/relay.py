@@ -3,6 +3,7 @@
 from ridgemesh.core.arena import Arena
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.health import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S, HealthSampler
+from ridgemesh.node.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
 from ridgemesh.node.radio_node import RadioNode
 from ridgemesh.radio.access.exchange import PeerPort
 from ridgemesh.radio.broadcast import CellBroadcaster
@@ -14,10 +15,13 @@ _REPORT_WAIT_S = RELAY_INTERVAL_MAX_S - RELAY_INTERVAL_MIN_S
 class RouterNode(RadioNode):
     """What relays and gateways share: group broadcasts and health reports."""
 
-    def __init__(self, context: NodeContext, arena: Arena, now_s: float, peers: PeerPort | None = None) -> None:
+    def __init__(
+        self, context: NodeContext, arena: Arena, now_s: float, peers: PeerPort | None = None
+    ) -> None:
         assert context.membership is not None
         self._roster = context.membership.roster
         self._health = HealthSampler(now_s)
+        self._neighbors = NeighborMonitor(arena)
         self._broadcaster = CellBroadcaster(
             arena, self._roster, context.random, self._send_packet, self._list_broadcast_routes
         )
@@ -48,6 +52,7 @@ class RelayNode(RouterNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, Arena(context.state_budget_bytes), now_s)
         self._report_deadline_s = now_s + context.random.uniform(_REPORT_WAIT_S, RELAY_INTERVAL_MAX_S)
+        self._observation_due_s = now_s
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
         self.radio.receive_frame(frame, margin_db, now_s)
@@ -55,9 +60,14 @@ class RelayNode(RouterNode):
             self._send_report(now_s)
 
     def get_timer(self) -> float:
-        return min(super().get_timer(), self._report_deadline_s)
+        return min(super().get_timer(), self._report_deadline_s, self._observation_due_s)
 
     def handle_timer(self, now_s: float) -> None:
+        if now_s >= self._observation_due_s:
+            self._observation_due_s = now_s + OBSERVATION_INTERVAL_S
+            self._neighbors.observe_neighbors(self.radio.list_neighbors(now_s), now_s)
+            if self._neighbors.is_report_due(now_s):
+                self._send_report(now_s)
         if now_s >= self._report_deadline_s:
             self._send_report(now_s)
         super().handle_timer(now_s)
@@ -67,5 +77,6 @@ class RelayNode(RouterNode):
         self._report_deadline_s = now_s + RELAY_INTERVAL_MAX_S
         if self.radio.has_uplink:
             report = self._health.create_report(self.radio.get_status(now_s), now_s)
+            report += self._neighbors.encode_changes(now_s)
             source = self.context.membership.short_address
             self.radio.send_packet(Packet(PacketKind.HEALTH, source, UPLINK_ADDRESS, report), now_s)

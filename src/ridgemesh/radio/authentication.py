@@ -34,8 +34,8 @@ class FrameAuthenticator:
         self.set_district_keys([district_key])
         self._clock = clock
         self._time_scale = time_scale
-        lifetime_s = (_PERIOD_S + _DELAY_MAX_S + _LEAD_MAX_S) * time_scale
-        self._seen_tags = RecentKeys(arena, "radio_replay_filter", _REPLAY_TAG_COUNT, lifetime_s)
+        self.lifetime_s = (_PERIOD_S + _DELAY_MAX_S + _LEAD_MAX_S) * time_scale
+        self._seen_tags = RecentKeys(arena, "radio_replay_filter", _REPLAY_TAG_COUNT, self.lifetime_s)
 
     def set_district_keys(self, district_keys: Sequence[bytes]) -> None:
         """Seal with the first of `district_keys`, and accept any of them."""
@@ -48,6 +48,10 @@ class FrameAuthenticator:
     def seal_untimed_frame(self, body: bytes) -> bytes:
         """Seal a frame that nodes of any timebase can verify: a solicitation, or one with a beacon."""
         return body + _compute_tag(self._keys[0], body, None, 0)
+
+    def record_own_frame(self, frame: bytes, now_s: float) -> None:
+        """Make an echo or a recording of `frame` invalid."""
+        self._record_tag(frame[-TAG_BYTES:], now_s)
 
     def check_frame(self, frame: bytes, now_s: float) -> Freshness:
         body, tag = frame[:-TAG_BYTES], frame[-TAG_BYTES:]

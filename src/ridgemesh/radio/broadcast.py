@@ -10,16 +10,13 @@ from random import Random
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.roster import Roster
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.link.queue import compute_digest
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.tables import RecentKeys
 
 # A payload starts with its group: the short address of any member of the team, or GROUP_EVERYONE.
 GROUP_BYTES = 2
 GROUP_EVERYONE = 0
-# The next byte is the time within which each cell polls its members for their proofs, or 0 for no polling.
-BROADCAST_HEADER_BYTES = GROUP_BYTES + 1
-POLL_WINDOW_STEP_S = 4
 BROADCAST_BYTES_MAX = 246  # Two fragments.
 CELL_COPY_COUNT_MAX = 3
 
@@ -32,10 +29,6 @@ _RECENT_LIFETIME_S = 600.0
 def is_broadcast_part(packet: Packet) -> bool:
     kind = packet.payload[0] if packet.kind is PacketKind.FRAGMENT and packet.payload else packet.kind
     return kind == PacketKind.GROUP
-
-
-def get_poll_window_s(payload: bytes) -> int:
-    return payload[GROUP_BYTES] * POLL_WINDOW_STEP_S
 
 
 def is_in_group(roster: Roster, short_address: int, payload: bytes) -> bool:
@@ -58,7 +51,6 @@ class CellBroadcaster:
     ) -> None:
         """`list_routes` returns each handheld that may get a broadcast, with its next hop."""
         self.timer_s = self._copy_due_s = self._repeat_due_s = math.inf
-        self.handle_new_broadcast: Callable[[bytes, float], None] = lambda payload, now_s: None
         self._roster = roster
         self._random = random
         self._send_packet = send_packet
@@ -76,7 +68,7 @@ class CellBroadcaster:
         A new broadcast cancels the copies of the previous one that are not queued yet.
         """
         routes = self._list_member_routes(payload)
-        if not routes or not BROADCAST_HEADER_BYTES < len(payload) <= BROADCAST_BYTES_MAX:
+        if not routes or not GROUP_BYTES < len(payload) <= BROADCAST_BYTES_MAX:
             return False
         digest = compute_digest(Packet(PacketKind.GROUP, UPLINK_ADDRESS, UPLINK_ADDRESS, payload), False)
         if self._recent.contains_key(digest, now_s):
@@ -91,7 +83,6 @@ class CellBroadcaster:
             self._targets[index] = member
         self._copy_due_s = now_s if members else math.inf
         self.handle_timer(now_s)
-        self.handle_new_broadcast(payload, now_s)
         return True
 
     def handle_timer(self, now_s: float) -> None:

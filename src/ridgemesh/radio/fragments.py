@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.link.queue import PacketQueue, compute_digest
+from ridgemesh.radio.packet import Packet, PacketKind
 
 _HEADER = struct.Struct(">B2sB")  # packet kind, transfer id, index and count - 1 in 4 bits each
 _REASSEMBLY_BYTES = (

@@ -24,17 +24,23 @@ from ridgemesh.radio.fragments import fragment_packet
 from ridgemesh.radio.frame import ITEM_PAYLOAD_BYTES_MAX, PACKET_OVERHEAD_BYTES_MAX, parse_frame
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.link.queue import NO_FRAME_ID, EntryState, QueueEntry, compute_digest
-from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.packet import (
+    PAYLOAD_BYTES_MAX,
+    SCHEDULED_RETRY_TIMEOUT_S,
+    UPLINK_ADDRESS,
+    Packet,
+    PacketKind,
+)
 from ridgemesh.radio.routing.forwarder import Forwarder
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.locations import Presence
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
+from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 from ridgemesh.radio.wire.routing_items import parse_relay_report
 
 MTU_BYTES_MIN = 96  # The longest roster update.
 
-_SCHEDULED_RETRY_TIMEOUT_S = 100.0
 _DUPLICATE_SHARE = 0.8  # Of the retry timeout; an identical packet that comes later is a sender's retry.
 
 
@@ -63,19 +69,25 @@ class RadioNetwork:
     ) -> None:
         if parameters.mtu_bytes < MTU_BYTES_MIN:
             raise InputError(f"mtu_bytes={parameters.mtu_bytes} is below the minimum of {MTU_BYTES_MIN}")
-        self._payload_bytes_max = min(ITEM_PAYLOAD_BYTES_MAX, parameters.mtu_bytes - PACKET_OVERHEAD_BYTES_MAX)
+        self._payload_bytes_max = min(
+            ITEM_PAYLOAD_BYTES_MAX, parameters.mtu_bytes - PACKET_OVERHEAD_BYTES_MAX
+        )
         self._is_handheld = role is Role.HANDHELD
         self._deliver_upper_packet = deliver_packet
         self._observe_frame: Callable[[bytes, float], None] | None = None
         clock = MeshClock(random, self._is_handheld, now_s)
-        context = RadioContext(role, short_address, roster, parameters, clock, arena, random, compute_time_scale(parameters))
+        context = RadioContext(
+            role, short_address, roster, parameters, clock, arena, random, compute_time_scale(parameters)
+        )
         self._context = context
         authenticator = FrameAuthenticator(district_key, clock, arena, context.time_scale)
         self.set_district_keys = authenticator.set_district_keys
-        router = self._router = HandheldRouter(context, now_s) if self._is_handheld else RelayRouter(context, now_s)
+        router = self._router = (
+            HandheldRouter(context, now_s) if self._is_handheld else RelayRouter(context, now_s)
+        )
         link = self._link = LinkLayer(context, router)
         self._forwarder = Forwarder(context, router, link, self._deliver_packet)
-        self._transceiver = Transceiver(context, router, link, authenticator, updates)
+        self._transceiver = Transceiver(context, router, link, authenticator, updates, now_s)
         is_limited = parameters.duty_cycle_percent < 100
         limiter = DutyCycleLimiter(parameters, lambda: link.emergency_due_s, now_s) if is_limited else None
         self._modem = Modem(context, modem, limiter, self._handle_sent_frame)
@@ -95,7 +107,7 @@ class RadioNetwork:
     @property
     def retry_timeout_min_s(self) -> float:
         """How long a sender should leave a lost packet to the network's own repair."""
-        return _SCHEDULED_RETRY_TIMEOUT_S * self._context.time_scale * self.is_scheduled
+        return SCHEDULED_RETRY_TIMEOUT_S * self._context.time_scale * self.is_scheduled
 
     @property
     def is_scheduled(self) -> bool:
@@ -131,11 +143,13 @@ class RadioNetwork:
         is_upward = self._is_handheld or packet.destination == UPLINK_ADDRESS
         return self._link.enqueue_packets(fragments, is_upward, now_s)
 
-    def withdraw_packet(self, packet: Packet) -> bool:
-        """Remove `packet` if no frame has been planned for it yet, and return whether it was removed."""
-        entries = [entry for entry in self._find_entries(packet) if entry.state == EntryState.WAITING and not entry.attempt_count]
-        self._link.cancel_entries(entries)
-        return bool(entries)
+    def list_waiting_proofs(self) -> list[Packet]:
+        """Return the downward proofs for which no frame has been planned yet."""
+        return [
+            self._link.queue.read_packet(entry)
+            for entry in self._link.list_entries(EntryState.WAITING)
+            if entry.kind == PacketKind.PROOF and not (entry.attempt_count or entry.is_upward)
+        ]
 
     def find_last_relay(self, handheld: int) -> int:
         return self._get_relay_router().find_path(handheld)[-2]
@@ -143,9 +157,6 @@ class RadioNetwork:
     def is_queued(self, packet: Packet) -> bool:
         """Return whether any part of `packet` still awaits the first hop's acknowledgement."""
         return any(entry.state < EntryState.RETAINED for entry in self._find_entries(packet))
-
-    def renew_packet(self, packet: Packet, now_s: float) -> None:
-        pass
 
     def cancel_packet(self, packet: Packet) -> None:
         self._link.cancel_entries(self._find_entries(packet))
@@ -158,7 +169,10 @@ class RadioNetwork:
         self._observe_frame = observe_frame
 
     def _find_entries(self, packet: Packet) -> list[QueueEntry]:
-        digests = (compute_digest(part, self._is_handheld) for part in fragment_packet(packet, self._payload_bytes_max))
+        digests = (
+            compute_digest(part, self._is_handheld)
+            for part in fragment_packet(packet, self._payload_bytes_max)
+        )
         return [entry for digest in digests for entry in self._link.queue.find_entries(digest)]
 
     def can_reach(self, destination: int, now_s: float) -> bool:
@@ -174,15 +188,24 @@ class RadioNetwork:
     def has_route(self, short_address: int) -> bool:
         return self._get_relay_router().has_route(short_address)
 
-    def has_departed(self, short_address: int) -> bool:
-        return False
-
     def list_routes(self) -> list[tuple[int, int]]:
         """Return each handheld below this node with its next hop."""
         return [] if self._is_handheld else self._get_relay_router().list_routes()
 
-    def remove_route(self, short_address: int, now_s: float) -> None:
+    def remove_route(self, short_address: int, now_s: float) -> list[Packet]:
+        """Note that another gateway serves the handheld, and give back the packets that it can take over."""
         self._get_relay_router().locations.set_presence(short_address, Presence.DEPARTED)
+        queue = self._link.queue
+        packets = {
+            entry: packet
+            for entry in queue.list_entries()
+            if entry.destination == short_address
+            and entry.state in (EntryState.WAITING, EntryState.SENT)
+            and entry.kind in (PacketKind.MESSAGE, PacketKind.PROOF)
+            and not parse_aggregate_proof(packet := queue.read_packet(entry))
+        }
+        self._link.remove_entries(packets, now_s)
+        return list(packets.values())
 
     def has_unsent_upward_packet(self) -> bool:
         return any(entry.is_upward and not entry.attempt_count for entry in self._link.queue.list_entries())
@@ -200,7 +223,7 @@ class RadioNetwork:
         if frame is None:
             return
         router = self._router
-        gap_count = router.neighbors.count_missed_frames(frame) if now_s < self._link.inquiry._end_s or frame.acks else 0
+        gap_count = router.neighbors.count_missed_frames(frame) if self._link.queue.used_bytes else 0
         router.observe_frame(frame, margin_db, now_s)
         if frame.sender == router.parent or router.parent != self._parent:
             self._select_access(now_s)
@@ -208,7 +231,14 @@ class RadioNetwork:
             self._link.receive_acks(frame, now_s)
         if frame.acks and frame.sender == router.parent and not self._is_handheld:
             self._link.acks.observe_acks(frame.acks)
-        if frame.request and frame.request.is_inquiry and (self._link.resend_proofs(frame.sender, 0, now_s) or frame.request.location.relay == self._context.own_address):
+        if (
+            frame.request
+            and frame.request.is_inquiry
+            and (
+                self._link.resend_proofs(frame.sender, 0, now_s)
+                or frame.request.location.relay == self._context.own_address
+            )
+        ):
             self._link.acks.add_ack(frame.sender, frame.frame_id, False, now_s)
         if frame.hops:
             self._forwarder.receive_hops(frame, margin_db, _DUPLICATE_SHARE * self.retry_timeout_min_s, now_s)
@@ -258,7 +288,12 @@ class RadioNetwork:
             due_s = self._access.get_timer()
             if self._modem.limiter:
                 due_s = self._modem.limiter.defer_timer(due_s)
-        return min(due_s, self._router.timer_s, self._link.timer_s, self._gateway.planning_timer_s if self._gateway else due_s)
+        return min(
+            due_s,
+            self._router.timer_s,
+            self._link.timer_s,
+            self._gateway.planning_timer_s if self._gateway else due_s,
+        )
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.get_timer():
@@ -277,32 +312,34 @@ class RadioNetwork:
         if self._modem.timeout_s == math.inf and now_s >= self._access.get_timer():
             self._access.handle_timer(now_s)
 
+    def list_neighbors(self, now_s: float) -> list[dict[str, Any]]:
+        return [
+            {
+                "call_sign": self._context.roster.get_call_sign(neighbor.address),
+                "short_address": neighbor.address,
+                "silent_s": round(now_s - neighbor.heard_s),
+                "reception_percent": round(100 * neighbor.reception),
+                "margin_db": None if math.isnan(neighbor.margin_db) else round(neighbor.margin_db, 1),
+                "path_cost": round(self._router.compute_path_cost(neighbor, neighbor.heard_s), 2),
+            }
+            for neighbor in self._router.neighbors
+        ]
+
     def get_status(self, now_s: float) -> dict[str, Any]:
-        router, roster = self._router, self._context.roster
         return {
-            "has_uplink": router.has_uplink,
-            "path": router.list_ancestors(),
-            "neighbors": [
-                {
-                    "call_sign": roster.get_call_sign(neighbor.address),
-                    "short_address": neighbor.address,
-                    "silent_s": round(now_s - neighbor.heard_s),
-                    "reception_percent": round(100 * neighbor.reception),
-                    "margin_db": None if math.isnan(neighbor.margin_db) else round(neighbor.margin_db, 1),
-                    "path_cost": round(router.compute_path_cost(neighbor, neighbor.heard_s), 2),
-                }
-                for neighbor in router.neighbors
-            ],
+            "has_uplink": self._router.has_uplink,
+            "path": self._router.list_ancestors(),
+            "neighbors": self.list_neighbors(now_s),
             "handheld_count": len(self.list_routes()),
             "is_scheduled": self.is_scheduled,
             "queued_bytes": self.queued_bytes,
-            "queued_payload_suffixes": [self._link.queue.read_packet(e).payload[-8:].hex() for e in self._link.queue.list_entries()],
             "queue_capacity_bytes": self.queue_capacity_bytes,
             "airtime_s": round(self._modem.airtime_s, 2),
             "duty_cycle": self._modem.limiter and self._modem.limiter.get_status(now_s),
             "frames_sent": self._transceiver.sent_count,
             "frames_received": self._transceiver.received_count,
             "frames_rejected": self._transceiver.rejected_count,
+            "own_address_frames": self._transceiver.own_address_count,
             "retransmissions": self._link.retransmission_count,
             "packets_dropped": self._link.drop_count,
         }

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 UPLINK_ADDRESS = 0  # As a destination, the nearest gateway; as a source, the gateway or its backbone.
 PAYLOAD_BYTES_MAX = 560  # Holds the largest packet of an outsider; the network fragments long payloads.
+SCHEDULED_RETRY_TIMEOUT_S = 90.0  # A scheduled network repairs nearly every loss by itself within this time.
 
 
 class PacketKind(IntEnum):

@@ -51,6 +51,9 @@ class UpdateExchange(Protocol):
     def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
         """Handle unauthenticated evidence that `sender` lacks an update."""
 
+    def handle_own_address_frame(self, now_s: float) -> None:
+        """Handle a current frame that has this node's address but came from another radio."""
+
 
 class Transceiver:
     def __init__(
@@ -60,13 +63,17 @@ class Transceiver:
         link: LinkLayer,
         authenticator: FrameAuthenticator,
         updates: UpdateExchange | None,
+        now_s: float,
     ) -> None:
         self._context = context
         self._router = router
         self._link = link
         self._authenticator = authenticator
         self._updates = updates
-        self.sent_count = self.received_count = self.rejected_count = 0
+        self.sent_count = self.received_count = self.rejected_count = self.own_address_count = 0
+        self._own_frames_known_s = (
+            now_s + authenticator.lifetime_s
+        )  # Those of the previous boot have expired.
 
     @property
     def standalone_due_s(self) -> float:
@@ -84,7 +91,9 @@ class Transceiver:
         router = self._router
         if now_s < max(router.solicitor.due_s, router.budget.ready_s):
             return None
-        item = encode_control(ControlType.SOLICITATION, encode_solicitation(router.solicitor.take_solicitation(now_s)))
+        item = encode_control(
+            ControlType.SOLICITATION, encode_solicitation(router.solicitor.take_solicitation(now_s))
+        )
         frame = self._authenticator.seal_untimed_frame(encode_header(self._context.own_address, 0) + item)
         router.budget.charge_item(len(frame), now_s)
         return frame
@@ -104,15 +113,29 @@ class Transceiver:
             return 0
         return CONTROL_HEADER_BYTES + len(encode_beacon(router.beacons.create_beacon(0, at_s)))
 
-    def finish_handheld_frame(self, builder: FrameBuilder, backlog_bytes: int, is_inquiry: bool, now_s: float, is_anycast: bool = False) -> bytes:
+    def finish_handheld_frame(
+        self,
+        builder: FrameBuilder,
+        backlog_bytes: int,
+        is_inquiry: bool,
+        now_s: float,
+        is_anycast: bool = False,
+    ) -> bytes:
         assert isinstance(self._router, HandheldRouter)
         builder.add_feedback()
-        frame = self._seal_frame(self._encode_request(self._router, backlog_bytes, is_inquiry, now_s, is_anycast), builder, False, now_s)
+        frame = self._seal_frame(
+            self._encode_request(self._router, backlog_bytes, is_inquiry, now_s, is_anycast),
+            builder,
+            False,
+            now_s,
+        )
         if is_inquiry:
             self._link.inquiry.record_inquiry(get_frame_id(frame), now_s)
         return frame
 
-    def finish_relay_frame(self, builder: FrameBuilder, is_scheduled: bool, start_s: float | None, now_s: float) -> bytes:
+    def finish_relay_frame(
+        self, builder: FrameBuilder, is_scheduled: bool, start_s: float | None, now_s: float
+    ) -> bytes:
         """`start_s` is when the frame seems to start to its receivers, or None if it waits for the channel."""
         router = self._router
         assert isinstance(router, RelayRouter)
@@ -120,7 +143,9 @@ class Transceiver:
         if now_s >= max(router.beacons.early_s, router.budget.ready_s):
             beacon = router.beacons.create_beacon(router.path_version, start_s or now_s)
             item = encode_control(ControlType.BEACON, encode_beacon(beacon))
-            if has_beacon := builder.add_item(item, builder.feedback_bytes * (now_s < router.beacon_due_s + BEACON_GRACE_S * is_scheduled)):
+            if has_beacon := builder.add_item(
+                item, builder.feedback_bytes * (now_s < router.beacon_due_s + BEACON_GRACE_S * is_scheduled)
+            ):
                 router.beacons.record_beacon(now_s)
                 router.budget.charge_item(FRAME_OVERHEAD_BYTES + len(item), now_s)
         timestamp = NO_TIMESTAMP
@@ -130,7 +155,9 @@ class Transceiver:
         return self._seal_frame(item, builder, has_beacon, now_s)
 
     @staticmethod
-    def _encode_request(router: HandheldRouter, backlog_bytes: int, is_inquiry: bool, now_s: float, is_anycast: bool = False) -> bytes:
+    def _encode_request(
+        router: HandheldRouter, backlog_bytes: int, is_inquiry: bool, now_s: float, is_anycast: bool = False
+    ) -> bytes:
         request = Request(router.create_location(now_s), backlog_bytes, is_inquiry, is_anycast)
         return encode_control(ControlType.REQUEST, encode_request(request))
 
@@ -142,10 +169,17 @@ class Transceiver:
         return encode_control(ControlType.ADVERTISEMENT, encode_advertisement(advertisement))
 
     def _seal_frame(self, sender_item: bytes, builder: FrameBuilder, has_beacon: bool, now_s: float) -> bytes:
-        body = encode_header(self._context.own_address, self.sent_count % SEQUENCE_MODULUS) + sender_item + builder.items
+        body = (
+            encode_header(self._context.own_address, self.sent_count % SEQUENCE_MODULUS)
+            + sender_item
+            + builder.items
+        )
         self.sent_count += 1
         authenticator = self._authenticator
-        frame = authenticator.seal_untimed_frame(body) if has_beacon else authenticator.seal_frame(body, now_s)
+        frame = (
+            authenticator.seal_untimed_frame(body) if has_beacon else authenticator.seal_frame(body, now_s)
+        )
+        authenticator.record_own_frame(frame, now_s)
         self._link.record_transmission(builder.entries, get_frame_id(frame), now_s)
         return frame
 
@@ -163,12 +197,18 @@ class Transceiver:
             return None
         context, beacon = self._context, frame.beacon
         role = context.roster.get_role(frame.sender)
-        if frame.sender == context.own_address or role is None or (frame.advertisement if role is Role.HANDHELD else frame.request):
+        if role is None or (frame.advertisement if role is Role.HANDHELD else frame.request):
             freshness = Freshness.INVALID
         elif beacon or solicitation:
             freshness = self._authenticator.check_untimed_frame(data, beacon, now_s)
         else:
             freshness = self._authenticator.check_frame(data, now_s)
+        if frame.sender == context.own_address:
+            self.rejected_count += 1
+            if freshness is Freshness.CURRENT and now_s >= self._own_frames_known_s and self._updates:
+                self.own_address_count += 1
+                self._updates.handle_own_address_frame(now_s)
+            return None
         if freshness is Freshness.INVALID:
             self.rejected_count += 1
             if self._updates and (beacon or solicitation):

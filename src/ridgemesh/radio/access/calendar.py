@@ -8,7 +8,7 @@ from ridgemesh.radio.tables import RecordList
 from ridgemesh.radio.wire.access_items import START_MODULUS
 
 BOOKING_FORMAT = "HHB?QQ"
-BOOKING_COUNT_MAX = 96
+BOOKING_COUNT_MAX = 72
 
 
 class Footprint(NamedTuple):
@@ -52,7 +52,9 @@ class Calendar:
         def get_end(booking: Booking) -> int:
             return unwrap_tick(booking.start_tick, now_tick) + booking.duration
 
-        current = [booking for booking in self._list_bookings(now_tick) + bookings if get_end(booking) > now_tick]
+        current = [
+            booking for booking in self._list_bookings(now_tick) + bookings if get_end(booking) > now_tick
+        ]
         self._updated_tick = now_tick
         self._bookings.store_records(sorted(current, key=get_end, reverse=True))
 

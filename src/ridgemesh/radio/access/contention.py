@@ -39,7 +39,9 @@ class ContentionAccess(ChannelAccess):
         due_s = min(
             link.due_s,
             self._transceiver.standalone_due_s,
-            link.inquiry.get_due_s(self._inquiry_timeout_s) if self._is_handheld else self._router.beacon_due_s,
+            link.inquiry.get_due_s(self._inquiry_timeout_s)
+            if self._is_handheld
+            else self._router.beacon_due_s,
         )
         if (ack_since_s := link.acks.urgent_since_s) < math.inf:
             return min(ack_since_s + self._ack_delay_s, max(due_s, ack_since_s))
@@ -88,7 +90,9 @@ class ContentionAccess(ChannelAccess):
         self._silent_since_s, self._silent_until_s = now_s, now_s + self._draw_response_window_s(0)
         if parent := self._router.neighbors.get_neighbor(self._router.parent):
             timeout_s = _INQUIRY_TIMEOUT_S + _INQUIRY_TIMEOUT_PER_HOP_S * (1 + parent.cost)
-            self._inquiry_timeout_s = (timeout_s + FEEDBACK_TIMEOUT_S * parent.is_scheduled) * self._context.time_scale
+            self._inquiry_timeout_s = (
+                timeout_s + FEEDBACK_TIMEOUT_S * parent.is_scheduled
+            ) * self._context.time_scale
         super().handle_frame_end(now_s)
 
     def get_ack_timeout_s(self, entry: QueueEntry, now_s: float) -> float:

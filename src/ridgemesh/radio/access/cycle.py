@@ -3,8 +3,8 @@
 import math
 
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.radio.wire.access_items import START_MODULUS, TICKS_PER_S
 from ridgemesh.radio.frame import FRAME_OVERHEAD_BYTES, SHORT_CONTROL_HEADER_BYTES
+from ridgemesh.radio.wire.access_items import START_MODULUS, TICKS_PER_S
 from ridgemesh.radio.wire.routing_items import ADVERTISEMENT_BYTES_MIN
 
 CYCLE_S = 12.0
@@ -31,7 +31,9 @@ def unwrap_tick(tick: int, nearby_tick: int) -> int:
 
 def round_access_bytes(size_bytes: int) -> int:
     """Return the size of the smallest random-access slot for a frame of `size_bytes`."""
-    return next((size for size in (SHORT_SLOT_BYTES, LONG_SLOT_BYTES) if size_bytes <= size), DOUBLE_SLOT_BYTES)
+    return next(
+        (size for size in (SHORT_SLOT_BYTES, LONG_SLOT_BYTES) if size_bytes <= size), DOUBLE_SLOT_BYTES
+    )
 
 
 class Cycle:
@@ -40,7 +42,9 @@ class Cycle:
     def __init__(self, parameters: RadioParameters, time_scale: float) -> None:
         self._parameters = parameters
         self.period = count_ticks(CYCLE_S * time_scale)
-        self.window = SHORT_SLOT_COUNT * self.measure_slot(SHORT_SLOT_BYTES) + self.measure_slot(LONG_SLOT_BYTES)
+        self.window = SHORT_SLOT_COUNT * self.measure_slot(SHORT_SLOT_BYTES) + self.measure_slot(
+            LONG_SLOT_BYTES
+        )
         # From the end of a frame until its receiver can start an answer.
         self.turnaround = count_ticks(parameters.latency_s + parameters.jitter_s + _PROCESSING_S)
 

@@ -28,7 +28,9 @@ _OUTSIDER_MESSAGE_BYTES = 250
 def estimate_reply_bytes(entry: QueueEntry) -> int:
     """Return what a handheld usually sends on receiving the packet of `entry`."""
     if entry.kind == PacketKind.GATEWAY_CONTROL:  # An outsider's key, or a request for an announce.
-        return _OUTSIDER_MESSAGE_BYTES if entry.payload_bytes > PUBLIC_KEY_BYTES else _OUTSIDER_PROOF_ITEM_BYTES
+        return (
+            _OUTSIDER_MESSAGE_BYTES if entry.payload_bytes > PUBLIC_KEY_BYTES else _OUTSIDER_PROOF_ITEM_BYTES
+        )
     if entry.kind == PacketKind.FRAGMENT:  # An outsider's message has two.
         return _OUTSIDER_PROOF_ITEM_BYTES // 2
     return _PROOF_ITEM_BYTES * (entry.kind == PacketKind.MESSAGE)
@@ -70,9 +72,13 @@ class DemandTable:
             except (KeyError, MalformedPacketError):
                 return False
         records = self._records.read_records()
-        stamps = {(record.address, record.is_downward): record.stamp for record in records if not record.grant_count}
+        stamps = {
+            (record.address, record.is_downward): record.stamp for record in records if not record.grant_count
+        }
         records = [
-            record for record in records if record.child != sender and compute_age_s(record.stamp, now_s) < _DEMAND_LIFETIME_S
+            record
+            for record in records
+            if record.child != sender and compute_age_s(record.stamp, now_s) < _DEMAND_LIFETIME_S
         ]
         for address, location, is_downward, size_bytes in demands:
             stamp = stamps.get((address, is_downward), create_stamp(now_s))
@@ -99,8 +105,12 @@ class DemandTable:
         records = self._records.read_records()
         own_records = {record.child: record for record in records if record.child == record.address in sizes}
         for relay in sizes.keys() & self._router.tree.list_children(own_address):
-            size_bytes = min(max(sizes[relay] - RELAY_OVERHEAD_BYTES - CONTROL_ALLOWANCE_BYTES, 0), _REGRANT_BYTES_MAX)
-            record = own_records.get(relay) or _Record(relay, relay, own_address, False, 0, 0, create_stamp(now_s))
+            size_bytes = min(
+                max(sizes[relay] - RELAY_OVERHEAD_BYTES - CONTROL_ALLOWANCE_BYTES, 0), _REGRANT_BYTES_MAX
+            )
+            record = own_records.get(relay) or _Record(
+                relay, relay, own_address, False, 0, 0, create_stamp(now_s)
+            )
             own_records[relay] = record._replace(size_bytes=size_bytes)
         records = [record for record in records if record.address not in sizes]
         records += [record._replace(grant_count=record.grant_count + 1) for record in own_records.values()]

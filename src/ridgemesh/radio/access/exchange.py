@@ -74,7 +74,9 @@ class ScheduleExchange:
             if distance == 1 or (known.distance > 1 if known else not self._peers.is_full):
                 self._peers.put_record(_Peer(gateway, distance, create_stamp(now_s)))
 
-    def send_message(self, load: float, pages: Sequence[int], bookings: Sequence[Booking], now_s: float) -> None:
+    def send_message(
+        self, load: float, pages: Sequence[int], bookings: Sequence[Booking], now_s: float
+    ) -> None:
         context = self._context
         gateways = context.roster.list_short_addresses(Role.GATEWAY)
         adjacent = []
@@ -85,7 +87,9 @@ class ScheduleExchange:
         header = _HEADER.pack(*time, load, self.own_mask, self.heard_mask, len(adjacent), len(pages))
         header += encode_addresses([*adjacent, *pages])
         for index in range(0, max(len(bookings), 1), _MESSAGE_BOOKING_COUNT_MAX):
-            body = b"".join(_BOOKING.pack(*booking) for booking in bookings[index : index + _MESSAGE_BOOKING_COUNT_MAX])
+            body = b"".join(
+                _BOOKING.pack(*booking) for booking in bookings[index : index + _MESSAGE_BOOKING_COUNT_MAX]
+            )
             for gateway in gateways:
                 if gateway != context.own_address:
                     self._port.send_schedule_message(gateway, header + body, now_s)
@@ -93,8 +97,12 @@ class ScheduleExchange:
     def receive_message(self, peer: int, content: bytes, now_s: float) -> PeerMessage:
         """Return what `content` says, with only the bookings that can conflict with this tree's frames."""
         if len(content) < _HEADER.size:
-            raise MalformedPacketError(f"schedule message has {len(content)} bytes, fewer than {_HEADER.size}")
-        timebase_id, mesh_time_s, load, own_mask, heard_mask, adjacent_count, page_count = _HEADER.unpack_from(content)
+            raise MalformedPacketError(
+                f"schedule message has {len(content)} bytes, fewer than {_HEADER.size}"
+            )
+        timebase_id, mesh_time_s, load, own_mask, heard_mask, adjacent_count, page_count = (
+            _HEADER.unpack_from(content)
+        )
         offset = _HEADER.size + 2 * (adjacent_count + page_count)
         if offset > len(content) or (len(content) - offset) % _BOOKING.size:
             raise MalformedPacketError(f"schedule message cannot have {len(content)} bytes")
@@ -102,7 +110,9 @@ class ScheduleExchange:
             raise MalformedPacketError(f"schedule message has {mesh_time_s=} and {load=}")
         addresses = parse_addresses(content[_HEADER.size : offset])
         known = self._peers.get_record(peer)
-        if adjacent_count and (self._context.own_address in addresses[:adjacent_count] or (known and known.distance == 1)):
+        if adjacent_count and (
+            self._context.own_address in addresses[:adjacent_count] or (known and known.distance == 1)
+        ):
             self.add_peers([peer, *addresses[:adjacent_count]], 2, now_s)
         if own_mask & self.heard_mask or heard_mask & self.own_mask:
             self._loads.put_record(_PeerLoad(peer, load, create_stamp(now_s)))
@@ -110,6 +120,7 @@ class ScheduleExchange:
         bookings = [
             booking
             for booking in map(Booking._make, _BOOKING.iter_unpack(content[offset:]))
-            if booking.relay_id < RELAY_ID_COUNT and (booking.harmful_mask | booking.exposed_mask) & range_mask
+            if booking.relay_id < RELAY_ID_COUNT
+            and (booking.harmful_mask | booking.exposed_mask) & range_mask
         ]
         return PeerMessage(timebase_id, mesh_time_s, addresses[adjacent_count:], bookings)

@@ -109,7 +109,9 @@ class GatewayAccess(RelayAccess):
     def _find_next_turn(self, tick: int) -> int:
         """In a roster of many gateways, those that share a turn differ from one period to the next."""
         roster, length = self._context.roster, count_ticks(_TURN_S)
-        turn_count = min(max(len(roster.list_short_addresses(Role.GATEWAY)), _TURN_COUNT_MAX // 2), _TURN_COUNT_MAX)
+        turn_count = min(
+            max(len(roster.list_short_addresses(Role.GATEWAY)), _TURN_COUNT_MAX // 2), _TURN_COUNT_MAX
+        )
         step, first_turn = divmod(roster.get_gateway_index(self._context.own_address), turn_count)
         first_period = tick // (length * turn_count)
         starts = (
@@ -126,11 +128,19 @@ class GatewayAccess(RelayAccess):
             control_bytes = self._transceiver.start_frame(0, None, now_s).feedback_bytes
             control_bytes += self._transceiver.measure_beacon_bytes(now_s) + _LATE_ACK_COUNT * ACK_BYTES
             round_context = RoundContext(
-                self._context, self._cycle, self._calendar, self._model, self._modem.extra_delay_s, tick + 1, control_bytes
+                self._context,
+                self._cycle,
+                self._calendar,
+                self._model,
+                self._modem.extra_delay_s,
+                tick + 1,
+                control_bytes,
             )
             due_s = min(self._link.acks.urgent_since_s, self._router.beacon_due_s)
             own_age_s = -math.inf if self._slots.count else now_s - due_s
-            round_ = self._planner.plan_round(round_context, pressure, own_age_s, self._count_free_grants(), now_s)
+            round_ = self._planner.plan_round(
+                round_context, pressure, own_age_s, self._count_free_grants(), now_s
+            )
             if round_ is None:
                 return
             self._calendar.add_bookings(round_.bookings, tick)
@@ -138,7 +148,9 @@ class GatewayAccess(RelayAccess):
             _, direction, start_tick, size_bytes = round_.grants[0]
             slot = Slot(unwrap_tick(start_tick, tick), direction, size_bytes)
             self._store_slots([*self._slots.read_records(), slot], now_s)
-            self._hold_round(round_.grants, [job.entry for job in round_.jobs if job.entry], slot.start, now_s)
+            self._hold_round(
+                round_.grants, [job.entry for job in round_.jobs if job.entry], slot.start, now_s
+            )
 
     def _get_access_due_s(self) -> float:
         return math.inf if self._router.has_own_uplink else super()._get_access_due_s()
@@ -147,6 +159,3 @@ class GatewayAccess(RelayAccess):
         if self._router.has_own_uplink:
             return self._get_local_time_s(self._planner.get_branch_end(child, self._get_tick(now_s)), now_s)
         return super()._get_answer_deadline_s(child, now_s)
-
-    def get_debug(self):
-        return round(self._load, 2)

@@ -3,7 +3,12 @@
 import math
 
 from ridgemesh.radio.access.base import AccessParts
-from ridgemesh.radio.access.cycle import DOUBLE_SLOT_BYTES, FEEDBACK_TIMEOUT_S, LONG_SLOT_BYTES, SHORT_SLOT_BYTES
+from ridgemesh.radio.access.cycle import (
+    DOUBLE_SLOT_BYTES,
+    FEEDBACK_TIMEOUT_S,
+    LONG_SLOT_BYTES,
+    SHORT_SLOT_BYTES,
+)
 from ridgemesh.radio.access.slots import RANDOM_ACCESS, Slot, SlotAccess
 from ridgemesh.radio.frame import ControlType, Frame, get_frame_id
 from ridgemesh.radio.link.queue import QueueEntry
@@ -42,7 +47,9 @@ class HandheldAccess(SlotAccess):
         if any(entry.is_emergency or entry.next_hop == entry.destination for entry in entries):
             limit_bytes = DOUBLE_SLOT_BYTES
         elif self._attempt_count and self._context.random.random() < _REQUEST_SHARE:
-            limit_bytes = DOUBLE_SLOT_BYTES if _SPILL else SHORT_SLOT_BYTES  # Two frames that met in the one long slot would meet there again.
+            limit_bytes = (
+                DOUBLE_SLOT_BYTES if _SPILL else SHORT_SLOT_BYTES
+            )  # Two frames that met in the one long slot would meet there again.
         builder = self._transceiver.start_frame(limit_bytes, None, now_s)
         builder.add_packets(entries, builder.new_feedback_bytes)
         is_update = bool(entries) and entries[0].kind == PacketKind.ATTACH
@@ -59,8 +66,12 @@ class HandheldAccess(SlotAccess):
         if is_inquiry := now_s >= link.inquiry.get_due_s(self._feedback_timeout_s):
             link.resend_messages(router.parent, now_s)
         builder = self._transceiver.start_frame(slot.size_bytes, None, now_s)
-        backlog_bytes = link.measure_entries(builder.add_packets(link.list_sendable_entries(), builder.new_feedback_bytes))
-        is_anycast = self._attempt_count >= _ANYCAST_ATTEMPT_COUNT or any(entry.is_emergency for entry in builder.entries)
+        backlog_bytes = link.measure_entries(
+            builder.add_packets(link.list_sendable_entries(), builder.new_feedback_bytes)
+        )
+        is_anycast = self._attempt_count >= _ANYCAST_ATTEMPT_COUNT or any(
+            entry.is_emergency for entry in builder.entries
+        )
         frame = self._transceiver.finish_handheld_frame(builder, backlog_bytes, is_inquiry, now_s, is_anycast)
         self._frame_id = get_frame_id(frame)
         self._frame_end_s = now_s + self._context.parameters.get_airtime_s(len(frame))
@@ -76,7 +87,9 @@ class HandheldAccess(SlotAccess):
         if self._frame_id in frame.acks:
             self._frame_id, self._attempt_count = b"", 0
             if now_s < self._grant_deadline_s:
-                self._grant_deadline_s = now_s + _GRANT_TIMEOUT_S * self._context.time_scale * (frame.sender == router.parent)
+                self._grant_deadline_s = now_s + _GRANT_TIMEOUT_S * self._context.time_scale * (
+                    frame.sender == router.parent
+                )
         if ControlType.GRANTS in frame.controls and self._accept_grants(frame, now_s):
             self._frame_id = b""
             router.use_relay(frame.sender)
@@ -84,7 +97,9 @@ class HandheldAccess(SlotAccess):
             return
         blind_time_s = self._compute_blind_time_s(size_bytes)
         self._link.detect_losses(frame.sender, blind_time_s, now_s)
-        is_request_lost = self._frame_id and frame.sender == router.parent and now_s - self._frame_end_s > blind_time_s
+        is_request_lost = (
+            self._frame_id and frame.sender == router.parent and now_s - self._frame_end_s > blind_time_s
+        )
         if is_request_lost and now_s < self._grant_deadline_s:
             self._grant_deadline_s = -math.inf
             router.record_outcome(router.parent, False, now_s)

@@ -41,7 +41,9 @@ class InterferenceModel:
         self._links = AddressTable(context.arena, "radio_links", REPORT_COUNT_MAX, "BQQQ", _Links)
 
     def store_report(self, relay: int, report: RelayReport) -> None:
-        planes = (create_mask(link for link in report.links if link // RELAY_ID_COUNT & bit) for bit in (2, 1))
+        planes = (
+            create_mask(link for link in report.links if link // RELAY_ID_COUNT & bit) for bit in (2, 1)
+        )
         self._links.remove_record(relay)
         self._links.put_record(_Links(relay, report.parent_margin_db, create_mask(report.links), *planes))
 
@@ -71,7 +73,9 @@ class InterferenceModel:
     def create_handheld_footprint(self, handheld: int, relay: int) -> Footprint:
         relay_id = self._context.get_relay_id(relay)
         exposed_mask = 1 << relay_id | self._read_footprint(handheld, relay, DISTURBED_BY_HANDHELD)
-        return Footprint(relay_id, True, self._find_harmful_relays(relay, relay, _HANDHELD_MARGIN_DB), exposed_mask)
+        return Footprint(
+            relay_id, True, self._find_harmful_relays(relay, relay, _HANDHELD_MARGIN_DB), exposed_mask
+        )
 
     def create_relay_footprint(self, relay: int, parent: int | None, children: Iterable[int]) -> Footprint:
         """Return the footprint of a frame from `relay` to `parent`, if it is given, and `children`."""

@@ -69,4 +69,6 @@ class Modem:
         self.reports_ready = self.reports_ready or is_reported
         if is_reported:
             rise_s = _DELAY_RISE_S * (self._persistence == IMMEDIATE_PERSISTENCE)
-            self._least_delay_s = min(max(now_s - self._expected_end_s + 1e-3, 0), self._least_delay_s + rise_s)
+            self._least_delay_s = min(
+                max(now_s - self._expected_end_s + 1e-3, 0), self._least_delay_s + rise_s
+            )

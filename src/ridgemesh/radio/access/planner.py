@@ -10,7 +10,7 @@ from ridgemesh.radio.access.round import Job, Round, RoundContext
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.link.layer import LinkLayer
-from ridgemesh.radio.link.queue import EntryState, compute_age_s, create_stamp
+from ridgemesh.radio.link.queue import EntryState, compute_age_s
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import AddressTable
@@ -72,7 +72,9 @@ class Planner:
 
     def decay_rates(self, elapsed_s: float) -> None:
         for poll in self._polls:
-            self._polls.put_record(poll._replace(byte_rate=poll.byte_rate * math.exp(-elapsed_s / _RATE_MEMORY_S)))
+            self._polls.put_record(
+                poll._replace(byte_rate=poll.byte_rate * math.exp(-elapsed_s / _RATE_MEMORY_S))
+            )
 
     def get_branch_end(self, child: int, tick: int) -> int:
         branch = self._branches.get_record(child)
@@ -98,7 +100,11 @@ class Planner:
         deadline = round_.find_own_start() + count_ticks(_JOIN_DELAY_S * self._context.time_scale)
         for job in jobs[1:_JOB_COUNT_MAX]:
             larger = Round(context, [*round_.jobs, job])
-            if not larger.is_oversized and larger.grant_count <= grant_count_max and larger.find_own_start() <= deadline:
+            if (
+                not larger.is_oversized
+                and larger.grant_count <= grant_count_max
+                and larger.find_own_start() <= deadline
+            ):
                 round_ = larger
         round_.book_frames()
         self._record_round(round_, tick)
@@ -123,7 +129,9 @@ class Planner:
         link = self._link
         for entry in link.list_sendable_entries():
             path = self._router.find_path(entry.destination)
-            last_hop = entry if len(path) == 2 else entry._replace(next_hop=entry.destination, attempt_count=0)
+            last_hop = (
+                entry if len(path) == 2 else entry._replace(next_hop=entry.destination, attempt_count=0)
+            )
             yield Job(
                 compute_age_s(entry.queued_stamp, now_s) + _EMERGENCY_AGE_S * entry.is_emergency,
                 path,
@@ -137,10 +145,16 @@ class Planner:
         tree = self._router.tree
         for (address, location, is_downward, size_bytes), age_s in self._demands.list_aged_demands(now_s):
             path = tree.find_path(location.relay)
-            if not path or not (self._context.is_handheld(address) or tree.get_parent(address) == location.relay):
+            if not path or not (
+                self._context.is_handheld(address) or tree.get_parent(address) == location.relay
+            ):
                 continue
             job = Job(age_s + _DEMAND_AGE_S, [*path, address], upward_bytes=size_bytes)
-            yield job._replace(downward_bytes=size_bytes, first_index=len(path) - 1, upward_bytes=0) if is_downward else job
+            yield (
+                job._replace(downward_bytes=size_bytes, first_index=len(path) - 1, upward_bytes=0)
+                if is_downward
+                else job
+            )
 
     def _list_poll_jobs(self, other_jobs: list[Job], pressure: float, hold_s: float, tick: int) -> list[Job]:
         """A poll finds something new only after a window, so its slot follows the next one."""
@@ -161,10 +175,23 @@ class Planner:
             poll = self._polls.get_record(relay)
             elapsed_s = (window_end - unwrap_tick(poll.start_tick, tick)) / TICKS_PER_S if poll else math.inf
             expected_bytes = poll.byte_rate * min(max(elapsed_s, 0), 2 * _POLL_INTERVAL_S) if poll else 0
-            if elapsed_s > 0 and (relay in active or abs(elapsed_s) / (interval_s * time_scale) + expected_bytes / _POLL_BYTES >= 1):
-                size_bytes, earliest = int(expected_bytes) + _SLACK_BYTES, (window_end + cycle.turnaround) * (relay not in backlogged)
+            if elapsed_s > 0 and (
+                relay in active
+                or abs(elapsed_s) / (interval_s * time_scale) + expected_bytes / _POLL_BYTES >= 1
+            ):
+                size_bytes, earliest = (
+                    int(expected_bytes) + _SLACK_BYTES,
+                    (window_end + cycle.turnaround) * (relay not in backlogged),
+                )
                 overdue_s = max(min(elapsed_s, _RATE_MEMORY_S) - interval_s * time_scale - _DEMAND_AGE_S, 0)
-                jobs.append(Job(age_s + overdue_s, router.tree.find_path(relay), upward_bytes=size_bytes, earliest_upward=earliest))
+                jobs.append(
+                    Job(
+                        age_s + overdue_s,
+                        router.tree.find_path(relay),
+                        upward_bytes=size_bytes,
+                        earliest_upward=earliest,
+                    )
+                )
         return jobs
 
     def _record_round(self, round_: Round, tick: int) -> None:

@@ -4,7 +4,12 @@ import math
 from collections import Counter
 
 from ridgemesh.radio.access.base import AccessParts
-from ridgemesh.radio.access.cycle import CONTROL_ALLOWANCE_BYTES, DOUBLE_SLOT_BYTES, SHORT_SLOT_BYTES, unwrap_tick
+from ridgemesh.radio.access.cycle import (
+    CONTROL_ALLOWANCE_BYTES,
+    DOUBLE_SLOT_BYTES,
+    SHORT_SLOT_BYTES,
+    unwrap_tick,
+)
 from ridgemesh.radio.access.demands import DemandTable, estimate_reply_bytes
 from ridgemesh.radio.access.slots import RANDOM_ACCESS, Slot, SlotAccess
 from ridgemesh.radio.frame import CONTROL_HEADER_BYTES, ControlType, Frame, encode_control
@@ -12,7 +17,15 @@ from ridgemesh.radio.link.queue import EntryState, QueueEntry, create_stamp
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import RecordList
 from ridgemesh.radio.transceiver import BEACON_GRACE_S
-from ridgemesh.radio.wire.access_items import START_MODULUS, Demand, Direction, Grant, encode_backlog, encode_demand, encode_grants
+from ridgemesh.radio.wire.access_items import (
+    START_MODULUS,
+    Demand,
+    Direction,
+    Grant,
+    encode_backlog,
+    encode_demand,
+    encode_grants,
+)
 from ridgemesh.radio.wire.location import Location
 
 HELD_GRANT_COUNT_MAX = 40
@@ -59,8 +72,14 @@ class RelayAccess(SlotAccess):
             self._expect_poll(max(_POLL_TIMEOUT_S, 3 * len(self._router.neighbors)), now_s)
             if grants[0].direction & Direction.DOWN:
                 entries = self._link.list_sendable_entries()
-                entries = [entry for entry in entries if not entry.is_upward and entry.queued_stamp == create_stamp(now_s)]
-                self._hold_round(grants[:-1], entries, unwrap_tick(grants[0].start_tick, self._get_tick(now_s)), now_s)
+                entries = [
+                    entry
+                    for entry in entries
+                    if not entry.is_upward and entry.queued_stamp == create_stamp(now_s)
+                ]
+                self._hold_round(
+                    grants[:-1], entries, unwrap_tick(grants[0].start_tick, self._get_tick(now_s)), now_s
+                )
         if is_addressed:
             self._link.detect_losses(frame.sender, self._compute_blind_time_s(size_bytes), now_s)
 
@@ -79,7 +98,9 @@ class RelayAccess(SlotAccess):
     def _hold_round(self, grants: list[Grant], entries: list[QueueEntry], start: int, now_s: float) -> None:
         """Keep the downward slot at `start` for the packets and grants for which it was booked."""
         self._grants.store_records(self._list_held_grants(self._slots.read_records()) + grants)
-        self._link.reserve_entries(entries, self._get_local_time_s(start, now_s) + _RESERVATION_MARGIN_S, now_s)
+        self._link.reserve_entries(
+            entries, self._get_local_time_s(start, now_s) + _RESERVATION_MARGIN_S, now_s
+        )
 
     def _build_frame(self, slot: Slot, now_s: float) -> bytes | None:
         link, is_granted = self._link, slot.direction != RANDOM_ACCESS
@@ -91,23 +112,44 @@ class RelayAccess(SlotAccess):
         grants = self._list_held_grants([slot])[1:]
         self._demands.record_grants(grants, now_s)
         receivers = {grant.address for grant in grants}
-        builder = self._transceiver.start_frame(slot.size_bytes, receivers | {self._router.parent} if _PARENT_ACK or slot.direction != Direction.DOWN else receivers, now_s)
+        builder = self._transceiver.start_frame(
+            slot.size_bytes,
+            receivers | {self._router.parent}
+            if _PARENT_ACK or slot.direction != Direction.DOWN
+            else receivers,
+            now_s,
+        )
         if grants:
             builder.add_item(encode_control(ControlType.GRANTS, encode_grants(grants)))
         # Other downward packets go only to neighbors that have a slot in which to answer.
-        entries = [entry for entry in link.list_sendable_entries(EntryState.RESERVED) if entry.due_s < now_s + 2 * _RESERVATION_MARGIN_S]
+        entries = [
+            entry
+            for entry in link.list_sendable_entries(EntryState.RESERVED)
+            if entry.due_s < now_s + 2 * _RESERVATION_MARGIN_S
+        ]
         entries += [
-            entry for entry in link.list_sendable_entries() if not entry.is_upward and (entry.next_hop in receivers or not is_granted)
+            entry
+            for entry in link.list_sendable_entries()
+            if not entry.is_upward and (entry.next_hop in receivers or not is_granted)
         ]
         next_hops = [entry.next_hop for entry in entries]
         entries.sort(key=lambda entry: (entry.state != EntryState.RESERVED, next_hops.index(entry.next_hop)))
         builder.add_packets(entries, _DEMANDS_BYTES_MIN * (slot.direction != Direction.DOWN))
         if slot.direction != Direction.DOWN:
             entries = [entry for entry in link.list_sendable_entries() if entry.is_upward]
-            control_bytes = builder.feedback_bytes + self._transceiver.measure_beacon_bytes(now_s - BEACON_GRACE_S)
-            control_bytes += len(self._encode_demands(builder.entries + entries, builder.room_bytes, now_s)) + 1
-            builder.add_packets(entries, min(control_bytes, max(CONTROL_ALLOWANCE_BYTES, int(builder.room_bytes * _CONTROL_SHARE))))
-            builder.add_item(self._encode_demands(builder.entries, builder.room_bytes - builder.new_feedback_bytes, now_s))
+            control_bytes = builder.feedback_bytes + self._transceiver.measure_beacon_bytes(
+                now_s - BEACON_GRACE_S
+            )
+            control_bytes += (
+                len(self._encode_demands(builder.entries + entries, builder.room_bytes, now_s)) + 1
+            )
+            builder.add_packets(
+                entries,
+                min(control_bytes, max(CONTROL_ALLOWANCE_BYTES, int(builder.room_bytes * _CONTROL_SHARE))),
+            )
+            builder.add_item(
+                self._encode_demands(builder.entries, builder.room_bytes - builder.new_feedback_bytes, now_s)
+            )
         return self._transceiver.finish_relay_frame(builder, True, now_s + self._modem.extra_delay_s, now_s)
 
     def _encode_demands(self, sent_entries: list[QueueEntry], room_bytes: int, now_s: float) -> bytes:
@@ -119,7 +161,9 @@ class RelayAccess(SlotAccess):
         sizes: Counter[tuple[int, bool]] = Counter()
         for entry in (entry for entry in entries if not entry.is_upward):
             sizes[entry.next_hop, True] += link.measure_entries([entry])
-            if entry.next_hop == entry.destination and all(demand.address != entry.next_hop for demand in demands):
+            if entry.next_hop == entry.destination and all(
+                demand.address != entry.next_hop for demand in demands
+            ):
                 sizes[entry.next_hop, False] += estimate_reply_bytes(entry)
         for (child, is_downward), size_bytes in (+sizes).items():
             footprint = None if is_downward else self._router.locations.get_footprint(child)
@@ -130,7 +174,9 @@ class RelayAccess(SlotAccess):
                 body += part
             else:  # The backlog asks for room to report the rest.
                 backlog_bytes += len(part)
-        return encode_control(ControlType.DEMANDS, encode_backlog(backlog_bytes) + body if backlog_bytes or body else b"")
+        return encode_control(
+            ControlType.DEMANDS, encode_backlog(backlog_bytes) + body if backlog_bytes or body else b""
+        )
 
     def _get_answer_deadline_s(self, child: int, now_s: float) -> float:
         """A child answers before this relay's upward slot, in which a loss can then be reported."""

@@ -49,13 +49,17 @@ class Round:
     def __init__(self, context: RoundContext, jobs: list[Job]) -> None:
         self._context = context
         self._gateway = context.radio.own_address
-        self._limit_bytes = min(_PACKET_BYTES_MAX, int(context.radio.parameters.mtu_bytes * _PACKET_SHARE_MAX))
+        self._limit_bytes = min(
+            _PACKET_BYTES_MAX, int(context.radio.parameters.mtu_bytes * _PACKET_SHARE_MAX)
+        )
         self._downward_bytes: Counter[int] = Counter()
         self._upward_bytes: Counter[tuple[int, int]] = Counter()  # By parent and child.
         self._children: defaultdict[int, list[int]] = defaultdict(list)
         self._packet_links: set[tuple[int, int]] = set()
         self.jobs = jobs
-        self.grants: list[Grant] = []  # The gateway's own is first. A relay's two enclose those that it passes on.
+        self.grants: list[
+            Grant
+        ] = []  # The gateway's own is first. A relay's two enclose those that it passes on.
         self.bookings: list[Booking] = []
         self.branch_intervals: dict[int, tuple[int, int]] = {}
         for job in jobs:
@@ -75,14 +79,18 @@ class Round:
             size_bytes = min(job.upward_bytes, self._limit_bytes)
             self._upward_bytes[links[-1]] += size_bytes
             for link in links[:-1]:
-                self._upward_bytes[link] += size_bytes + _LOCATION_BYTES * -(-size_bytes // ITEM_PAYLOAD_BYTES_MAX)
+                self._upward_bytes[link] += size_bytes + _LOCATION_BYTES * -(
+                    -size_bytes // ITEM_PAYLOAD_BYTES_MAX
+                )
 
     @property
     def is_oversized(self) -> bool:
         return max([0, *self._downward_bytes.values(), *self._upward_bytes.values()]) > self._limit_bytes
 
     def find_own_start(self) -> int:
-        footprint = self._context.model.create_relay_footprint(self._gateway, None, self._children[self._gateway])
+        footprint = self._context.model.create_relay_footprint(
+            self._gateway, None, self._children[self._gateway]
+        )
         _, duration = self._measure_slot(self._measure_downward_frame(self._gateway, 0))
         return self._context.calendar.find_start(footprint, self._context.earliest, duration, [])
 
@@ -99,7 +107,9 @@ class Round:
         total = 0
         for child in self._children[node]:
             count = self._count_grants(child)
-            total += count + 2 if count else (node, child) in self._upward_bytes or bool(self._children[child])
+            total += (
+                count + 2 if count else (node, child) in self._upward_bytes or bool(self._children[child])
+            )
         return total
 
     def _measure_overhead(self, depth: int) -> int:
@@ -118,7 +128,9 @@ class Round:
 
     def _book_downward_frame(self, node: int, depth: int, earliest: int) -> int:
         footprint = self._context.model.create_relay_footprint(node, None, self._children[node])
-        return self._book_frame(node, Direction.DOWN, footprint, self._measure_downward_frame(node, depth), earliest)
+        return self._book_frame(
+            node, Direction.DOWN, footprint, self._measure_downward_frame(node, depth), earliest
+        )
 
     def _book_branch(self, parent: int, node: int, depth: int, earliest: int) -> int:
         """Book the frames of `node` and those below it. Return when the last one has been received."""
@@ -132,15 +144,21 @@ class Round:
             return self._book_downward_frame(node, depth, earliest) if children else earliest
         elif self._context.radio.is_handheld(node):
             footprint = model.create_handheld_footprint(node, parent)
-            return self._book_frame(node, Direction.UP, footprint, _HANDHELD_OVERHEAD_BYTES + upward_bytes, earliest)
+            return self._book_frame(
+                node, Direction.UP, footprint, _HANDHELD_OVERHEAD_BYTES + upward_bytes, earliest
+            )
         else:
             size_bytes = self._measure_downward_frame(node, depth)
         size_bytes += upward_bytes + _NEXT_HOP_BYTES if upward_bytes else 0
         earliest = max([earliest, *(job.earliest_upward for job in self.jobs if job.path[-1] == node)])
         direction = Direction.UP | Direction.DOWN if children else Direction.UP
-        return self._book_frame(node, direction, model.create_relay_footprint(node, parent, children), size_bytes, earliest)
+        return self._book_frame(
+            node, direction, model.create_relay_footprint(node, parent, children), size_bytes, earliest
+        )
 
-    def _book_frame(self, node: int, direction: int, footprint: Footprint, size_bytes: int, earliest: int) -> int:
+    def _book_frame(
+        self, node: int, direction: int, footprint: Footprint, size_bytes: int, earliest: int
+    ) -> int:
         """Return when the frame's receivers can act on it."""
         size_bytes, duration = self._measure_slot(size_bytes)
         start = self._context.calendar.find_start(footprint, earliest, duration, self.bookings)

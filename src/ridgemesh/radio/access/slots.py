@@ -58,7 +58,9 @@ class SlotAccess(ChannelAccess):
         if is_late or not (size_bytes := self._modem.request_frame_bytes(slot.size_bytes, now_s)):
             return
         frame = None
-        if slot.direction == RANDOM_ACCESS and size_bytes >= self._transceiver.measure_standalone_bytes(now_s):
+        if slot.direction == RANDOM_ACCESS and size_bytes >= self._transceiver.measure_standalone_bytes(
+            now_s
+        ):
             frame = self._transceiver.take_standalone_frame(now_s)
         if frame := frame or self._build_frame(slot._replace(size_bytes=size_bytes), now_s):
             self._modem.transmit_frame(frame, IMMEDIATE_PERSISTENCE, now_s)
@@ -85,7 +87,9 @@ class SlotAccess(ChannelAccess):
         if self._link.emergency_due_s > now_s:
             exponent = min(max(self._attempt_count - _PROMPT_ATTEMPT_COUNT, 0), _ACCESS_BACKOFF_EXPONENT_MAX)
             cycle_count *= _ACCESS_BACKOFF_GROWTH**exponent
-        start = self._context.random.choice(self._cycle.list_access_starts(self._get_tick(now_s), size_bytes, cycle_count))
+        start = self._context.random.choice(
+            self._cycle.list_access_starts(self._get_tick(now_s), size_bytes, cycle_count)
+        )
         self._store_slots([*slots, Slot(start, RANDOM_ACCESS, size_bytes)], now_s)
 
     def _accept_grants(self, frame: Frame, now_s: float) -> list[Grant]:
@@ -97,10 +101,14 @@ class SlotAccess(ChannelAccess):
         addresses = [grant.address for grant in grants]
         indexes = [index for index, address in enumerate(addresses) if address == self._context.own_address]
         # Between another relay's two grants, this node's are for that relay to pass on.
-        if not indexes or set(addresses[: indexes[0]]).intersection(filter(self._context.is_relay, addresses[indexes[0] :])):
+        if not indexes or set(addresses[: indexes[0]]).intersection(addresses[indexes[0] :]):
             return []
         tick = self._get_tick(now_s)
-        slots = [slot for slot in self._slots.read_records() if slot.direction != RANDOM_ACCESS or self._link.emergency_due_s <= now_s]
+        slots = [
+            slot
+            for slot in self._slots.read_records()
+            if slot.direction != RANDOM_ACCESS or self._link.emergency_due_s <= now_s
+        ]
         for _, direction, start_tick, size_bytes in (grants[index] for index in indexes):
             slots.append(Slot(unwrap_tick(start_tick, tick), direction, size_bytes))
         self._store_slots(slots, now_s)
@@ -109,5 +117,7 @@ class SlotAccess(ChannelAccess):
 
     def _compute_blind_time_s(self, size_bytes: int) -> float:
         """Return how long before its arrival a frame of `size_bytes` stopped taking acknowledgements."""
-        duration = self._cycle.measure_slot(size_bytes, self._modem.extra_delay_s) + 2 * self._cycle.turnaround
+        duration = (
+            self._cycle.measure_slot(size_bytes, self._modem.extra_delay_s) + 2 * self._cycle.turnaround
+        )
         return duration / TICKS_PER_S - 2 * self._context.parameters.jitter_s

@@ -8,7 +8,7 @@ from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import ACK_COUNT_MAX
 from ridgemesh.radio.tables import RecordList
 
-_CAPACITY = 2 * ACK_COUNT_MAX
+_CAPACITY = ACK_COUNT_MAX + 8
 _ACK_COPY_COUNT = 3  # A lost acknowledgement costs a whole frame, and a copy 2 bytes.
 
 
@@ -33,7 +33,9 @@ class AckList:
             self.urgent_since_s = min(self.urgent_since_s, now_s)
 
     def remove_sent_acks(self, neighbor: int) -> None:
-        self._acks.store_records([ack for ack in self._acks.read_records() if ack.neighbor != neighbor or not ack.sent_count])
+        self._acks.store_records(
+            [ack for ack in self._acks.read_records() if ack.neighbor != neighbor or not ack.sent_count]
+        )
 
     def observe_acks(self, frame_ids: list[bytes]) -> None:
         """Count another relay's acknowledgement of a handheld's frame as a copy."""
@@ -49,8 +51,16 @@ class AckList:
         return sorted(acks, key=lambda ack: ack.sent_count)
 
     def record_sent(self, sent_acks: Collection[Ack], is_own: bool = True) -> None:
-        acks = (ack._replace(sent_count=ack.sent_count + (ack in sent_acks)) for ack in self._acks.read_records())
+        acks = (
+            ack._replace(sent_count=ack.sent_count + (ack in sent_acks)) for ack in self._acks.read_records()
+        )
         copy_count = _ACK_COPY_COUNT if self._context.is_relay(self._context.own_address) else 2
-        self._acks.store_records([ack for ack in acks if ack.sent_count < min(copy_count, 9 if self._context.is_handheld(ack.neighbor) else 2)])
+        self._acks.store_records(
+            [
+                ack
+                for ack in acks
+                if ack.sent_count < min(copy_count, 9 if self._context.is_handheld(ack.neighbor) else 2)
+            ]
+        )
         if is_own:
             self.urgent_since_s = math.inf

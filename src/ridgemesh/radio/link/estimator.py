@@ -10,8 +10,7 @@ from ridgemesh.radio.frame import SEQUENCE_MODULUS, Frame
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.routing_items import DEPTH_MAX, Advertisement
 
-_HANDHELD_CAPACITY = 8
-_RELAY_CAPACITY = 40
+NEIGHBOR_COUNT_MAX = {Role.HANDHELD: 8, Role.RELAY: 40, Role.GATEWAY: 28}
 # A handheld follows the shadowing of its links. A relay averages over it, because its moves cost airtime.
 _HANDHELD_MEMORY_S = 40.0
 _RELAY_MEMORY_S = 600.0
@@ -56,8 +55,10 @@ class Neighbor(NamedTuple):
 class LinkEstimator:
     def __init__(self, context: RadioContext) -> None:
         is_handheld = self._is_handheld = context.role is Role.HANDHELD
-        capacity = _HANDHELD_CAPACITY if is_handheld else _RELAY_CAPACITY
-        self._table = AddressTable(context.arena, "radio_neighbors", capacity, f"deeeeBBB?H?e{DEPTH_MAX}p", Neighbor)
+        capacity = NEIGHBOR_COUNT_MAX[context.role]
+        self._table = AddressTable(
+            context.arena, "radio_neighbors", capacity, f"deeeeBBB?H?e{DEPTH_MAX}p", Neighbor
+        )
         self._time_scale = context.time_scale
         self._memory_s = (_HANDHELD_MEMORY_S if is_handheld else _RELAY_MEMORY_S) * context.time_scale
         self.get_neighbor = self._table.get_record
@@ -135,10 +136,14 @@ class LinkEstimator:
         if math.isnan(neighbor.margin_db):
             cost = 1 / neighbor.reception**3
         else:
-            cost = 1 + (_HANDHELD_WEAK_COST if self._is_handheld else _WEAK_LINK_COST) * math.exp(-neighbor.margin_db / _WEAK_LINK_SCALE_DB)
+            cost = 1 + (_HANDHELD_WEAK_COST if self._is_handheld else _WEAK_LINK_COST) * math.exp(
+                -neighbor.margin_db / _WEAK_LINK_SCALE_DB
+            )
             cost += _LOSSY_LINK_COST * math.exp(-neighbor.margin_db / _LOSSY_LINK_SCALE_DB)
             if self._is_handheld:
                 overdue_count = min(max((now_s - neighbor.heard_s) / neighbor.interval_s - 1, 0), 8)
-                cost += _RECEPTION_COST * (1 / (neighbor.reception * (1 - _RECEPTION_GAIN) ** overdue_count) - 1)
+                cost += _RECEPTION_COST * (
+                    1 / (neighbor.reception * (1 - _RECEPTION_GAIN) ** overdue_count) - 1
+                )
         excess_miss_count = max(self._count_misses(neighbor, now_s) - _TOLERATED_MISS_COUNT, 0)
         return cost + _FAILURE_COST * neighbor.failure_count**2 + excess_miss_count**2

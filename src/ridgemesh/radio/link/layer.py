@@ -1,10 +1,10 @@
 """Every state transition of a queued packet.
 
-    waiting -> (reserved) -> in modem -> sent -> removed, when its frame is acknowledged
-       ^                         |        |
-       |                         v        | timeout, or a later frame without the acknowledgement
-       +------- inquiry ----- retained    |
-       +----------------------------------+
+waiting -> (reserved) -> in modem -> sent -> removed, when its frame is acknowledged
+   ^                         |        |
+   |                         v        | timeout, or a later frame without the acknowledgement
+   +------- inquiry ----- retained    |
+   +----------------------------------+
 """
 
 import math
@@ -29,7 +29,11 @@ from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.wire.location import Location
 from ridgemesh.radio.wire.proofs import list_recipients, readdress_proof
 
-_QUEUE_BYTES = {Role.HANDHELD: 6000, Role.RELAY: 6000, Role.GATEWAY: 3000}  # More would outlast the packets' lifetime.
+_QUEUE_BYTES = {
+    Role.HANDHELD: 5000,
+    Role.RELAY: 5000,
+    Role.GATEWAY: 3000,
+}  # More would outlast the packets' lifetime.
 # A full queue refuses new work first, and so pushes the backlog toward the senders' outboxes.
 _UPWARD_SHARE = 0.5
 _DOWNWARD_SHARE = 0.75
@@ -76,7 +80,12 @@ class LinkLayer:
         self.retransmission_count = self.drop_count = 0
 
     def enqueue_packets(
-        self, packets: list[Packet], is_upward: bool, now_s: float, frame_id: bytes = NO_FRAME_ID, attempt_count: int = 0
+        self,
+        packets: list[Packet],
+        is_upward: bool,
+        now_s: float,
+        frame_id: bytes = NO_FRAME_ID,
+        attempt_count: int = 0,
     ) -> bool:
         """Queue all of `packets` or none. One that is already queued gets a new lifetime and new attempts."""
         new_packets = []
@@ -116,10 +125,15 @@ class LinkLayer:
             for entry in self.list_entries(state)
             if (next_hop := self._routes.get_next_hop(entry))
         ]
-        return sorted(entries, key=lambda entry: (not entry.is_emergency, entry.kind in (PacketKind.ATTACH, PacketKind.HEALTH)))
+        return sorted(
+            entries,
+            key=lambda entry: (not entry.is_emergency, entry.kind in (PacketKind.ATTACH, PacketKind.HEALTH)),
+        )
 
     def encode_entry(self, entry: QueueEntry, previous_next_hop: int | None) -> bytes:
-        hop = Hop(self.queue.read_packet(entry), entry.next_hop, entry.is_upward, self._routes.get_location(entry))
+        hop = Hop(
+            self.queue.read_packet(entry), entry.next_hop, entry.is_upward, self._routes.get_location(entry)
+        )
         return encode_hop(hop, self._context.own_address, previous_next_hop)
 
     def measure_entries(self, entries: Iterable[QueueEntry]) -> int:
@@ -135,7 +149,9 @@ class LinkLayer:
         return [entry for entry in entries if not entry.is_upward and entry.attempt_count <= NOTICE_COUNT]
 
     def list_proof_notices(self) -> bytes:
-        handhelds = (handheld for entry in self._list_noticed_entries() for handheld in self.list_recipients(entry))
+        handhelds = (
+            handheld for entry in self._list_noticed_entries() for handheld in self.list_recipients(entry)
+        )
         return bytes(set(map(create_notice, handhelds)))[:255]
 
     def record_proof_notices(self) -> None:
@@ -161,10 +177,15 @@ class LinkLayer:
         timeouts_s: dict[int, float] = {}
         for entry in self.list_entries(EntryState.IN_MODEM):
             if self.needs_ack(entry._replace(attempt_count=max(entry.attempt_count - 1, 0))):
-                state, timeout_s = EntryState.SENT, timeouts_s.setdefault(entry.next_hop, get_timeout_s(entry, now_s))
+                state, timeout_s = (
+                    EntryState.SENT,
+                    timeouts_s.setdefault(entry.next_hop, get_timeout_s(entry, now_s)),
+                )
             else:
                 state, timeout_s = EntryState.RETAINED, RETENTION_S * self._context.time_scale
-            self.queue.store_entry(entry._replace(state=state, due_s=now_s + timeout_s, sent_stamp=create_stamp(now_s)))
+            self.queue.store_entry(
+                entry._replace(state=state, due_s=now_s + timeout_s, sent_stamp=create_stamp(now_s))
+            )
         self.update_timers(now_s)
 
     @staticmethod
@@ -181,7 +202,11 @@ class LinkLayer:
             if entry.frame_id in frame.acks
             and entry.state != EntryState.ACCEPTED
             and (entry.frame_id != NO_FRAME_ID or entry.attempt_count)
-            and (self._context.role is Role.HANDHELD or frame.sender in (entry.next_hop or self._routes.get_next_hop(entry), entry.is_upward and self._routes.root))
+            and (
+                self._context.role is Role.HANDHELD
+                or frame.sender
+                in (entry.next_hop or self._routes.get_next_hop(entry), entry.is_upward and self._routes.root)
+            )
         ]
         if not entries:
             return
@@ -189,7 +214,11 @@ class LinkLayer:
         messages = [entry for entry in entries if is_handheld and entry.kind == PacketKind.MESSAGE]
         for entry in messages:
             self.inquiry.expect_proof(entry.next_hop, now_s)
-            self.queue.store_entry(entry._replace(state=EntryState.ACCEPTED, due_s=now_s + RETENTION_S * self._context.time_scale))
+            self.queue.store_entry(
+                entry._replace(
+                    state=EntryState.ACCEPTED, due_s=now_s + 2 * RETENTION_S * self._context.time_scale
+                )
+            )
         self.remove_entries([entry for entry in entries if entry not in messages], now_s)
         if entries[0].next_hop:
             self._routes.record_outcome(entries[0].next_hop, True, now_s)
@@ -212,14 +241,22 @@ class LinkLayer:
 
     def resend_proofs(self, handheld: int, age_min_s: float, now_s: float) -> bool:
         """Return whether any proof was retained for `handheld`."""
-        packets = [self.queue.read_packet(entry) for entry in self.list_entries(EntryState.RETAINED) if compute_age_s(entry.sent_stamp, now_s) >= age_min_s]
-        packets = [readdress_proof(packet, handheld) for packet in packets if handheld in list_recipients(packet)][-_RESEND_COUNT:]
+        packets = [
+            self.queue.read_packet(entry)
+            for entry in self.list_entries(EntryState.RETAINED)
+            if compute_age_s(entry.sent_stamp, now_s) >= age_min_s
+        ]
+        packets = [
+            readdress_proof(packet, handheld) for packet in packets if handheld in list_recipients(packet)
+        ][-_RESEND_COUNT:]
         if packets:
             self.enqueue_packets(packets, self._context.role is Role.HANDHELD, now_s, attempt_count=1)
         return bool(packets)
 
     def handle_timer(self, now_s: float) -> None:
-        self._fail_entries([entry for entry in self.list_entries(EntryState.SENT) if entry.due_s <= now_s], now_s)
+        self._fail_entries(
+            [entry for entry in self.list_entries(EntryState.SENT) if entry.due_s <= now_s], now_s
+        )
         expired_entries = []
         for entry in self.queue.list_entries():
             if entry.state >= EntryState.RETAINED:
@@ -237,7 +274,9 @@ class LinkLayer:
             self._release_entry(entry, now_s)
             attempt_count_max = _ATTEMPT_COUNT_MAX
             if is_last_hop := not entry.is_upward and self._context.is_handheld(entry.next_hop):
-                attempt_count_max = 1 if self._routes.is_unreachable(entry.next_hop) else _LAST_HOP_ATTEMPT_COUNT_MAX
+                attempt_count_max = (
+                    1 if self._routes.is_unreachable(entry.next_hop) else _LAST_HOP_ATTEMPT_COUNT_MAX
+                )
             if entry.attempt_count >= attempt_count_max:
                 exhausted_entries.append(entry)
                 if is_last_hop:

@@ -88,7 +88,12 @@ class PacketQueue:
         return sum(_HEADER.size + entry.payload_bytes for entry in entries)
 
     def append_packet(
-        self, packet: Packet, is_upward: bool, now_s: float, frame_id: bytes = NO_FRAME_ID, attempt_count: int = 0
+        self,
+        packet: Packet,
+        is_upward: bool,
+        now_s: float,
+        frame_id: bytes = NO_FRAME_ID,
+        attempt_count: int = 0,
     ) -> None:
         """Append `packet`, for which there must be room."""
         entry = QueueEntry(

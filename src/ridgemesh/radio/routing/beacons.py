@@ -53,14 +53,20 @@ class BeaconSchedule:
         self._interval_s = _BEACON_INTERVAL_MIN_S + self.spread_s
         self._advance_beacon(self.spread_s, now_s)
 
-    def request_beacon(self, sender: int, now_s: float, nonce: bytes = b"", is_addressed: bool = False) -> None:
+    def request_beacon(
+        self, sender: int, now_s: float, nonce: bytes = b"", is_addressed: bool = False
+    ) -> None:
         """Echo `nonce` in the next beacon. A requester in a boot loop soon stops bringing that forward."""
         requester = self._requesters.get_record(sender)
-        allowed_s = max(requester.allowed_s if requester else -math.inf, now_s - _ANSWER_BURST_COUNT * _ANSWER_INTERVAL_S)
+        allowed_s = max(
+            requester.allowed_s if requester else -math.inf, now_s - _ANSWER_BURST_COUNT * _ANSWER_INTERVAL_S
+        )
         if now_s >= allowed_s:
             allowed_s += _ANSWER_INTERVAL_S
             self._advance_beacon(0 if is_addressed else self.spread_s, now_s)
-        self._requesters.put_record(_Requester(sender, nonce or (requester.nonce if requester else b""), allowed_s))
+        self._requesters.put_record(
+            _Requester(sender, nonce or (requester.nonce if requester else b""), allowed_s)
+        )
 
     def _advance_beacon(self, window_s: float, now_s: float) -> None:
         if self.due_s > now_s + window_s * self._context.time_scale:

@@ -36,9 +36,13 @@ class Forwarder:
         self._link = link
         self._deliver_packet = deliver_packet
         self._reassembler = Reassembler(context.arena)
-        self._duplicates = RecentKeys(context.arena, "radio_duplicates", _DUPLICATE_COUNT, DUPLICATE_LIFETIME_S)
+        self._duplicates = RecentKeys(
+            context.arena, "radio_duplicates", _DUPLICATE_COUNT, DUPLICATE_LIFETIME_S
+        )
 
-    def receive_hops(self, frame: Frame, margin_db: float | None, duplicate_lifetime_s: float, now_s: float) -> None:
+    def receive_hops(
+        self, frame: Frame, margin_db: float | None, duplicate_lifetime_s: float, now_s: float
+    ) -> None:
         """Take this node's packets from `frame`, and acknowledge it unless one of them is refused."""
         router = self._router
         if isinstance(router, HandheldRouter):
@@ -50,18 +54,30 @@ class Forwarder:
         hops = [
             hop
             for hop in frame.hops
-            if hop.next_hop == own_address or (hop.is_upward and router.tree.get_parent(hop.next_hop) == own_address)
-            or (is_anycast and hop.next_hop != hop.packet.destination and hop.packet.kind not in (PacketKind.FRAGMENT, PacketKind.ATTACH))
+            if hop.next_hop == own_address
+            or (hop.is_upward and router.tree.get_parent(hop.next_hop) == own_address)
+            or (
+                is_anycast
+                and hop.next_hop != hop.packet.destination
+                and hop.packet.kind not in (PacketKind.FRAGMENT, PacketKind.ATTACH)
+            )
         ]
         if hops and all([self._accept_hop(router, hop, frame, duplicate_lifetime_s, now_s) for hop in hops]):  # noqa: C419
             is_addressed = any(hop.next_hop == own_address for hop in hops)
-            self._link.acks.add_ack(frame.sender if is_addressed or is_anycast else hops[0].next_hop, frame.frame_id, is_addressed, now_s)
+            self._link.acks.add_ack(
+                frame.sender if is_addressed or is_anycast else hops[0].next_hop,
+                frame.frame_id,
+                is_addressed,
+                now_s,
+            )
 
     def _receive_as_handheld(self, router: HandheldRouter, frame: Frame, now_s: float) -> None:
         link, own_address = self._link, self._context.own_address
         has_inquired = link.inquiry.inquiry_count > 0
         for packet, next_hop, is_upward, _ in frame.hops:
-            if not (share_count := list_recipients(packet).count(own_address)) and (is_upward or not is_broadcast_part(packet)):
+            if not (share_count := list_recipients(packet).count(own_address)) and (
+                is_upward or not is_broadcast_part(packet)
+            ):
                 continue
             digest = compute_digest(packet, False)
             is_duplicate = self._duplicates.contains_key(digest, now_s)
@@ -79,7 +95,9 @@ class Forwarder:
             if packet.kind is not PacketKind.PROOF or packet.is_emergency or has_inquired or is_duplicate:
                 link.acks.add_ack(frame.sender, frame.frame_id, True, now_s)
 
-    def _accept_hop(self, router: RelayRouter, hop: Hop, frame: Frame, duplicate_lifetime_s: float, now_s: float) -> bool:
+    def _accept_hop(
+        self, router: RelayRouter, hop: Hop, frame: Frame, duplicate_lifetime_s: float, now_s: float
+    ) -> bool:
         packet = hop.packet
         if frame.advertisement:
             record = router.locations.get_record(packet.source)
@@ -112,7 +130,9 @@ class Forwarder:
             except MalformedPacketError:
                 return True
             entries = self._link.queue.list_entries()
-            older_reports = [entry for entry in entries if (entry.kind, entry.source) == (packet.kind, packet.source)]
+            older_reports = [
+                entry for entry in entries if (entry.kind, entry.source) == (packet.kind, packet.source)
+            ]
             self._link.remove_entries(older_reports, now_s)
         if router.can_turn_packet(packet.destination):
             return self._link.enqueue_packets([packet], False, now_s, NO_FRAME_ID)

@@ -111,14 +111,17 @@ class HandheldRouter(Router):
         if not self.parent or self._is_handover(beacon, now_s):
             return True
         return frame.advertisement.route.has_uplink and all(
-            not neighbor.has_uplink or self.neighbors.is_overdue(neighbor, now_s) for neighbor in self.neighbors
+            not neighbor.has_uplink or self.neighbors.is_overdue(neighbor, now_s)
+            for neighbor in self.neighbors
         )
 
     def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None:
         self.neighbors.record_outcome(neighbor, is_acknowledged)
         if is_acknowledged:
             self.record_registration(neighbor, now_s)
-        elif all(self.neighbors.is_overdue(other, now_s) and not other.is_scheduled for other in self.neighbors):
+        elif all(
+            self.neighbors.is_overdue(other, now_s) and not other.is_scheduled for other in self.neighbors
+        ):
             self.solicitor.start_soliciting(ANY_RELAY, 1, now_s + self._context.draw_delay_s(2, 8))
 
     def record_registration(self, relay: int, now_s: float) -> None:
@@ -139,7 +142,9 @@ class HandheldRouter(Router):
             return []
         if self._needs_update(best, now_s):
             is_mass_start = context.clock.get_mesh_time_s(now_s) < _UPDATE_WINDOW_MAX_S * context.time_scale
-            self._schedule_update(self._compute_shared_window_s() if is_mass_start else _UPDATE_WINDOW_S, now_s)
+            self._schedule_update(
+                self._compute_shared_window_s() if is_mass_start else _UPDATE_WINDOW_S, now_s
+            )
         packets = []
         if now_s >= max(self._update_due_s, self.budget.ready_s):
             self.parent = best
@@ -160,7 +165,10 @@ class HandheldRouter(Router):
         if self.neighbors.is_lost(registered, now_s) or best.has_uplink > registered.has_uplink:
             return True
         gain = self.compute_path_cost(registered, now_s) - self.compute_path_cost(best, now_s)
-        return gain > _UPDATE_GAIN_MIN and self.neighbors.compute_link_cost(registered, now_s) > _UPDATE_LINK_COST
+        return (
+            gain > _UPDATE_GAIN_MIN
+            and self.neighbors.compute_link_cost(registered, now_s) > _UPDATE_LINK_COST
+        )
 
     def _compute_shared_window_s(self) -> float:
         handheld_count = len(self._context.roster.list_short_addresses(Role.HANDHELD))

@@ -10,9 +10,9 @@ from ridgemesh.radio.wire.location import ADDRESS_BITS, ADDRESS_MASK, FOOTPRINT_
 from ridgemesh.radio.wire.routing_items import DEPTH_MAX
 
 HANDHELD_COUNT_MAX = 608
-RELAY_COUNT_MAX = 96
+RELAY_COUNT_MAX = 64
 
-_FOOTPRINT_CAPACITY = 192
+_FOOTPRINT_CAPACITY = 176
 
 
 class Presence(IntEnum):
@@ -48,7 +48,9 @@ class LocationTable:
     """When full, it forgets the handheld that was heard least recently."""
 
     def __init__(self, context: RadioContext) -> None:
-        self._records = AddressTable(context.arena, "radio_locations", HANDHELD_COUNT_MAX, "H", HandheldRecord)
+        self._records = AddressTable(
+            context.arena, "radio_locations", HANDHELD_COUNT_MAX, "H", HandheldRecord
+        )
         self._footprints = AddressTable(
             context.arena, "radio_footprints", _FOOTPRINT_CAPACITY, f"{FOOTPRINT_COUNT_MAX}s", _Footprint
         )

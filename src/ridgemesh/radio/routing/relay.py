@@ -10,7 +10,14 @@ from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.routing.beacons import BeaconSchedule
 from ridgemesh.radio.routing.locations import LocationTable, Presence, RelayTree
 from ridgemesh.radio.routing.router import NEIGHBOR_LIFETIME_S, Router
-from ridgemesh.radio.wire.location import DISTURBED_BY_HANDHELD, DISTURBS_HANDHELD, RELAY_ID_COUNT, Location, encode_addresses, parse_addresses
+from ridgemesh.radio.wire.location import (
+    DISTURBED_BY_HANDHELD,
+    DISTURBS_HANDHELD,
+    RELAY_ID_COUNT,
+    Location,
+    encode_addresses,
+    parse_addresses,
+)
 from ridgemesh.radio.wire.routing_items import (
     ANY_RELAY,
     DEPTH_MAX,
@@ -85,7 +92,15 @@ class RelayRouter(Router):
             and self._path_id not in neighbor.path
             and len(neighbor.path) + 1 < DEPTH_MAX
         )
-        self.parent = 0 if self.has_own_uplink else self._find_best_parent(candidates, _RELAY_HYSTERESIS * min(0.2 + self._context.clock.get_mesh_time_s(now_s) / 700, 1), now_s)
+        self.parent = (
+            0
+            if self.has_own_uplink
+            else self._find_best_parent(
+                candidates,
+                _RELAY_HYSTERESIS * min(0.2 + self._context.clock.get_mesh_time_s(now_s) / 700, 1),
+                now_s,
+            )
+        )
         position = self.parent, self.root, self.has_uplink
         if position != self._position:
             self._position, self._parent_versions = position, None
@@ -97,7 +112,9 @@ class RelayRouter(Router):
         self.path_version = (self.path_version + 1) % 256
         self.beacons.restart_beacons(now_s)
         self._attach_cursor = 0
-        self._report_due_s = now_s + self._context.draw_delay_s(0, self.beacons.spread_s if self.parent else 0)
+        self._report_due_s = now_s + self._context.draw_delay_s(
+            0, self.beacons.spread_s if self.parent else 0
+        )
         self.timer_s = min(self.timer_s, self._report_due_s)
 
     def _schedule_report(self, delay_s: float, now_s: float) -> None:
@@ -113,8 +130,16 @@ class RelayRouter(Router):
                 elif self.accepts_anycast(frame, margin_db):
                     named = self.neighbors.get_neighbor(location.relay)
                     if not (named and named.root == self.root):
-                        entry = DISTURBS_HANDHELD | DISTURBED_BY_HANDHELD | self._context.get_relay_id(location.relay)
-                        others = (other for other in location.footprint if other % RELAY_ID_COUNT != self._path_id % RELAY_ID_COUNT)
+                        entry = (
+                            DISTURBS_HANDHELD
+                            | DISTURBED_BY_HANDHELD
+                            | self._context.get_relay_id(location.relay)
+                        )
+                        others = (
+                            other
+                            for other in location.footprint
+                            if other % RELAY_ID_COUNT != self._path_id % RELAY_ID_COUNT
+                        )
                         location = Location(own_address, bytes([entry, *others])[:3])
                     self.locations.set_location(sender, location)
                 elif not self.has_own_uplink:  # A gateway learns over the backbone whether the frame arrived.
@@ -129,7 +154,11 @@ class RelayRouter(Router):
             self.tree.set_parent(sender, own_address)
         elif self.tree.get_parent(sender) == own_address:
             self._remove_child(sender, now_s)
-        if previous is None or (previous.root, previous.has_uplink, previous.path) != (route.root, route.has_uplink, route.path):
+        if previous is None or (previous.root, previous.has_uplink, previous.path) != (
+            route.root,
+            route.has_uplink,
+            route.path,
+        ):
             self._update_parent(now_s)
         if frame.beacon and sender == self.parent:
             self._observe_parent_beacon(frame.beacon, now_s)
@@ -137,7 +166,12 @@ class RelayRouter(Router):
             self.solicitor.stop_soliciting()
 
     def accepts_anycast(self, frame: Frame, margin_db: float | None) -> bool:
-        return bool(frame.request and frame.request.is_anycast and (margin_db or 0) >= _ANYCAST_MARGIN_DB and self.has_uplink)
+        return bool(
+            frame.request
+            and frame.request.is_anycast
+            and (margin_db or 0) >= _ANYCAST_MARGIN_DB
+            and self.has_uplink
+        )
 
     def _remove_child(self, child: int, now_s: float) -> None:
         self.tree.remove_relay(child)
@@ -262,7 +296,9 @@ class RelayRouter(Router):
 
     def is_unreachable(self, handheld: int) -> bool:
         record = self.locations.get_record(handheld)
-        return record is not None and (record.presence == Presence.UNREACHABLE or not self.tree.find_path(record.relay))
+        return record is not None and (
+            record.presence == Presence.UNREACHABLE or not self.tree.find_path(record.relay)
+        )
 
     def record_unreachable(self, handheld: int, now_s: float) -> None:
         if self.has_route(handheld):
@@ -320,7 +356,9 @@ class RelayRouter(Router):
             return []
         records = (record for record in self.locations if record.presence == Presence.PRESENT)
         own_address = self._context.own_address
-        handhelds = sorted(record.address for record in records if record.relay == own_address and record.address > cursor)
+        handhelds = sorted(
+            record.address for record in records if record.relay == own_address and record.address > cursor
+        )
         has_more = len(handhelds) > _ATTACH_ADDRESS_COUNT_MAX
         self._attach_cursor = handhelds[_ATTACH_ADDRESS_COUNT_MAX - 1] if has_more else None
         return handhelds[:_ATTACH_ADDRESS_COUNT_MAX]

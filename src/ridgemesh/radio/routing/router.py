@@ -48,7 +48,11 @@ class Router(ABC):
         if (parent := self.neighbors.get_neighbor(self.parent)) is None:
             return []
         roster = self._context.roster
-        relays = sorted(roster.list_short_addresses(Role.RELAY) + roster.list_short_addresses(Role.GATEWAY)) if parent.path else []
+        relays = (
+            sorted(roster.list_short_addresses(Role.RELAY) + roster.list_short_addresses(Role.GATEWAY))
+            if parent.path
+            else []
+        )
         between = [relays[path_id] for path_id in parent.path if path_id < len(relays)]
         return list(dict.fromkeys([parent.address, *between, parent.root]))
 

@@ -81,7 +81,12 @@ def parse_request(body: bytes) -> Request:
     if len(body) not in (end, end + 1):
         raise MalformedPacketError(f"request has {len(body)} bytes, expected {end} or {end + 1}")
     location = Location(value & ADDRESS_MASK, body[2:end])
-    return Request(location, _parse_backlog(body[end:]), int.from_bytes(body[end:]) >= _INQUIRY_FLAG, bool(value & _ANYCAST_FLAG))
+    return Request(
+        location,
+        _parse_backlog(body[end:]),
+        int.from_bytes(body[end:]) >= _INQUIRY_FLAG,
+        bool(value & _ANYCAST_FLAG),
+    )
 
 
 def encode_demand(demand: Demand, sender: int) -> bytes:

@@ -33,14 +33,20 @@ def xor_ids(first: bytes, second: bytes) -> bytes:
 
 def encode_aggregate_proof(proof: AggregateProof) -> bytes:
     first, *others = proof.shares
-    parts = (share.handheld.to_bytes(2) + share.signer_id.to_bytes() + share.id_difference for share in others)
+    parts = (
+        share.handheld.to_bytes(2) + share.signer_id.to_bytes() + share.id_difference for share in others
+    )
     return proof.signature + first.signer_id.to_bytes() + b"".join(parts)
 
 
 def parse_aggregate_proof(packet: Packet) -> AggregateProof | None:
     """Return None for any other packet. No Ed25519 proof has the length of an aggregate."""
     payload = packet.payload
-    if packet.kind is not PacketKind.PROOF or len(payload) < _FIRST_BYTES or (len(payload) - _FIRST_BYTES) % _SHARE_BYTES:
+    if (
+        packet.kind is not PacketKind.PROOF
+        or len(payload) < _FIRST_BYTES
+        or (len(payload) - _FIRST_BYTES) % _SHARE_BYTES
+    ):
         return None
     shares = [ProofShare(packet.destination, payload[SIGNATURE_BYTES], bytes(MESSAGE_ID_BYTES))]
     for offset in range(_FIRST_BYTES, len(payload), _SHARE_BYTES):
@@ -59,5 +65,10 @@ def readdress_proof(packet: Packet, handheld: int) -> Packet:
     if (proof := parse_aggregate_proof(packet)) is None:
         return packet
     shares = sorted(proof.shares, key=lambda share: share.handheld != handheld)
-    shares = [share._replace(id_difference=xor_ids(share.id_difference, shares[0].id_difference)) for share in shares]
-    return packet._replace(destination=handheld, payload=encode_aggregate_proof(AggregateProof(proof.signature, shares)))
+    shares = [
+        share._replace(id_difference=xor_ids(share.id_difference, shares[0].id_difference))
+        for share in shares
+    ]
+    return packet._replace(
+        destination=handheld, payload=encode_aggregate_proof(AggregateProof(proof.signature, shares))
+    )
