@@ -7,11 +7,11 @@ from ridgemesh.radio.frame import FRAME_OVERHEAD_BYTES, SHORT_CONTROL_HEADER_BYT
 from ridgemesh.radio.wire.access_items import START_MODULUS, TICKS_PER_S
 from ridgemesh.radio.wire.routing_items import ADVERTISEMENT_BYTES_MIN
 
-CYCLE_S = 12.0
+CYCLE_S = 13.0
 GUARD_S = 0.035
 SHORT_SLOT_COUNT = 4  # One long slot follows them.
 SHORT_SLOT_BYTES = 40  # A location report with the longest request and an acknowledgement.
-LONG_SLOT_BYTES = 62  # A text of about 80 characters.
+LONG_SLOT_BYTES = 66  # Two locations, or a text of about 90 characters.
 DOUBLE_SLOT_BYTES = 104  # Fills two short slots.
 FEEDBACK_TIMEOUT_S = 40.0  # Every scheduled relay sends a frame within this time.
 CONTROL_ALLOWANCE_BYTES = 14  # The room in a relay's slot for acknowledgements, notices and demands.

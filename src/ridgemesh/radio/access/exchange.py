@@ -45,6 +45,7 @@ class _Peer(NamedTuple):
 class _PeerLoad(NamedTuple):
     address: int
     load: float
+    is_adjacent: bool
     stamp: int
 
 
@@ -55,15 +56,17 @@ class ScheduleExchange:
         self._context = context
         self._port = port
         self._peers = AddressTable(context.arena, "radio_peer_gateways", PEER_COUNT_MAX, "BH", _Peer)
-        self._loads = AddressTable(context.arena, "radio_peer_loads", PEER_COUNT_MAX, "eH", _PeerLoad)
+        self._loads = AddressTable(context.arena, "radio_peer_loads", PEER_COUNT_MAX, "e?H", _PeerLoad)
         self.own_mask = self.heard_mask = 0
 
-    def get_adjacent_load(self, now_s: float) -> float:
-        """Return the highest load among the trees that this one can disturb."""
+    def get_peak_load(self, is_adjacent_only: bool, now_s: float) -> float:
+        """Return the highest load among the peers, or among the trees that this one can disturb."""
         for record in self._loads:
             if compute_age_s(record.stamp, now_s) > _LOAD_LIFETIME_S:
                 self._loads.remove_record(record.address)
-        return max((record.load for record in self._loads), default=0.0)
+        return max(
+            (record.load for record in self._loads if record.is_adjacent >= is_adjacent_only), default=0.0
+        )
 
     def add_peers(self, gateways: Iterable[int], distance: int, now_s: float) -> None:
         for peer in self._peers:
@@ -114,8 +117,8 @@ class ScheduleExchange:
             self._context.own_address in addresses[:adjacent_count] or (known and known.distance == 1)
         ):
             self.add_peers([peer, *addresses[:adjacent_count]], 2, now_s)
-        if own_mask & self.heard_mask or heard_mask & self.own_mask:
-            self._loads.put_record(_PeerLoad(peer, load, create_stamp(now_s)))
+        is_adjacent = bool(own_mask & self.heard_mask or heard_mask & self.own_mask)
+        self._loads.put_record(_PeerLoad(peer, load, is_adjacent, create_stamp(now_s)))
         range_mask = self.own_mask | self.heard_mask
         bookings = [
             booking

@@ -18,13 +18,13 @@ from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.wire.routing_items import RelayReport
 
 # The load is the share of time that the packets which a gateway sends or hears would take under contention.
-ENGAGE_LOAD = 0.27
-DISENGAGE_LOAD = 0.14
+ENGAGE_LOAD = 0.3
+DISENGAGE_LOAD = 0.2
 
 _FULL_LOAD = 0.5
 _LOAD_MEMORY_S = 120.0
 _PACKET_OVERHEAD_BYTES = 15
-_COST_PER_LOAD = 3.0
+_COST_PER_LOAD = 2.0
 _COST_MEMORY_S = 300.0
 _SCHEDULED_HANDHELD_COUNT_MIN = 8
 _REVIEW_INTERVAL_S = 10.0
@@ -96,9 +96,10 @@ class GatewayAccess(RelayAccess):
         relays = [context.own_address, *router.tree.list_relays()]
         exchange.own_mask = create_mask(map(context.get_relay_id, relays))
         exchange.heard_mask = self._model.compute_heard_mask(relays)
-        self._area_load = max(self._get_own_load(), exchange.get_adjacent_load(now_s))
+        self._area_load = max(self._get_own_load(), exchange.get_peak_load(True, now_s))
         self.is_engaged = (
-            self._area_load > (DISENGAGE_LOAD if self.is_engaged else ENGAGE_LOAD)
+            max(self._get_own_load(), exchange.get_peak_load(False, now_s))
+            > (DISENGAGE_LOAD if self.is_engaged else ENGAGE_LOAD)
             and self._has_signal_reports
             and bool(self._modem.reports_ready)
             and not has_low_duty_cycle(context.parameters)

@@ -19,8 +19,7 @@ _GRANT_TIMEOUT_S = 50.0
 _UPDATE_CYCLE_COUNT = 2
 _ANYCAST_ATTEMPT_COUNT = 3  # Earlier anycast costs more in duplicates than it saves.
 _REQUEST_SHARE = 0.5
-_WEAK_COST = 2.5
-_SPILL = 1
+_POOR_LINK_COST = 2.5
 
 
 class HandheldAccess(SlotAccess):
@@ -47,9 +46,8 @@ class HandheldAccess(SlotAccess):
         if any(entry.is_emergency or entry.next_hop == entry.destination for entry in entries):
             limit_bytes = DOUBLE_SLOT_BYTES
         elif self._attempt_count and self._context.random.random() < _REQUEST_SHARE:
-            limit_bytes = (
-                DOUBLE_SLOT_BYTES if _SPILL else SHORT_SLOT_BYTES
-            )  # Two frames that met in the one long slot would meet there again.
+            # Two frames that met in the one long slot would meet there again.
+            limit_bytes = SHORT_SLOT_BYTES
         builder = self._transceiver.start_frame(limit_bytes, None, now_s)
         builder.add_packets(entries, builder.new_feedback_bytes)
         is_update = bool(entries) and entries[0].kind == PacketKind.ATTACH
@@ -77,7 +75,7 @@ class HandheldAccess(SlotAccess):
         self._frame_end_s = now_s + self._context.parameters.get_airtime_s(len(frame))
         # On a poor link the relay's answer is often lost too, and a repetition disturbs few other frames.
         parent = router.neighbors.get_neighbor(router.parent)
-        is_poor = parent is None or router.neighbors.compute_link_cost(parent, now_s) > _WEAK_COST
+        is_poor = parent is None or router.neighbors.compute_link_cost(parent, now_s) > _POOR_LINK_COST
         self._feedback_timeout_s = FEEDBACK_TIMEOUT_S * self._context.time_scale / (2 if is_poor else 1)
         self._grant_deadline_s = now_s + self._feedback_timeout_s if backlog_bytes else -math.inf
         return frame

@@ -10,7 +10,7 @@ from ridgemesh.radio.access.round import Job, Round, RoundContext
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.link.layer import LinkLayer
-from ridgemesh.radio.link.queue import EntryState, compute_age_s
+from ridgemesh.radio.link.queue import compute_age_s
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import AddressTable
@@ -27,13 +27,9 @@ _EMERGENCY_AGE_S = 100.0
 _POLL_INTERVAL_S = 35.0  # Of an idle relay at full load.
 _POLL_INTERVAL_PER_RELAY_S = 1.5
 _POLL_BYTES = 40  # A relay is polled sooner as its expected backlog approaches this.
-_POLL_LEAD_S = 2.0  # How long before the window its polls are planned.
 _SLACK_BYTES = 18
 _RATE_MEMORY_S = 120.0
 _UPWARD_HEADER_BYTES = 8
-_UNACKED = 1
-_LATE_POLL = 1
-_DEFER = 0
 
 
 class _Branch(NamedTuple):
@@ -157,19 +153,15 @@ class Planner:
             )
 
     def _list_poll_jobs(self, other_jobs: list[Job], pressure: float, hold_s: float, tick: int) -> list[Job]:
-        """A poll finds something new only after a window, so its slot follows the next one."""
+        """A poll finds something new only after a window, so polls are planned from a window's start on."""
         router, cycle, time_scale = self._router, self._cycle, self._context.time_scale
         window_end = tick + (cycle.window - tick) % cycle.period
-        age_s = hold_s + _POLL_LEAD_S * time_scale - (window_end - cycle.window - tick) / TICKS_PER_S
+        age_s = hold_s - (window_end - cycle.window - tick) / TICKS_PER_S
         if age_s < 0:
-            if not _LATE_POLL:
-                return []
             window_end, age_s = window_end - cycle.period, age_s + cycle.period / TICKS_PER_S
         interval_s = max(_POLL_INTERVAL_S * pressure, _POLL_INTERVAL_PER_RELAY_S * len(router.neighbors), 1)
         active = {node for job in other_jobs if job.upward_bytes is not None for node in job.path}
-        backlogged = {job.path[-1] for job in other_jobs if not _DEFER}
-        if _UNACKED:
-            active.update(entry.next_hop for entry in self._link.list_entries(EntryState.SENT))
+        backlogged = {job.path[-1] for job in other_jobs}
         jobs = []
         for relay in router.tree.list_relays():
             poll = self._polls.get_record(relay)

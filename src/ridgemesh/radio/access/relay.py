@@ -37,7 +37,6 @@ _RELAY_ACK_TIMEOUT_S = 50.0
 _DEMANDS_BYTES_MIN = 2
 _DEMANDS_BYTES_MAX = 255
 _CONTROL_SHARE = 0.2  # Of a large slot.
-_PARENT_ACK = 0
 
 
 class RelayAccess(SlotAccess):
@@ -114,9 +113,7 @@ class RelayAccess(SlotAccess):
         receivers = {grant.address for grant in grants}
         builder = self._transceiver.start_frame(
             slot.size_bytes,
-            receivers | {self._router.parent}
-            if _PARENT_ACK or slot.direction != Direction.DOWN
-            else receivers,
+            receivers | {self._router.parent} if slot.direction != Direction.DOWN else receivers,
             now_s,
         )
         if grants:

@@ -26,8 +26,7 @@ _TOLERATED_MISS_COUNT = 2
 _LOST_MISS_COUNT = 5
 _LOST_SILENCE_S = 60.0
 _FAILURE_COST = 0.01
-_HANDHELD_WEAK_COST = 4.0
-_WEAK_LINK_COST = 2.0
+_WEAK_LINK_COST = 2.5
 _WEAK_LINK_SCALE_DB = 5.0
 _LOSSY_LINK_COST = 8.0
 _LOSSY_LINK_SCALE_DB = 1.5
@@ -136,9 +135,7 @@ class LinkEstimator:
         if math.isnan(neighbor.margin_db):
             cost = 1 / neighbor.reception**3
         else:
-            cost = 1 + (_HANDHELD_WEAK_COST if self._is_handheld else _WEAK_LINK_COST) * math.exp(
-                -neighbor.margin_db / _WEAK_LINK_SCALE_DB
-            )
+            cost = 1 + _WEAK_LINK_COST * math.exp(-neighbor.margin_db / _WEAK_LINK_SCALE_DB)
             cost += _LOSSY_LINK_COST * math.exp(-neighbor.margin_db / _LOSSY_LINK_SCALE_DB)
             if self._is_handheld:
                 overdue_count = min(max((now_s - neighbor.heard_s) / neighbor.interval_s - 1, 0), 8)

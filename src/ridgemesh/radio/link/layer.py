@@ -42,7 +42,6 @@ _FORWARDED_LIFETIME_S = 150.0
 _OWN_LIFETIME_S = 600.0
 _ATTEMPT_COUNT_MAX = 10
 _RESEND_COUNT = 2
-RESEND = 1
 _LAST_HOP_ATTEMPT_COUNT_MAX = 5
 
 
@@ -226,7 +225,7 @@ class LinkLayer:
     def resend_messages(self, relay: int, now_s: float) -> None:
         """Send a handheld's unproven messages again if it can no longer use the relay that accepted them."""
         for entry in self.list_entries(EntryState.ACCEPTED)[::-1][: self.inquiry.expected_count]:
-            if entry.next_hop not in (relay, entry.destination) and RESEND:
+            if entry.next_hop not in (relay, entry.destination):
                 self._release_entry(entry, now_s)
 
     def detect_losses(self, neighbor: int, age_min_s: float, now_s: float) -> None:

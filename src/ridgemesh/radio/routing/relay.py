@@ -31,7 +31,7 @@ from ridgemesh.radio.wire.routing_items import (
     encode_relay_report,
 )
 
-_RELAY_HYSTERESIS = 1.0
+_RELAY_HYSTERESIS = 0.5
 _RELAY_CHECK_INTERVAL_S = 5.0
 _ANYCAST_MARGIN_DB = 8
 _SOLICITATION_COUNT = 3
@@ -97,7 +97,7 @@ class RelayRouter(Router):
             if self.has_own_uplink
             else self._find_best_parent(
                 candidates,
-                _RELAY_HYSTERESIS * min(0.2 + self._context.clock.get_mesh_time_s(now_s) / 700, 1),
+                _RELAY_HYSTERESIS,
                 now_s,
             )
         )
