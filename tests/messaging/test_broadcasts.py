@@ -5,22 +5,17 @@ from dataclasses import replace
 from unittest.mock import patch
 
 import pytest
-from ridgemesh.radio.schedule.gateway import GatewayScheduler
-from ridgemesh.radio.schedule.relay import RelayScheduler
+from support.busy_district import force_access_method, is_scheduled
 from support.simulation import create_chain, create_simulation
 
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, create_member, encode_revocation
-from ridgemesh.messaging.broadcasts import (
-    HANDHELD_COUNT_MIN,
-    POLLED_HANDHELD_COUNT_MIN,
-    Broadcast,
-    BroadcastExchange,
-)
+from ridgemesh.messaging.broadcasts import HANDHELD_COUNT_MIN, BroadcastExchange
 from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import MessageStatus, Notice, NoticeKind
 from ridgemesh.messaging.records import MessageRecord
+from ridgemesh.radio.access.demands import DemandTable
 from ridgemesh.radio.broadcast import CELL_COPY_COUNT_MAX, CellBroadcaster, is_broadcast_part
-from ridgemesh.radio.frame import ControlType, extract_packets, parse_frame
+from ridgemesh.radio.frame import extract_packets
 from ridgemesh.radio.packet import UPLINK_ADDRESS
 from ridgemesh.testbed.authority import publish_changes
 
@@ -172,63 +167,38 @@ def test_revoked_handheld_cannot_read_a_later_broadcast(simulation):
 
 
 @pytest.fixture
-def polled_simulation():
-    """A gateway and its relay, each with half of the smallest polled group. No handheld hears another."""
+def scheduled_simulation(monkeypatch):
+    """A gateway and its relay, each with 20 handhelds of which none hears another."""
     links = create_chain("gateway0", "relay0")
-    for index in range(POLLED_HANDHELD_COUNT_MIN):
+    for index in range(40):
         links += create_chain(("gateway0", "relay0")[index % 2], f"handheld{index}")
-    return create_simulation(links=links, startup_s=1200, backbone={"announces_per_s": 0.1})
+    simulation = create_simulation(links=links, startup_s=1200, backbone={"announces_per_s": 0.1})
+    force_access_method(monkeypatch, has_schedule=True)
+    simulation.advance_time(60)
+    assert all(map(is_scheduled, simulation.handhelds))
+    return simulation
 
 
-def count_requesting_handhelds(simulation, since_s):
-    return len(
-        {
-            line["node"]
-            for line in simulation.read_trace("transmitted")
-            if line["at_s"] >= since_s
-            and line["node"].startswith("handheld")
-            and ControlType.REQUEST in parse_frame(bytes.fromhex(line["frame"])).controls
-        }
+def test_scheduled_cells_prove_a_callout_with_little_unicast(scheduled_simulation):
+    send_callout(scheduled_simulation)
+    assert wait_for_outcomes(scheduled_simulation)["delivered"] == len(scheduled_simulation.handhelds)
+    assert scheduled_simulation.coordinators[0].get_node_status()["messages"]["attempts"] <= 4
+
+
+def test_unicast_repairs_the_proofs_of_a_scheduled_cell_whose_relay_restarts(scheduled_simulation):
+    send_callout(scheduled_simulation)
+    scheduled_simulation.advance_time(60)
+    scheduled_simulation.apply_event("crash", node="relay0", duration_s=30, disk="empty")
+    assert wait_for_outcomes(scheduled_simulation)["delivered"] == len(scheduled_simulation.handhelds)
+
+
+def test_message_that_waits_for_its_first_slot_does_not_expire_in_the_queue(scheduled_simulation):
+    handheld, base = scheduled_simulation.nodes["handheld0"], scheduled_simulation.coordinators[0]
+    with patch.object(DemandTable, "observe_frame", return_value=False):
+        message_id = handheld.send_text(base.address, bytes(range(30)).hex())
+        scheduled_simulation.advance_time(200)
+    assert handheld.get_node_status()["messages"]["pending_reasons"] == {"transmitting": 1}
+    scheduled_simulation.wait_until(
+        lambda: handheld.get_status(message_id) is MessageStatus.DELIVERED, timeout_s=400
     )
-
-
-def test_members_of_a_large_group_are_polled_and_need_no_request(polled_simulation):
-    start_s = polled_simulation.scheduler.now_s
-    send_callout(polled_simulation)
-    summary = wait_for_outcomes(polled_simulation)
-    assert summary["delivered"] == POLLED_HANDHELD_COUNT_MIN
-    assert polled_simulation.nodes["gateway0"].node.radio.is_scheduled
-    assert count_requesting_handhelds(polled_simulation, start_s) <= POLLED_HANDHELD_COUNT_MIN / 4
-
-
-def test_member_without_a_poll_requests_a_slot_for_its_proof(polled_simulation):
-    start_s = polled_simulation.scheduler.now_s
-    with (
-        patch.object(RelayScheduler, "demand_slot"),
-        patch.object(Broadcast, "get_repair_delay_s", return_value=3000),
-    ):
-        send_callout(polled_simulation)
-        assert wait_for_outcomes(polled_simulation)["delivered"] == POLLED_HANDHELD_COUNT_MIN
-    assert polled_simulation.coordinators[0].get_node_status()["messages"]["attempts"] == 0
-    assert count_requesting_handhelds(polled_simulation, start_s) > POLLED_HANDHELD_COUNT_MIN / 2
-
-
-def test_unicast_repairs_the_proofs_of_a_cell_whose_relay_restarts_while_polling(polled_simulation):
-    send_callout(polled_simulation)
-    polled_simulation.advance_time(60)
-    polled_simulation.apply_event("crash", node="relay0", duration_s=30, disk="empty")
-    assert wait_for_outcomes(polled_simulation)["delivered"] == POLLED_HANDHELD_COUNT_MIN
-
-
-def test_message_that_waits_for_its_first_slot_does_not_expire_in_the_queue(polled_simulation):
-    handheld, base = polled_simulation.nodes["handheld0"], polled_simulation.coordinators[0]
-    with patch.object(GatewayScheduler, "_has_schedule", return_value=True):
-        polled_simulation.wait_until(lambda: handheld.node.radio.is_scheduled)
-        with patch.object(RelayScheduler, "_read_request"):
-            message_id = handheld.send_text(base.address, "Returning")
-            polled_simulation.advance_time(200)
-        assert handheld.get_node_status()["messages"]["pending_reasons"] == {"transmitting": 1}
-        polled_simulation.wait_until(
-            lambda: handheld.get_status(message_id) is MessageStatus.DELIVERED, timeout_s=400
-        )
     assert handheld.get_node_status()["messages"]["attempts"] == 1

@@ -1,12 +1,15 @@
 """Messages between handhelds in range, while the schedule is engaged."""
 
 import pytest
-from support.busy_district import create_links, create_scheduled_district, wait_until_proven
+from support.busy_district import create_links, create_scheduled_district, is_scheduled, wait_until_proven
 from support.simulation import create_chain
 from support.traffic import assert_delivered, list_transmissions
 
+from ridgemesh.radio.access.planner import Planner
 from ridgemesh.radio.frame import parse_frame
 from ridgemesh.radio.packet import PacketKind
+
+pytestmark = pytest.mark.usefixtures("forced_schedule")
 
 
 def create_pair(index):
@@ -25,10 +28,9 @@ def test_message_and_proof_take_one_frame_each_in_a_slot(index):
     simulation.advance_time(30)
     pair = {node.host.membership.short_address for node in (sender, recipient)}
     frames = [parse_frame(item.frame) for item in list_transmissions(simulation)]
-    hops = [
-        (hop.packet.kind, f.is_in_slot) for f in frames for hop in f.hops if {f.sender, hop.next_hop} == pair
-    ]
-    assert hops == [(PacketKind.MESSAGE, True), (PacketKind.PROOF, True)]
+    kinds = [hop.packet.kind for f in frames for hop in f.hops if {f.sender, hop.next_hop} == pair]
+    assert kinds == [PacketKind.MESSAGE, PacketKind.PROOF]
+    assert is_scheduled(sender) and is_scheduled(recipient)
 
 
 def test_message_takes_the_tree_if_the_recipient_has_left():
@@ -38,7 +40,16 @@ def test_message_takes_the_tree_if_the_recipient_has_left():
     simulation.assert_promises_kept()
 
 
-def test_message_contends_if_no_slot_is_granted():
+def test_message_needs_no_granted_slot(monkeypatch):
     simulation, sender, recipient = create_pair(12)
-    simulation.gateways[0].node.radio.scheduler._planner.plan_branches = lambda now_s: []
+    monkeypatch.setattr(Planner, "plan_round", lambda *_: None)
     assert_delivered(simulation, sender, recipient, 60)
+
+
+def test_acknowledgement_of_one_receiver_does_not_cover_the_packet_for_another():
+    """The limit is below the sender's retry timeout, so only the link layer can repair the loss."""
+    simulation, sender, recipient = create_pair(0)
+    simulation.apply_event("set_links", node=recipient, links=create_chain(recipient.name, "gateway0"))
+    sender.send_text(simulation.coordinators[0].address, "Yes")
+    sender.send_text(recipient.address, "No")
+    simulation.wait_until(lambda: "No" in recipient.list_inbox_contents(), 80)

@@ -25,7 +25,9 @@ def compute_peak_percent(frames):
 
 
 def build_longest_frame(limiter, now_s, limit_bytes=500):
-    return limiter.build_frame(lambda size_bytes, now_s: bytes(size_bytes), limit_bytes, now_s)
+    if size_bytes := min(limiter.request_frame_bytes(now_s), limit_bytes):
+        limiter.charge_frame(size_bytes, now_s)
+    return bytes(size_bytes)
 
 
 @pytest.mark.parametrize("limit_percent", [1, 10])
@@ -58,12 +60,11 @@ def test_emergency_is_sent_at_once_when_general_credit_is_exhausted():
     assert build_longest_frame(limiter, WINDOW_S)
 
 
-def test_frame_whose_control_items_exceed_the_credit_is_not_built():
+def test_frame_size_is_limited_by_the_credit():
     limiter = DutyCycleLimiter(RadioParameters(duty_cycle_percent=10), lambda: math.inf, 0)
-    frame = bytes(400)
-    assert limiter.build_frame(lambda *_: frame, 400, 25, required_bytes=400) is None
+    assert 0 < limiter.request_frame_bytes(25) < 400
     assert limiter.get_status(25)["credit_s"] > 1.4
-    assert limiter.build_frame(lambda *_: frame, 400, 100, required_bytes=400) == frame
+    assert limiter.request_frame_bytes(100) >= 400
 
 
 def test_limit_too_low_for_the_bit_rate_is_refused():

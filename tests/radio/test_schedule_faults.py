@@ -15,6 +15,8 @@ from support.simulation import create_chain
 
 from ridgemesh.testbed.scenario import FloodKind
 
+pytestmark = pytest.mark.usefixtures("forced_schedule")
+
 
 def create_fault(event_type, node, duration_s, **fields):
     return {"event_type": event_type, "node": node, "duration_s": duration_s, **fields}
@@ -53,7 +55,7 @@ FAULTS = {
 
 
 def assert_recovery(simulation):
-    """Traffic continues, so that the end of the schedule cannot be what clears a stall."""
+    """Traffic continues, so that an idle channel cannot be what clears a stall."""
     run_traffic(simulation, 720, 350)
     records = run_traffic(simulation, 300, 350)
     wait_until_proven(simulation, 300)

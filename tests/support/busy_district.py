@@ -1,10 +1,12 @@
 """Small districts with enough traffic to engage the schedule."""
 
+import math
 from itertools import combinations
 from random import Random
 
 from support.simulation import create_chain, create_simulation
 
+from ridgemesh.radio.access import gateway
 from ridgemesh.testbed.report import ON_TIME_LIMIT_S, compute_time_to_proof_s
 
 ROUTERS = ("gateway0", "relay0", "relay1", "gateway1")
@@ -51,6 +53,12 @@ def engage_schedule(simulation, load_per_hour=900):
             run_traffic(simulation, 60, load_per_hour / 2)
             return
     raise AssertionError(f"the schedule did not engage at {load_per_hour=}")
+
+
+def force_access_method(monkeypatch, has_schedule):
+    """Make the gateways' choice of the access method independent of the load."""
+    for name in "ENGAGE_LOAD", "DISENGAGE_LOAD":
+        monkeypatch.setattr(gateway, name, -1 if has_schedule else math.inf)
 
 
 def is_scheduled(node):

@@ -44,5 +44,15 @@ def test_airtime_follows_framing_loss_and_encoding(run_roofline):
     assert get_airtimes_s(CELLS, "outsider0")[0] > separate_s + 1
 
 
+def test_each_direction_of_a_link_has_its_own_loss(run_roofline):
+    def run_with_losses(upward_loss, downward_loss):
+        return run_roofline([[*link[:3], downward_loss, 20, upward_loss] for link in CELLS])
+
+    results = [run_with_losses(*losses) for losses in ((0, 0), (0.5, 0), (0, 0.5), (0.5, 0.5))]
+    airtimes_s = [result["one_packet_per_frame"]["airtime_per_message_s"] for result in results]
+    assert airtimes_s == sorted(set(airtimes_s))
+    assert "no send with a route" in run_with_losses(0, 1)
+
+
 def test_scenario_without_routes_is_refused(run_roofline):
     assert "no send with a route" in run_roofline(create_chain("handheld0", "handheld1"))

@@ -39,7 +39,8 @@ class DutyCycleLimiter:
         self._threshold_s = parameters.get_airtime_s(self._limit_bytes_min)
         allowance_s = WINDOW_S * parameters.duty_cycle_percent / 100
         self._credit_max_s = max(_BURST_SHARE * allowance_s, self._threshold_s)
-        self._reserve_max_s = max(_RESERVE_SHARE * allowance_s, 2 * self._threshold_s)
+        exchange_s = parameters.get_airtime_s(ITEM_PAYLOAD_BYTES_MAX) + self._threshold_s  # With the proof.
+        self._reserve_max_s = max(_RESERVE_SHARE * allowance_s, exchange_s)
         capacity_s = self._credit_max_s + self._reserve_max_s
         if allowance_s < 2 * capacity_s:
             raise InputError(
@@ -63,8 +64,7 @@ class DutyCycleLimiter:
         return max(credit_bytes, self._limit_bytes_min)
 
     def charge_frame(self, size_bytes: int, now_s: float) -> None:
-        allowed_bytes = self.request_frame_bytes(now_s)
-        assert size_bytes <= allowed_bytes, f"{size_bytes=} exceeds {allowed_bytes=}"
+        """Charge a frame that `request_frame_bytes` allowed. Its emergency is no longer due by now."""
         credit_s, reserve_s = self._compute_balances_s(now_s)
         credit_s -= self._parameters.get_airtime_s(size_bytes)
         self._credit_s, self._reserve_s = max(credit_s, 0), reserve_s + min(credit_s, 0)

@@ -20,6 +20,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.radio.frame import FRAME_OVERHEAD_BYTES
 from ridgemesh.testbed.exchange_sizes import ExchangeSizer
+from ridgemesh.testbed.medium import index_links
 from ridgemesh.testbed.scenario import Scenario, SendEvent
 
 DirectedLink = tuple[str, str]
@@ -35,10 +36,11 @@ class _Topology:
         self._scenario = scenario
         self._margins_db: defaultdict[str, dict[str, float]] = defaultdict(dict)
         self.etx: defaultdict[str, dict[str, float]] = defaultdict(dict)
-        for a, b, margin_db, loss in scenario.links:
-            self._margins_db[a][b] = self._margins_db[b][a] = margin_db
-            if loss < 1:
-                self.etx[a][b] = self.etx[b][a] = 1 / (1 - loss)
+        links = index_links(scenario.links)
+        for (sender, receiver), link in links.items():
+            self._margins_db[receiver][sender] = link.margin_db
+            if max(link.loss, links[receiver, sender].loss) < 1:  # The proof needs the other direction.
+                self.etx[sender][receiver] = 1 / (1 - link.loss)
         self._routes = self._compute_routes()
 
     def list_hops(self, sender: str, recipient: str) -> list[DirectedLink] | None:
@@ -68,7 +70,7 @@ class _Topology:
             cost, route = heapq.heappop(heap)
             if routes.setdefault(route[0], route) is route and scenario.roles[route[0]] in ROUTER_ROLES:
                 for neighbor, etx in self.etx[route[0]].items():
-                    heapq.heappush(heap, (cost + etx, [neighbor, *route]))
+                    heapq.heappush(heap, (cost + etx + self.etx[neighbor][route[0]], [neighbor, *route]))
         return routes
 
 
