@@ -12,8 +12,9 @@ from ridgemesh.backbone.member_channel import MemberChannel, Message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, parse_packet
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.crypto.bls import BlsKey
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import Role, Roster, create_member, sign_roster
+from ridgemesh.crypto.roster import ProofKey, Role, Roster, create_member, sign_roster
 from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.radio import payloads
@@ -34,7 +35,9 @@ def create_members(gateway_count, handheld_count, coordinator_count=1):
     roles += [Role.COORDINATOR] * (coordinator_count - 1)
     identities = [generate_identity(random) for _ in range(len(roles) + 1)]  # Index 0 is the authority.
     members = [create_member(i, identities[i].public_key, role, f"m{i}") for i, role in enumerate(roles, 1)]
-    return identities, Roster(sign_roster(identities[0], 1, members), identities[0].public_key)
+    coordinators = [member.short_address for member in members if member.role is Role.COORDINATOR]
+    proof_keys = [ProofKey(address, BlsKey(identities[address]).public_key) for address in coordinators]
+    return identities, Roster(sign_roster(identities[0], 1, members, proof_keys), identities[0].public_key)
 
 
 class HubClient:
@@ -136,6 +139,7 @@ class Gateway(HubClient):
         self.random = rig.random
         self.flash = SimulatedFlash()
         self.radio_packets = []
+        self.last_relays = {}
         self.start_node()
 
     @property
@@ -214,6 +218,15 @@ class Gateway(HubClient):
             reply = self.rig.sign_announce(packet.destination)
             self.rig.schedule_call(self.deliver_payload, packet.destination, reply)
         return True
+
+    def cancel_packet(self, packet):
+        self.radio_packets.remove(packet)
+
+    def list_waiting_proofs(self):
+        return [packet for packet in self.radio_packets if packet.kind is PacketKind.PROOF]
+
+    def find_last_relay(self, handheld):
+        return self.last_relays.get(handheld, self.short_address)
 
     def has_route(self, short_address):
         return short_address in self.routes

@@ -5,8 +5,17 @@ import math
 from itertools import count
 from random import Random
 
+from ridgemesh.crypto.bls import BlsKey
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import Role, Roster, create_member, encode_revocation, sign_roster
+from ridgemesh.crypto.roster import (
+    ProofKey,
+    Role,
+    Roster,
+    create_member,
+    encode_proof_key,
+    encode_revocation,
+    sign_roster,
+)
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.messenger import Messenger
@@ -178,6 +187,10 @@ class MemberNetwork(EventLoop):
 
     def revoke_member(self, endpoint):
         self.roster.sign_change(self._authority, encode_revocation(endpoint.short_address))
+
+    def add_proof_key(self, endpoint):
+        key = ProofKey(endpoint.short_address, BlsKey(endpoint.identity).public_key)
+        self.roster.sign_change(self._authority, encode_proof_key(key))
 
     def drop_packets(self, is_dropped):
         self.get_delays_s = lambda packet: [] if is_dropped(packet) else [2]

@@ -5,6 +5,7 @@ from threading import Thread
 import pytest
 
 from ridgemesh.crypto.proof import get_signed_bytes
+from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.layout import read_api_token
 from ridgemesh.testbed.power_loss.client import RecordingClient
@@ -18,7 +19,7 @@ MESSAGE_ID = bytes(32)
 
 def create_proof(signer=RECIPIENT, message_id=MESSAGE_ID):
     signed_bytes = get_signed_bytes(message_id)
-    return {"signature": signer.sign(signed_bytes).hex(), "signed_bytes": signed_bytes.hex()}
+    return StoredProof(signer.sign(signed_bytes), signed_bytes, signer.public_key[32:]).format_fields()
 
 
 def create_history():

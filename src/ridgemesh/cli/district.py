@@ -1,5 +1,6 @@
 """`ridgemesh district`."""
 
+import re
 from pathlib import Path
 
 import click
@@ -67,15 +68,18 @@ def add_members(directory: Path, spreadsheet: Path | None, cards: list[str]) -> 
         raise click.UsageError("expected ROSTER.csv or --card")
     applicants = list(map(Applicant, read_spreadsheet(spreadsheet))) if spreadsheet else []
     for card in cards:
-        text = card if CARD_PREFIX in card.upper() else read_text_file(Path(card))
-        applicants.append(Applicant(*parse_card(text)))
+        text = card if re.search(rf"{CARD_PREFIX}\d+:", card.upper()) else read_text_file(Path(card))
+        applicants.append(parse_card(text))
     with open_district(directory) as district:
+        proof_key_count = district.roster.proof_key_count
         added = district.add_members(applicants)
     for member, node_directory in added:
         origin = node_directory or f"address {member.address.hex()}"
         click.echo(f"Added {member.role.name.lower()} {member.call_sign}: {origin}")
     if not added:
         click.echo("Everyone listed is already a member.")
+    for key in district.roster.list_proof_keys()[proof_key_count:]:
+        click.echo(f"Listed the proof key of {district.roster.get_call_sign(key.short_address)}.")
     _print_publish_step(district)
     if cards:
         click.echo("Send the same file to each card's owner, who runs:")

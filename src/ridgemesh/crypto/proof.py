@@ -1,18 +1,44 @@
 """Message ids and the signed proofs that members return for them."""
 
 import hmac
+import struct
 from hashlib import sha256
+from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.bls import BLS_SIGNATURE_BYTES
 from ridgemesh.crypto.envelope import Label, MessageKey
 from ridgemesh.crypto.identity import SIGNATURE_BYTES, Identity
 
-PROOF_BYTES = 1 + SIGNATURE_BYTES  # For one message. Each further one adds a byte.
-MESSAGE_COUNT_MAX = 3
+PROOF_BYTES = 1 + SIGNATURE_BYTES
+SHARE_ID_BYTES = 16
 
 _MESSAGE_DOMAIN = b"ridgemesh message 1"
 _PROOF_DOMAIN = b"ridgemesh proof 1"
+_SHARE_DOMAIN = b"ridgemesh proof share 1"
 _REFERENCE_MASK = 0xFE
+# The padding byte makes its length differ from `PROOF_BYTES`.
+_SHARE = struct.Struct(f"{BLS_SIGNATURE_BYTES}sB{SHARE_ID_BYTES}sx")
+
+
+class SignedShare(NamedTuple):
+    """A coordinator's BLS proof of one message, on its way to the gateway that may merge it with others."""
+
+    signature: bytes
+    signer_id: int
+    id_prefix: bytes
+
+    def encode(self) -> bytes:
+        return _SHARE.pack(*self)
+
+
+def parse_signed_share(payload: bytes) -> SignedShare | None:
+    """Return None for the `payload` of any other proof."""
+    return SignedShare._make(_SHARE.unpack(payload)) if len(payload) == _SHARE.size else None
+
+
+def get_share_signed_bytes(message_id: bytes) -> bytes:
+    return _SHARE_DOMAIN + message_id[:SHARE_ID_BYTES]
 
 
 def compute_message_id(key: MessageKey, canonical_message: bytes, label: Label = Label.PROMPT) -> bytes:
@@ -29,8 +55,8 @@ def get_proof_subject(key: MessageKey, message_id: bytes, label: Label) -> bytes
     return hmac.digest(key.salt, message_id, "sha256") + message_id if label is Label.UNSALTED else message_id
 
 
-def get_signed_bytes(*message_ids: bytes) -> bytes:
-    return _PROOF_DOMAIN + b"".join(message_ids)
+def get_signed_bytes(message_id: bytes) -> bytes:
+    return _PROOF_DOMAIN + message_id
 
 
 def get_proof_reference(message_id: bytes) -> int:
@@ -38,21 +64,14 @@ def get_proof_reference(message_id: bytes) -> int:
     return message_id[0] & _REFERENCE_MASK
 
 
-def create_proof(identity: Identity, *message_ids: bytes, variant: int = 0) -> bytes:
-    """Sign `message_ids`. The low bit of `variant` lets a repeated proof pass radio duplicate filters."""
-    references = bytes(get_proof_reference(message_id) | variant & 1 for message_id in message_ids)
-    return references + identity.sign(get_signed_bytes(*message_ids))
+def create_proof(identity: Identity, message_id: bytes, variant: int = 0) -> bytes:
+    """Sign `message_id`. The low bit of `variant` lets a repeated proof pass radio duplicate filters."""
+    reference = get_proof_reference(message_id) | variant & 1
+    return bytes([reference]) + identity.sign(get_signed_bytes(message_id))
 
 
-def count_proven_messages(payload: bytes) -> int:
-    return max(0, len(payload) - SIGNATURE_BYTES)
-
-
-def parse_proof(payload: bytes) -> tuple[list[int], bytes]:
-    """Return the references and the unverified signature."""
-    count = count_proven_messages(payload)
-    if not 1 <= count <= MESSAGE_COUNT_MAX:
-        raise MalformedPacketError(
-            f"proof has {len(payload)} bytes, expected {PROOF_BYTES} to {SIGNATURE_BYTES + MESSAGE_COUNT_MAX}"
-        )
-    return [byte & _REFERENCE_MASK for byte in payload[:count]], payload[count:]
+def parse_proof(payload: bytes) -> tuple[int, bytes]:
+    """Return the reference and the unverified signature of an Ed25519 proof."""
+    if len(payload) != PROOF_BYTES:
+        raise MalformedPacketError(f"proof has {len(payload)} bytes, expected {PROOF_BYTES}")
+    return payload[0] & _REFERENCE_MASK, payload[1:]

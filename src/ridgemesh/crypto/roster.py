@@ -17,6 +17,7 @@ from mmap import mmap
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES
 from ridgemesh.crypto.identity import (
     ADDRESS_BYTES,
     SIGNATURE_BYTES,
@@ -27,7 +28,9 @@ from ridgemesh.crypto.identity import (
 from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
 
 FORMAT_VERSION = 1
-MERGED_FORMAT_VERSION = 2  # From the first abandonment on, their count and list follow the index.
+# A roster with any abandonment or proof key has both lists after its index, each preceded by its count.
+EXTENDED_FORMAT_VERSION = 2
+PROOF_KEY_COUNT_MAX = 256  # A key's index in the list is its signer id, which has one byte on the radio.
 # Short addresses have 13 bits. 0 and the values above this, such as 0x1FFF for `command`, are reserved.
 MEMBER_COUNT_MAX = 8000
 ROSTER_NUMBER_MAX = 0xFFFF
@@ -40,10 +43,11 @@ _RECORD = struct.Struct(f">16s64sB?{NAME_BYTES_MAX}s{NAME_BYTES_MAX}s")
 _ROLE_OFFSET = 80
 _CALL_SIGN_FIELD = struct.Struct(f"{_ROLE_OFFSET + 2}x{NAME_BYTES_MAX}s{NAME_BYTES_MAX}x")
 _INDEX_ENTRY = struct.Struct(">16sH")  # address, short address; sorted
-# change type, 1-based index of the member or abandonment or else 0, signature of the preceding roster
+# change type, 1-based index of the member, abandonment or proof key or else 0, preceding signature
 _LOG_ENTRY = struct.Struct(">BH64s")
 _COUNT = struct.Struct(">H")
 _ABANDONMENT = struct.Struct(">HH64s")  # abandoned roster's number, last common number, signature
+_PROOF_KEY = struct.Struct(f">H{BLS_PUBLIC_KEY_BYTES}s")
 _ABANDONMENT_DOMAIN = b"ridgemesh abandonment 1"
 _ADDITION = struct.Struct(">B64sBB")  # change type, public key, role, call sign size; both names follow
 
@@ -55,6 +59,7 @@ class ChangeType(IntEnum):
     REVOCATION = 2
     KEY_REPLACEMENT = 3
     ABANDONMENT = 4
+    PROOF_KEY = 5
 
 
 KEY_REPLACEMENT = bytes([ChangeType.KEY_REPLACEMENT])
@@ -82,6 +87,13 @@ class Member(NamedTuple):
     is_revoked: bool
     call_sign: str
     team: str
+
+
+class ProofKey(NamedTuple):
+    """The BLS public key with which a coordinator signs shares of aggregate proofs."""
+
+    short_address: int
+    public_key: bytes
 
 
 def check_name_size(field: str, value: str) -> None:
@@ -121,6 +133,18 @@ def encode_abandonment(abandonment: bytes) -> bytes:
     return bytes([ChangeType.ABANDONMENT]) + abandonment
 
 
+def encode_proof_key(key: ProofKey) -> bytes:
+    return bytes([ChangeType.PROOF_KEY]) + _PROOF_KEY.pack(*key)
+
+
+def _encode_lists(abandonments: Sequence[bytes], proof_keys: Sequence[ProofKey]) -> tuple[int, bytes]:
+    """Return the format version, and the bytes between the index and the log."""
+    if not abandonments and not proof_keys:
+        return FORMAT_VERSION, b""
+    parts = [_COUNT.pack(len(abandonments)), *abandonments, _COUNT.pack(len(proof_keys))]
+    return EXTENDED_FORMAT_VERSION, b"".join(parts + [_PROOF_KEY.pack(*key) for key in proof_keys])
+
+
 def _encode_record(member: Member) -> bytes:
     names = member.call_sign.encode(), member.team.encode()
     return _RECORD.pack(member.address, member.public_key, member.role, member.is_revoked, *names)
@@ -130,15 +154,18 @@ def _get_record_offset(short_address: int) -> int:
     return _HEADER.size + (short_address - 1) * _RECORD.size
 
 
-def sign_roster(authority: Identity, number: int, members: Sequence[Member]) -> bytes:
+def sign_roster(
+    authority: Identity, number: int, members: Sequence[Member], proof_keys: Sequence[ProofKey] = ()
+) -> bytes:
     """Serialize `members`, which must be in short address order, as roster `number`."""
     if len(members) > MEMBER_COUNT_MAX:
         raise InputError(f"roster has {len(members)} members, exceeding {MEMBER_COUNT_MAX}")
     assert all(member.short_address == index for index, member in enumerate(members, 1))
-    parts = [_HEADER.pack(_MAGIC, FORMAT_VERSION, number, 0, len(members))]
+    version, lists = _encode_lists([], proof_keys[:PROOF_KEY_COUNT_MAX])
+    parts = [_HEADER.pack(_MAGIC, version, number, 0, len(members))]
     parts += map(_encode_record, members)
     parts += sorted(_INDEX_ENTRY.pack(m.address, m.short_address) for m in members)
-    body = b"".join(parts)
+    body = b"".join(parts) + lists
     return body + authority.sign(body)
 
 
@@ -149,9 +176,9 @@ class Roster:
         if len(data) < _HEADER.size + SIGNATURE_BYTES or data[: len(_MAGIC)] != _MAGIC:
             raise InputError("roster is truncated or is not a roster file")
         _, version, _, _, member_count = _HEADER.unpack_from(data)
-        if version not in (FORMAT_VERSION, MERGED_FORMAT_VERSION):
+        if version not in (FORMAT_VERSION, EXTENDED_FORMAT_VERSION):
             raise InputError(
-                f"roster has format version {version}, expected {FORMAT_VERSION} or {MERGED_FORMAT_VERSION}"
+                f"roster has format version {version}, expected {FORMAT_VERSION} or {EXTENDED_FORMAT_VERSION}"
             )
         if not verify_signature(authority_public_key, data[-SIGNATURE_BYTES:], data[:-SIGNATURE_BYTES]):
             raise InputError("roster is corrupt or was not signed by this district's authority")
@@ -168,10 +195,13 @@ class Roster:
         self._member_count: int = member_count
         self._index_offset = _get_record_offset(member_count + 1)
         self._index_end: int = self._index_offset + member_count * _INDEX_ENTRY.size
-        self._abandonment_count, self._log_offset = 0, self._index_end
-        if version == MERGED_FORMAT_VERSION:
+        self._abandonment_count = self.proof_key_count = 0
+        self._proof_key_offset = self._log_offset = self._index_end
+        if version == EXTENDED_FORMAT_VERSION:
             (self._abandonment_count,) = _COUNT.unpack_from(data, self._index_end)
-            self._log_offset += _COUNT.size + self._abandonment_count * _ABANDONMENT.size
+            self._proof_key_offset += 2 * _COUNT.size + self._abandonment_count * _ABANDONMENT.size
+            (self.proof_key_count,) = _COUNT.unpack_from(data, self._proof_key_offset - _COUNT.size)
+            self._log_offset = self._proof_key_offset + self.proof_key_count * _PROOF_KEY.size
         self._data = data
 
     def __bytes__(self) -> bytes:
@@ -237,6 +267,24 @@ class Roster:
         roles = self._data[_HEADER.size + _ROLE_OFFSET : self._index_offset : _RECORD.size]
         return [match.end() for match in re.finditer(bytes([role]), roles) if self.get_role(match.end())]
 
+    def get_proof_key(self, signer_id: int) -> ProofKey | None:
+        """Return the key with the index `signer_id`, even if its coordinator is revoked."""
+        return self._read_proof_key(signer_id) if signer_id < self.proof_key_count else None
+
+    def list_proof_keys(self) -> list[ProofKey]:
+        return list(map(self._read_proof_key, range(self.proof_key_count)))
+
+    def find_signer_id(self, short_address: int) -> int | None:
+        addresses = [key.short_address for key in self.list_proof_keys()]
+        return addresses.index(short_address) if short_address in addresses else None
+
+    def can_add_proof_key(self, short_address: int) -> bool:
+        return (
+            self.get_role(short_address) is Role.COORDINATOR
+            and self.proof_key_count < PROOF_KEY_COUNT_MAX
+            and self.find_signer_id(short_address) is None
+        )
+
     def get_update(self, number: int) -> bytes | None:
         """Return the update that leads to roster `number`, or None if this roster's log lacks it."""
         entry = self._read_log_entry(number)
@@ -247,6 +295,8 @@ class Roster:
             return encode_addition(self.read_record(index)) + signature
         if change_type == ChangeType.ABANDONMENT:
             return encode_abandonment(self._read_abandonment(index)) + signature
+        if change_type == ChangeType.PROOF_KEY:
+            return encode_proof_key(self._read_proof_key(index - 1)) + signature
         return (encode_revocation(index) if index else KEY_REPLACEMENT) + signature
 
     def get_signature(self, number: int) -> bytes:
@@ -311,12 +361,10 @@ class Roster:
                 offset = self._get_index_entry_offset(self.read_record(index).address)
                 del body[offset : offset + _INDEX_ENTRY.size]
                 del body[_get_record_offset(index) : self._index_offset]
-            case ChangeType.ABANDONMENT if index > 1:
-                del body[self._log_offset - _ABANDONMENT.size : self._log_offset]
-                _COUNT.pack_into(body, self._index_end, index - 1)
             case ChangeType.ABANDONMENT:
-                version = FORMAT_VERSION
-                del body[self._index_end : self._log_offset]
+                version = self._replace_lists(body, self.list_abandonments()[:-1], self.list_proof_keys())
+            case ChangeType.PROOF_KEY:
+                version = self._replace_lists(body, self.list_abandonments(), self.list_proof_keys()[:-1])
         _HEADER.pack_into(body, 0, _MAGIC, version, number - 1, key_epoch, member_count)
         self.replace_data(bytes(body) + signature)
 
@@ -353,9 +401,12 @@ class Roster:
             body[offset:offset] = _INDEX_ENTRY.pack(member.address, index)
             body[self._index_offset : self._index_offset] = _encode_record(member)
         elif len(change) == 1 + _ABANDONMENT.size and change[0] == ChangeType.ABANDONMENT:
-            version, index = MERGED_FORMAT_VERSION, self._abandonment_count + 1
-            earlier_abandonments = body[self._index_end + _COUNT.size : self._log_offset]
-            body[self._index_end : self._log_offset] = _COUNT.pack(index) + earlier_abandonments + change[1:]
+            index = self._abandonment_count + 1
+            abandonments = [*self.list_abandonments(), change[1:]]
+            version = self._replace_lists(body, abandonments, self.list_proof_keys())
+        elif change == encode_proof_key(key := ProofKey(index, change[3:])) and self.can_add_proof_key(index):
+            index = self.proof_key_count + 1
+            version = self._replace_lists(body, self.list_abandonments(), [*self.list_proof_keys(), key])
         else:
             raise MalformedPacketError(f"change {change[:3].hex()} does not apply to roster {self.number}")
         if key_epoch > KEY_EPOCH_MAX or member_count > MEMBER_COUNT_MAX:
@@ -365,6 +416,16 @@ class Roster:
             )
         _HEADER.pack_into(body, 0, _MAGIC, version, number + 1, key_epoch, member_count)
         return bytes(body) + _LOG_ENTRY.pack(change[0], index, self._data[-SIGNATURE_BYTES:])
+
+    def _replace_lists(self, body: bytearray, abandonments: list[bytes], proof_keys: list[ProofKey]) -> int:
+        """Write both lists into `body`, a copy of this roster, and return its new format version."""
+        version, lists = _encode_lists(abandonments, proof_keys)
+        body[self._index_end : self._log_offset] = lists
+        return version
+
+    def _read_proof_key(self, signer_id: int) -> ProofKey:
+        offset = self._proof_key_offset + signer_id * _PROOF_KEY.size
+        return ProofKey._make(_PROOF_KEY.unpack_from(self._data, offset))
 
     def _read_log_entry(self, number: int) -> tuple[int, int, bytes] | None:
         """Return the entry of the change that led to roster `number`."""

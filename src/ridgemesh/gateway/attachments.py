@@ -46,6 +46,14 @@ class RadioPort(Protocol):
 
     def send_packet(self, packet: Packet, now_s: float) -> bool: ...
 
+    def cancel_packet(self, packet: Packet) -> None: ...
+
+    def list_waiting_proofs(self) -> list[Packet]:
+        """Return the queued PROOF packets for which no frame is planned yet."""
+
+    def find_last_relay(self, handheld: int) -> int:
+        """Return the relay or gateway that transmits the last hop to `handheld`."""
+
     def has_route(self, short_address: int) -> bool:
         """Return whether the radio remembers where it last heard the handheld, however long ago."""
 

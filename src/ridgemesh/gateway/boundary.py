@@ -18,6 +18,7 @@ from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.core.ports import Flash, RadioParameters, UplinkPort
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.gateway.aggregation import FirstIdCache, ProofAggregator
 from ridgemesh.gateway.announce_store import AnnounceStore
 from ridgemesh.gateway.attachments import Attachments, RadioPort
 from ridgemesh.gateway.boot_counter import BootCounter
@@ -119,7 +120,11 @@ class Boundary:
         self._replicator = Replicator(arena, channel, self._journal, whitelist)
         cache, hold_queue = HandheldCache(whitelist.tables[EntryKind.REMOTE]), HoldQueue(arena)
         attachments = self._attachments = Attachments(whitelist, channel, cache)
-        router = self._router = DeliveryRouter(arena, channel, attachments, cache, hold_queue, random)
+        first_ids = FirstIdCache(whitelist.tables[EntryKind.REMOTE])
+        aggregator = ProofAggregator(roster, attachments, first_ids, radio_parameters.mtu_bytes)
+        router = self._router = DeliveryRouter(
+            arena, channel, attachments, cache, hold_queue, aggregator, random
+        )
         paths = self._paths = PathKeeper(
             whitelist, channel, attachments, self._announces, self._pacer, cache, self._report_restart, now_s
         )

@@ -8,6 +8,7 @@ from ridgemesh.gateway.table import HashTable
 _VALUE_BYTES = 3  # A table row then holds exactly three records.
 _VALUE_RANGE = 1 << 8 * _VALUE_BYTES
 _RECORD_COUNT_MAX = 1500  # A sighting and a location for each of 600 handhelds, and 300 other facts.
+FACT_BYTES_MAX = _RECORD_COUNT_MAX * (KEY_BYTES + _VALUE_BYTES)
 _TICKS_PER_S = 8  # Times wrap after 24 days.
 _SHORT_ADDRESS_BITS = 13
 
@@ -24,7 +25,7 @@ class HandheldCache:
     """A new whitelist entry overwrites the oldest facts, so every reader has a default for a missing one."""
 
     def __init__(self, table: HashTable) -> None:
-        offset_min = len(table.rows) - _RECORD_COUNT_MAX * (KEY_BYTES + _VALUE_BYTES)
+        offset_min = len(table.rows) - FACT_BYTES_MAX
         self._records = RecordCache(
             table.rows, _VALUE_BYTES, lambda: max(offset_min, len(table) * table.row_bytes)
         )

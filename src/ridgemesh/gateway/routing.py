@@ -4,6 +4,8 @@ from random import Random
 
 from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.core.arena import Arena
+from ridgemesh.crypto.proof import parse_signed_share
+from ridgemesh.gateway.aggregation import ProofAggregator
 from ridgemesh.gateway.attachments import Attachments
 from ridgemesh.gateway.dispatch import Dispatcher, PendingDelivery
 from ridgemesh.gateway.entries import LocalEntry
@@ -13,6 +15,7 @@ from ridgemesh.gateway.hold_queue import HoldQueue
 from ridgemesh.gateway.messages import DELIVERY_RESULT, MEMBER_KINDS, Delivery, DeliveryFlag, Result
 from ridgemesh.gateway.peers import PeerChannel
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 ACCEPTED_ID_COUNT = 16  # The copies of a delivery arrive within 2 s, in which the radio sends 4 packets.
 
@@ -31,6 +34,7 @@ class DeliveryRouter:
         attachments: Attachments,
         cache: HandheldCache,
         hold_queue: HoldQueue,
+        aggregator: ProofAggregator,
         random: Random,
     ) -> None:
         self.dispatcher = Dispatcher(channel, self, random, self._transmit_if_attached)
@@ -38,6 +42,7 @@ class DeliveryRouter:
         self._attachments = attachments
         self._cache = cache
         self._hold_queue = hold_queue
+        self._aggregator = aggregator
         self._accepted_ids = memoryview(arena.allocate_buffer("delivery_ids", self.STATE_BYTES)).cast("I")
 
     def load_deliveries(self) -> list[PendingDelivery]:
@@ -83,6 +88,8 @@ class DeliveryRouter:
         packet = delivery.packet
         if packet.kind in MEMBER_KINDS and self._channel.roster.get_role(packet.source) is None:
             return Verdict.UNAUTHENTICATED
+        if parse_aggregate_proof(packet):  # The handhelds in its payload would bypass the whitelist.
+            return Verdict.MALFORMED
         entry = self._attachments.get_entry(packet.destination)
         if entry is not None and not entry.is_attached and delivery.hop_count >= _HOP_COUNT_MAX:
             # The pointers form a cycle: each gateway in it has conceded the handheld to the next.
@@ -111,7 +118,11 @@ class DeliveryRouter:
         if packet.kind == PacketKind.PROOF and not delivery.flags & DeliveryFlag.ALTERNATIVE:
             packet = packet._replace(source=UPLINK_ADDRESS)  # The handheld knows who has to sign it.
         if delivery.delivery_id not in accepted_ids:
-            if not self._transmit_packet(packet, entry, now_s):
+            if packet.kind == PacketKind.PROOF and (share := parse_signed_share(packet.payload)):
+                is_queued = self._aggregator.send_share(packet.destination, share, now_s)
+            else:
+                is_queued = self._transmit_packet(packet, entry, now_s)
+            if not is_queued:
                 self.send_result(delivery, Result.BUSY, now_s)
                 return Verdict.RADIO_UNAVAILABLE
             accepted_ids[1:] = accepted_ids[:-1]

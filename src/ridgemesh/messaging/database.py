@@ -154,6 +154,9 @@ _MIGRATIONS = (
     CREATE INDEX inbox_written_order ON inbox (list_row_id, order_key);
 
     ALTER TABLE outbox ADD signer BLOB;
+    ALTER TABLE outbox ADD scheme TEXT NOT NULL DEFAULT 'ed25519';
+    -- The public key and the signed bytes of each other share of an aggregate signature.
+    ALTER TABLE outbox ADD cosigned BLOB NOT NULL DEFAULT x'';
     ALTER TABLE outbox ADD is_point INTEGER NOT NULL DEFAULT 0;
     ALTER TABLE outbox ADD written_at_s REAL;
     ALTER TABLE outbox ADD clock_offset_s REAL NOT NULL DEFAULT 0.0;

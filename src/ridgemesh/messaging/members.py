@@ -6,15 +6,14 @@ from typing import NamedTuple
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.envelope import Label, MessageKey
 from ridgemesh.crypto.proof import compute_message_id, create_proof, get_proof_subject
-from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
+from ridgemesh.messaging.aggregate_proofs import AggregateMatcher, ShareSigner
 from ridgemesh.messaging.command import CommandKeys
-from ridgemesh.messaging.congestion import TIMEOUT_MIN_S
 from ridgemesh.messaging.context import MessagingContext, list_recipient_addresses
 from ridgemesh.messaging.fragments import AttemptPlanner, ReassemblyTable
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, OutboxMessage, PendingReason, is_position_report
 from ridgemesh.messaging.outbox import Outbox
 from ridgemesh.messaging.outbox_order import RecordFactory
-from ridgemesh.messaging.proof_batches import ProofBatches
 from ridgemesh.messaging.proof_matching import ProofMatcher
 from ridgemesh.messaging.records import (
     ID_PREFIX_BYTES,
@@ -35,6 +34,7 @@ from ridgemesh.messaging.records import (
 from ridgemesh.messaging.store import EncodedMessage
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.payloads import COMMAND_ADDRESS
+from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 
 class _Reception(NamedTuple):
@@ -70,12 +70,13 @@ class MemberExchange:
         self, context: MessagingContext, outbox: Outbox, send_reply: Callable[[Packet, float], None]
     ) -> None:
         self.records = RecordFactory(context)
-        self.proofs = ProofMatcher(context, outbox)
         self._context = context
         self._outbox = outbox
         self._send_reply = send_reply
         self._reassemblies = ReassemblyTable(context.profile.reassembly_count_max)
-        self._proof_batches = ProofBatches()
+        self._proofs = ProofMatcher(context, outbox)
+        self._aggregates = AggregateMatcher(context, outbox)
+        self._share_signer = ShareSigner(context)
         self._command_keys = CommandKeys(context, self._send_record)
 
     def assign_message_ids(
@@ -113,7 +114,7 @@ class MemberExchange:
         message_id = message.message_id
         if message.key_generation is None and self.find_destination(message.recipient):
             subject = get_proof_subject(self._get_send_key(message.recipient, 0), message_id, Label.UNSALTED)
-            self.proofs.add_unsalted_message(message_id, subject)
+            self._proofs.add_unsalted_message(message_id, subject)
         round_number = self._context.random.randrange(ROUND_COUNT)
         planner = AttemptPlanner(message_id[:ID_PREFIX_BYTES], plaintext, message.is_emergency, round_number)
         return MemberTransfer(self, message, planner)
@@ -131,6 +132,7 @@ class MemberExchange:
         label = Label.PROMPT if self.records.is_prompt(message) else Label.DELAYED
         if message.key_generation is None:
             label = Label.UNSALTED
+        self._aggregates.record_attempt(message, destination)
         envelopes = (key.encrypt_envelope(record, label) for record in records)
         return [
             Packet(
@@ -145,12 +147,16 @@ class MemberExchange:
         if reception and (reply := self._receive_record(reception, now_s)) and should_reply:
             self._send_reply(reply, now_s)
 
+    def receive_proof(self, packet: Packet, now_s: float) -> None:
+        if aggregate := parse_aggregate_proof(packet):
+            self._aggregates.receive_proof(aggregate, now_s)
+        else:
+            self._proofs.receive_proof(packet, now_s)
+
     def get_timer(self) -> float:
-        return min(self._proof_batches.timer_s, self._command_keys.timer_s)
+        return self._command_keys.timer_s
 
     def handle_timer(self, now_s: float) -> None:
-        for sender, subjects in self._proof_batches.pop_due_batches(now_s):
-            self._send_reply(self._create_proof_packet(sender, subjects), now_s)
         self._command_keys.handle_timer(now_s)
 
     def _get_generation(self, recipient: bytes) -> int:
@@ -186,7 +192,10 @@ class MemberExchange:
         packet, sender, _, _, record = reception
         match record:
             case MessageRecord():
-                return self._receive_message(reception, record, now_s)
+                message_id, is_new = self._save_message(reception, record, b"", now_s)
+                return self._create_proof_packet(
+                    reception, message_id, is_new, record.variant, record.is_emergency
+                )
             case FragmentRecord() | QueryRecord():
                 return self._receive_fragment_or_query(reception, record, now_s)
             case ReportRecord():
@@ -199,24 +208,6 @@ class MemberExchange:
                 for held_packet in self._command_keys.receive_grant(sender, record, now_s):
                     self.receive_envelope(held_packet, now_s, should_reply=should_reply)
         return None
-
-    def _receive_message(self, reception: _Reception, record: MessageRecord, now_s: float) -> Packet | None:
-        packet, sender, key, label, _ = reception
-        message_id, is_new = self._save_message(reception, record, b"", now_s)
-        subject = get_proof_subject(key, message_id, label)
-        # The sender may have the proof of a duplicate, and then could not verify one that includes it.
-        can_wait = is_new and not record.is_emergency and packet.destination != COMMAND_ADDRESS
-        if can_wait and self._has_scheduled_senders:
-            self._proof_batches.add_message(sender.short_address, subject, now_s)
-            return None
-        return self._create_proof_packet(sender.short_address, [subject], record.variant, record.is_emergency)
-
-    @property
-    def _has_scheduled_senders(self) -> bool:
-        """Whether this is a backbone endpoint whose messages have waited for slots, and so share frames."""
-        return (
-            not self._context.profile.is_radio and self._context.network.retry_timeout_min_s > TIMEOUT_MIN_S
-        )
 
     def _receive_report(self, sender: Member, report: ReportRecord, now_s: float) -> None:
         for message, transfer in self._outbox.find_transfers((report.id_prefix,)):
@@ -232,20 +223,19 @@ class MemberExchange:
     def _receive_fragment_or_query(
         self, reception: _Reception, record: FragmentRecord | QueryRecord, now_s: float
     ) -> Packet | None:
-        packet, sender, key, label, _ = reception
+        packet, sender, is_new = reception.packet, reception.sender, False
         requests_reply = isinstance(record, QueryRecord) or record.requests_report
         message_id = self._context.store.find_inbox_id(sender.address, record.id_prefix)
         if message_id is None:
             if isinstance(record, FragmentRecord):
                 self._reassemblies.add_fragment(sender.short_address, record)
-            message_id = self._save_reassembly(reception, record.id_prefix, now_s)
+            message_id, is_new = self._save_reassembly(reception, record.id_prefix, now_s)
             requests_reply |= message_id is not None
         if not requests_reply:
             return None
         if message_id:
-            subject = get_proof_subject(key, message_id, label)
             return self._create_proof_packet(
-                sender.short_address, [subject], record.round_number, packet.is_emergency
+                reception, message_id, is_new, record.round_number, packet.is_emergency
             )
         reassembly = self._reassemblies.get_reassembly(sender.short_address, record.id_prefix)
         report = ReportRecord(
@@ -253,16 +243,18 @@ class MemberExchange:
         )
         return self._create_record_packet(sender, report, packet.is_emergency)
 
-    def _save_reassembly(self, reception: _Reception, id_prefix: bytes, now_s: float) -> bytes | None:
+    def _save_reassembly(
+        self, reception: _Reception, id_prefix: bytes, now_s: float
+    ) -> tuple[bytes | None, bool]:
         """Save the message if it is complete. After a `StorageError`, the next query tries again."""
         sender = reception.sender.short_address
         reassembly = self._reassemblies.get_reassembly(sender, id_prefix)
         plaintext = reassembly.join_fragments() if reassembly else None
         if plaintext is None:
-            return None
-        message_id, _ = self._save_message(reception, parse_message_record(plaintext), id_prefix, now_s)
+            return None, False
+        result = self._save_message(reception, parse_message_record(plaintext), id_prefix, now_s)
         self._reassemblies.remove_reassembly(sender, id_prefix)
-        return message_id
+        return result
 
     def _save_message(
         self, reception: _Reception, record: MessageRecord, id_prefix: bytes, now_s: float
@@ -289,7 +281,17 @@ class MemberExchange:
         )
 
     def _create_proof_packet(
-        self, sender: int, subjects: Sequence[bytes], variant: int = 0, is_emergency: bool = False
+        self, reception: _Reception, message_id: bytes, is_new: bool, variant: int, is_emergency: bool
     ) -> Packet:
-        proof = create_proof(self._context.identity, *subjects, variant=variant)
-        return Packet(PacketKind.PROOF, self._context.short_address, sender, proof, is_emergency)
+        _, sender, key, label, _ = reception
+        # A share reveals its id prefix, which would confirm a guess at the content if it were unsalted.
+        can_aggregate = (
+            is_new and not is_emergency and sender.role is Role.HANDHELD and label is not Label.UNSALTED
+        )
+        if can_aggregate and (share := self._share_signer.create_share(message_id)):
+            proof = share.encode()
+        else:
+            proof = create_proof(self._context.identity, get_proof_subject(key, message_id, label), variant)
+        return Packet(
+            PacketKind.PROOF, self._context.short_address, sender.short_address, proof, is_emergency
+        )

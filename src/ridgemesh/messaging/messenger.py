@@ -184,7 +184,7 @@ class Messenger:
         """Handle a MESSAGE, PROOF or GROUP packet."""
         with self._count_errors():
             if packet.kind == PacketKind.PROOF:
-                self._members.proofs.receive_proof(packet, now_s)
+                self._members.receive_proof(packet, now_s)
             elif packet.kind == PacketKind.GROUP:
                 self.broadcasts.receive_broadcast(packet.payload, now_s)
             else:

@@ -6,6 +6,8 @@ from hashlib import sha256
 from typing import Protocol
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.bls import Statement
+from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 
 TEXT_BYTES_MAX = 4096
 EXPIRY_S_MAX = 366 * 86_400
@@ -108,7 +110,7 @@ class PendingReason(StrEnum):
 class OutboxMessage:
     """A submitted message. Times are Unix seconds.
 
-    With a proof, `signature` is the signature of `signed_bytes` by the 32-byte Ed25519 `public_key`.
+    With a proof, `signature` is the signature of `signed_bytes` by `public_key`, under `scheme`.
     A failed message can have a proof too, if it arrived late.
     """
 
@@ -125,12 +127,22 @@ class OutboxMessage:
     signed_bytes: bytes | None = None
     public_key: bytes | None = None
     signer: bytes | None = None  # The address of the member that signed.
+    scheme: ProofScheme = ProofScheme.ED25519
+    cosigned: tuple[Statement, ...] = ()
     is_point: bool = False  # `content` is a point of interest.
     written_at_s: float = 0  # The time that the recipient sees: that of the fix, or of a resend's original.
     clock_offset_s: float = 0
     order_key: int | None = None
     fix_order_key: int | None = None
     key_generation: int | None = None  # Of the command key. None for LXMF and for an unsalted id.
+
+    @property
+    def proof(self) -> StoredProof | None:
+        if not (self.signature and self.signed_bytes and self.public_key):
+            return None
+        return StoredProof(
+            self.signature, self.signed_bytes, self.public_key, self.signer, self.scheme, self.cosigned
+        )
 
 
 @dataclass(frozen=True, slots=True)

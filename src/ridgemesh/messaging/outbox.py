@@ -20,6 +20,7 @@ from itertools import takewhile
 from typing import Any, Protocol
 
 from ridgemesh.core.errors import StorageError
+from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.messaging.congestion import CongestionController
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import (
@@ -30,7 +31,6 @@ from ridgemesh.messaging.model import (
     is_position_report,
 )
 from ridgemesh.messaging.network import POLL_INTERVAL_S
-from ridgemesh.messaging.store import VerifiedProof
 from ridgemesh.radio.packet import Packet
 
 FLOW_WINDOW = 3
@@ -201,7 +201,7 @@ class Outbox:
         entries.sort(key=lambda entry: entry.window is None)
         return [(entry.message, entry.transfer) for entry in entries]
 
-    def complete_message(self, message_id: bytes, proof: VerifiedProof, now_s: float) -> None:
+    def complete_message(self, message_id: bytes, proof: StoredProof, now_s: float) -> None:
         """Store `proof` and report the outcome, unless the message has expired."""
         self._expire_messages(now_s)
         message = self._context.store.save_proof(message_id, proof, self._context.get_utc_s())

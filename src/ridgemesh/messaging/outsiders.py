@@ -10,6 +10,7 @@ from ridgemesh.backbone.lxmf import LxmfMessage, parse_message
 from ridgemesh.backbone.packet import HASH_BYTES, BackbonePacket, Context, PacketType
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import ADDRESS_BYTES, KEY_BYTES, compute_address, verify_signature
+from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, restore_mac
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.lxmf_content import (
@@ -27,7 +28,7 @@ from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.outbox import Outbox
 from ridgemesh.messaging.peer_keys import PeerKeys
 from ridgemesh.messaging.records import CREATED_AT_S_MAX
-from ridgemesh.messaging.store import EncodedMessage, Peer, VerifiedProof
+from ridgemesh.messaging.store import EncodedMessage, Peer
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import Packet
 from ridgemesh.radio.translation import parse_path_announce
@@ -197,7 +198,7 @@ class OutsiderExchange:
                 attempt.message_id, lambda transfer: transfer.handle_part_proof(attempt), now_s
             )
         else:
-            proof = VerifiedProof(signature, attempt.packet_hash, peer.public_key[KEY_BYTES:])
+            proof = StoredProof(signature, attempt.packet_hash, peer.public_key[KEY_BYTES:])
             self._outbox.complete_message(attempt.message_id, proof, now_s)
         self.keys.save_token_mode(peer, attempt.token_mode)
 

@@ -1,12 +1,16 @@
 """The SQLite inbox, outbox and outsider keys. Every write is durable when its method returns."""
 
 import sqlite3
+import struct
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import astuple, replace
 from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES, Statement
+from ridgemesh.crypto.proof import SHARE_ID_BYTES, get_share_signed_bytes
+from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.messaging.model import (
     Content,
     InboxMessage,
@@ -37,6 +41,7 @@ _COPIED_COLUMNS = (
     " created_at_s, expires_at_s, is_emergency, is_lxmf, plaintext,"
     " written_at_s, clock_offset_s, order_key, fix_order_key, key_generation"
 )
+_STATEMENT = struct.Struct(f"{BLS_PUBLIC_KEY_BYTES}s{len(get_share_signed_bytes(bytes(SHARE_ID_BYTES)))}s")
 _WRITTEN_ORDER = ("list_row_id", "order_key", "row_id")
 
 
@@ -54,13 +59,6 @@ class EncodedMessage(NamedTuple):
     order_key: int | None = None
     fix_order_key: int | None = None
     key_generation: int | None = None
-
-
-class VerifiedProof(NamedTuple):
-    signature: bytes
-    signed_bytes: bytes
-    public_key: bytes
-    signer: bytes | None = None
 
 
 class Peer(NamedTuple):
@@ -145,6 +143,10 @@ class MessageStore:
         rows = self.execute_statement("SELECT * FROM outbox WHERE message_id = ?", message_id)
         return _parse_outbox_row(rows[0]) if rows else None
 
+    def find_outbox_message(self, id_prefix: bytes) -> OutboxMessage | None:
+        clause = "WHERE message_id BETWEEN ? AND ? LIMIT 1"
+        return next(iter(self.select_outbox(clause, id_prefix, _get_upper_bound(id_prefix))), None)
+
     def has_outbox_message(self, message_id: bytes) -> bool:
         return bool(self.execute_statement("SELECT 1 FROM outbox WHERE message_id = ?", message_id))
 
@@ -223,13 +225,15 @@ class MessageStore:
         )
         return _parse_outbox_row(rows[0])
 
-    def save_proof(self, message_id: bytes, proof: VerifiedProof, proven_at_s: float) -> OutboxMessage:
+    def save_proof(self, message_id: bytes, proof: StoredProof, proven_at_s: float) -> OutboxMessage:
         """Store `proof`. A pending message becomes delivered or received; a failed one stays failed."""
         rows = self.execute_statement(
-            "UPDATE outbox SET signature = ?, signed_bytes = ?, public_key = ?, signer = ?, proven_at_s = ?,"
+            "UPDATE outbox SET signature = ?, signed_bytes = ?, public_key = ?, signer = ?, scheme = ?,"
+            " cosigned = ?, proven_at_s = ?,"
             " status = iif(status = 'pending', iif(is_lxmf, 'received', 'delivered'), status),"
             " plaintext = NULL WHERE message_id = ? RETURNING *",
-            *proof,
+            *proof[:-1],
+            b"".join(_STATEMENT.pack(*statement) for statement in proof.cosigned),
             proven_at_s,
             message_id,
         )
@@ -385,7 +389,9 @@ def _parse_inbox_row(row: sqlite3.Row) -> InboxMessage:
 def _parse_outbox_row(row: sqlite3.Row) -> OutboxMessage:
     names = "recipient", "expires_at_s", "proven_at_s", "order_key", "fix_order_key", "key_generation"
     return OutboxMessage(
-        **_parse_message_row(row, *names, *VerifiedProof._fields),
+        **_parse_message_row(row, *names, "signature", "signed_bytes", "public_key", "signer"),
+        scheme=ProofScheme(row["scheme"]),
+        cosigned=tuple(map(Statement._make, _STATEMENT.iter_unpack(row["cosigned"]))),
         status=MessageStatus(row["status"]),
         written_at_s=row["created_at_s" if row["written_at_s"] is None else "written_at_s"],
     )

@@ -12,15 +12,18 @@ from random import SystemRandom
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.crypto.bls import BlsKey
 from ridgemesh.crypto.identity import Identity, generate_identity
 from ridgemesh.crypto.key_chain import derive_district_key, derive_group_secret
 from ridgemesh.crypto.roster import (
     KEY_REPLACEMENT,
     Member,
+    ProofKey,
     Role,
     Roster,
     create_member,
     encode_addition,
+    encode_proof_key,
     encode_revocation,
     sign_roster,
 )
@@ -69,6 +72,17 @@ class Applicant(NamedTuple):
 
     row: RosterRow
     public_key: bytes | None = None
+    proof_key: bytes = b""  # The BLS public key on a coordinator's card.
+
+
+def _collect_proof_keys(
+    members: Sequence[Member], applicants: Sequence[Applicant], identities: dict[Member, Identity]
+) -> list[ProofKey]:
+    """Return the proof keys of the coordinators in `members` that have a card or a new identity."""
+    keys = {applicant.public_key: applicant.proof_key for applicant in applicants if applicant.proof_key}
+    coordinators = [member for member in members if member.role is Role.COORDINATOR]
+    keys |= {m.public_key: BlsKey(identities[m]).public_key for m in coordinators if m in identities}
+    return [ProofKey(m.short_address, keys[m.public_key]) for m in coordinators if m.public_key in keys]
 
 
 class District:
@@ -80,12 +94,16 @@ class District:
         self._authority = authority
 
     def add_members(self, applicants: Sequence[Applicant]) -> list[tuple[Member, Path | None]]:
-        """Add those of `applicants` that are not yet members. Return them with their node directories."""
+        """Add those of `applicants` that are not yet members. Return them with their node directories.
+
+        An applicant's proof key is listed even if it is already a member.
+        """
         members, identities = self._create_members(applicants)
+        proof_keys = _collect_proof_keys([*self.roster, *members], applicants, identities)
         if len(self.roster):
-            roster = self._sign_changes(list(map(encode_addition, members)))
+            roster = self._sign_changes(list(map(encode_addition, members)), proof_keys)
         else:
-            roster = Roster(sign_roster(self._authority, 1, members), self._authority.public_key)
+            roster = Roster(sign_roster(self._authority, 1, members, proof_keys), self._authority.public_key)
         roles = sorted({member.role for member in identities})
         configs = {role: self._read_config(role, roster) for role in roles}
         self._commit_roster(roster)
@@ -122,7 +140,7 @@ class District:
         public_keys = {member.public_key for member in self.roster}
         members: list[Member] = []
         identities = {}
-        for row, card_key in applicants:
+        for row, card_key, _ in applicants:
             team = teams.setdefault(normalize_name(row.team), row.team)
             if existing := active.get(normalize_name(row.call_sign)):
                 has_other_key = card_key not in (None, existing.public_key)
@@ -156,11 +174,14 @@ class District:
         except InputError as error:
             raise InputError(f"{self.layout.settings.name}: {error}") from error
 
-    def _sign_changes(self, changes: Sequence[bytes]) -> Roster:
+    def _sign_changes(self, changes: Sequence[bytes], proof_keys: Sequence[ProofKey] = ()) -> Roster:
         roster = copy(self.roster)
         with _convert_malformed_errors():
             for change in changes:
                 roster.sign_change(self._authority, change)
+            for key in proof_keys:
+                if roster.can_add_proof_key(key.short_address):
+                    roster.sign_change(self._authority, encode_proof_key(key))
         return roster
 
     def _commit_roster(self, roster: Roster) -> None:

@@ -10,6 +10,7 @@ from ridgemesh.crypto.roster import (
     Roster,
     encode_abandonment,
     encode_addition,
+    encode_proof_key,
     encode_revocation,
 )
 from ridgemesh.node.names import normalize_name
@@ -59,6 +60,10 @@ def merge_rosters(authority: Identity, own: Roster, other: Roster) -> MergeResul
         else:
             roster.sign_change(authority, encode_addition(member))
             result.readded_members.append(member)
+    for key in abandoned.list_proof_keys():
+        owner = roster.find_member(abandoned.read_record(key.short_address).address)
+        if owner and roster.can_add_proof_key(owner.short_address):
+            roster.sign_change(authority, encode_proof_key(key._replace(short_address=owner.short_address)))
     # Both histories share one key chain, so each has given its keys to devices that the other revoked.
     while roster.key_epoch <= max(own.key_epoch, other.key_epoch):
         roster.sign_change(authority, KEY_REPLACEMENT)

@@ -4,9 +4,11 @@ from copy import copy
 from dataclasses import dataclass
 from random import Random
 
+from ridgemesh.crypto.bls import BlsKey
 from ridgemesh.crypto.identity import KEY_BYTES, Identity, generate_identity
 from ridgemesh.crypto.key_chain import derive_district_key
-from ridgemesh.crypto.roster import NAME_BYTES_MAX, Role, Roster, create_member, sign_roster
+from ridgemesh.crypto.roster import NAME_BYTES_MAX, ProofKey, Role, Roster, create_member, sign_roster
+from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.node.base import Membership
 from ridgemesh.node.config import ENDPOINT_ROLES
 from ridgemesh.node.directory import DistrictCredentials
@@ -27,6 +29,14 @@ class District:
     roster: Roster
     identities: dict[str, Identity]  # By node name.
     short_addresses: dict[str, int]  # By node name; outsiders have none.
+
+    def is_signed_by(self, name: str, proof: StoredProof) -> bool:
+        """Return whether `proof` is valid, and its public key is that of the node `name`."""
+        if proof.scheme is ProofScheme.BLS12381:
+            has_key = (self.short_addresses.get(name), proof.public_key) in self.roster.list_proof_keys()
+        else:
+            has_key = proof.public_key == self.identities[name].public_key[KEY_BYTES:]
+        return has_key and proof.verify_signature()
 
     def get_credentials(self, name: str) -> DistrictCredentials | None:
         if name not in self.short_addresses:
@@ -61,7 +71,12 @@ def create_district(scenario: Scenario) -> District:
         )
         for name, short_address in short_addresses.items()
     ]
-    roster_bytes = sign_roster(authority, 1, members)
+    proof_keys = [
+        ProofKey(short_address, BlsKey(identities[name]).public_key)
+        for name, short_address in short_addresses.items()
+        if scenario.roles[name] is Role.COORDINATOR
+    ]
+    roster_bytes = sign_roster(authority, 1, members, proof_keys)
     roster = Roster(roster_bytes, authority.public_key)
     district_key = derive_district_key(authority, 0)
     return District(authority, district_key, group_secret, roster_bytes, roster, identities, short_addresses)

@@ -8,6 +8,7 @@ from functools import partial
 from typing import Any, TextIO
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.stored_proof import ProofFields, StoredProof, parse_proof_fields
 from ridgemesh.messaging.model import EventKind, InboxMessage, MessageEvent, Notice
 from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.config import ROUTER_ROLES
@@ -82,8 +83,8 @@ class Recorder:
         elif event.kind is EventKind.FAILED:
             self.record_failure(name, message.message_id)
         else:
-            proof = message.signature or b"", message.signed_bytes or b"", message.public_key or b""
-            self.record_delivery(name, message.message_id, *proof)
+            proof = message.proof or StoredProof(b"", b"", b"")
+            self.record_delivery(name, message.message_id, proof.format_fields())
 
     def record_shown(
         self,
@@ -104,16 +105,14 @@ class Recorder:
             record, name, sender_address, content, created_at_utc_s - self.utc_origin_s
         )
 
-    def record_delivery(
-        self, name: str, message_id: bytes, signature: bytes, signed_bytes: bytes, public_key: bytes
-    ) -> None:
+    def record_delivery(self, name: str, message_id: bytes, proof_fields: ProofFields) -> None:
         record = self.messages.records.get(message_id)
         if record is None:
-            self._defer_event(self.record_delivery, name, message_id, signature, signed_bytes, public_key)
+            self._defer_event(self.record_delivery, name, message_id, proof_fields)
             return
-        proof = {"signature": signature, "signed_bytes": signed_bytes, "public_key": public_key}
-        self._write_trace(name, "delivered", index=record.event.index, **proof)
-        self.messages.record_delivery(record, name, **proof)
+        proof = parse_proof_fields(proof_fields)
+        self._write_trace(name, "delivered", index=record.event.index, **proof.format_fields())
+        self.messages.record_delivery(record, name, proof)
 
     def record_failure(self, name: str, message_id: bytes) -> None:
         record = self.messages.records.get(message_id)

@@ -3,8 +3,9 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
+from ridgemesh.crypto.proof import get_share_signed_bytes
 from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.messaging.store import MessageStore
 from ridgemesh.testbed.checker.context import CheckContext
@@ -15,6 +16,7 @@ CLOCK_TOLERANCE_S = 2.0
 # Events of separate processes can reach the recorder this much out of order.
 EVENT_DELAY_S_MAX = 5.0
 
+_BOUND_ID_BYTES_MIN = 16
 _LOCATION_TOLERANCES = {"lat": 1e-5, "lon": 1e-5, "altitude_m": 1, "accuracy_m": 1}
 
 
@@ -78,17 +80,18 @@ class MessageChecker:
         else:
             record.shown_at_s = self._context.scheduler.now_s
 
-    def record_delivery(
-        self, record: MessageRecord, name: str, signature: bytes, signed_bytes: bytes, public_key: bytes
-    ) -> None:
+    def record_delivery(self, record: MessageRecord, name: str, proof: StoredProof) -> None:
         event, roles = record.event, self._context.scenario.roles
-        recipient_key = self._context.district.identities[event.recipient].public_key[KEY_BYTES:]
-        if public_key != recipient_key or not verify_signature(recipient_key, signature, signed_bytes):
+        signed_bytes = proof.signed_bytes
+        if not self._context.district.is_signed_by(event.recipient, proof):
             self._report("P1", name, record, "was delivered without the recipient's signature")
         if Role.OUTSIDER in (roles[event.sender], roles[event.recipient]):
             # An LXMF proof signs the hash of one encrypted packet, so it can prove only one message.
             is_bound = signed_bytes not in self._proven_packet_hashes
             self._proven_packet_hashes.add(signed_bytes)
+        elif proof.scheme is ProofScheme.BLS12381:
+            is_bound = record.message_id[:_BOUND_ID_BYTES_MIN] in signed_bytes
+            is_bound &= signed_bytes == get_share_signed_bytes(record.message_id)
         else:
             is_bound = record.message_id in signed_bytes
         if not is_bound:

@@ -278,8 +278,7 @@ class ProcessDriver:
         elif event["kind"] == EventKind.FAILED:
             recorder.record_failure(name, message_id)
         else:
-            proof = (message["proof"][key] for key in ("signature", "signed_bytes", "public_key"))
-            recorder.record_delivery(name, message_id, *map(bytes.fromhex, proof))
+            recorder.record_delivery(name, message_id, message["proof"])
 
     def _handle_unexpected_exit(self, process: SupervisedProcess, exit_code: int) -> None:
         self.scheduler.advance_clock()

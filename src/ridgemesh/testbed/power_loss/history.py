@@ -7,9 +7,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from ridgemesh.crypto.identity import verify_signature
-from ridgemesh.crypto.proof import get_signed_bytes
+from ridgemesh.crypto.proof import get_share_signed_bytes, get_signed_bytes
 from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.stored_proof import ProofScheme, parse_proof_fields
 from ridgemesh.testbed.power_loss.settings import DISTRICT, SCENARIO, SHORT_EXPIRY_S
 
 CLOCK_TOLERANCE_S = 1
@@ -42,14 +42,15 @@ def _evaluate_inbox_row(event: _Event, shown: _Event | None, stored: _Event | No
 
 
 def _evaluate_proof(event: _Event, shown: _Event | None) -> _Conditions:
-    signature, signed_bytes = (bytes.fromhex(event["proof"][key]) for key in ("signature", "signed_bytes"))
-    recipient = _NAMES_BY_ADDRESS[event["recipient"]]
-    public_key = DISTRICT.identities[recipient].public_key
+    proof, recipient = parse_proof_fields(event["proof"]), _NAMES_BY_ADDRESS[event["recipient"]]
     yield "P1: proven message is in the inbox", shown
-    yield "P1: recipient signed the proof", verify_signature(public_key, signature, signed_bytes)
+    yield "P1: recipient signed the proof", DISTRICT.is_signed_by(recipient, proof)
     if Role.OUTSIDER not in (SCENARIO.roles[recipient], SCENARIO.roles[event["node"]]):
-        is_named = bytes.fromhex(event["message_id"]) in signed_bytes
-        yield "P1: proof names the message", is_named and signed_bytes.startswith(get_signed_bytes())
+        get_expected_bytes = (
+            get_signed_bytes if proof.scheme is ProofScheme.ED25519 else get_share_signed_bytes
+        )
+        expected_bytes = get_expected_bytes(bytes.fromhex(event["message_id"]))
+        yield "P1: proof names the message", proof.signed_bytes == expected_bytes
 
 
 def _evaluate_event(

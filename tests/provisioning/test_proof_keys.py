@@ -1,0 +1,117 @@
+"""Coordinators' BLS keys in rosters, contact cards and updates."""
+
+from copy import copy
+from pathlib import Path
+from random import Random
+from unittest.mock import patch
+
+import pytest
+from support.commands import ROSTER, run_line
+from support.membership import assert_text_is_delivered, create_addition, create_district
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.bls import BlsKey
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.crypto.roster import (
+    UPDATE_BYTES_MAX,
+    ProofKey,
+    Role,
+    Roster,
+    create_member,
+    encode_proof_key,
+    sign_roster,
+)
+from ridgemesh.node.directory import load_node
+from ridgemesh.provisioning.merge import find_abandonment, merge_rosters
+from ridgemesh.testbed.authority import publish_changes
+
+AUTHORITY = generate_identity(Random(1))
+
+
+def create_key(short_address):
+    return ProofKey(short_address, short_address.to_bytes(96))
+
+
+def create_roster(member_count, key_count=0):
+    """The last member is a handheld, and all others are coordinators."""
+    roles = [Role.COORDINATOR] * (member_count - 1) + [Role.HANDHELD]
+    members = [
+        create_member(index, index.to_bytes(64), role, str(index)) for index, role in enumerate(roles, 1)
+    ]
+    keys = list(map(create_key, range(1, key_count + 1)))
+    return Roster(sign_roster(AUTHORITY, 1, members, keys), AUTHORITY.public_key)
+
+
+def has_listed_key(directory):
+    node = load_node(Path(directory))
+    key = node.membership.short_address, BlsKey(node.identity).public_key
+    return key in node.membership.roster.list_proof_keys()
+
+
+def test_provisioned_added_and_joining_coordinators_have_listed_keys(nodes_directory):
+    Path("roster.csv").write_text(ROSTER + "Desk,coordinator,\n")
+    Path("card.txt").write_text(run_line("card own.key Air --role coordinator"))
+    output = run_line("district add d roster.csv --card card.txt")
+    run_line(f"join own.key d/district.update air --hub 127.0.0.1:4242 --district {output.split()[-1]}")
+    assert all(map(has_listed_key, ["d/nodes/base", "d/nodes/desk", "air"]))
+
+
+def test_card_of_an_existing_coordinator_upgrades_a_roster_of_format_1():
+    with patch("ridgemesh.provisioning.district._collect_proof_keys", return_value=[]):
+        run_line("provision roster.csv d --hub 127.0.0.1:4242")
+    assert Path("d/roster.bin").read_bytes()[16] == 1 and not has_listed_key("d/nodes/base")
+    card = run_line("card d/nodes/base/identity.key Base --role coordinator").splitlines()[0]
+    assert "Listed the proof key of Base" in run_line(f"district add d --card {card}")
+    assert "proof key" not in run_line(f"district add d --card {card}")
+    run_line("publish d/district.update -n d/nodes/base")
+    assert has_listed_key("d/nodes/base")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        *(encode_proof_key(create_key(address)) for address in (0, 1, 3, 4)),
+        encode_proof_key(create_key(2))[:-1],
+    ],
+)
+def test_only_a_coordinator_without_a_key_gets_one(change):
+    with pytest.raises(MalformedPacketError):
+        create_roster(3, key_count=1).sign_change(AUTHORITY, change)
+
+
+def test_signer_ids_fit_one_byte():
+    roster = create_roster(300, key_count=299)
+    assert (roster.find_signer_id(256), roster.find_signer_id(257)) == (255, None)
+    assert not roster.can_add_proof_key(257)
+
+
+def test_merge_keeps_the_keys_of_both_histories():
+    abandoned, continued = create_roster(2), create_roster(2)
+    for change in create_addition(Role.COORDINATOR, "Desk"), encode_proof_key(create_key(3)):
+        abandoned.sign_change(AUTHORITY, change)
+    for change in encode_proof_key(create_key(1)), create_addition(Role.RELAY, "Peak"):
+        continued.sign_change(AUTHORITY, change)
+    merged = merge_rosters(AUTHORITY, copy(abandoned), continued).roster
+    assert merged.list_proof_keys() == [create_key(1), create_key(3)._replace(short_address=4)]
+    roster = abandoned.undo_changes(find_abandonment(abandoned, merged))
+    assert bytes(roster) == bytes(create_roster(2))
+    while update := merged.get_update(roster.number + 1):
+        assert len(update) <= UPDATE_BYTES_MAX
+        roster.replace_data(roster.apply_update(update))
+    assert bytes(roster) == bytes(merged)
+
+
+def test_published_key_switches_a_running_district_to_aggregate_proofs():
+    with patch("ridgemesh.testbed.district.sign_roster", lambda *arguments: sign_roster(*arguments[:3])):
+        simulation = create_district()
+    handheld, coordinator, district = simulation.handhelds[0], simulation.coordinators[0], simulation.district
+    assert_text_is_delivered(simulation, handheld, coordinator)
+    public_key = BlsKey(district.identities[coordinator.name]).public_key
+    key = ProofKey(district.short_addresses[coordinator.name], public_key)
+    publish_changes(district, coordinator.host, encode_proof_key(key))
+    simulation.wait_until(lambda: handheld.host.membership.roster.proof_key_count, timeout_s=900)
+    assert_text_is_delivered(simulation, handheld, coordinator)
+    assert [message.scheme for message in handheld.store.list_outbox(after_row_id=0)] == [
+        "ed25519",
+        "bls12381",
+    ]
