@@ -61,3 +61,5 @@ again when capacity nears 6,000/h, and explain those violations first.
 
 A port to the [repaired schedule](schedule-repair.md) saved 2.7% of proof bytes and no late messages. It had two P5
 reports that were not diagnosed, and was dropped too.
+
+[Aggregate proofs](aggregate-proofs.md) later removed the limit of one signer.

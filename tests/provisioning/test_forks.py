@@ -75,7 +75,7 @@ def test_fork_is_reported_and_repaired_between_real_processes():
     Path("roster.csv").write_text(
         "call sign,role\nEast,coordinator\nWest,coordinator\nLost,coordinator\nNorth,gateway\n"
     )
-    Path("new.csv").write_text("call sign,role\nNew,coordinator\nSpare,relay\n")
+    Path("new.csv").write_text("call sign,role\nNew,coordinator\n")  # Two changes, with its proof key.
     with ExitStack() as stack:
         hub_address = f"127.0.0.1:{stack.enter_context(reserve_port())}"
         modem_url = f"kiss+tcp://127.0.0.1:{stack.enter_context(reserve_port())}"

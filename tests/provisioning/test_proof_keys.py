@@ -6,7 +6,7 @@ from random import Random
 from unittest.mock import patch
 
 import pytest
-from support.commands import ROSTER, run_line
+from support.commands import ROSTER, run_directory, run_hub, run_line
 from support.membership import assert_text_is_delivered, create_addition, create_district
 
 from ridgemesh.core.errors import MalformedPacketError
@@ -57,13 +57,15 @@ def test_provisioned_added_and_joining_coordinators_have_listed_keys(nodes_direc
 
 
 def test_card_of_an_existing_coordinator_upgrades_a_roster_of_format_1():
-    with patch("ridgemesh.provisioning.district._collect_proof_keys", return_value=[]):
-        run_line("provision roster.csv d --hub 127.0.0.1:4242")
-    assert Path("d/roster.bin").read_bytes()[16] == 1 and not has_listed_key("d/nodes/base")
-    card = run_line("card d/nodes/base/identity.key Base --role coordinator").splitlines()[0]
-    assert "Listed the proof key of Base" in run_line(f"district add d --card {card}")
-    assert "proof key" not in run_line(f"district add d --card {card}")
-    run_line("publish d/district.update -n d/nodes/base")
+    with run_hub() as hub_address:
+        with patch("ridgemesh.provisioning.district._collect_proof_keys", return_value=[]):
+            run_line(f"provision roster.csv d --hub {hub_address}")
+        assert Path("d/roster.bin").read_bytes()[16] == 1 and not has_listed_key("d/nodes/base")
+        card = run_line("card d/nodes/base/identity.key Base --role coordinator").splitlines()[0]
+        assert "Listed the proof key of Base" in run_line(f"district add d --card {card}")
+        assert "proof key" not in run_line(f"district add d --card {card}")
+        with run_directory("base"):
+            run_line("publish d/district.update -n d/nodes/base")
     assert has_listed_key("d/nodes/base")
 
 

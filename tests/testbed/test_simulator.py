@@ -8,7 +8,7 @@ from typing import get_args
 import pytest
 from support.simulation import create_chain, create_scenario_document, create_simulation
 
-from ridgemesh.crypto.identity import verify_signature
+from ridgemesh.crypto.stored_proof import parse_proof_fields
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.testbed.flash import SimulatedFlash
 from ridgemesh.testbed.scenario import FloodKind
@@ -67,9 +67,7 @@ def test_command_gives_same_trace_for_same_seed_under_every_event_type(tmp_path)
         line for line in map(json.loads, trace.splitlines()) if line.get("index") == 0
     )
     assert (submitted["at_s"], shown["node"], shown["location"]) == (60, "coordinator0", LOCATION)
-    assert verify_signature(
-        *(bytes.fromhex(delivered[key]) for key in ("public_key", "signature", "signed_bytes"))
-    )
+    assert delivered["scheme"] == "bls12381" and parse_proof_fields(delivered).verify_signature()
 
 
 def test_report_counts_only_measured_messages_and_treats_unproven_as_late():

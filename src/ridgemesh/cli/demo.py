@@ -10,8 +10,8 @@ from typing import TYPE_CHECKING
 import click
 
 from ridgemesh.cli.output import format_content
-from ridgemesh.crypto.identity import verify_signature
 from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.stored_proof import parse_proof_fields
 from ridgemesh.daemon.client import POLL_INTERVAL_S, NodeClient
 from ridgemesh.daemon.schema import SendRequest
 
@@ -36,10 +36,7 @@ async def _exchange_message(cluster: "Cluster", sender: str, request: SendReques
                 f"{sender} -> {recipient}: no proof in {PROOF_TIMEOUT_S} s: {message['pending_reason']}"
             )
 
-    public_key = cluster.district.identities[recipient].public_key
-    if not verify_signature(
-        public_key, bytes.fromhex(proof["signature"]), bytes.fromhex(proof["signed_bytes"])
-    ):
+    if not cluster.district.is_signed_by(recipient, parse_proof_fields(proof)):
         raise click.ClickException(f"the proof that {sender} holds was not signed by {recipient}")
     inbox = await cluster.call_api(recipient, NodeClient.list_inbox)
     copies = [stored for stored in inbox if stored["message_id"] == message_id]

@@ -47,15 +47,9 @@ def parse_location(values: dict[str, Any]) -> Location:
 
 
 def _format_proof(message: OutboxMessage, call_sign: str | None) -> ProofRecord | None:
-    if message.proven_at_s is None or not (message.signature and message.signed_bytes and message.public_key):
+    if message.proven_at_s is None or (proof := message.proof) is None:
         return None
-    return ProofRecord(
-        proven_at_s=message.proven_at_s,
-        signature=message.signature.hex(),
-        signed_bytes=message.signed_bytes.hex(),
-        public_key=message.public_key.hex(),
-        call_sign=call_sign,
-    )
+    return {"proven_at_s": message.proven_at_s, **proof.format_fields(), "call_sign": call_sign}
 
 
 def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None) -> MessageRecord:

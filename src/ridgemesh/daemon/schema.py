@@ -2,6 +2,8 @@
 
 from typing import Any, NotRequired, TypedDict
 
+from ridgemesh.crypto.stored_proof import ProofFields
+
 API_HOST = "127.0.0.1"
 API_PREFIX = "/api/v1"
 STATIC_PREFIX = "/static/"
@@ -48,11 +50,8 @@ class InboxRecord(MessageRecord):
     is_to_command: bool
 
 
-class ProofRecord(TypedDict):
+class ProofRecord(ProofFields):
     proven_at_s: float
-    signature: str
-    signed_bytes: str
-    public_key: str
     call_sign: str | None  # Of the member that signed.
 
 

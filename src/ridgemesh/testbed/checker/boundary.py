@@ -12,6 +12,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.frame import extract_packets, parse_frame
 from ridgemesh.radio.payloads import PREFIX_BYTES, PathAnnounce
+from ridgemesh.testbed.checker.aggregates import ShareIndex
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import (
     FragmentCollector,
@@ -42,6 +43,7 @@ class BoundaryChecker:
         self._channel = MemberChannelDecoder(context.district)
         self._replies = ReplyChecker(context)
         self._mentions = MentionDecoder()
+        self._shares = ShareIndex()
         self._reply_addresses: ReplyAddresses = defaultdict(set)
         self._gateways = {
             name: _GatewayObserver(context, name, self._reply_addresses)
@@ -67,6 +69,7 @@ class BoundaryChecker:
         if is_outbound:
             self._replies.record_outbound_packet(name, packet, decoded)
         else:
+            self._shares.record_packet(decoded.member_packet)
             self._gateways[name].leaks.record_inbound_packet(packet.destination, decoded)
             self._replies.record_inbound_packet(name, packet, decoded)
 
@@ -113,7 +116,8 @@ class BoundaryChecker:
     def _check_packets(self, name: str, frame: bytes) -> None:
         gateway, received_payloads = self._gateways[name], self._replies.contacts.radio_payloads[name]
         for item in extract_packets(frame):
-            if packet := gateway.transmitted_fragments.add_packet(item):
+            whole_packet = gateway.transmitted_fragments.add_packet(item)
+            for packet in self._shares.split_packet(whole_packet) if whole_packet else ():
                 payload = decode_payload(packet)
                 content = payload.public_key if isinstance(payload, PathAnnounce) else extract_content(packet)
                 self._replies.record_transmitted_content(content)
