@@ -1,0 +1,21 @@
+from support.simulation import create_simulation
+
+from ridgemesh.gateway.aggregation import ProofAggregator
+
+
+def test_simultaneous_shares_reach_three_handhelds_with_one_signature(monkeypatch):
+    simulation = create_simulation(handheld_count=3, relay_count=1, coordinator_count=3)
+    send_share, held_shares = ProofAggregator.send_share, []
+
+    def send_shares_together(aggregator, handheld, share, now_s):
+        held_shares.append((handheld, share))
+        return len(held_shares) < 3 or all(send_share(aggregator, *held, now_s) for held in held_shares)
+
+    monkeypatch.setattr(ProofAggregator, "send_share", send_shares_together)
+    for handheld, coordinator in zip(simulation.handhelds, simulation.coordinators, strict=True):
+        handheld.send_text(coordinator.address, "Copy")
+        simulation.advance_time(5)
+    simulation.advance_time(30)
+    signatures = [line["signature"] for line in simulation.read_trace("delivered")]
+    assert (len(signatures), len(set(signatures))) == (3, 1)
+    simulation.assert_promises_kept()
