@@ -7,7 +7,7 @@ from ridgemesh.radio.frame import FRAME_OVERHEAD_BYTES, SHORT_CONTROL_HEADER_BYT
 from ridgemesh.radio.wire.access_items import START_MODULUS, TICKS_PER_S
 from ridgemesh.radio.wire.routing_items import ADVERTISEMENT_BYTES_MIN
 
-CYCLE_S = 13.0
+CYCLE_S = 13.5
 GUARD_S = 0.035
 SHORT_SLOT_COUNT = 4  # One long slot follows them.
 SHORT_SLOT_BYTES = 40  # A location report with the longest request and an acknowledgement.

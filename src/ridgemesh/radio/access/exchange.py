@@ -7,19 +7,17 @@ from typing import NamedTuple, Protocol
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.access.calendar import BOOKING_FORMAT, Booking
+from ridgemesh.radio.access.load import PEER_COUNT_MAX, LoadReport
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.queue import compute_age_s, create_stamp
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.location import RELAY_ID_COUNT, encode_addresses, parse_addresses
 from ridgemesh.radio.wire.routing_items import MESH_TIME_MAX_S
 
-PEER_COUNT_MAX = 20
-
-# timebase id, mesh time, load, masks of own and of heard relays, counts of adjacent gateways and of pages
-_HEADER = struct.Struct(">4sdeQQBB")
+# timebase id, mesh time, load report, masks of own and heard relays, counts of adjacent gateways and of pages
+_HEADER = struct.Struct(">4sde?QQBB")
 _BOOKING = struct.Struct(">" + BOOKING_FORMAT)
 _MESSAGE_BOOKING_COUNT_MAX = 16
-_LOAD_LIFETIME_S = 60.0
 _ADJACENCY_LIFETIME_S = 2000.0
 
 
@@ -32,6 +30,8 @@ class PeerPort(Protocol):
 class PeerMessage(NamedTuple):
     timebase_id: bytes
     mesh_time_s: float
+    report: LoadReport
+    is_adjacent: bool  # Relays of the two trees hear each other.
     pages: tuple[int, ...]
     bookings: list[Booking]
 
@@ -42,13 +42,6 @@ class _Peer(NamedTuple):
     stamp: int
 
 
-class _PeerLoad(NamedTuple):
-    address: int
-    load: float
-    is_adjacent: bool
-    stamp: int
-
-
 class ScheduleExchange:
     """In a roster of many gateways, the peers are those within two trees of this one."""
 
@@ -56,17 +49,7 @@ class ScheduleExchange:
         self._context = context
         self._port = port
         self._peers = AddressTable(context.arena, "radio_peer_gateways", PEER_COUNT_MAX, "BH", _Peer)
-        self._loads = AddressTable(context.arena, "radio_peer_loads", PEER_COUNT_MAX, "e?H", _PeerLoad)
         self.own_mask = self.heard_mask = 0
-
-    def get_peak_load(self, is_adjacent_only: bool, now_s: float) -> float:
-        """Return the highest load among the peers, or among the trees that this one can disturb."""
-        for record in self._loads:
-            if compute_age_s(record.stamp, now_s) > _LOAD_LIFETIME_S:
-                self._loads.remove_record(record.address)
-        return max(
-            (record.load for record in self._loads if record.is_adjacent >= is_adjacent_only), default=0.0
-        )
 
     def add_peers(self, gateways: Iterable[int], distance: int, now_s: float) -> None:
         for peer in self._peers:
@@ -78,7 +61,7 @@ class ScheduleExchange:
                 self._peers.put_record(_Peer(gateway, distance, create_stamp(now_s)))
 
     def send_message(
-        self, load: float, pages: Sequence[int], bookings: Sequence[Booking], now_s: float
+        self, report: LoadReport, pages: Sequence[int], bookings: Sequence[Booking], now_s: float
     ) -> None:
         context = self._context
         gateways = context.roster.list_short_addresses(Role.GATEWAY)
@@ -87,7 +70,7 @@ class ScheduleExchange:
             gateways = [peer.address for peer in self._peers if peer.address in gateways]
             adjacent = [peer.address for peer in self._peers if peer.distance == 1]
         time = context.clock.timebase_id, context.clock.get_mesh_time_s(now_s)
-        header = _HEADER.pack(*time, load, self.own_mask, self.heard_mask, len(adjacent), len(pages))
+        header = _HEADER.pack(*time, *report, self.own_mask, self.heard_mask, len(adjacent), len(pages))
         header += encode_addresses([*adjacent, *pages])
         for index in range(0, max(len(bookings), 1), _MESSAGE_BOOKING_COUNT_MAX):
             body = b"".join(
@@ -103,7 +86,7 @@ class ScheduleExchange:
             raise MalformedPacketError(
                 f"schedule message has {len(content)} bytes, fewer than {_HEADER.size}"
             )
-        timebase_id, mesh_time_s, load, own_mask, heard_mask, adjacent_count, page_count = (
+        timebase_id, mesh_time_s, load, needs_schedule, own_mask, heard_mask, adjacent_count, page_count = (
             _HEADER.unpack_from(content)
         )
         offset = _HEADER.size + 2 * (adjacent_count + page_count)
@@ -118,7 +101,6 @@ class ScheduleExchange:
         ):
             self.add_peers([peer, *addresses[:adjacent_count]], 2, now_s)
         is_adjacent = bool(own_mask & self.heard_mask or heard_mask & self.own_mask)
-        self._loads.put_record(_PeerLoad(peer, load, is_adjacent, create_stamp(now_s)))
         range_mask = self.own_mask | self.heard_mask
         bookings = [
             booking
@@ -126,4 +108,11 @@ class ScheduleExchange:
             if booking.relay_id < RELAY_ID_COUNT
             and (booking.harmful_mask | booking.exposed_mask) & range_mask
         ]
-        return PeerMessage(timebase_id, mesh_time_s, addresses[adjacent_count:], bookings)
+        return PeerMessage(
+            timebase_id,
+            mesh_time_s,
+            LoadReport(load, needs_schedule),
+            is_adjacent,
+            addresses[adjacent_count:],
+            bookings,
+        )

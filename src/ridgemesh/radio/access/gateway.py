@@ -1,4 +1,4 @@
-"""A gateway decides whether its tree is scheduled, and takes turns with its peers to plan the tree's rounds."""
+"""A gateway decides whether its tree is scheduled, and plans its rounds in turn with its peers."""
 
 import math
 
@@ -8,6 +8,7 @@ from ridgemesh.radio.access.calendar import Calendar
 from ridgemesh.radio.access.cycle import count_ticks, unwrap_tick
 from ridgemesh.radio.access.exchange import PeerPort, ScheduleExchange
 from ridgemesh.radio.access.interference import InterferenceModel, create_mask
+from ridgemesh.radio.access.load import LoadMonitor
 from ridgemesh.radio.access.planner import Planner
 from ridgemesh.radio.access.relay import RelayAccess
 from ridgemesh.radio.access.round import RoundContext
@@ -17,16 +18,8 @@ from ridgemesh.radio.frame import ACK_BYTES, Frame
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.wire.routing_items import RelayReport
 
-# The load is the share of time that the packets which a gateway sends or hears would take under contention.
-ENGAGE_LOAD = 0.3
-DISENGAGE_LOAD = 0.2
-
-_FULL_LOAD = 0.5
-_LOAD_MEMORY_S = 120.0
-_PACKET_OVERHEAD_BYTES = 15
 _COST_PER_LOAD = 2.0
 _COST_MEMORY_S = 300.0
-_SCHEDULED_HANDHELD_COUNT_MIN = 8
 _REVIEW_INTERVAL_S = 10.0
 _TURN_S = 0.2  # Exceeds the backbone's delay, so that a gateway knows the bookings of the turn before.
 _TURN_COUNT_MAX = 12
@@ -44,31 +37,25 @@ class GatewayAccess(RelayAccess):
         self._exchange = ScheduleExchange(context, port)
         self._planner = Planner(context, self._cycle, router, self._link, self._demands)
         self.is_engaged = self._has_signal_reports = False
-        self._load = self._area_load = 0.0
+        self._load = LoadMonitor(context)
         self._review_due_s = self.planning_timer_s = now_s
         self._turn_s = -math.inf
 
     def measure_frame(self, frame: Frame, margin_db: float | None) -> None:
         self._has_signal_reports |= margin_db is not None
-        context = self._context
-        for hop in frame.hops:
-            airtime_s = context.parameters.get_airtime_s(_PACKET_OVERHEAD_BYTES + len(hop.packet.payload))
-            self._load += airtime_s / (_LOAD_MEMORY_S * context.time_scale)
+        self._load.measure_frame(frame)
         self._planner.measure_frame(frame)
-
-    def _get_own_load(self) -> float:
-        """A few handhelds cannot congest a tree, because each waits for its acknowledgements."""
-        return self._load * (len(self._router.locations) >= _SCHEDULED_HANDHELD_COUNT_MIN)
 
     def receive_report(self, relay: int, report: RelayReport, now_s: float) -> None:
         self._model.store_report(relay, report)
         self._exchange.add_peers(report.other_roots, 1, now_s)
         if report.lost_handhelds:
-            self._exchange.send_message(self._get_own_load(), report.lost_handhelds, (), now_s)
+            self._exchange.send_message(self._load.report, report.lost_handhelds, (), now_s)
 
     def receive_message(self, peer: int, content: bytes, now_s: float) -> None:
         message = self._exchange.receive_message(peer, content, now_s)
         self._router.receive_peer_time(message.timebase_id, message.mesh_time_s, now_s)
+        self._load.record_peer(peer, message.report, message.is_adjacent, now_s)
         self._router.page_handhelds(message.pages)
         if message.bookings and message.timebase_id == self._context.clock.timebase_id:
             self._calendar.add_bookings(message.bookings, self._get_tick(now_s))
@@ -88,24 +75,22 @@ class GatewayAccess(RelayAccess):
 
     def _review_load(self, now_s: float) -> None:
         context, router, exchange = self._context, self._router, self._exchange
-        self._load *= math.exp(-_REVIEW_INTERVAL_S / (_LOAD_MEMORY_S * context.time_scale))
+        self._load.review_load(_REVIEW_INTERVAL_S, len(router.locations), now_s)
         self._planner.decay_rates(_REVIEW_INTERVAL_S)
-        cost = _COST_PER_LOAD * self._get_own_load()
+        cost = _COST_PER_LOAD * self._load.report.load
         router.root_cost += (cost - router.root_cost) * _REVIEW_INTERVAL_S / _COST_MEMORY_S
         self._model.store_report(context.own_address, router.create_report())
         relays = [context.own_address, *router.tree.list_relays()]
         exchange.own_mask = create_mask(map(context.get_relay_id, relays))
         exchange.heard_mask = self._model.compute_heard_mask(relays)
-        self._area_load = max(self._get_own_load(), exchange.get_peak_load(True, now_s))
         self.is_engaged = (
-            max(self._get_own_load(), exchange.get_peak_load(False, now_s))
-            > (DISENGAGE_LOAD if self.is_engaged else ENGAGE_LOAD)
+            self._load.is_schedule_needed
             and self._has_signal_reports
             and bool(self._modem.reports_ready)
             and not has_low_duty_cycle(context.parameters)
         )
         if router.has_own_uplink:
-            exchange.send_message(self._get_own_load(), (), (), now_s)
+            exchange.send_message(self._load.report, (), (), now_s)
 
     def _find_next_turn(self, tick: int) -> int:
         """In a roster of many gateways, those that share a turn differ from one period to the next."""
@@ -122,7 +107,7 @@ class GatewayAccess(RelayAccess):
         return next(start for start in starts if start > tick)
 
     def _plan_rounds(self, now_s: float) -> None:
-        tick, pressure = self._get_tick(now_s), min(self._area_load / _FULL_LOAD, 1)
+        tick, pressure = self._get_tick(now_s), self._load.pressure
         if now_s >= self._transceiver.standalone_due_s:
             self._select_random_slot(0, 1, now_s)
         while self._slots.count < SLOT_COUNT_MAX:
@@ -145,7 +130,7 @@ class GatewayAccess(RelayAccess):
             if round_ is None:
                 return
             self._calendar.add_bookings(round_.bookings, tick)
-            self._exchange.send_message(self._get_own_load(), (), round_.bookings, now_s)
+            self._exchange.send_message(self._load.report, (), round_.bookings, now_s)
             _, direction, start_tick, size_bytes = round_.grants[0]
             slot = Slot(unwrap_tick(start_tick, tick), direction, size_bytes)
             self._store_slots([*self._slots.read_records(), slot], now_s)
