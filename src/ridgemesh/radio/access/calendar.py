@@ -37,12 +37,12 @@ def _is_harmed_by(frame: Footprint | Booking, other: Footprint | Booking) -> boo
 
 
 class Calendar:
-    """When full, it forgets the bookings that end first, because a new one is least likely to meet those."""
+    """When full, it forgets the bookings that end first, and treats all time until their end as booked."""
 
     def __init__(self, arena: Arena, cycle: Cycle) -> None:
         self._cycle = cycle
         self._bookings = RecordList(arena, "radio_calendar", BOOKING_COUNT_MAX, BOOKING_FORMAT, Booking)
-        self._updated_tick = 0
+        self._updated_tick = self._forgotten_end = 0
 
     def _list_bookings(self, tick: int) -> list[Booking]:
         """After a long pause, the stored ticks would wrap into the future."""
@@ -56,10 +56,15 @@ class Calendar:
             booking for booking in self._list_bookings(now_tick) + bookings if get_end(booking) > now_tick
         ]
         self._updated_tick = now_tick
-        self._bookings.store_records(sorted(current, key=get_end, reverse=True))
+        current.sort(key=get_end, reverse=True)
+        self._bookings.store_records(current)
+        if len(current) > BOOKING_COUNT_MAX:
+            self._forgotten_end = get_end(current[BOOKING_COUNT_MAX])
 
     def find_start(self, footprint: Footprint, earliest: int, duration: int, tentative: list[Booking]) -> int:
         """Return the first start from `earliest` on that conflicts with no window and no booking."""
+        if 0 < self._forgotten_end - earliest < START_MODULUS // 4:
+            earliest = self._forgotten_end
         intervals = sorted(
             (start := unwrap_tick(booking.start_tick, earliest), start + booking.duration)
             for booking in self._list_bookings(earliest) + tentative

@@ -64,12 +64,19 @@ class HandheldAccess(SlotAccess):
         if is_inquiry := now_s >= link.inquiry.get_due_s(self._feedback_timeout_s):
             link.resend_messages(router.parent, now_s)
         builder = self._transceiver.start_frame(slot.size_bytes, None, now_s)
-        backlog_bytes = link.measure_entries(
-            builder.add_packets(link.list_sendable_entries(), builder.new_feedback_bytes)
-        )
+        # One acknowledgement covers the whole frame, so all its packets must have the same receiver.
+        entries = link.list_sendable_entries()
+        next_hops = (entry.next_hop for entry in entries)
+        for next_hop in dict.fromkeys(next_hops):
+            if not builder.entries:
+                builder.add_packets(
+                    (e for e in entries if e.next_hop == next_hop), builder.new_feedback_bytes
+                )
+        backlog_bytes = link.measure_entries(entry for entry in entries if entry not in builder.entries)
         is_anycast = self._attempt_count >= _ANYCAST_ATTEMPT_COUNT or any(
             entry.is_emergency for entry in builder.entries
         )
+        is_anycast &= all(entry.kind != PacketKind.FRAGMENT for entry in builder.entries)
         frame = self._transceiver.finish_handheld_frame(builder, backlog_bytes, is_inquiry, now_s, is_anycast)
         self._frame_id = get_frame_id(frame)
         self._frame_end_s = now_s + self._context.parameters.get_airtime_s(len(frame))

@@ -117,6 +117,8 @@ class Planner:
 
     def _is_free(self, job: Job, tick: int) -> bool:
         """A branch's last frame reports all its demands, so upward work waits for that."""
+        if len(job.path) < 2:  # Stale reports can put a relay deeper than DEPTH_MAX.
+            return False
         if (branch := self._branches.get_record(job.path[1])) is None:
             return True
         return job.upward_bytes is None and unwrap_tick(branch.first_start_tick, tick) <= tick
@@ -134,7 +136,7 @@ class Planner:
                 downward_bytes=link.measure_entries([entry]),
                 upward_bytes=estimate_reply_bytes(entry) if link.needs_ack(last_hop) else None,
                 entry=entry,
-                listeners=link.list_recipients(entry)[1:],
+                listeners=list(filter(self._context.is_handheld, link.list_recipients(entry)[1:])),
             )
 
     def _list_demand_jobs(self, now_s: float) -> Iterator[Job]:

@@ -33,6 +33,7 @@ class SlotAccess(ChannelAccess):
         self._cycle = Cycle(self._context.parameters, self._context.time_scale)
         self._slots = RecordList(self._context.arena, "radio_slots", SLOT_COUNT_MAX + 1, "qBH", Slot)
         self._slot_start_s = math.inf
+        self._is_backing_off = False  # The only slot was drawn for routine packets; an emergency draws anew.
         self._attempt_count = 0  # Random-access frames since the last answer.
 
     @abstractmethod
@@ -46,9 +47,17 @@ class SlotAccess(ChannelAccess):
     def _build_frame(self, slot: Slot, now_s: float) -> bytes | None: ...
 
     def get_timer(self) -> float:
-        return self._slot_start_s if self._slots.count else self._get_access_due_s()
+        if not self._slots.count:
+            return self._get_access_due_s()
+        return (
+            min(self._slot_start_s, self._link.emergency_due_s)
+            if self._is_backing_off
+            else self._slot_start_s
+        )
 
     def handle_timer(self, now_s: float) -> None:
+        if self._is_backing_off and now_s >= self._link.emergency_due_s:
+            self._store_slots([], now_s)
         if not self._slots.count:
             self._obtain_slot(now_s)
             return
@@ -76,6 +85,7 @@ class SlotAccess(ChannelAccess):
         """Keep `slots`, except those that a change of the timebase has moved into the far future."""
         slots = sorted(slot for slot in slots if slot.start < self._get_tick(now_s) + START_MODULUS // 2)
         self._slots.store_records(slots)
+        self._is_backing_off = False
         self._slot_start_s = self._get_local_time_s(slots[0].start, now_s) if slots else math.inf
 
     def _select_random_slot(self, size_bytes: int, cycle_count: float, now_s: float) -> None:
@@ -91,6 +101,7 @@ class SlotAccess(ChannelAccess):
             self._cycle.list_access_starts(self._get_tick(now_s), size_bytes, cycle_count)
         )
         self._store_slots([*slots, Slot(start, RANDOM_ACCESS, size_bytes)], now_s)
+        self._is_backing_off = not slots and self._link.emergency_due_s > now_s
 
     def _accept_grants(self, frame: Frame, now_s: float) -> list[Grant]:
         """Take this node's slots from `frame`. Return their grants with those that they enclose."""

@@ -87,7 +87,7 @@ def parse_advertisement(body: bytes) -> Advertisement:
 
 
 def encode_beacon(beacon: Beacon) -> bytes:
-    ticks = int(beacon.mesh_time_s * _TICKS_PER_S).to_bytes(5)
+    ticks = min(int(beacon.mesh_time_s * _TICKS_PER_S), 2**40 - 1).to_bytes(5)
     header = _BEACON.pack(beacon.timebase_id, ticks, beacon.boot_id, beacon.path_version, len(beacon.pages))
     return header + encode_addresses(beacon.pages) + b"".join(beacon.nonces)
 
