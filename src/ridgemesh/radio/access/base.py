@@ -21,7 +21,7 @@ class AccessParts(NamedTuple):
 class ChannelAccess(ABC):
     """Decides when a frame leaves, which packets it carries, and how long its acknowledgement may take.
 
-    Packets and acknowledgements stay in the link layer, so a node can change its method between any two frames.
+    Packets and acknowledgements stay in the link layer, so a node can change its method at any time.
     """
 
     def __init__(self, parts: AccessParts) -> None:

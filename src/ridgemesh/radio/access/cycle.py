@@ -52,7 +52,7 @@ class Cycle:
         return count_ticks(self._parameters.get_airtime_s(size_bytes) + extra_delay_s + GUARD_S)
 
     def list_access_starts(self, earliest: int, size_bytes: int, cycle_count: float) -> list[int]:
-        """Return the starts of the random-access slots for a frame of `size_bytes` in `cycle_count` cycles."""
+        """Return the starts of the random-access slots for `size_bytes` in the next `cycle_count` cycles."""
         length = self.measure_slot(SHORT_SLOT_BYTES)
         offsets = [index * length for index in range(SHORT_SLOT_COUNT)]
         if size_bytes > LONG_SLOT_BYTES:

@@ -1,4 +1,4 @@
-"""A handheld in a scheduled cell. A short packet goes in a random-access slot; a long one is requested there."""
+"""A handheld in a scheduled cell. It sends a short packet by random access, and requests a long one."""
 
 import math
 
@@ -66,12 +66,10 @@ class HandheldAccess(SlotAccess):
         builder = self._transceiver.start_frame(slot.size_bytes, None, now_s)
         # One acknowledgement covers the whole frame, so all its packets must have the same receiver.
         entries = link.list_sendable_entries()
-        next_hops = (entry.next_hop for entry in entries)
-        for next_hop in dict.fromkeys(next_hops):
+        for next_hop in dict.fromkeys(entry.next_hop for entry in entries):
             if not builder.entries:
-                builder.add_packets(
-                    (e for e in entries if e.next_hop == next_hop), builder.new_feedback_bytes
-                )
+                hop_entries = (entry for entry in entries if entry.next_hop == next_hop)
+                builder.add_packets(hop_entries, builder.new_feedback_bytes)
         backlog_bytes = link.measure_entries(entry for entry in entries if entry not in builder.entries)
         is_anycast = self._attempt_count >= _ANYCAST_ATTEMPT_COUNT or any(
             entry.is_emergency for entry in builder.entries

@@ -1,4 +1,4 @@
-"""Which relays a frame in a gateway's tree needs silent, from its relays' reports and handhelds' footprints."""
+"""Which relays a frame in a gateway's tree needs silent, from relay reports and handheld footprints."""
 
 from collections.abc import Iterable
 from functools import reduce
@@ -33,7 +33,7 @@ def create_mask(relay_ids: Iterable[int]) -> int:
 
 
 class InterferenceModel:
-    """A relay without a report, as in a tree of over REPORT_COUNT_MAX, is assumed to hear what its peer does."""
+    """A relay without a report (see REPORT_COUNT_MAX) is assumed to hear what its peer does."""
 
     def __init__(self, context: RadioContext, locations: LocationTable) -> None:
         self._context = context

@@ -84,7 +84,7 @@ class Planner:
         `pressure` is the load from 0 to 1. The gateway has needed a frame of its own for `own_age_s`.
         """
         tick, hold_s = context.earliest, _HOLD_S * pressure * self._context.time_scale
-        self._remove_finished_branches(tick)
+        self._remove_expired_records(tick)
         jobs = [*self._list_packet_jobs(now_s), *self._list_demand_jobs(now_s)]
         jobs += self._list_poll_jobs(jobs, pressure, hold_s, tick)
         jobs = sorted((job for job in jobs if self._is_free(job, tick)), key=lambda job: -job.age_s)
@@ -106,7 +106,7 @@ class Planner:
         self._record_round(round_, tick)
         return round_
 
-    def _remove_finished_branches(self, tick: int) -> None:
+    def _remove_expired_records(self, tick: int) -> None:
         if abs(tick - self._last_tick) > START_MODULUS // 4:  # The stored ticks are ambiguous.
             self._branches.clear()
             self._polls.clear()
@@ -114,6 +114,9 @@ class Planner:
         for branch in self._branches:
             if unwrap_tick(branch.end_tick, tick) <= tick:
                 self._branches.remove_record(branch.address)
+        for poll in self._polls:
+            if tick - unwrap_tick(poll.start_tick, tick) > START_MODULUS // 4:
+                self._polls.remove_record(poll.address)
 
     def _is_free(self, job: Job, tick: int) -> bool:
         """A branch's last frame reports all its demands, so upward work waits for that."""
@@ -170,8 +173,7 @@ class Planner:
             elapsed_s = (window_end - unwrap_tick(poll.start_tick, tick)) / TICKS_PER_S if poll else math.inf
             expected_bytes = poll.byte_rate * min(max(elapsed_s, 0), 2 * _POLL_INTERVAL_S) if poll else 0
             if elapsed_s > 0 and (
-                relay in active
-                or abs(elapsed_s) / (interval_s * time_scale) + expected_bytes / _POLL_BYTES >= 1
+                relay in active or elapsed_s / (interval_s * time_scale) + expected_bytes / _POLL_BYTES >= 1
             ):
                 size_bytes, earliest = (
                     int(expected_bytes) + _SLACK_BYTES,

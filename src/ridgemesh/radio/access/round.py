@@ -1,5 +1,6 @@
 """One round of a gateway's tree: a pass of frames down each branch, and a pass back up."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from itertools import pairwise
@@ -57,9 +58,8 @@ class Round:
         self._children: defaultdict[int, list[int]] = defaultdict(list)
         self._packet_links: set[tuple[int, int]] = set()
         self.jobs = jobs
-        self.grants: list[
-            Grant
-        ] = []  # The gateway's own is first. A relay's two enclose those that it passes on.
+        # The gateway's own grant is first. A relay's two enclose those that it passes on.
+        self.grants: list[Grant] = []
         self.bookings: list[Booking] = []
         self.branch_intervals: dict[int, tuple[int, int]] = {}
         for job in jobs:
@@ -78,14 +78,15 @@ class Round:
         if job.upward_bytes is not None:
             size_bytes = min(job.upward_bytes, self._limit_bytes)
             self._upward_bytes[links[-1]] += size_bytes
+            packet_count = math.ceil(size_bytes / ITEM_PAYLOAD_BYTES_MAX)
             for link in links[:-1]:
-                self._upward_bytes[link] += size_bytes + _LOCATION_BYTES * -(
-                    -size_bytes // ITEM_PAYLOAD_BYTES_MAX
-                )
+                self._upward_bytes[link] += size_bytes + _LOCATION_BYTES * packet_count
 
     @property
     def is_oversized(self) -> bool:
-        return max([0, *self._downward_bytes.values(), *self._upward_bytes.values()]) > self._limit_bytes
+        packet_bytes = max([0, *self._downward_bytes.values(), *self._upward_bytes.values()])
+        frame_bytes = self._measure_downward_frame(self._gateway, 0)
+        return packet_bytes > self._limit_bytes or frame_bytes > self._context.radio.parameters.mtu_bytes
 
     def find_own_start(self) -> int:
         footprint = self._context.model.create_relay_footprint(

@@ -1,7 +1,7 @@
 """A handheld's detection of a lost proof.
 
-An acknowledgement would cost half as much as the proof, so a proof's last hop gets none. The relay retains the
-proof and names the handheld in its next frames, and a handheld that has missed a frame then asks for it.
+An acknowledgement would cost half as much as the proof, so a proof's last hop gets none. The relay retains
+the proof and names the handheld in its next frames. A handheld that has missed a frame then asks for it.
 """
 
 import math

@@ -8,7 +8,7 @@ from ridgemesh.core.errors import MalformedPacketError
 
 ADDRESS_BITS = 13
 ADDRESS_MASK = (1 << ADDRESS_BITS) - 1
-# A relay id is the relay's index in the roster, modulo this. Relays that share one only cause false conflicts.
+# A relay id is the relay's index in the roster, modulo this. A shared id only causes false conflicts.
 RELAY_ID_COUNT = 64
 FOOTPRINT_COUNT_MAX = 3
 DISTURBS_HANDHELD = 0x80  # The relay can break the frames that the handheld gets from its own relay.
