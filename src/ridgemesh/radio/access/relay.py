@@ -172,12 +172,12 @@ class RelayAccess(SlotAccess):
             ControlType.DEMANDS, encode_backlog(backlog_bytes) + body if backlog_bytes or body else b""
         )
 
-    def _get_answer_deadline_s(self) -> float:
+    def _get_answer_deadline_s(self, child: int, now_s: float) -> float:
         """A child answers before this relay's upward slot, in which a loss can then be reported."""
         return self._slot_start_s - _RESERVATION_MARGIN_S / 100
 
     def get_ack_timeout_s(self, entry: QueueEntry, now_s: float) -> float:
         timeout_s = _RELAY_ACK_TIMEOUT_S * self._context.time_scale / (4 if entry.is_emergency else 1)
         if not entry.is_upward and (entry.is_emergency or self._context.is_handheld(entry.next_hop)):
-            return min(self._get_answer_deadline_s() - now_s, timeout_s)
+            return min(self._get_answer_deadline_s(entry.next_hop, now_s) - now_s, timeout_s)
         return timeout_s
