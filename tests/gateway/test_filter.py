@@ -168,7 +168,7 @@ def test_random_radio_packets_and_peer_messages_leave_the_gateway_working():
         source, destination = random.choice([0, 1, 9000, handheld + 1]), random.choice([0, 0, 1, 2, 9000])
         gateway.deliver_packet(Packet(random.choice(list(PacketKind)), source, destination, payload))
         content = random.choice([b"", (handheld + 1).to_bytes(2)]) + payload[1:]
-        peer.boundary._channel.send_message(gateway.short_address, random.randrange(17), content, peer.now_s)
+        peer.boundary.channel.send_message(gateway.short_address, random.randrange(17), content, peer.now_s)
     rig.advance_time(5)
     assert gateway.boundary.get_status()["outbound"]["malformed"] > 0
     rig.assert_reachable(handheld)

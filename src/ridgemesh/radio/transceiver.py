@@ -136,11 +136,11 @@ class Transceiver:
     def finish_relay_frame(
         self, builder: FrameBuilder, is_scheduled: bool, start_s: float | None, now_s: float
     ) -> bytes:
-        """`start_s` is when the frame seems to start to its receivers, or None if it waits for the channel."""
+        """`start_s` is the frame's start as receivers see it, or None if it waits for the channel."""
         router = self._router
         assert isinstance(router, RelayRouter)
         has_beacon = False
-        if now_s >= max(router.beacons.early_s, router.budget.ready_s):
+        if now_s >= min(max(router.beacons.early_s, router.budget.ready_s), router.beacon_due_s):
             beacon = router.beacons.create_beacon(router.path_version, start_s or now_s)
             item = encode_control(ControlType.BEACON, encode_beacon(beacon))
             if has_beacon := builder.add_item(
@@ -148,6 +148,7 @@ class Transceiver:
             ):
                 router.beacons.record_beacon(now_s)
                 router.budget.charge_item(FRAME_OVERHEAD_BYTES + len(item), now_s)
+        router.beacons.record_frame(now_s)
         timestamp = NO_TIMESTAMP
         if start_s is not None:
             timestamp = int(self._context.clock.get_mesh_time_s(start_s) * TICKS_PER_S) % NO_TIMESTAMP
@@ -215,7 +216,7 @@ class Transceiver:
                 self._updates.handle_stale_neighbor(frame.sender, now_s)
             return None
         self.received_count += 1
-        if solicitation and isinstance(self._router, RelayRouter):
+        if solicitation:
             self._router.receive_solicitation(solicitation, frame.sender, now_s)
         delay_min_s = context.parameters.get_airtime_s(len(data)) + context.parameters.latency_s
         if freshness is Freshness.UNKNOWN:

@@ -11,12 +11,13 @@ from ridgemesh.radio.routing.router import Router
 
 _CONTENTION_FRAME_BYTES_MAX = 230
 _PERSISTENCE = {Role.HANDHELD: 63, Role.RELAY: 127, Role.GATEWAY: 191}
-_CONTENDER_COUNT_MAX = 12  # Among more relays than this, the persistence falls in proportion.
+_CONTENDER_COUNT_MAX = 12  # Among more contenders, the persistence falls in proportion.
 # A gateway holds an acknowledgement for one backbone round trip, so that the proof shares its frame.
 _GATEWAY_ACK_DELAY_S = 0.45
 _ACK_TIMEOUT_S = 2.5
 _BACKOFF_WINDOW_S = 3.0
 _BACKOFF_EXPONENT_MAX = 3
+_CROWD_BACKOFF_S = 20.0
 _INQUIRY_TIMEOUT_S = 6.0
 _INQUIRY_TIMEOUT_PER_HOP_S = 4.0
 _RESPONSE_BYTES_MIN = 90
@@ -31,7 +32,7 @@ class ContentionAccess(ChannelAccess):
         self._router = router
         self._is_handheld = self._context.role is Role.HANDHELD
         self._ack_delay_s = _GATEWAY_ACK_DELAY_S * (self._context.role is Role.GATEWAY)
-        self._silent_since_s = self._silent_until_s = -math.inf
+        self._silent_since_s = self._silent_until_s = self._backoff_end_s = -math.inf
         self._inquiry_timeout_s = _INQUIRY_TIMEOUT_S
 
     def get_timer(self) -> float:
@@ -45,16 +46,18 @@ class ContentionAccess(ChannelAccess):
         )
         if (ack_since_s := link.acks.urgent_since_s) < math.inf:
             return min(ack_since_s + self._ack_delay_s, max(due_s, ack_since_s))
-        return max(due_s, self._silent_until_s)
+        return max(due_s, self._silent_until_s, min(self._backoff_end_s, link.emergency_due_s))
 
     def handle_timer(self, now_s: float) -> None:
         if limit_bytes := self._modem.request_frame_bytes(_CONTENTION_FRAME_BYTES_MAX, now_s):
             frame = self._transceiver.take_standalone_frame(now_s)
             if frame is None and now_s < self.get_timer():
                 return
-            share = _CONTENDER_COUNT_MAX / max(len(self._router.neighbors), _CONTENDER_COUNT_MAX)
-            persistence = int(_PERSISTENCE[self._context.role] * share)
+            persistence = int(_PERSISTENCE[self._context.role] / self._compute_crowding())
             self._modem.transmit_frame(frame or self._build_frame(limit_bytes, now_s), persistence, now_s)
+
+    def _compute_crowding(self) -> float:
+        return max(self._router.contender_count / _CONTENDER_COUNT_MAX, 1)
 
     def _build_frame(self, limit_bytes: int, now_s: float) -> bytes:
         """Take packets for only one neighbor that answers, because two answers would collide."""
@@ -88,6 +91,10 @@ class ContentionAccess(ChannelAccess):
 
     def handle_frame_end(self, now_s: float) -> None:
         self._silent_since_s, self._silent_until_s = now_s, now_s + self._draw_response_window_s(0)
+        if self._is_handheld:
+            self._backoff_end_s = now_s + self._context.draw_delay_s(
+                0, _CROWD_BACKOFF_S * (self._compute_crowding() - 1)
+            )
         if parent := self._router.neighbors.get_neighbor(self._router.parent):
             timeout_s = _INQUIRY_TIMEOUT_S + _INQUIRY_TIMEOUT_PER_HOP_S * (1 + parent.cost)
             self._inquiry_timeout_s = (

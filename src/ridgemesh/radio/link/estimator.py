@@ -8,20 +8,24 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import SEQUENCE_MODULUS, Frame
 from ridgemesh.radio.tables import AddressTable
-from ridgemesh.radio.wire.routing_items import DEPTH_MAX, Advertisement
+from ridgemesh.radio.wire.routing_items import DEPTH_MAX
 
-NEIGHBOR_COUNT_MAX = {Role.HANDHELD: 8, Role.RELAY: 40, Role.GATEWAY: 28}
+NEIGHBOR_COUNT_MAX = {Role.HANDHELD: 8, Role.RELAY: 40, Role.GATEWAY: 26}
+INITIAL_INTERVAL_S = 40.0
+
 # A handheld follows the shadowing of its links. A relay averages over it, because its moves cost airtime.
 _HANDHELD_MEMORY_S = 40.0
 _RELAY_MEMORY_S = 600.0
 _FAILURE_MEMORY_FACTOR = 4
-_MARGIN_GAIN_MAX = 0.5
-_SMOOTHING_GAIN = 0.125
+_GAIN_MAX = 0.5
 _RECEPTION_GAIN = 0.2
 _RECEPTION_COST = 0.7
 _INITIAL_RECEPTION = 0.7
-_INITIAL_INTERVAL_S = 45.0
-_INTERVAL_MIN_S = 40.0
+_INTERVAL_MIN_S = 15.0
+_INTERVAL_MEMORY_S = 300.0
+_RESTART_MEMORY_S = 600.0
+_RESTART_COUNT_MAX = 5
+_RESTART_COST = 0.25
 _TOLERATED_MISS_COUNT = 2
 _LOST_MISS_COUNT = 5
 _LOST_SILENCE_S = 60.0
@@ -39,9 +43,12 @@ class Neighbor(NamedTuple):
     heard_s: float
     margin_db: float  # NaN without signal reports.
     reception: float  # The share of its frames that arrive.
-    interval_s: float  # The mean time between those.
+    interval_s: float  # The time between those.
     failure_count: float  # Recent frames that it did not acknowledge.
     miss_count: int  # Reasons other than time to have expected a frame since `heard_s`.
+    restart_count: float  # Recent ones.
+    boot_id: int  # 0 until a beacon is heard.
+    path_version: int
     sample_count: int
     sequence: int
     is_scheduled: bool
@@ -56,7 +63,7 @@ class LinkEstimator:
         is_handheld = self._is_handheld = context.role is Role.HANDHELD
         capacity = NEIGHBOR_COUNT_MAX[context.role]
         self._table = AddressTable(
-            context.arena, "radio_neighbors", capacity, f"deeeeBBB?H?e{DEPTH_MAX}p", Neighbor
+            context.arena, "radio_neighbors", capacity, f"deeeeBeBBBB?H?e{DEPTH_MAX}p", Neighbor
         )
         self._time_scale = context.time_scale
         self._memory_s = (_HANDHELD_MEMORY_S if is_handheld else _RELAY_MEMORY_S) * context.time_scale
@@ -68,31 +75,43 @@ class LinkEstimator:
     def __len__(self) -> int:
         return len(self._table)
 
-    def record_frame(
-        self, sender: int, sequence: int, advertisement: Advertisement, margin_db: float | None, now_s: float
-    ) -> Neighbor | None:
-        """Update the estimate for `sender`, and return the previous one."""
+    def record_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> Neighbor | None:
+        """Update the estimate for the relay that sent `frame`, and return the previous one."""
+        sender, sequence, advertisement = frame.sender, frame.sequence, frame.advertisement
+        assert advertisement is not None
         mean_db = math.nan if margin_db is None else margin_db
         previous = self._table.get_record(sender)
         if previous is None:
             if self._table.is_full:
                 worst = max(self._table, key=lambda neighbor: self.compute_link_cost(neighbor, now_s))
                 self._table.remove_record(worst.address)
-            reception, interval_s = _INITIAL_RECEPTION, _INITIAL_INTERVAL_S * self._time_scale
-            failure_count, sample_count = 0.0, 1
+            reception, interval_s = _INITIAL_RECEPTION, INITIAL_INTERVAL_S * self._time_scale
+            failure_count, restart_count, boot_id, path_version, sample_count = 0.0, 0.0, 0, 0, 1
         else:
-            _, heard_s, previous_db, reception, interval_s, failure_count, _, sample_count = previous[:8]
+            _, heard_s, previous_db, reception, interval_s, failure_count = previous[:6]
+            restart_count, boot_id, path_version, sample_count = previous[7:11]
             elapsed_s, sample_count = now_s - heard_s, min(sample_count + 1, 255)
             if not math.isnan(previous_db):
-                gain = min(max(1 / sample_count, elapsed_s / self._memory_s), _MARGIN_GAIN_MAX)
+                gain = min(max(1 / sample_count, elapsed_s / self._memory_s), _GAIN_MAX)
                 mean_db = previous_db + gain * (mean_db - previous_db)
             reception *= (1 - _RECEPTION_GAIN) ** ((sequence - previous.sequence - 1) % SEQUENCE_MODULUS + 1)
             reception += _RECEPTION_GAIN
-            interval_s += _SMOOTHING_GAIN * (min(elapsed_s, _LOST_MISS_COUNT * interval_s, 3600) - interval_s)
+            interval_s = self.update_interval(interval_s, elapsed_s)
             failure_count *= math.exp(-elapsed_s / (_FAILURE_MEMORY_FACTOR * self._memory_s))
-        estimate = sender, now_s, mean_db, reception, interval_s, failure_count, 0, sample_count, sequence
-        self._table.put_record(Neighbor(*estimate, advertisement.is_scheduled, *advertisement.route))
+            restart_count *= math.exp(-elapsed_s / _RESTART_MEMORY_S)
+        if beacon := frame.beacon:
+            restart_count = min(restart_count + (boot_id not in (0, beacon.boot_id)), _RESTART_COUNT_MAX)
+            boot_id, path_version = beacon.boot_id, beacon.path_version
+        link = sender, now_s, mean_db, reception, interval_s, failure_count, 0
+        history = restart_count, boot_id, path_version, sample_count, sequence
+        self._table.put_record(Neighbor(*link, *history, advertisement.is_scheduled, *advertisement.route))
         return previous
+
+    def update_interval(self, interval_s: float, elapsed_s: float) -> float:
+        """Return the mean gap between frames. A gap counts by its length, so that bursts do not lower it."""
+        gain = min(elapsed_s / (_INTERVAL_MEMORY_S * self._time_scale), _GAIN_MAX)
+        interval_s += gain * (min(elapsed_s, _LOST_MISS_COUNT * interval_s, 3600) - interval_s)
+        return max(interval_s, _INTERVAL_MIN_S * self._time_scale)
 
     def count_missed_frames(self, frame: Frame) -> int:
         """Return how many frames of its sender were missed before `frame`, which is not recorded yet."""
@@ -118,11 +137,11 @@ class LinkEstimator:
 
     def _count_misses(self, neighbor: Neighbor, now_s: float) -> float:
         """Measure silence in the neighbor's own intervals, which reflect its load, density and loss."""
-        interval_s = max(neighbor.interval_s, _INTERVAL_MIN_S * self._time_scale)
-        return (now_s - neighbor.heard_s) / interval_s + neighbor.miss_count
+        return (now_s - neighbor.heard_s) / neighbor.interval_s + neighbor.miss_count
 
-    def is_overdue(self, neighbor: Neighbor, now_s: float) -> bool:
-        return self._count_misses(neighbor, now_s) + neighbor.failure_count / 2 > _TOLERATED_MISS_COUNT
+    def is_overdue(self, neighbor: Neighbor, now_s: float, extra_miss_count: int = 0) -> bool:
+        miss_count = self._count_misses(neighbor, now_s) + neighbor.failure_count / 2 + extra_miss_count
+        return miss_count > _TOLERATED_MISS_COUNT
 
     def is_lost(self, neighbor: Neighbor, now_s: float) -> bool:
         return (
@@ -143,4 +162,5 @@ class LinkEstimator:
                     1 / (neighbor.reception * (1 - _RECEPTION_GAIN) ** overdue_count) - 1
                 )
         excess_miss_count = max(self._count_misses(neighbor, now_s) - _TOLERATED_MISS_COUNT, 0)
-        return cost + _FAILURE_COST * neighbor.failure_count**2 + excess_miss_count**2
+        cost += _FAILURE_COST * neighbor.failure_count**2 + _RESTART_COST * neighbor.restart_count**2
+        return cost + excess_miss_count**2

@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.estimator import LinkEstimator
+from ridgemesh.radio.link.estimator import INITIAL_INTERVAL_S, LinkEstimator
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.routing_items import Beacon
 
@@ -18,6 +18,8 @@ _PAGE_COUNT = 4
 _PAGE_COPY_COUNT = 3
 _ANSWER_INTERVAL_S = 900.0
 _ANSWER_BURST_COUNT = 4
+_PAGE_INTERVAL_S = 60.0  # Pages bring a beacon forward at most this often.
+_SILENCE_FACTOR = 2.0  # Neighbors expect frames at their recent interval, so that may grow only gradually.
 
 
 class _Requester(NamedTuple):
@@ -39,8 +41,10 @@ class BeaconSchedule:
         self._neighbors = neighbors
         self._requesters = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "5pd", _Requester)
         self._pages = AddressTable(context.arena, "radio_pages", _PAGE_COUNT, "B", _Page)
-        self.boot_id = context.random.getrandbits(8)
+        self.boot_id = context.random.randrange(1, 256)
         self._interval_s = _BEACON_INTERVAL_MIN_S
+        self._frame_interval_s = INITIAL_INTERVAL_S * context.time_scale
+        self._frame_s = self._page_allowed_s = now_s
         # By then a restarted relay has found its parent, and a restarted gateway its uplink.
         self.early_s = self.due_s = self._first_s = now_s + context.draw_delay_s(6, 9)
 
@@ -74,7 +78,14 @@ class BeaconSchedule:
         self.early_s = min(self.early_s, now_s)
 
     def add_page(self, handheld: int) -> None:
-        self._pages.put_record(_Page(handheld, _PAGE_COPY_COUNT))
+        if not self._pages.get_record(handheld):
+            self._pages.put_record(_Page(handheld, _PAGE_COPY_COUNT))
+
+    def advance_pages(self, now_s: float) -> None:
+        """Bring the beacon forward if it has a new page."""
+        if now_s >= self._page_allowed_s and any(count == _PAGE_COPY_COUNT for _, count in self._pages):
+            self._page_allowed_s = now_s + _PAGE_INTERVAL_S * self._context.time_scale
+            self._advance_beacon(self.spread_s, now_s)
 
     def create_beacon(self, path_version: int, start_s: float) -> Beacon:
         clock = self._context.clock
@@ -87,6 +98,17 @@ class BeaconSchedule:
             tuple(page.address for page in self._pages),
             (*clock.list_handover_nonces(start_s), *nonces),
         )
+
+    def record_frame(self, now_s: float) -> None:
+        self._frame_interval_s = self._neighbors.update_interval(
+            self._frame_interval_s, now_s - self._frame_s
+        )
+        self._frame_s = now_s
+
+    @property
+    def silence_limit_s(self) -> float:
+        """The time by which the neighbors expect the next frame."""
+        return self._frame_s + _SILENCE_FACTOR * self._frame_interval_s
 
     def record_beacon(self, now_s: float) -> None:
         """Note that the beacon has been sent, and double the interval to the next."""

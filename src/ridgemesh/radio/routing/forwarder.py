@@ -105,6 +105,8 @@ class Forwarder:
                 duplicate_lifetime_s = 0  # The handheld has lost the relay through which its proof went.
             router.learn_hop(hop, frame.sender)
         digest = compute_digest(packet, hop.is_upward)
+        if hop.is_upward:  # A packet that went toward a failed root can come back on its way to another.
+            digest = (int.from_bytes(digest) ^ router.path_version).to_bytes(len(digest))
         if self._duplicates.contains_key(digest, now_s, 0 if packet.is_emergency else duplicate_lifetime_s):
             if hop.is_upward and packet.kind is PacketKind.MESSAGE:
                 self._link.resend_proofs(packet.source, 0 if frame.request else DUPLICATE_LIFETIME_S, now_s)
@@ -140,6 +142,8 @@ class Forwarder:
             return self._deliver_whole_packet(packet, now_s)
         if not router.parent and packet.kind in (PacketKind.ATTACH, PacketKind.ROUTING):
             return packet.kind is PacketKind.ATTACH or self._deliver_packet(packet, now_s)
+        if not router.parent and self._context.is_handheld(packet.destination):
+            router.beacons.add_page(packet.destination)
         # Without a parent, the packet waits for one or for the uplink.
         return self._link.enqueue_packets([packet], True, now_s, frame_id)
 

@@ -17,7 +17,7 @@ from ridgemesh.radio.wire.location import (
     Location,
     encode_addresses,
 )
-from ridgemesh.radio.wire.routing_items import ANY_RELAY, Beacon
+from ridgemesh.radio.wire.routing_items import ANY_RELAY, Beacon, Solicitation
 
 _HANDHELD_HYSTERESIS = 0.3
 _HANDHELD_CHECK_INTERVAL_S = 15.0
@@ -27,11 +27,14 @@ _REFRESH_INTERVAL_S = 7200.0  # Renews the gateway's lease.
 _UPDATE_WINDOW_S = 10.0
 _UPDATE_WINDOW_PER_HANDHELD_S = 1.0  # When every handheld has the same reason for an update.
 _UPDATE_WINDOW_MAX_S = 600.0
+_ABSENCE_S = 240.0
+_UPLINK_TIMEOUT_S = 45.0  # A relay that has lost its uplink usually finds another within this time.
 _CLEAR_MARGIN_DB = 10.0
 _FOOTPRINT_GUARD_DB = 5.0  # Covers the fading of two links until the relay's answer.
 _DISTURBING_MARGIN_DB = 3.0
 _FOOTPRINT_LIFETIME_S = 600.0
 _PEER_COUNT = 48
+_PEERS_PER_CONTENDER = 20
 _DIRECT_ATTEMPT_COUNT = 2
 
 
@@ -44,8 +47,14 @@ class HandheldRouter(Router):
         super().__init__(context, now_s)
         self._peers = AddressTable(context.arena, "radio_peers", _PEER_COUNT, "", _Peer)
         self.registered_relay = 0  # Where the network expects this handheld.
-        self._registered_boot_id: int | None = None
+        self.failure_count = 0  # Consecutive frames without an acknowledgement.
         self._update_due_s = math.inf
+        self._uplink_heard_s = -math.inf
+
+    @property
+    def contender_count(self) -> float:
+        """Each failure doubles the estimate, up to a bound that grows with the handhelds in range."""
+        return min(2.0 ** min(self.failure_count + 2, 10), len(self._peers) ** 2 / _PEERS_PER_CONTENDER)
 
     def can_reach(self, destination: int, now_s: float) -> bool:
         if self._peers.get_record(destination):
@@ -58,6 +67,10 @@ class HandheldRouter(Router):
 
     def prepare_frame(self, now_s: float) -> None:
         self.parent = self._find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s)
+
+    def compute_path_cost(self, neighbor: Neighbor, now_s: float) -> float:
+        """Without an uplink, packets rarely go to the root, so only the link counts."""
+        return neighbor.cost * neighbor.has_uplink + self.neighbors.compute_link_cost(neighbor, now_s)
 
     def use_relay(self, relay: int) -> None:
         self.parent = relay
@@ -87,23 +100,26 @@ class HandheldRouter(Router):
             return
         if (margin_db or 0) >= _CLEAR_MARGIN_DB and self.neighbors.get_neighbor(sender) is None:
             self.neighbors.suspect_neighbors()  # Only a move makes a clear relay appear.
-        self.neighbors.record_frame(sender, frame.sequence, frame.advertisement, margin_db, now_s)
+        previous = self.neighbors.record_frame(frame, margin_db, now_s)
+        absence_s = now_s - previous.heard_s if previous else math.inf
         if not self.parent:
+            if absence_s > _ABSENCE_S * self._context.time_scale:
+                self.registered_relay = 0  # Senders have backed off, and an update ends that.
             self.prepare_frame(now_s)
             self.timer_s = now_s
+        if sender == self.registered_relay and frame.advertisement.route.has_uplink:
+            self._uplink_heard_s = now_s
         if sender == self.parent:
             self.solicitor.stop_soliciting()
-        if frame.beacon:
-            self._observe_beacon(sender, frame.beacon, now_s)
-
-    def _observe_beacon(self, sender: int, beacon: Beacon, now_s: float) -> None:
-        if self._context.own_address in beacon.pages:
-            self._schedule_update(_UPDATE_WINDOW_S, now_s)
-        if sender == self.registered_relay:
-            if self._registered_boot_id not in (None, beacon.boot_id):
+        if beacon := frame.beacon:
+            if self._context.own_address in beacon.pages:
+                self._schedule_update(_UPDATE_WINDOW_S, now_s)
+            if sender == self.registered_relay and previous and previous.boot_id not in (0, beacon.boot_id):
                 self._schedule_update(self._compute_shared_window_s(), now_s)
-                self.neighbors.record_outcome(sender, False)
-            self._registered_boot_id = beacon.boot_id
+
+    def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
+        if solicitation.target == ANY_RELAY:
+            self.solicitor.defer_solicitation(now_s)
 
     def evaluate_timebase(self, frame: Frame, beacon: Beacon, now_s: float) -> bool:
         """A recording can mislead only a handheld without a working relay, and only until frames fail."""
@@ -111,12 +127,14 @@ class HandheldRouter(Router):
         if not self.parent or self._is_handover(beacon, now_s):
             return True
         return frame.advertisement.route.has_uplink and all(
-            not neighbor.has_uplink or self.neighbors.is_overdue(neighbor, now_s)
+            not neighbor.has_uplink
+            or self.neighbors.is_overdue(neighbor, now_s, neighbor.address == frame.sender)
             for neighbor in self.neighbors
         )
 
     def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None:
         self.neighbors.record_outcome(neighbor, is_acknowledged)
+        self.failure_count = 0 if is_acknowledged else self.failure_count + 1
         if is_acknowledged:
             self.record_registration(neighbor, now_s)
         elif all(
@@ -127,8 +145,7 @@ class HandheldRouter(Router):
     def record_registration(self, relay: int, now_s: float) -> None:
         """Note that `relay` has passed a packet of this handheld on."""
         if self._context.is_relay(relay):
-            if relay != self.registered_relay:
-                self.registered_relay, self._registered_boot_id = relay, None
+            self.registered_relay = relay
             self._update_due_s = now_s + _REFRESH_INTERVAL_S * self._context.random.uniform(0.7, 1)
             self.solicitor.reset_backoff()
 
@@ -137,8 +154,7 @@ class HandheldRouter(Router):
         self.neighbors.remove_silent_neighbors(now_s - NEIGHBOR_LIFETIME_S * context.time_scale)
         best = self._find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s)
         if not best:
-            self.parent = self.registered_relay = 0
-            self.timer_s = math.inf
+            self.parent, self.timer_s = 0, math.inf
             return []
         if self._needs_update(best, now_s):
             is_mass_start = context.clock.get_mesh_time_s(now_s) < _UPDATE_WINDOW_MAX_S * context.time_scale
@@ -162,8 +178,10 @@ class HandheldRouter(Router):
         assert best is not None
         if registered is None:
             return self._update_due_s > now_s + _UPDATE_WINDOW_MAX_S * self._context.time_scale
-        if self.neighbors.is_lost(registered, now_s) or best.has_uplink > registered.has_uplink:
+        if self.neighbors.is_lost(registered, now_s):
             return True
+        if best.has_uplink > registered.has_uplink:
+            return now_s > self._uplink_heard_s + registered.interval_s + _UPLINK_TIMEOUT_S
         gain = self.compute_path_cost(registered, now_s) - self.compute_path_cost(best, now_s)
         return (
             gain > _UPDATE_GAIN_MIN

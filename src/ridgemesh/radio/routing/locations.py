@@ -12,13 +12,15 @@ from ridgemesh.radio.wire.routing_items import DEPTH_MAX
 HANDHELD_COUNT_MAX = 608
 RELAY_COUNT_MAX = 64
 
-_FOOTPRINT_CAPACITY = 176
+_FOOTPRINT_CAPACITY = 172
 
 
 class Presence(IntEnum):
+    """The values between the first two count the frames that failed since the handheld was last heard."""
+
     PRESENT = 0
-    UNREACHABLE = 1  # A delivery has failed since it was last heard.
-    DEPARTED = 2  # It has been heard outside this subtree since.
+    UNREACHABLE = 5
+    DEPARTED = 6  # It has been heard outside this subtree since.
 
 
 class HandheldRecord(NamedTuple):
@@ -32,6 +34,10 @@ class HandheldRecord(NamedTuple):
     @property
     def presence(self) -> int:
         return self.packed_relay >> ADDRESS_BITS
+
+    @property
+    def is_present(self) -> bool:
+        return self.presence < Presence.UNREACHABLE
 
 
 class _Footprint(NamedTuple):
@@ -74,7 +80,7 @@ class LocationTable:
         self._footprints.remove_record(handheld)
         self._footprints.put_record(_Footprint(handheld, footprint))
 
-    def set_presence(self, handheld: int, presence: Presence) -> None:
+    def set_presence(self, handheld: int, presence: int) -> None:
         if record := self._records.get_record(handheld):
             self._records.put_record(HandheldRecord(handheld, presence << ADDRESS_BITS | record.relay))
 

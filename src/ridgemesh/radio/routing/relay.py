@@ -1,51 +1,43 @@
-"""Routing at a relay or gateway: its position in a tree, and what it reports to the root."""
+"""Routing at a relay or gateway: its position in a tree, and the routes that frames show it."""
 
-import math
 from collections.abc import Iterable
 
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame, Hop
+from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.routing.beacons import BeaconSchedule
 from ridgemesh.radio.routing.locations import LocationTable, Presence, RelayTree
+from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX, Reporter
 from ridgemesh.radio.routing.router import NEIGHBOR_LIFETIME_S, Router
 from ridgemesh.radio.wire.location import (
     DISTURBED_BY_HANDHELD,
     DISTURBS_HANDHELD,
     RELAY_ID_COUNT,
     Location,
-    encode_addresses,
     parse_addresses,
 )
 from ridgemesh.radio.wire.routing_items import (
     ANY_RELAY,
     DEPTH_MAX,
-    LINK_CLASS_COUNT,
-    LINK_CLASS_STEP_DB,
     PATH_ID_COUNT,
     Beacon,
     RelayReport,
     Route,
     Solicitation,
-    encode_relay_report,
 )
 
 _RELAY_HYSTERESIS = 0.5
 _RELAY_CHECK_INTERVAL_S = 5.0
 _ANYCAST_MARGIN_DB = 8
 _SOLICITATION_COUNT = 3
-_RESTART_FAILURE_COUNT = 2  # A parent's restart counts as this many failures, so a boot loop repels children.
-_REPORT_INTERVAL_S = 900.0
 _NEW_LINK_REPORT_DELAY_S = 120.0
-_LOST_HANDHELD_REPORT_DELAY_S = 20.0
-_REPORT_LIST_COUNT_MAX = 4  # Of roots, and of lost handhelds.
-_REPORT_CHILD_COUNT_MAX = 30
-_ATTACH_ADDRESS_COUNT_MAX = 24
+_CHANGE_REPORT_DELAY_S = 20.0
 
 
 class RelayRouter(Router):
-    """A gateway with an uplink is a root. Without any, a partition's lowest short address is."""
+    """A gateway with an uplink is a root. Without any, a partition elects one root."""
 
     def __init__(self, context: RadioContext, now_s: float) -> None:
         super().__init__(context, now_s)
@@ -54,13 +46,10 @@ class RelayRouter(Router):
         self.beacons = BeaconSchedule(context, self.neighbors, now_s)
         self.has_own_uplink = False
         self.root_cost = 0.0
-        self.path_version = self.beacons.boot_id
-        self._path_id = context.roster.get_relay_index(context.own_address) % PATH_ID_COUNT
+        self.path_version = context.random.getrandbits(8)
+        self._path_id = self._get_path_id(context.own_address)
         self._position = (0, context.own_address, False)  # parent, root, whether an uplink is reachable
-        self._parent_versions: tuple[int, int] | None = None  # boot id, path version
-        self._report_due_s = math.inf
-        self._lost_handhelds: tuple[int, ...] = ()
-        self._attach_cursor: int | None = None  # The cell's handhelds above this address are unreported.
+        self._reporter = Reporter(context, self.neighbors, self.locations, self.tree)
         self.timer_s = now_s
         self.solicitor.start_soliciting(ANY_RELAY, _SOLICITATION_COUNT, now_s + context.draw_delay_s(0, 2))
 
@@ -70,7 +59,7 @@ class RelayRouter(Router):
 
     @property
     def beacon_due_s(self) -> float:
-        return max(self.beacons.due_s, self.budget.ready_s)
+        return max(min(self.beacons.due_s, self.beacons.silence_limit_s), self.budget.ready_s)
 
     def set_uplink_available(self, is_available: bool, now_s: float) -> None:
         self.has_own_uplink = is_available
@@ -79,46 +68,53 @@ class RelayRouter(Router):
     def create_route(self, now_s: float) -> Route:
         if (parent := self.neighbors.get_neighbor(self.parent)) is None:
             return Route(self._context.own_address, self.has_own_uplink, self.root_cost, b"")
-        parent_id = self._context.roster.get_relay_index(parent.address) % PATH_ID_COUNT
+        parent_id = self._get_path_id(parent.address)
         path = b"" if parent.address == parent.root else parent_id.to_bytes() + parent.path
         return Route(parent.root, parent.has_uplink, self.compute_path_cost(parent, now_s), path)
 
     def _update_parent(self, now_s: float) -> None:
         own_address = self._context.own_address
+        own_rank = self._rank_root(own_address)
+        # A route through a silent neighbor counts only if it was advertised well into that silence.
+        silent_neighbors = [other for other in self.neighbors if self.neighbors.is_overdue(other, now_s)]
         candidates = (
             neighbor
             for neighbor in self.neighbors
-            if (neighbor.root != own_address if neighbor.has_uplink else neighbor.root < own_address)
+            if (
+                neighbor.root != own_address
+                if neighbor.has_uplink
+                else self._rank_root(neighbor.root) < own_rank
+            )
             and self._path_id not in neighbor.path
             and len(neighbor.path) + 1 < DEPTH_MAX
+            and (neighbor.address == self.parent or not self._is_stale(neighbor, silent_neighbors, now_s))
         )
         self.parent = (
-            0
-            if self.has_own_uplink
-            else self._find_best_parent(
-                candidates,
-                _RELAY_HYSTERESIS,
-                now_s,
-            )
+            0 if self.has_own_uplink else self._find_best_parent(candidates, _RELAY_HYSTERESIS, now_s)
         )
         position = self.parent, self.root, self.has_uplink
         if position != self._position:
-            self._position, self._parent_versions = position, None
+            self._position = position
             self.tree.remove_relay(self.parent)
             self._handle_path_change(now_s)
+
+    def _is_stale(self, neighbor: Neighbor, silent_neighbors: list[Neighbor], now_s: float) -> bool:
+        return any(
+            other.address != neighbor.address
+            and (other.address == neighbor.root or self._get_path_id(other.address) in neighbor.path)
+            and neighbor.heard_s < (other.heard_s + now_s) / 2
+            for other in silent_neighbors
+        )
+
+    def _get_path_id(self, relay: int) -> int:
+        return self._context.roster.get_relay_index(relay) % PATH_ID_COUNT
 
     def _handle_path_change(self, now_s: float) -> None:
         """Tell the root, which may know nothing of this relay, and have the children do the same."""
         self.path_version = (self.path_version + 1) % 256
         self.beacons.restart_beacons(now_s)
-        self._attach_cursor = 0
-        self._report_due_s = now_s + self._context.draw_delay_s(
-            0, self.beacons.spread_s if self.parent else 0
-        )
-        self.timer_s = min(self.timer_s, self._report_due_s)
-
-    def _schedule_report(self, delay_s: float, now_s: float) -> None:
-        self._report_due_s = min(self._report_due_s, now_s + delay_s * self._context.time_scale)
+        self._reporter.handle_path_change(self.beacons.spread_s, now_s)
+        self.timer_s = min(self.timer_s, self._reporter.due_s)
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         sender, own_address = frame.sender, self._context.own_address
@@ -147,21 +143,24 @@ class RelayRouter(Router):
         if frame.advertisement is None:
             return
         route = frame.advertisement.route
-        previous = self.neighbors.record_frame(sender, frame.sequence, frame.advertisement, margin_db, now_s)
-        if previous is None:
-            self._schedule_report(_NEW_LINK_REPORT_DELAY_S, now_s)
-        if route.path[0] == self._path_id if route.path else route.root == own_address:
-            self.tree.set_parent(sender, own_address)
-        elif self.tree.get_parent(sender) == own_address:
-            self._remove_child(sender, now_s)
-        if previous is None or (previous.root, previous.has_uplink, previous.path) != (
+        previous = self.neighbors.record_frame(frame, margin_db, now_s)
+        has_moved = previous is None or (previous.root, previous.has_uplink, previous.path) != (
             route.root,
             route.has_uplink,
             route.path,
-        ):
+        )
+        if previous is None:
+            self._reporter.schedule_report(_NEW_LINK_REPORT_DELAY_S, now_s)
+        if route.path[0] == self._path_id if route.path else route.root == own_address:
+            if not has_moved and self.tree.get_parent(sender) != own_address:
+                self._reporter.schedule_report(_CHANGE_REPORT_DELAY_S, now_s)  # It was reported as lost.
+            self.tree.set_parent(sender, own_address)
+        elif self.tree.get_parent(sender) == own_address:
+            self._remove_child(sender, now_s)
+        if has_moved:
             self._update_parent(now_s)
-        if frame.beacon and sender == self.parent:
-            self._observe_parent_beacon(frame.beacon, now_s)
+        if frame.beacon and previous and sender == self.parent:
+            self._observe_parent_beacon(frame.beacon, previous, now_s)
         if frame.beacon and self.solicitor.is_answer(frame.beacon, now_s):
             self.solicitor.stop_soliciting()
 
@@ -175,16 +174,13 @@ class RelayRouter(Router):
 
     def _remove_child(self, child: int, now_s: float) -> None:
         self.tree.remove_relay(child)
-        self._schedule_report(_LOST_HANDHELD_REPORT_DELAY_S, now_s)
+        self._reporter.schedule_report(_CHANGE_REPORT_DELAY_S, now_s)
 
-    def _observe_parent_beacon(self, beacon: Beacon, now_s: float) -> None:
+    def _observe_parent_beacon(self, beacon: Beacon, previous: Neighbor, now_s: float) -> None:
         for handheld in beacon.pages:
             self.beacons.add_page(handheld)
-        previous, self._parent_versions = self._parent_versions, (beacon.boot_id, beacon.path_version)
-        if previous and previous != self._parent_versions:
+        if (previous.boot_id, previous.path_version) not in ((beacon.boot_id, beacon.path_version), (0, 0)):
             self._handle_path_change(now_s)
-            for _ in range(_RESTART_FAILURE_COUNT * (beacon.boot_id != previous[0])):
-                self.neighbors.record_outcome(self.parent, False)
 
     def evaluate_timebase(self, frame: Frame, beacon: Beacon, now_s: float) -> bool:
         if not self._context.clock.is_superseded_by(beacon.timebase_id, beacon.mesh_time_s, now_s):
@@ -232,14 +228,23 @@ class RelayRouter(Router):
             relay = location.relay
         elif packet.kind is PacketKind.ATTACH:
             for handheld in filter(self._context.is_handheld, parse_addresses(packet.payload)):
-                self.locations.set_relay(handheld, relay)
+                # The relay cannot know which of its handhelds have left, so a working route is kept.
+                if not self.has_route(handheld) or self.is_unreachable(handheld):
+                    self.locations.set_relay(handheld, relay)
         if relay != sender and self._context.is_relay(relay) and not self.tree.find_path(relay):
             self.tree.set_parent(relay, sender)  # The relay's own report corrects this.
 
     def learn_report(self, relay: int, report: RelayReport) -> None:
         self.tree.set_parent(relay, report.parent)
-        for child in set(self.tree.list_children(relay)).difference(report.children):
-            self.tree.remove_relay(child)
+        for child in report.children:
+            if not self.tree.find_path(child):
+                self.tree.set_parent(child, relay)
+        if len(report.children) < REPORT_CHILD_COUNT_MAX:
+            for child in set(self.tree.list_children(relay)).difference(report.children):
+                self.tree.remove_relay(child)
+        for record in filter(None, map(self.locations.get_record, report.lost_handhelds)):
+            if record.relay == relay and record.presence == Presence.PRESENT:
+                self._count_failure(record.address)
 
     def page_handhelds(self, handhelds: Iterable[int]) -> None:
         """Ask those of `handhelds` that this tree has ever heard for an update."""
@@ -267,14 +272,22 @@ class RelayRouter(Router):
         ]
 
     def can_turn_packet(self, destination: int) -> bool:
-        """Return whether an upward packet goes down from here. With an uplink, the gateway knows best."""
+        """Return whether an upward packet goes down from here. A nearby uplink knows better."""
         record = self.locations.get_record(destination)
         if record is None or self.has_own_uplink:
             return False
         if not self.parent:
-            return True
-        is_in_scope = record.relay == self._context.own_address or not self.has_uplink
-        return is_in_scope and record.presence == Presence.PRESENT and self.has_route(destination)
+            return self.has_route(destination)
+        return (
+            record.presence == Presence.PRESENT
+            and self.has_route(destination)
+            and (record.relay == self._context.own_address or not self.has_uplink or self._is_detour())
+        )
+
+    def _is_detour(self) -> bool:
+        """Return whether the path to the root passes a gateway that has lost its uplink."""
+        relays = self._context.own_address, *self.list_ancestors()[:-1]
+        return any(self._context.roster.get_role(relay) is Role.GATEWAY for relay in relays)
 
     def get_next_hop(self, entry: QueueEntry) -> int:
         return self.parent if entry.is_upward else self.find_path(entry.destination)[:2][-1]
@@ -291,8 +304,15 @@ class RelayRouter(Router):
             self.neighbors.record_outcome(neighbor, is_acknowledged)
             if not is_acknowledged:
                 self._update_parent(now_s)
-        elif is_acknowledged and self.is_unreachable(neighbor):
+        elif not is_acknowledged:
+            self._count_failure(neighbor)
+        elif self.has_route(neighbor):
             self.locations.set_presence(neighbor, Presence.PRESENT)
+
+    def _count_failure(self, handheld: int) -> None:
+        """Count across packets, because each retry of a sender restarts its packet's attempts."""
+        if (record := self.locations.get_record(handheld)) and record.is_present:
+            self.locations.set_presence(handheld, record.presence + 1)
 
     def is_unreachable(self, handheld: int) -> bool:
         record = self.locations.get_record(handheld)
@@ -303,62 +323,25 @@ class RelayRouter(Router):
     def record_unreachable(self, handheld: int, now_s: float) -> None:
         if self.has_route(handheld):
             self.locations.set_presence(handheld, Presence.UNREACHABLE)
-        if handheld not in self._lost_handhelds:
-            self._lost_handhelds = (handheld, *self._lost_handhelds)[:_REPORT_LIST_COUNT_MAX]
-        self._schedule_report(_LOST_HANDHELD_REPORT_DELAY_S, now_s)
+        self._reporter.add_lost_handheld(handheld)
+        self._reporter.schedule_report(_CHANGE_REPORT_DELAY_S * bool(self.parent), now_s)
 
     def create_report(self) -> RelayReport:
-        context, parent = self._context, self.neighbors.get_neighbor(self.parent)
-        measured = [neighbor for neighbor in self.neighbors if not math.isnan(neighbor.margin_db)]
-        measured.sort(key=lambda neighbor: -neighbor.margin_db)
-        links = bytes(
-            min(int(max(neighbor.margin_db, 0) // LINK_CLASS_STEP_DB), LINK_CLASS_COUNT - 1) * RELAY_ID_COUNT
-            + context.get_relay_id(neighbor.address)
-            for neighbor in measured
-        )
-        own_root = self.root
-        roots = dict.fromkeys(other.root for other in measured if other.has_uplink and other.root != own_root)
-        return RelayReport(
-            self.parent,
-            round(min(parent.margin_db, 255)) if parent and parent.margin_db > 0 else 0,
-            tuple(self.tree.list_children(context.own_address)[-_REPORT_CHILD_COUNT_MAX:]),
-            tuple(roots)[:_REPORT_LIST_COUNT_MAX],
-            self._lost_handhelds,
-            links,
-        )
+        return self._reporter.create_report(self.parent)
 
     def handle_timer(self, now_s: float) -> list[Packet]:
         context = self._context
-        self.timer_s = now_s + _RELAY_CHECK_INTERVAL_S * context.time_scale
         self.neighbors.remove_silent_neighbors(now_s - NEIGHBOR_LIFETIME_S * context.time_scale)
         for child in self.tree.list_children(context.own_address):
             neighbor = self.neighbors.get_neighbor(child)
             if neighbor is None or self.neighbors.is_lost(neighbor, now_s):
                 self._remove_child(child, now_s)
         self._update_parent(now_s)
-        if now_s < max(self._report_due_s, self.budget.ready_s):
-            return []
+        self.beacons.advance_pages(now_s)
         packets = []
-        if not self._attach_cursor:
-            payload = encode_relay_report(self.create_report())
-            packets.append(self._create_control_packet(PacketKind.ROUTING, payload, now_s))
-            self._lost_handhelds = ()
-        if handhelds := self._take_unreported_handhelds():
-            packets.append(self._create_control_packet(PacketKind.ATTACH, encode_addresses(handhelds), now_s))
-        if self._attach_cursor is None:
-            self._report_due_s = now_s + context.draw_delay_s(0.8 * _REPORT_INTERVAL_S, _REPORT_INTERVAL_S)
-        else:
-            self.timer_s = now_s
+        if now_s >= max(self._reporter.due_s, self.budget.ready_s):
+            payloads = self._reporter.take_payloads(self.parent, now_s)
+            packets = [self._create_control_packet(kind, payload, now_s) for kind, payload in payloads]
+        check_s = now_s + _RELAY_CHECK_INTERVAL_S * context.time_scale
+        self.timer_s = min(check_s, max(self._reporter.due_s, self.budget.ready_s, now_s))
         return packets
-
-    def _take_unreported_handhelds(self) -> list[int]:
-        if (cursor := self._attach_cursor) is None:
-            return []
-        records = (record for record in self.locations if record.presence == Presence.PRESENT)
-        own_address = self._context.own_address
-        handhelds = sorted(
-            record.address for record in records if record.relay == own_address and record.address > cursor
-        )
-        has_more = len(handhelds) > _ATTACH_ADDRESS_COUNT_MAX
-        self._attach_cursor = handhelds[_ATTACH_ADDRESS_COUNT_MAX - 1] if has_more else None
-        return handhelds[:_ATTACH_ADDRESS_COUNT_MAX]

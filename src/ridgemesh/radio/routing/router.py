@@ -12,8 +12,8 @@ from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.budget import ControlBudget
 from ridgemesh.radio.routing.solicitor import Solicitor
-from ridgemesh.radio.wire.location import Location
-from ridgemesh.radio.wire.routing_items import Beacon
+from ridgemesh.radio.wire.location import ADDRESS_MASK, Location
+from ridgemesh.radio.wire.routing_items import Beacon, Solicitation
 
 NEIGHBOR_LIFETIME_S = 1800.0
 
@@ -43,8 +43,13 @@ class Router(ABC):
     def beacon_due_s(self) -> float:
         return math.inf
 
+    @property
+    def contender_count(self) -> float:
+        """An estimate of how many nodes in range wait for the channel together."""
+        return len(self.neighbors)
+
     def list_ancestors(self) -> list[int]:
-        """Return the relays from the parent to the root. Of relays that share a path id, it names the first."""
+        """Return the relays from the parent to the root. A shared path id names its first relay."""
         if (parent := self.neighbors.get_neighbor(self.parent)) is None:
             return []
         roster = self._context.roster
@@ -62,11 +67,15 @@ class Router(ABC):
     def compute_path_cost(self, neighbor: Neighbor, now_s: float) -> float:
         return neighbor.cost + self.neighbors.compute_link_cost(neighbor, now_s)
 
+    def _rank_root(self, root: int) -> int:
+        """Gateways come first, so that the loss of their uplinks reverses none of their branches."""
+        return root + (self._context.roster.get_role(root) is not Role.GATEWAY) * (ADDRESS_MASK + 1)
+
     def _find_best_parent(self, candidates: Iterable[Neighbor], hysteresis: float, now_s: float) -> int:
-        """Prefer a tree with an uplink, then the lowest root among those without, then the lowest cost."""
+        """Prefer a tree with an uplink, then the best root among those without, then the lowest cost."""
         ranks = [
             (
-                0 if neighbor.has_uplink else neighbor.root,
+                0 if neighbor.has_uplink else self._rank_root(neighbor.root),
                 self.compute_path_cost(neighbor, now_s) - hysteresis * (neighbor.address == self.parent),
                 neighbor.address,
             )
@@ -76,7 +85,8 @@ class Router(ABC):
         return min(ranks)[2] if ranks else 0
 
     def _create_control_packet(self, kind: PacketKind, payload: bytes, now_s: float) -> Packet:
-        self.budget.charge_item(FRAME_OVERHEAD_BYTES + ITEM_HEADER_BYTES_MAX + len(payload), now_s)
+        if self.parent:  # A root delivers its reports to itself.
+            self.budget.charge_item(FRAME_OVERHEAD_BYTES + ITEM_HEADER_BYTES_MAX + len(payload), now_s)
         return Packet(kind, self._context.own_address, UPLINK_ADDRESS, payload)
 
     def _is_handover(self, beacon: Beacon, now_s: float) -> bool:
@@ -89,6 +99,10 @@ class Router(ABC):
     @abstractmethod
     def evaluate_timebase(self, frame: Frame, beacon: Beacon, now_s: float) -> bool:
         """Return whether to adopt the timebase of an authentic beacon that may be a recording."""
+
+    @abstractmethod
+    def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
+        """Handle an authentic solicitation that may be a recording."""
 
     @abstractmethod
     def handle_timer(self, now_s: float) -> list[Packet]:

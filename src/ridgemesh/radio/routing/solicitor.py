@@ -25,6 +25,11 @@ class Solicitor:
         self._target, self._remaining_count = target, attempt_count
         self.due_s = min(self.due_s, max(due_s, self._allowed_s))
 
+    def defer_solicitation(self, now_s: float) -> None:
+        """Wait for the answer to another node's solicitation."""
+        self._allowed_s = now_s + self._context.draw_delay_s(self._backoff_s, 1.5 * self._backoff_s)
+        self.due_s = max(self.due_s, self._allowed_s)
+
     def stop_soliciting(self) -> None:
         self.due_s = math.inf
 
@@ -41,7 +46,7 @@ class Solicitor:
         if now_s > self._nonce_expiry_s - lifetime_s / 4:
             self._nonce = self._context.random.randbytes(NONCE_BYTES)
             self._nonce_expiry_s = now_s + lifetime_s
-        self._allowed_s = now_s + self._context.draw_delay_s(self._backoff_s, 1.5 * self._backoff_s)
+        self.defer_solicitation(now_s)
         self._backoff_s = min(1.5 * self._backoff_s, _BACKOFF_MAX_S)
         self._remaining_count -= 1
         self.due_s = self._allowed_s if self._remaining_count > 0 else math.inf
