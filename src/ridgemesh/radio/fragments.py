@@ -9,9 +9,7 @@ from ridgemesh.radio.link.queue import PacketQueue, compute_digest
 from ridgemesh.radio.packet import Packet, PacketKind
 
 _HEADER = struct.Struct(">B2sB")  # packet kind, transfer id, index and count - 1 in 4 bits each
-_REASSEMBLY_BYTES = (
-    800  # The largest packet and one more, or five of the usual size, less their last fragments.
-)
+_REASSEMBLY_BYTES = 832  # The largest packet at the smallest MTU, less its last fragment.
 
 
 class Fragment(NamedTuple):

@@ -107,7 +107,8 @@ class RadioNetwork:
     @property
     def retry_timeout_min_s(self) -> float:
         """How long a sender should leave a lost packet to the network's own repair."""
-        return SCHEDULED_RETRY_TIMEOUT_S * self._context.time_scale * self.is_scheduled
+        is_slow = self.is_scheduled or (self._is_handheld and self.parent != 0 and self._router.is_detour())
+        return SCHEDULED_RETRY_TIMEOUT_S * self._context.time_scale * is_slow
 
     @property
     def is_scheduled(self) -> bool:

@@ -17,7 +17,8 @@ _GATEWAY_ACK_DELAY_S = 0.45
 _ACK_TIMEOUT_S = 2.5
 _BACKOFF_WINDOW_S = 3.0
 _BACKOFF_EXPONENT_MAX = 3
-_CROWD_BACKOFF_S = 20.0
+# Carrier sense cannot hear hidden nodes, so a node limits its share of time as its frames get lost.
+_BACKOFF_AIRTIME_COUNT = 20  # When all are lost.
 _INQUIRY_TIMEOUT_S = 6.0
 _INQUIRY_TIMEOUT_PER_HOP_S = 4.0
 _RESPONSE_BYTES_MIN = 90
@@ -32,13 +33,15 @@ class ContentionAccess(ChannelAccess):
         self._router = router
         self._is_handheld = self._context.role is Role.HANDHELD
         self._ack_delay_s = _GATEWAY_ACK_DELAY_S * (self._context.role is Role.GATEWAY)
-        self._silent_since_s = self._silent_until_s = self._backoff_end_s = -math.inf
+        self._silent_since_s = self._silent_until_s = self._backoff_start_s = -math.inf
+        self._sent_bytes = 0
+        self._backoff_unit_s = 0.0
         self._inquiry_timeout_s = _INQUIRY_TIMEOUT_S
 
     def get_timer(self) -> float:
         link = self._link
         due_s = min(
-            link.due_s,
+            max(link.due_s, self._get_backoff_end_s()),
             self._transceiver.standalone_due_s,
             link.inquiry.get_due_s(self._inquiry_timeout_s)
             if self._is_handheld
@@ -46,7 +49,7 @@ class ContentionAccess(ChannelAccess):
         )
         if (ack_since_s := link.acks.urgent_since_s) < math.inf:
             return min(ack_since_s + self._ack_delay_s, max(due_s, ack_since_s))
-        return max(due_s, self._silent_until_s, min(self._backoff_end_s, link.emergency_due_s))
+        return max(due_s, self._silent_until_s)
 
     def handle_timer(self, now_s: float) -> None:
         if limit_bytes := self._modem.request_frame_bytes(_CONTENTION_FRAME_BYTES_MAX, now_s):
@@ -55,6 +58,10 @@ class ContentionAccess(ChannelAccess):
                 return
             persistence = int(_PERSISTENCE[self._context.role] / self._compute_crowding())
             self._modem.transmit_frame(frame or self._build_frame(limit_bytes, now_s), persistence, now_s)
+
+    def _get_backoff_end_s(self) -> float:
+        backoff_s = self._backoff_unit_s * self._router.loss_share**2 * self._compute_crowding()
+        return min(self._backoff_start_s + backoff_s, self._link.emergency_due_s)
 
     def _compute_crowding(self) -> float:
         return max(self._router.contender_count / _CONTENDER_COUNT_MAX, 1)
@@ -66,10 +73,15 @@ class ContentionAccess(ChannelAccess):
         if is_inquiry := now_s >= link.inquiry.get_due_s(self._inquiry_timeout_s):
             link.resend_messages(self._router.parent, now_s)
         builder = transceiver.start_frame(limit_bytes, None, now_s)
-        entries = link.list_sendable_entries()
+        entries = link.list_sendable_entries() if now_s >= self._get_backoff_end_s() else []
         neighbor = next((entry.next_hop for entry in entries if link.needs_ack(entry)), 0)
         entries = [entry for entry in entries if entry.next_hop == neighbor or not link.needs_ack(entry)]
         builder.add_packets(entries, builder.feedback_bytes + transceiver.measure_beacon_bytes(now_s))
+        self._sent_bytes = limit_bytes - builder.room_bytes
+        if builder.entries:
+            airtime_s = self._context.parameters.get_airtime_s(self._sent_bytes)
+            self._backoff_start_s = now_s + airtime_s
+            self._backoff_unit_s = airtime_s * self._context.random.uniform(0, 2 * _BACKOFF_AIRTIME_COUNT)
         if self._is_handheld:
             return transceiver.finish_handheld_frame(builder, 0, is_inquiry, now_s)
         return transceiver.finish_relay_frame(builder, False, None, now_s)
@@ -90,11 +102,10 @@ class ContentionAccess(ChannelAccess):
         return parameters.latency_s + airtime_s + self._context.draw_delay_s(0, _RESPONSE_SPREAD_S)
 
     def handle_frame_end(self, now_s: float) -> None:
-        self._silent_since_s, self._silent_until_s = now_s, now_s + self._draw_response_window_s(0)
-        if self._is_handheld:
-            self._backoff_end_s = now_s + self._context.draw_delay_s(
-                0, _CROWD_BACKOFF_S * (self._compute_crowding() - 1)
-            )
+        self._silent_since_s, self._silent_until_s = (
+            now_s,
+            now_s + self._draw_response_window_s(self._sent_bytes),
+        )
         if parent := self._router.neighbors.get_neighbor(self._router.parent):
             timeout_s = _INQUIRY_TIMEOUT_S + _INQUIRY_TIMEOUT_PER_HOP_S * (1 + parent.cost)
             self._inquiry_timeout_s = (

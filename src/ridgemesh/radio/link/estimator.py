@@ -28,7 +28,7 @@ _RESTART_COUNT_MAX = 5
 _RESTART_COST = 0.25
 _TOLERATED_MISS_COUNT = 2
 _LOST_MISS_COUNT = 5
-_LOST_SILENCE_S = 60.0
+_LOST_SILENCE_S = 150.0
 _FAILURE_COST = 0.01
 _WEAK_LINK_COST = 2.5
 _WEAK_LINK_SCALE_DB = 5.0
@@ -144,10 +144,9 @@ class LinkEstimator:
         return miss_count > _TOLERATED_MISS_COUNT
 
     def is_lost(self, neighbor: Neighbor, now_s: float) -> bool:
-        return (
-            now_s - neighbor.heard_s > _LOST_SILENCE_S * self._time_scale
-            and self._count_misses(neighbor, now_s) > _LOST_MISS_COUNT
-        )
+        """Failures alone only raise the cost, because a congested parent is better than none."""
+        timeout_s = max(_LOST_SILENCE_S * self._time_scale, _LOST_MISS_COUNT * neighbor.interval_s)
+        return now_s - neighbor.heard_s > timeout_s
 
     def compute_link_cost(self, neighbor: Neighbor, now_s: float) -> float:
         """Return the cost in perfect hops. A weak link loses frames, and needs silence over a wider area."""

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame
+from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.routing.router import NEIGHBOR_LIFETIME_S, Router
@@ -27,6 +28,7 @@ _REFRESH_INTERVAL_S = 7200.0  # Renews the gateway's lease.
 _UPDATE_WINDOW_S = 10.0
 _UPDATE_WINDOW_PER_HANDHELD_S = 1.0  # When every handheld has the same reason for an update.
 _UPDATE_WINDOW_MAX_S = 600.0
+_PAGE_INTERVAL_S = 150.0  # An earlier page is a copy of the last.
 _ABSENCE_S = 240.0
 _UPLINK_TIMEOUT_S = 45.0  # A relay that has lost its uplink usually finds another within this time.
 _CLEAR_MARGIN_DB = 10.0
@@ -49,7 +51,7 @@ class HandheldRouter(Router):
         self.registered_relay = 0  # Where the network expects this handheld.
         self.failure_count = 0  # Consecutive frames without an acknowledgement.
         self._update_due_s = math.inf
-        self._uplink_heard_s = -math.inf
+        self._uplink_heard_s = self._page_allowed_s = -math.inf
 
     @property
     def contender_count(self) -> float:
@@ -112,7 +114,8 @@ class HandheldRouter(Router):
         if sender == self.parent:
             self.solicitor.stop_soliciting()
         if beacon := frame.beacon:
-            if self._context.own_address in beacon.pages:
+            if self._context.own_address in beacon.pages and now_s >= self._page_allowed_s:
+                self._page_allowed_s = now_s + _PAGE_INTERVAL_S * self._context.time_scale
                 self._schedule_update(_UPDATE_WINDOW_S, now_s)
             if sender == self.registered_relay and previous and previous.boot_id not in (0, beacon.boot_id):
                 self._schedule_update(self._compute_shared_window_s(), now_s)
@@ -133,6 +136,7 @@ class HandheldRouter(Router):
         )
 
     def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None:
+        super().record_outcome(neighbor, is_acknowledged, now_s)
         self.neighbors.record_outcome(neighbor, is_acknowledged)
         self.failure_count = 0 if is_acknowledged else self.failure_count + 1
         if is_acknowledged:

@@ -9,7 +9,7 @@ from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.location import ADDRESS_BITS, ADDRESS_MASK, FOOTPRINT_COUNT_MAX, Location
 from ridgemesh.radio.wire.routing_items import DEPTH_MAX
 
-HANDHELD_COUNT_MAX = 608
+HANDHELD_COUNT_MAX = 600
 RELAY_COUNT_MAX = 64
 
 _FOOTPRINT_CAPACITY = 172

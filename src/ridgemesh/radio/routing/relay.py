@@ -34,6 +34,8 @@ _ANYCAST_MARGIN_DB = 8
 _SOLICITATION_COUNT = 3
 _NEW_LINK_REPORT_DELAY_S = 120.0
 _CHANGE_REPORT_DELAY_S = 20.0
+_REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
+_PAGE_FAILURE_COUNT = 4
 
 
 class RelayRouter(Router):
@@ -113,7 +115,8 @@ class RelayRouter(Router):
         """Tell the root, which may know nothing of this relay, and have the children do the same."""
         self.path_version = (self.path_version + 1) % 256
         self.beacons.restart_beacons(now_s)
-        self._reporter.handle_path_change(self.beacons.spread_s, now_s)
+        depth_s = _REPORT_WINDOW_PER_HOP_S * max(len(self.list_ancestors()) - 2, 0)
+        self._reporter.handle_path_change(self.beacons.spread_s + depth_s, now_s)
         self.timer_s = min(self.timer_s, self._reporter.due_s)
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
@@ -281,13 +284,8 @@ class RelayRouter(Router):
         return (
             record.presence == Presence.PRESENT
             and self.has_route(destination)
-            and (record.relay == self._context.own_address or not self.has_uplink or self._is_detour())
+            and (record.relay == self._context.own_address or self.is_detour())
         )
-
-    def _is_detour(self) -> bool:
-        """Return whether the path to the root passes a gateway that has lost its uplink."""
-        relays = self._context.own_address, *self.list_ancestors()[:-1]
-        return any(self._context.roster.get_role(relay) is Role.GATEWAY for relay in relays)
 
     def get_next_hop(self, entry: QueueEntry) -> int:
         return self.parent if entry.is_upward else self.find_path(entry.destination)[:2][-1]
@@ -300,12 +298,16 @@ class RelayRouter(Router):
         return Location(record.relay, footprint or b"")
 
     def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None:
+        if not self.is_unreachable(neighbor):
+            super().record_outcome(neighbor, is_acknowledged, now_s)
         if neighbor == self.parent:
             self.neighbors.record_outcome(neighbor, is_acknowledged)
             if not is_acknowledged:
                 self._update_parent(now_s)
         elif not is_acknowledged:
             self._count_failure(neighbor)
+            if (record := self.locations.get_record(neighbor)) and record.presence == _PAGE_FAILURE_COUNT:
+                self._reporter.add_lost_handheld(neighbor, now_s)
         elif self.has_route(neighbor):
             self.locations.set_presence(neighbor, Presence.PRESENT)
 
@@ -323,8 +325,7 @@ class RelayRouter(Router):
     def record_unreachable(self, handheld: int, now_s: float) -> None:
         if self.has_route(handheld):
             self.locations.set_presence(handheld, Presence.UNREACHABLE)
-        self._reporter.add_lost_handheld(handheld)
-        self._reporter.schedule_report(_CHANGE_REPORT_DELAY_S * bool(self.parent), now_s)
+        self._reporter.add_lost_handheld(handheld, now_s)
 
     def create_report(self) -> RelayReport:
         return self._reporter.create_report(self.parent)

@@ -21,6 +21,7 @@ ATTACH_ADDRESS_COUNT_MAX = 24
 
 _REPORT_INTERVAL_S = 900.0
 _REPETITION_DELAY_S = 300.0  # The root does not confirm a list of handhelds, so that is sent twice.
+_LOSS_INTERVAL_S = 60.0  # Between reports of lost handhelds.
 _HOLD_DOWN_S = 8.0  # For each recent change of the path, because another is likely to follow.
 _HOLD_DOWN_MAX_S = 60.0
 _CHANGE_MEMORY_S = 300.0
@@ -38,7 +39,7 @@ class Reporter:
             ITEM_PAYLOAD_BYTES_MAX, context.parameters.mtu_bytes - PACKET_OVERHEAD_BYTES_MAX
         )
         self.due_s = math.inf
-        self._changed_s = -math.inf
+        self._changed_s = self._loss_allowed_s = -math.inf
         self._hold_down_s = 0.0
         self._list_count = 0  # How often the handhelds remain to be listed.
         self._lost_handhelds: tuple[int, ...] = ()
@@ -54,7 +55,8 @@ class Reporter:
         self.due_s = now_s + self._context.draw_delay_s(hold_down_s, 2 * hold_down_s + window_s)
         self._list_count, self._attach_cursor = 2, 0
 
-    def add_lost_handheld(self, handheld: int) -> None:
+    def add_lost_handheld(self, handheld: int, now_s: float) -> None:
+        self.due_s = min(self.due_s, max(now_s, self._loss_allowed_s))
         if handheld not in self._lost_handhelds:
             self._lost_handhelds = (handheld, *self._lost_handhelds)[:REPORT_LIST_COUNT_MAX]
 
@@ -84,6 +86,8 @@ class Reporter:
         if not self._attach_cursor:
             payload = encode_relay_report(self.create_report(parent))
             payloads.append((PacketKind.ROUTING, payload[: self._payload_bytes_max]))  # Drops weak links.
+            if self._lost_handhelds and parent:
+                self._loss_allowed_s = now_s + _LOSS_INTERVAL_S * self._context.time_scale
             self._lost_handhelds = ()
         if self._list_count and (handhelds := self._take_unreported_handhelds()):
             payloads.append((PacketKind.ATTACH, encode_addresses(handhelds)))

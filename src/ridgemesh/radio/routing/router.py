@@ -17,6 +17,8 @@ from ridgemesh.radio.wire.routing_items import Beacon, Solicitation
 
 NEIGHBOR_LIFETIME_S = 1800.0
 
+_LOSS_GAIN = 0.2
+
 
 class Router(ABC):
     """Implements the link layer's `Routes`. `parent` is the relay that upward packets go to, or 0."""
@@ -27,6 +29,7 @@ class Router(ABC):
         self.budget = ControlBudget(context, now_s)
         self.solicitor = Solicitor(context)
         self.parent = 0
+        self.loss_share = 0.0  # Of the recent frames that needed an acknowledgement.
         self.timer_s = math.inf
 
     @property
@@ -60,6 +63,12 @@ class Router(ABC):
         )
         between = [relays[path_id] for path_id in parent.path if path_id < len(relays)]
         return list(dict.fromkeys([parent.address, *between, parent.root]))
+
+    def is_detour(self) -> bool:
+        """Return whether no uplink is reachable, or only one beyond a gateway that has lost its own."""
+        nodes = self._context.own_address, *self.list_ancestors()
+        get_role = self._context.roster.get_role
+        return not self.has_uplink or any(get_role(node) is Role.GATEWAY for node in nodes[:-1])
 
     def prepare_frame(self, now_s: float) -> None:  # noqa: B027
         """Handle the start of a frame that is not bound to the current parent."""
@@ -111,8 +120,8 @@ class Router(ABC):
     @abstractmethod
     def get_next_hop(self, entry: QueueEntry) -> int: ...
 
-    @abstractmethod
-    def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None: ...
+    def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None:
+        self.loss_share += _LOSS_GAIN * ((not is_acknowledged) - self.loss_share)
 
     def get_location(self, entry: QueueEntry) -> Location | None:
         return None
