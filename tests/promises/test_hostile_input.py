@@ -180,7 +180,8 @@ def test_recorded_and_altered_radio_frames_teach_wiped_nodes_nothing():
             router.host.receive_frame(bytes(altered_frame), 20)
         simulation.advance_time(item.airtime_s)
     assert not any(table["count"] for table in routers[0].get_node_status()["whitelist"].values())
-    assert not any(packet.payload for packet in list_radio_packets(simulation, replayed_at_s))
+    assert {packet.kind for packet in list_radio_packets(simulation, replayed_at_s)} <= {PacketKind.ROUTING}
+    assert not any(router.node.radio.list_routes() for router in routers)
 
 
 @pytest.mark.parametrize("name", ["gateway0", "coordinator0"])

@@ -6,6 +6,8 @@ from ridgemesh.radio.frame import extract_packets
 from ridgemesh.radio.packet import UPLINK_ADDRESS, PacketKind
 from ridgemesh.testbed.medium import Link
 
+LAST_HOP_ATTEMPT_COUNT = 5
+
 
 def create_settled_mesh(chains, duration_s=300, **options):
     mesh = RadioMesh(chains, **options)
@@ -148,7 +150,7 @@ def test_packet_that_merges_with_an_exhausted_copy_is_transmitted():
     mesh = create_settled_mesh("g0-h1", loss=0)
     mesh.medium.set_links("h1", [])
     mesh["g0"].send_payload(mesh["h1"].short_address, b"reply")
-    while sum(b"reply" in frame for _, frame in mesh.frames) < 10:
+    while sum(b"reply" in frame for _, frame in mesh.frames) < LAST_HOP_ATTEMPT_COUNT:
         assert mesh["g0"].radio.queued_bytes
         mesh.advance_time(1)
     mesh.advance_time(2)

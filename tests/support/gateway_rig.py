@@ -231,6 +231,9 @@ class Gateway(HubClient):
     def has_route(self, short_address):
         return short_address in self.routes
 
+    def get_working_relay(self, short_address):
+        return 0
+
     def remove_route(self, short_address, now_s):
         self.routes.discard(short_address)
         return []

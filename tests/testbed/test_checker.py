@@ -246,7 +246,9 @@ def test_p5_gateways_that_drop_replies_for_a_moved_handheld(is_dropped, is_busy)
             sender.send_text(other_coordinator.address, "Copy")
         simulation.advance_time(5)
     violations = simulation.create_report()["violations"]
-    assert ["dropped a reply for handheld0" in item["detail"] for item in violations] == [True] * is_dropped
+    # A retry that arrives after the verdict on the first copy is reported too.
+    assert bool(violations) == is_dropped
+    assert all("dropped a reply for handheld0" in item["detail"] for item in violations)
 
 
 def test_stalled_node_is_reset_by_watchdog():

@@ -3,6 +3,9 @@
 A gateway that hears a handheld which it does not serve attaches it, and tells the adjacent gateways. The
 former server concedes and keeps a pointer to the new one. If such a notice is lost, two gateways serve the
 handheld until one of them reports the age of its sighting: when it comes online, or gets a retry.
+
+A relay that joins a tree lists its handhelds, some of which may have left unheard. Such a claim fails if the
+server reaches the handheld through another relay.
 """
 
 import math
@@ -26,6 +29,7 @@ from ridgemesh.radio.packet import Packet, PacketKind
 
 # Sightings that are closer than the backbone's latency have no known order. The lower short address wins.
 _TIE_S = 1.0
+_LISTED_AGE_S = 5.0  # Lets the server answer a listing with a newer sighting.
 _REPORT_INTERVAL_PER_RECIPIENT_S = 0.05
 _RETRY_DELAY_MIN_S = 10.0  # An earlier message belongs to the same burst.
 _CONTACT_LIFETIME_S = (REPLY_LIFETIME_TICKS - 1) * TICK_S
@@ -57,6 +61,9 @@ class RadioPort(Protocol):
     def has_route(self, short_address: int) -> bool:
         """Return whether the radio remembers where it last heard the handheld, however long ago."""
 
+    def get_working_relay(self, short_address: int) -> int:
+        """Return the handheld's last relay, or 0 if the route through it has failed."""
+
     def remove_route(self, short_address: int, now_s: float) -> list[Packet]:
         """Return the packets for the handheld that the radio has given back."""
 
@@ -83,15 +90,22 @@ class Attachments:
         return 2 * self.radio.queued_bytes > self.radio.queue_capacity_bytes
 
     def record_sighting(self, handheld: Member, packet: Packet, now_s: float) -> LocalEntry:
-        """Store that the radio has delivered `packet` from `handheld`, or raise `MentionRefusedError`."""
+        """Store that the radio has delivered a `packet` that names `handheld`.
+
+        May raise `MentionRefusedError`.
+        """
         short_address, cache = handheld.short_address, self._cache
         entry = self._whitelist.get_local(handheld.address) or LocalEntry()
         is_claim = not entry.is_attached
+        listing_relay = packet.source if packet.source != short_address else 0
+        unanswered_s = cache.get_age_s(Fact.UNANSWERED_MESSAGE, short_address, now_s, 0)
+        if listing_relay and not (is_claim or unanswered_s) and entry.is_heard:
+            return entry
         # Senders repeat their packets after a report, so a mere alternation between gateways causes none.
         if (
             packet.kind == PacketKind.ATTACH
             or (is_claim and self._get_age_s(short_address, entry, now_s) > TICK_S)
-            or cache.get_age_s(Fact.UNANSWERED_MESSAGE, short_address, now_s, 0) > RECENT_SIGHTING_S
+            or unanswered_s > RECENT_SIGHTING_S
         ):
             self._schedule_report(entry, now_s)
         if is_claim or entry.lifetime_ticks <= LOCAL_LIFETIME_TICKS - LOCAL_REFRESH_TICKS:
@@ -100,10 +114,11 @@ class Attachments:
         mention = Mention(EntryKind.LOCAL, handheld.address, entry)
         self._whitelist.record_mentions([mention], None, packet.is_emergency, now_s)
         cache.remove_fact(Fact.UNANSWERED_MESSAGE, short_address)
-        cache.set_time(Fact.SIGHTING, short_address, now_s)
+        age_s = _LISTED_AGE_S if listing_relay else 0
+        cache.set_time(Fact.SIGHTING, short_address, now_s - age_s)
         if is_claim or packet.kind == PacketKind.ATTACH:
             cache.remove_fact(Fact.LOCATION, short_address)
-            claim = SightingReport([Sighting(short_address, 0)])
+            claim = SightingReport([Sighting(short_address, age_s)], listing_relay=listing_relay)
             self._send_report(self._channel.list_adjacent_gateways(), claim, now_s)
         return entry
 
@@ -179,6 +194,8 @@ class Attachments:
         for sighting in report.sightings:
             handheld, entry = sighting.handheld, self.get_entry(sighting.handheld)
             shares_handheld |= entry is not None
+            if entry and entry.is_attached and is_online and self._has_other_relay(handheld, report):
+                self._cache.set_time(Fact.SIGHTING, handheld, now_s)
             if entry is None:
                 if (
                     is_online
@@ -203,6 +220,10 @@ class Attachments:
         if newer_sightings or (report.has_come_online if was_adjacent else shares_handheld):
             self._send_report([peer], SightingReport(newer_sightings), now_s)
         return packets
+
+    def _has_other_relay(self, handheld: int, report: SightingReport) -> bool:
+        relay = report.listing_relay
+        return relay != 0 and self.radio.get_working_relay(handheld) not in (0, relay)
 
     def _is_superseded(self, entry: LocalEntry, peer: int, sighting: Sighting, now_s: float) -> bool:
         difference_s = self._get_age_s(sighting.handheld, entry, now_s) - sighting.age_s

@@ -15,7 +15,7 @@ DELIVERY_RESULT = struct.Struct(">IHB")  # delivery id, the packet's destination
 _RADIO_PACKET_HEADER = struct.Struct(">BHH?")  # kind, source, destination, is_emergency
 RADIO_PACKET_BYTES_MAX = _RADIO_PACKET_HEADER.size + PAYLOAD_BYTES_MAX
 _DELIVERY_HEADER = struct.Struct(">HIBB")  # The fields of `Delivery` before its packet.
-_REPORT_HEADER = struct.Struct(">?B")  # The fields of `SightingReport` after its sightings.
+_REPORT_HEADER = struct.Struct(">?BH")  # The fields of `SightingReport` after its sightings.
 _SIGHTING = struct.Struct(">Hf")
 _SIGHTINGS_PER_MESSAGE = 64  # Keeps a message within the backbone's MTU.
 
@@ -61,6 +61,7 @@ class SightingReport(NamedTuple):
     sightings: Sequence[Sighting] = ()
     has_come_online: bool = False
     lease_ticks: int = 0  # For the owner of the hub path, whose entry must last as long as the sender's.
+    listing_relay: int = 0  # The relay that listed the handhelds, if they were not heard themselves.
 
     def list_reachable_handhelds(self) -> list[int]:
         """Return the handhelds for which a sender should repeat its pending packets."""

@@ -26,6 +26,7 @@ from ridgemesh.gateway.whitelist import Mention, MentionRefusedError, Whitelist
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.translation import create_backbone_packet, create_link_packet
+from ridgemesh.radio.wire.location import parse_addresses
 
 _PATH_REQUESTER_COUNT_MAX = 4
 _PATH_REQUEST_RETRY_S = 30
@@ -70,10 +71,9 @@ class OutboundForwarder:
     def receive_radio_packet(self, packet: Packet, now_s: float) -> bool:
         """Handle an authenticated packet. Return False if the radio must not acknowledge it."""
         if packet.kind != PacketKind.ATTACH:
-            return self._handle_packet(packet, now_s)
-        for offset in range(0, len(packet.payload) - 1, 2):
-            source = int.from_bytes(packet.payload[offset : offset + 2])
-            self._handle_packet(packet._replace(source=source), now_s)
+            return self._handle_packet(packet.source, packet, now_s)
+        for handheld in parse_addresses(packet.payload):
+            self._handle_packet(handheld, packet, now_s)
         return True
 
     def receive_hand_off(self, packet: Packet, now_s: float) -> bool:
@@ -108,9 +108,9 @@ class OutboundForwarder:
                 keepalive = payloads.LinkData(link_id, Context.KEEPALIVE, KEEPALIVE_REQUEST)
                 self._channel.session.send_packet(create_link_packet(keepalive, link_id, 0))
 
-    def _handle_packet(self, packet: Packet, now_s: float) -> bool:
+    def _handle_packet(self, short_address: int, packet: Packet, now_s: float) -> bool:
         roster = self._channel.roster
-        handheld = roster.get_member(packet.source)
+        handheld = roster.get_member(short_address)
         if handheld is None or handheld.role is not Role.HANDHELD:
             return True
         is_queued = None
@@ -124,7 +124,7 @@ class OutboundForwarder:
             self.malformed_count += 1
         except MentionRefusedError as error:
             if is_queued is None:  # A packet that stays on the radio needs no entry.
-                self._send_refusal(packet, error, now_s)
+                self._send_refusal(packet._replace(source=short_address), error, now_s)
         return is_queued is not False
 
     def _route_packet(self, packet: Packet, handheld: Member, entry: LocalEntry, now_s: float) -> bool:
@@ -169,7 +169,7 @@ class OutboundForwarder:
         entry = self._attachments.record_sighting(handheld, packet, now_s)
         self._paths.observe_packet(handheld, packet, previous_entry, entry, now_s)
         if previous_entry is None or not previous_entry.is_attached:
-            self._router.dispatcher.repeat_packets([packet.source], now_s)
+            self._router.dispatcher.repeat_packets([handheld.short_address], now_s)
         return entry
 
     def _forward_packet(self, packet: Packet, handheld: Member, entry: LocalEntry, now_s: float) -> bool:

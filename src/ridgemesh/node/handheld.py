@@ -38,7 +38,8 @@ class HandheldNode(RadioNode, EndpointNode):
         self.messenger.handle_timer(now_s)
         super().handle_timer(now_s)
         # The first announce follows the first update, which saves the gateway's request for it.
-        if self._announce_reply is None and self.radio.is_registered and self.radio.has_uplink:
+        radio = self.radio
+        if self._announce_reply is None and radio.is_registered and radio.has_uplink and not radio.is_crowded:
             self._send_announce(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:

@@ -124,6 +124,10 @@ class RadioNetwork:
         return isinstance(self._router, HandheldRouter) and self._router.registered_relay != 0
 
     @property
+    def is_crowded(self) -> bool:
+        return self._contention.compute_crowding() > 1
+
+    @property
     def has_uplink(self) -> bool:
         return self._router.has_uplink
 
@@ -189,6 +193,9 @@ class RadioNetwork:
     def has_route(self, short_address: int) -> bool:
         return self._get_relay_router().has_route(short_address)
 
+    def get_working_relay(self, short_address: int) -> int:
+        return self._get_relay_router().get_working_relay(short_address)
+
     def list_routes(self) -> list[tuple[int, int]]:
         """Return each handheld below this node with its next hop."""
         return [] if self._is_handheld else self._get_relay_router().list_routes()
@@ -245,7 +252,7 @@ class RadioNetwork:
             self._forwarder.receive_hops(frame, margin_db, _DUPLICATE_SHARE * self.retry_timeout_min_s, now_s)
         if self._is_handheld:
             self._link.inquiry.observe_frame(frame, gap_count, now_s)
-        elif self._gateway:
+        elif self._gateway and len(router.neighbors):  # Contention admits more handhelds to a lone cell.
             self._gateway.measure_frame(frame, margin_db)
         self._access.observe_frame(frame, len(data), now_s)
 

@@ -17,8 +17,7 @@ _GATEWAY_ACK_DELAY_S = 0.45
 _ACK_TIMEOUT_S = 2.5
 _BACKOFF_WINDOW_S = 3.0
 _BACKOFF_EXPONENT_MAX = 3
-# Carrier sense cannot hear hidden nodes, so a node limits its share of time as its frames get lost.
-_BACKOFF_AIRTIME_COUNT = 20  # When all are lost.
+_CROWD_BACKOFF_S = 12.0
 _INQUIRY_TIMEOUT_S = 6.0
 _INQUIRY_TIMEOUT_PER_HOP_S = 4.0
 _RESPONSE_BYTES_MIN = 90
@@ -41,7 +40,7 @@ class ContentionAccess(ChannelAccess):
     def get_timer(self) -> float:
         link = self._link
         due_s = min(
-            max(link.due_s, self._get_backoff_end_s()),
+            link.due_s,
             self._transceiver.standalone_due_s,
             link.inquiry.get_due_s(self._inquiry_timeout_s)
             if self._is_handheld
@@ -49,21 +48,22 @@ class ContentionAccess(ChannelAccess):
         )
         if (ack_since_s := link.acks.urgent_since_s) < math.inf:
             return min(ack_since_s + self._ack_delay_s, max(due_s, ack_since_s))
-        return max(due_s, self._silent_until_s)
+        return max(due_s, self._silent_until_s, self._get_backoff_end_s())
 
     def handle_timer(self, now_s: float) -> None:
         if limit_bytes := self._modem.request_frame_bytes(_CONTENTION_FRAME_BYTES_MAX, now_s):
             frame = self._transceiver.take_standalone_frame(now_s)
             if frame is None and now_s < self.get_timer():
                 return
-            persistence = int(_PERSISTENCE[self._context.role] / self._compute_crowding())
+            persistence = int(_PERSISTENCE[self._context.role] / self.compute_crowding())
             self._modem.transmit_frame(frame or self._build_frame(limit_bytes, now_s), persistence, now_s)
 
     def _get_backoff_end_s(self) -> float:
-        backoff_s = self._backoff_unit_s * self._router.loss_share**2 * self._compute_crowding()
+        backoff_s = self._backoff_unit_s * (self.compute_crowding() - 1)
         return min(self._backoff_start_s + backoff_s, self._link.emergency_due_s)
 
-    def _compute_crowding(self) -> float:
+    def compute_crowding(self) -> float:
+        """Return the factor, at least 1, by which this node lowers its rate of attempts."""
         return max(self._router.contender_count / _CONTENDER_COUNT_MAX, 1)
 
     def _build_frame(self, limit_bytes: int, now_s: float) -> bytes:
@@ -73,15 +73,11 @@ class ContentionAccess(ChannelAccess):
         if is_inquiry := now_s >= link.inquiry.get_due_s(self._inquiry_timeout_s):
             link.resend_messages(self._router.parent, now_s)
         builder = transceiver.start_frame(limit_bytes, None, now_s)
-        entries = link.list_sendable_entries() if now_s >= self._get_backoff_end_s() else []
+        entries = link.list_sendable_entries()
         neighbor = next((entry.next_hop for entry in entries if link.needs_ack(entry)), 0)
         entries = [entry for entry in entries if entry.next_hop == neighbor or not link.needs_ack(entry)]
         builder.add_packets(entries, builder.feedback_bytes + transceiver.measure_beacon_bytes(now_s))
         self._sent_bytes = limit_bytes - builder.room_bytes
-        if builder.entries:
-            airtime_s = self._context.parameters.get_airtime_s(self._sent_bytes)
-            self._backoff_start_s = now_s + airtime_s
-            self._backoff_unit_s = airtime_s * self._context.random.uniform(0, 2 * _BACKOFF_AIRTIME_COUNT)
         if self._is_handheld:
             return transceiver.finish_handheld_frame(builder, 0, is_inquiry, now_s)
         return transceiver.finish_relay_frame(builder, False, None, now_s)
@@ -106,6 +102,11 @@ class ContentionAccess(ChannelAccess):
             now_s,
             now_s + self._draw_response_window_s(self._sent_bytes),
         )
+        if self._is_handheld:
+            self._backoff_start_s, self._backoff_unit_s = (
+                now_s,
+                self._context.draw_delay_s(0, _CROWD_BACKOFF_S),
+            )
         if parent := self._router.neighbors.get_neighbor(self._router.parent):
             timeout_s = _INQUIRY_TIMEOUT_S + _INQUIRY_TIMEOUT_PER_HOP_S * (1 + parent.cost)
             self._inquiry_timeout_s = (

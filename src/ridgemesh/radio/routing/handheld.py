@@ -36,7 +36,8 @@ _FOOTPRINT_GUARD_DB = 5.0  # Covers the fading of two links until the relay's an
 _DISTURBING_MARGIN_DB = 3.0
 _FOOTPRINT_LIFETIME_S = 600.0
 _PEER_COUNT = 48
-_PEERS_PER_CONTENDER = 20
+_CONTENDER_COUNT_MAX = 128
+_CONTENDER_MEMORY_S = 60.0
 _DIRECT_ATTEMPT_COUNT = 2
 
 
@@ -49,14 +50,15 @@ class HandheldRouter(Router):
         super().__init__(context, now_s)
         self._peers = AddressTable(context.arena, "radio_peers", _PEER_COUNT, "", _Peer)
         self.registered_relay = 0  # Where the network expects this handheld.
-        self.failure_count = 0  # Consecutive frames without an acknowledgement.
+        self._frame_count, self._counted_s = 0.0, now_s  # Recent frames of other handhelds.
+        self._failure_count = 0  # Consecutive frames without an acknowledgement.
         self._update_due_s = math.inf
         self._uplink_heard_s = self._page_allowed_s = -math.inf
 
     @property
     def contender_count(self) -> float:
-        """Each failure doubles the estimate, up to a bound that grows with the handhelds in range."""
-        return min(2.0 ** min(self.failure_count + 2, 10), len(self._peers) ** 2 / _PEERS_PER_CONTENDER)
+        """Each failure doubles the estimate, because colliding handhelds cannot be counted."""
+        return min((self._frame_count + 2) * 2.0 ** min(self._failure_count, 8), _CONTENDER_COUNT_MAX)
 
     def can_reach(self, destination: int, now_s: float) -> bool:
         if self._peers.get_record(destination):
@@ -68,14 +70,15 @@ class HandheldRouter(Router):
         return self.has_uplink or (self.parent != 0 and self._context.is_handheld(destination))
 
     def prepare_frame(self, now_s: float) -> None:
-        self.parent = self._find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s)
+        self.use_relay(self._find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s))
 
     def compute_path_cost(self, neighbor: Neighbor, now_s: float) -> float:
         """Without an uplink, packets rarely go to the root, so only the link counts."""
         return neighbor.cost * neighbor.has_uplink + self.neighbors.compute_link_cost(neighbor, now_s)
 
     def use_relay(self, relay: int) -> None:
-        self.parent = relay
+        if relay != self.parent:
+            self.parent, self._failure_count = relay, 0
 
     def create_location(self, now_s: float) -> Location:
         if (parent := self.neighbors.get_neighbor(self.parent)) is None:
@@ -95,6 +98,9 @@ class HandheldRouter(Router):
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         sender = frame.sender
+        weight = math.exp((self._counted_s - now_s) / (_CONTENDER_MEMORY_S * self._context.time_scale))
+        self._frame_count = self._frame_count * weight + (frame.advertisement is None)
+        self._counted_s = now_s
         if frame.advertisement is None:
             self._peers.remove_record(sender)
             if margin_db is None or margin_db >= _CLEAR_MARGIN_DB or not self.parent:
@@ -129,18 +135,23 @@ class HandheldRouter(Router):
         assert frame.advertisement is not None
         if not self.parent or self._is_handover(beacon, now_s):
             return True
-        return frame.advertisement.route.has_uplink and all(
-            not neighbor.has_uplink
+        if frame.sender == self.parent:
+            if self.solicitor.is_answer(beacon, now_s):
+                return True
+            delay_s = self._context.draw_delay_s(0, self._compute_shared_window_s() / 2)
+            self.solicitor.start_soliciting(frame.sender, 2, now_s + delay_s)
+        return frame.advertisement.route.has_uplink >= self.has_uplink and all(
+            neighbor.has_uplink < frame.advertisement.route.has_uplink
             or self.neighbors.is_overdue(neighbor, now_s, neighbor.address == frame.sender)
             for neighbor in self.neighbors
         )
 
     def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None:
-        super().record_outcome(neighbor, is_acknowledged, now_s)
         self.neighbors.record_outcome(neighbor, is_acknowledged)
-        self.failure_count = 0 if is_acknowledged else self.failure_count + 1
+        self._failure_count = 0 if is_acknowledged else self._failure_count + 1
         if is_acknowledged:
             self.record_registration(neighbor, now_s)
+            self.solicitor.reset_backoff()
         elif all(
             self.neighbors.is_overdue(other, now_s) and not other.is_scheduled for other in self.neighbors
         ):
@@ -151,7 +162,6 @@ class HandheldRouter(Router):
         if self._context.is_relay(relay):
             self.registered_relay = relay
             self._update_due_s = now_s + _REFRESH_INTERVAL_S * self._context.random.uniform(0.7, 1)
-            self.solicitor.reset_backoff()
 
     def handle_timer(self, now_s: float) -> list[Packet]:
         context = self._context

@@ -213,8 +213,9 @@ class RelayRouter(Router):
 
     def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
         if solicitation.target in (ANY_RELAY, self._context.own_address):
-            nonce = b"" if self._context.is_handheld(sender) else solicitation.nonce
-            self.beacons.request_beacon(sender, now_s, nonce, solicitation.target != ANY_RELAY)
+            is_addressed = solicitation.target != ANY_RELAY
+            nonce = solicitation.nonce if is_addressed or not self._context.is_handheld(sender) else b""
+            self.beacons.request_beacon(sender, now_s, nonce, is_addressed)
 
     def learn_hop(self, hop: Hop, sender: int) -> None:
         """Learn the routes that a packet from the relay `sender` shows."""
@@ -232,7 +233,7 @@ class RelayRouter(Router):
         elif packet.kind is PacketKind.ATTACH:
             for handheld in filter(self._context.is_handheld, parse_addresses(packet.payload)):
                 # The relay cannot know which of its handhelds have left, so a working route is kept.
-                if not self.has_route(handheld) or self.is_unreachable(handheld):
+                if not self.get_working_relay(handheld):
                     self.locations.set_relay(handheld, relay)
         if relay != sender and self._context.is_relay(relay) and not self.tree.find_path(relay):
             self.tree.set_parent(relay, sender)  # The relay's own report corrects this.
@@ -264,6 +265,13 @@ class RelayRouter(Router):
         record = self.locations.get_record(handheld)
         return bool(record and record.presence != Presence.DEPARTED and self.tree.find_path(record.relay))
 
+    def get_working_relay(self, handheld: int) -> int:
+        """Return the handheld's last relay, or 0 if the route through it has failed."""
+        record = self.locations.get_record(handheld)
+        return (
+            record.relay if record and record.presence == Presence.PRESENT and self.has_route(handheld) else 0
+        )
+
     def list_routes(self) -> list[tuple[int, int]]:
         """Return each handheld below this node with its next hop."""
         next_hops = {relay: self.tree.find_path(relay)[1:2] for relay in self.tree.list_relays()}
@@ -276,16 +284,10 @@ class RelayRouter(Router):
 
     def can_turn_packet(self, destination: int) -> bool:
         """Return whether an upward packet goes down from here. A nearby uplink knows better."""
-        record = self.locations.get_record(destination)
-        if record is None or self.has_own_uplink:
-            return False
         if not self.parent:
-            return self.has_route(destination)
-        return (
-            record.presence == Presence.PRESENT
-            and self.has_route(destination)
-            and (record.relay == self._context.own_address or self.is_detour())
-        )
+            return not self.has_own_uplink and self.has_route(destination)
+        relay = self.get_working_relay(destination)
+        return relay != 0 and (relay == self._context.own_address or self.is_detour())
 
     def get_next_hop(self, entry: QueueEntry) -> int:
         return self.parent if entry.is_upward else self.find_path(entry.destination)[:2][-1]
@@ -298,8 +300,6 @@ class RelayRouter(Router):
         return Location(record.relay, footprint or b"")
 
     def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None:
-        if not self.is_unreachable(neighbor):
-            super().record_outcome(neighbor, is_acknowledged, now_s)
         if neighbor == self.parent:
             self.neighbors.record_outcome(neighbor, is_acknowledged)
             if not is_acknowledged:

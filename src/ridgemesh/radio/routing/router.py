@@ -17,8 +17,6 @@ from ridgemesh.radio.wire.routing_items import Beacon, Solicitation
 
 NEIGHBOR_LIFETIME_S = 1800.0
 
-_LOSS_GAIN = 0.2
-
 
 class Router(ABC):
     """Implements the link layer's `Routes`. `parent` is the relay that upward packets go to, or 0."""
@@ -29,7 +27,6 @@ class Router(ABC):
         self.budget = ControlBudget(context, now_s)
         self.solicitor = Solicitor(context)
         self.parent = 0
-        self.loss_share = 0.0  # Of the recent frames that needed an acknowledgement.
         self.timer_s = math.inf
 
     @property
@@ -120,8 +117,8 @@ class Router(ABC):
     @abstractmethod
     def get_next_hop(self, entry: QueueEntry) -> int: ...
 
-    def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None:
-        self.loss_share += _LOSS_GAIN * ((not is_acknowledged) - self.loss_share)
+    @abstractmethod
+    def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None: ...
 
     def get_location(self, entry: QueueEntry) -> Location | None:
         return None

@@ -8,7 +8,7 @@ from ridgemesh.radio.wire.routing_items import ANY_RELAY, NONCE_BYTES, Beacon, S
 NONCE_LIFETIME_S = 30.0
 
 _BACKOFF_MIN_S = 4.0
-_BACKOFF_MAX_S = 60.0
+_BACKOFF_MAX_S = 120.0
 
 
 class Solicitor:
@@ -47,7 +47,7 @@ class Solicitor:
             self._nonce = self._context.random.randbytes(NONCE_BYTES)
             self._nonce_expiry_s = now_s + lifetime_s
         self.defer_solicitation(now_s)
-        self._backoff_s = min(1.5 * self._backoff_s, _BACKOFF_MAX_S)
+        self._backoff_s = min(2 * self._backoff_s, _BACKOFF_MAX_S)
         self._remaining_count -= 1
         self.due_s = self._allowed_s if self._remaining_count > 0 else math.inf
         return Solicitation(self._target, self._nonce)
