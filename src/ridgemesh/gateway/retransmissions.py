@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.gateway.limiter import Limit, RateLimiter
 from ridgemesh.radio.fragments import split_fragment
@@ -21,8 +22,11 @@ def is_link_request(packet: Packet) -> bool:
 def _is_unauthenticated(packet: Packet) -> bool:
     if packet.source != UPLINK_ADDRESS:
         return False
-    kind = split_fragment(packet)[0] if packet.kind is PacketKind.FRAGMENT else packet.kind
-    return kind is PacketKind.OUTSIDER_DATA or is_link_request(packet)
+    try:
+        kind = split_fragment(packet)[0] if packet.kind is PacketKind.FRAGMENT else packet.kind
+        return kind is PacketKind.OUTSIDER_DATA or is_link_request(packet)
+    except MalformedPacketError:  # A gateway also forwards packets from the radio without parsing them.
+        return True
 
 
 class RetransmissionLimiter:

@@ -106,6 +106,11 @@ class HandheldRouter(Router):
             if margin_db is None or margin_db >= _CLEAR_MARGIN_DB or not self.parent:
                 self._peers.put_record(_Peer(sender))
             return
+        for hop in frame.hops:
+            if (
+                hop.next_hop == self._context.own_address
+            ):  # Its source could not reach this handheld directly.
+                self._peers.remove_record(hop.packet.source)
         if (margin_db or 0) >= _CLEAR_MARGIN_DB and self.neighbors.get_neighbor(sender) is None:
             self.neighbors.suspect_neighbors()  # Only a move makes a clear relay appear.
         previous = self.neighbors.record_frame(frame, margin_db, now_s)

@@ -93,11 +93,11 @@ class RelayTree:
     """The parent of each relay below this one. A relay whose chain of parents ends elsewhere has left."""
 
     def __init__(self, context: RadioContext) -> None:
-        self._own_address = context.own_address
+        self._own_address, self._is_relay = context.own_address, context.is_relay
         self._links = AddressTable(context.arena, "radio_tree", RELAY_COUNT_MAX, "H", _TreeLink)
 
     def set_parent(self, relay: int, parent: int) -> None:
-        if relay != self._own_address:
+        if relay != self._own_address and self._is_relay(relay):
             self._links.remove_record(relay)
             self._links.put_record(_TreeLink(relay, parent))
 
