@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from random import Random
 
+from ridgemesh.crypto.bls import BLS_SIGNATURE_BYTES
 from ridgemesh.crypto.envelope import TAG_BYTES
 from ridgemesh.crypto.identity import ADDRESS_BYTES, SIGNATURE_BYTES, generate_identity
 from ridgemesh.crypto.proof import PROOF_BYTES
@@ -14,12 +15,13 @@ from ridgemesh.messaging.records import ENVELOPE_BYTES_MAX, MessageRecord, encod
 from ridgemesh.radio import payloads
 from ridgemesh.radio.frame import Hop, encode_hop
 from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.wire.proofs import AggregateProof, ProofShare, encode_aggregate_proof
 from ridgemesh.testbed.scenario import Scenario, SendEvent
 from ridgemesh.testbed.scheduler import SIMULATED_UTC_ORIGIN_S
 
 
 class ExchangeSizer:
-    """Key lookups, fragment headers and fragment reports are not counted."""
+    """Key lookups, fragment headers and fragment reports are not counted, and no two proofs are merged."""
 
     def __init__(self, scenario: Scenario) -> None:
         self._roles = scenario.roles
@@ -47,9 +49,13 @@ class ExchangeSizer:
         sender, recipient = self._addresses[event.sender], self._addresses[event.recipient]
         if Role.OUTSIDER not in (self._roles[event.sender], self._roles[event.recipient]):
             record = encode_record(MessageRecord(int(SIMULATED_UTC_ORIGIN_S), 0, False, content))
+            proof_bytes = PROOF_BYTES
+            if self._roles[event.recipient] is Role.COORDINATOR and not event.is_emergency:
+                proof = AggregateProof(bytes(BLS_SIGNATURE_BYTES), [ProofShare(sender, 0, b"")])
+                proof_bytes = len(encode_aggregate_proof(proof))
             yield (
                 Packet(PacketKind.MESSAGE, sender, recipient, bytes(TAG_BYTES) + record),
-                Packet(PacketKind.PROOF, recipient, sender, bytes(PROOF_BYTES)),
+                Packet(PacketKind.PROOF, recipient, sender, bytes(proof_bytes)),
             )
             return
         identity, random, mode = self._identity, self._random, TokenMode.AES_256
