@@ -7,12 +7,19 @@ from unittest.mock import patch
 import pytest
 from support.busy_district import force_access_method, is_scheduled
 from support.simulation import create_chain, create_simulation
+from support.traffic import assert_delivered, list_radio_packets
 
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, create_member, encode_revocation
-from ridgemesh.messaging.broadcasts import HANDHELD_COUNT_MIN, BroadcastExchange
+from ridgemesh.messaging.broadcasts import (
+    HANDHELD_COUNT_MIN,
+    REPEAT_INTERVAL_S,
+    REPEAT_UNPROVEN_COUNT_MIN,
+    BroadcastExchange,
+)
 from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import MessageStatus, Notice, NoticeKind
 from ridgemesh.messaging.records import MessageRecord
+from ridgemesh.messaging.repairs import REPAIR_BURST_COUNT, REPAIR_INTERVAL_S
 from ridgemesh.radio.access.demands import DemandTable
 from ridgemesh.radio.broadcast import CELL_COPY_COUNT_MAX, CellBroadcaster, is_broadcast_part
 from ridgemesh.radio.frame import extract_packets
@@ -65,7 +72,7 @@ def count_copies(simulation):
 def create_broadcast(simulation, context):
     record = MessageRecord(0, 0, False, Notice(NoticeKind.CALLOUT, text=TEXT))
     members = [context.find_member(handheld.address) for handheld in simulation.handhelds]
-    return BroadcastExchange(context, None).create_broadcast(list(filter(None, members)), record, 3600)
+    return BroadcastExchange(context, None, None).create_broadcast(list(filter(None, members)), record, 3600)
 
 
 @pytest.mark.parametrize("sender", ["coordinator0", "handheld0"])
@@ -164,6 +171,70 @@ def test_revoked_handheld_cannot_read_a_later_broadcast(simulation):
         handheld.node.messenger.receive_member_packet(packet, handheld.host.now_s)
     assert [len(handheld.list_inbox_contents()) for handheld in (lost, member)] == [0, 1]
     assert lost.node.messenger.get_status(lost.host.now_s)["rejected_packets"] == 1
+
+
+@pytest.fixture
+def depleted_simulation():
+    """A district in which only the first two handhelds are on."""
+    handheld_count = REPEAT_UNPROVEN_COUNT_MIN + 2
+    simulation = create_simulation(
+        handheld_count=handheld_count, startup_s=0, backbone={"announces_per_s": 0.1}
+    )
+    for handheld in simulation.handhelds[2:]:
+        simulation.crash_node(handheld)
+    simulation.advance_time(200)
+    return simulation
+
+
+def count_attempts(simulation):
+    return simulation.coordinators[0].get_node_status()["messages"]["attempts"]
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_absent_members_share_one_allowance_for_attempts(depleted_simulation, has_restart):
+    simulation, base = depleted_simulation, depleted_simulation.coordinators[0]
+    send_callout(simulation)
+    if has_restart:
+        simulation.apply_event("crash", node=base, duration_s=1)
+    simulation.advance_time(300)
+    previous_count = count_attempts(simulation)
+    simulation.advance_time(1000)
+    assert abs(count_attempts(simulation) - previous_count - 1000 / REPAIR_INTERVAL_S) <= REPAIR_BURST_COUNT
+
+    for handheld in simulation.handhelds[2:5]:  # A member that is heard does not wait for the allowance.
+        simulation.restart_node(handheld)
+        assert_delivered(simulation, handheld, base)
+        simulation.wait_until(handheld.list_inbox_contents, timeout_s=150)
+    simulation.assert_promises_kept()
+
+
+def test_repeated_broadcast_reaches_members_that_start_late(depleted_simulation):
+    simulation = depleted_simulation
+    with patch("ridgemesh.messaging.repairs.RepairQueue.add_repair"):
+        send_callout(simulation)
+        simulation.advance_time(REPEAT_INTERVAL_S - 300)
+        for handheld in simulation.handhelds[2:]:
+            simulation.restart_node(handheld)
+        simulation.advance_time(420)
+    assert all(len(handheld.list_inbox_contents()) == 1 for handheld in simulation.handhelds)
+    simulation.assert_promises_kept()
+
+
+@pytest.mark.parametrize("reason", ["proof", "revocation", "expiry"])
+def test_broadcast_is_not_repeated(depleted_simulation, reason):
+    simulation, absent = depleted_simulation, depleted_simulation.handhelds[2]
+    send_callout(simulation, expiry_s=REPEAT_INTERVAL_S - 1 if reason == "expiry" else 3600)
+    if reason == "proof":
+        simulation.restart_node(absent)
+        assert_delivered(simulation, absent, simulation.coordinators[0])
+    elif reason == "revocation":
+        revocation = encode_revocation(absent.host.membership.short_address)
+        publish_changes(simulation.district, simulation.coordinators[0].host, revocation)
+    simulation.advance_time(300)
+    assert count_copies(simulation)
+    start_s = simulation.scheduler.now_s
+    simulation.advance_time(REPEAT_INTERVAL_S)
+    assert not any(map(is_broadcast_part, list_radio_packets(simulation, start_s)))
 
 
 @pytest.fixture

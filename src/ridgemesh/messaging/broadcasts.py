@@ -8,6 +8,7 @@ import heapq
 import math
 import struct
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
@@ -23,6 +24,7 @@ from ridgemesh.messaging.records import (
     encode_record,
     parse_message_record,
 )
+from ridgemesh.messaging.repairs import REPAIR_INTERVAL_S
 from ridgemesh.radio.broadcast import (
     BROADCAST_BYTES_MAX,
     GROUP_BYTES,
@@ -33,6 +35,11 @@ from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 # A copy is twice as long as a unicast envelope and a cell gets up to three, so unicast is cheaper below this.
 HANDHELD_COUNT_MIN = 10
 
+# A repetition reaches members that were off or out of range, sooner than the `RepairQueue` serves them all.
+REPEAT_INTERVAL_S = 600.0
+REPEAT_UNPROVEN_COUNT_MIN = int(REPEAT_INTERVAL_S / REPAIR_INTERVAL_S)
+
+_REPEAT_INTERVAL_GROWTH = 1.2
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
 _HEADER = struct.Struct(">HH")  # sender, proof window in seconds
 _PROOF_WINDOW_BASE_S = 120.0  # A small group may be in one cell.
@@ -47,6 +54,7 @@ class Broadcast(NamedTuple):
     packet: Packet
     proof_window_s: int
     recipients: frozenset[bytes]  # The handhelds.
+    group_key: bytes
 
     def get_repair_delay_s(self, message: OutboxMessage) -> float:
         """Return how long the unicast copy `message` waits for a proof of the broadcast."""
@@ -62,11 +70,25 @@ def _compute_delay_s(message_id: bytes, window_s: float, share_range: tuple[floa
     return window_s * (start + (end - start) * int.from_bytes(message_id[-2:]) / 2**16)
 
 
+@dataclass(slots=True)
+class _Repetition:
+    due_s: float
+    interval_s: float = REPEAT_INTERVAL_S
+    message_ids: list[bytes] = field(default_factory=list)  # Of the unicast copies.
+
+
 class BroadcastExchange:
-    def __init__(self, context: MessagingContext, send_reply: Callable[[Packet, float], None]) -> None:
+    def __init__(
+        self,
+        context: MessagingContext,
+        send_reply: Callable[[Packet, float], None],
+        is_pending: Callable[[bytes], bool],
+    ) -> None:
         self.timer_s = math.inf
         self._context = context
         self._send_reply = send_reply
+        self._is_pending = is_pending
+        self._repetitions: dict[Broadcast, _Repetition] = {}
         self._held_proofs: list[tuple[float, Packet]] = []  # After a restart, unicast repair replaces these.
         self._accepted_payload = b""
 
@@ -92,7 +114,15 @@ class BroadcastExchange:
         if len(payload) > BROADCAST_BYTES_MAX:
             return None
         packet = Packet(PacketKind.GROUP, context.short_address, UPLINK_ADDRESS, payload)
-        return Broadcast(packet, window_s, frozenset(member.address for member in handhelds))
+        return Broadcast(packet, window_s, frozenset(member.address for member in handhelds), group_key)
+
+    def record_copies(self, broadcast: Broadcast, messages: Sequence[OutboxMessage], sent_s: float) -> None:
+        """Repeat `broadcast`, first sent at `sent_s`, while many of its `messages` have no proof."""
+        repetition = self._repetitions.setdefault(broadcast, _Repetition(sent_s + REPEAT_INTERVAL_S))
+        repetition.message_ids += [
+            message.message_id for message in messages if message.recipient in broadcast.recipients
+        ]
+        self.timer_s = min(self.timer_s, repetition.due_s)
 
     def receive_broadcast(self, payload: bytes, now_s: float) -> None:
         """Save and show the message in `payload` if it addresses this member, and schedule its proof."""
@@ -128,6 +158,25 @@ class BroadcastExchange:
         self._accepted_payload = payload
 
     def handle_timer(self, now_s: float) -> None:
-        while self.timer_s <= now_s:
+        if now_s < self.timer_s:
+            return
+        while self._held_proofs and self._held_proofs[0][0] <= now_s:
             self._send_reply(heapq.heappop(self._held_proofs)[1], now_s)
-            self.timer_s = self._held_proofs[0][0] if self._held_proofs else math.inf
+        for broadcast, repetition in list(self._repetitions.items()):
+            if repetition.due_s <= now_s:
+                self._repeat_broadcast(broadcast, repetition, now_s)
+        proof_due_s = self._held_proofs[0][0] if self._held_proofs else math.inf
+        self.timer_s = min([proof_due_s, *(repetition.due_s for repetition in self._repetitions.values())])
+
+    def _repeat_broadcast(self, broadcast: Broadcast, repetition: _Repetition, now_s: float) -> None:
+        """A revocation ends the repetitions, because the revoked member has their key."""
+        assert self._context.group_keys is not None
+        if (
+            sum(map(self._is_pending, repetition.message_ids)) < REPEAT_UNPROVEN_COUNT_MIN
+            or broadcast.group_key != self._context.group_keys.get_confidential_group_key()
+        ):
+            del self._repetitions[broadcast]
+            return
+        self._context.offer_packet(broadcast.packet, now_s)
+        repetition.interval_s *= _REPEAT_INTERVAL_GROWTH
+        repetition.due_s = now_s + repetition.interval_s

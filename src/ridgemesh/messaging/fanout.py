@@ -160,7 +160,8 @@ class NoticeFanout:
         self, submission: _Submission, messages: list[OutboxMessage], plaintext: bytes
     ) -> None:
         """Pass the saved `messages` to the outbox, and queue the rest of `submission`."""
-        broadcast = submission.broadcast
+        if broadcast := submission.broadcast:
+            self._broadcasts.record_copies(broadcast, messages, submission.start_s)
         for message in messages:
             delay_s = broadcast.get_repair_delay_s(message) if broadcast else 0.0
             transfer = self._members.create_transfer(message, plaintext)

@@ -47,7 +47,7 @@ class Messenger:
         self._outbox = Outbox(context, now_s)
         self._members = MemberExchange(context, self._outbox, self._send_reply)
         self._outsiders = OutsiderExchange(context, self._outbox, self._send_reply)
-        self.broadcasts = BroadcastExchange(context, self._send_reply)
+        self.broadcasts = BroadcastExchange(context, self._send_reply, self._outbox.is_pending)
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
         self._reply_deadlines_s: dict[Packet, float] = {}  # Replies that the network has not accepted.
         self._reply_timer_s = math.inf

@@ -9,6 +9,7 @@ Only `pending` and the final states are stored, so every pending message is wait
 Messages with the same recipient and priority form a flow, which has one backoff. Four windows bound the
 messages in flight: emergency, routine, repair, and probe for flows that stopped answering. An unreachable
 recipient therefore costs one attempt per backoff interval, and delays no other recipient for long.
+A group can have hundreds of them, so its unproven copies also wait in the `RepairQueue` before each attempt.
 """
 
 import heapq
@@ -24,13 +25,16 @@ from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.messaging.congestion import CongestionController
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import (
+    GROUP_NOTICE_KINDS,
     EventKind,
     MessageEvent,
+    Notice,
     OutboxMessage,
     PendingReason,
     is_position_report,
 )
 from ridgemesh.messaging.network import POLL_INTERVAL_S
+from ridgemesh.messaging.repairs import RepairQueue
 from ridgemesh.radio.packet import Packet
 
 FLOW_WINDOW = 3
@@ -73,7 +77,7 @@ class _Entry:
     transfer: Transfer
     flow: "_Flow"
     dispatch_order: float
-    is_repair: bool = False  # It follows a broadcast.
+    is_repair: bool = False  # A group's copy that follows a broadcast, or attempts without an answer.
     is_backlog: bool = False  # A position report that a newer one has overtaken.
     has_awaited_route: bool = False
     window: _Window | None = None  # None while waiting.
@@ -83,6 +87,11 @@ class _Entry:
     first_sent_at_s: float | None = None
     timeout_count: int = 0
     flow_timeout_count: int = 0  # The flow's count when the attempt started.
+
+
+def _is_routine_group_copy(message: OutboxMessage) -> bool:
+    content = message.content
+    return isinstance(content, Notice) and content.kind in GROUP_NOTICE_KINDS and not message.is_emergency
 
 
 def _is_position_report(entry: _Entry) -> bool:
@@ -162,6 +171,7 @@ class Outbox:
         self._window_usage: Counter[_Window] = Counter()
         self._expiry_heap: list[tuple[float, bytes]] = []
         self._delay_heap: list[tuple[float, bytes]] = []
+        self._repairs = RepairQueue()
         self._timer_s = self._dispatch_at_s = math.inf
         self._attempt_count = self._timeout_count = 0
 
@@ -212,6 +222,8 @@ class Outbox:
             is_sample &= not (entry.timeout_count and entry.transfer.timeout_extension_s)
             # Nor is a timeout after an outage, when the recipient's path may not have been restored yet.
             is_sample &= not (entry.timeout_count and entry.has_awaited_route)
+            # Nor is the wait in the repair queue.
+            is_sample &= not (entry.timeout_count and entry.is_repair)
             if is_sample and entry.first_sent_at_s is not None:
                 is_window_limited = not self._has_capacity(_Window.ROUTINE)
                 self._congestion.record_proof(
@@ -221,6 +233,8 @@ class Outbox:
                     self._context.network.retry_timeout_min_s,
                 )
                 entry.flow.record_proof(now_s - entry.first_sent_at_s, now_s)
+            if entry.is_repair and entry.first_sent_at_s is not None:
+                self._repairs.record_success()
             self._remove_entry(entry, now_s)
             self._context.emit_event(MessageEvent(EventKind(message.status), message))
         self.record_contact(message.recipient, now_s)
@@ -238,6 +252,8 @@ class Outbox:
 
     def record_contact(self, address: bytes, now_s: float) -> None:
         """End the backoff for `address`, which has just been shown to be reachable."""
+        for message_id in self._repairs.take_repairs(address):
+            self._release_entry(self._entries[message_id], now_s)
         for is_emergency in False, True:
             if flow := self._flows.get((address, is_emergency)):
                 flow.timeout_count = 0
@@ -274,6 +290,9 @@ class Outbox:
         self._dispatch_at_s = now_s
         self._timer_s = min(self._timer_s, now_s)
 
+    def is_pending(self, message_id: bytes) -> bool:
+        return message_id in self._entries
+
     def get_pending_reason(self, message_id: bytes) -> PendingReason | None:
         entry = self._entries.get(message_id)
         if entry is None:
@@ -302,7 +321,12 @@ class Outbox:
         self._expire_messages(now_s)
         while self._delay_heap and self._delay_heap[0][0] <= now_s:
             if delayed_entry := self._entries.get(heapq.heappop(self._delay_heap)[1]):
-                self._release_entry(delayed_entry, now_s)
+                delayed_entry.flow.reason = PendingReason.QUEUED
+                self._repairs.add_repair(
+                    delayed_entry.flow.recipient, delayed_entry.message.message_id, now_s
+                )
+        for message_id in self._repairs.take_allowed_repairs(now_s):
+            self._release_entry(self._entries[message_id], now_s)
         for entry in [entry for entry in self._in_flight.values() if entry.deadline_s <= now_s]:
             if entry.queued_packets:
                 self._transmit_packets(entry, now_s)
@@ -314,6 +338,7 @@ class Outbox:
             self._dispatch_at_s,
             self._expiry_heap[0][0] if self._expiry_heap else math.inf,
             self._delay_heap[0][0] if self._delay_heap else math.inf,
+            self._repairs.timer_s,
             *(entry.deadline_s for entry in self._in_flight.values()),
         )
 
@@ -411,6 +436,12 @@ class Outbox:
             self._congestion.record_timeout()
         self._detach_entry(entry, now_s)
         entry.timeout_count += 1
+        entry.is_repair |= entry.timeout_count >= PROBE_TIMEOUT_COUNT and _is_routine_group_copy(
+            entry.message
+        )
+        if entry.is_repair:
+            self._defer_repair(entry, now_s)
+            return
         if flow.timeout_count == entry.flow_timeout_count:  # Concurrent attempts count once.
             flow.timeout_count += 1
         if entry.timeout_count <= PROBE_TIMEOUT_COUNT:
@@ -420,6 +451,13 @@ class Outbox:
             flow.insert_entry(entry)
         backoff_s = self._congestion.draw_backoff_s(flow.timeout_count, flow.is_emergency)
         flow.defer_attempts(PendingReason.RETRY_BACKOFF, now_s + backoff_s)
+
+    def _defer_repair(self, entry: _Entry, now_s: float) -> None:
+        self._remove_idle_flow(entry.flow)
+        entry.flow = _Flow(entry.flow.recipient, entry.flow.is_emergency, reason=PendingReason.RETRY_BACKOFF)
+        entry.flow.add_entry(entry)
+        backoff_s = self._congestion.draw_backoff_s(entry.timeout_count, entry.flow.is_emergency)
+        self._repairs.add_repair(entry.flow.recipient, entry.message.message_id, now_s + backoff_s)
 
     def _expire_messages(self, now_s: float) -> None:
         """Fail the expired messages in one commit, because all copies of a group message expire together."""
@@ -455,9 +493,12 @@ class Outbox:
         self.request_dispatch(now_s)
 
     def _remove_entry(self, entry: _Entry, now_s: float) -> None:
-        flow = entry.flow
         self._detach_entry(entry, now_s)
         del self._entries[entry.message.message_id]
+        self._repairs.remove_repair(entry.message.recipient, entry.message.message_id)
+        self._remove_idle_flow(entry.flow)
+
+    def _remove_idle_flow(self, flow: _Flow) -> None:
         flow_key = flow.recipient, flow.is_emergency
         if not flow.waiting and not flow.in_flight_count and self._flows.get(flow_key) is flow:
             del self._flows[flow_key]

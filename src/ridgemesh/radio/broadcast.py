@@ -23,7 +23,7 @@ CELL_COPY_COUNT_MAX = 3
 _COPY_INTERVAL_S = 20.0
 _RELAY_REPEAT_DELAY_S = 50.0  # A copy that is lost between two relays would cost a whole subtree.
 _RECENT_COUNT = 6
-_RECENT_LIFETIME_S = 600.0
+_RECENT_LIFETIME_S = 400.0  # Less than the interval at which a sender repeats its broadcast.
 
 
 def is_broadcast_part(packet: Packet) -> bool:
