@@ -20,10 +20,11 @@ from support.processes import bind_socket, run_command, start_command, wait_unti
 
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, create_member, sign_roster
+from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind
-from ridgemesh.messaging.store import EncodedMessage, MessageStore, VerifiedProof
+from ridgemesh.messaging.store import EncodedMessage, MessageStore
 from ridgemesh.node.config import NodeConfig, TcpAddress
 from ridgemesh.node.directory import DistrictCredentials, provision_node
 from ridgemesh.node.layout import NodeLayout
@@ -75,7 +76,7 @@ def fill_store(layout, members, message_count, random):
         database.executescript("PRAGMA journal_mode=OFF; PRAGMA cache_size=-2000000")
         store = MessageStore(database)
         start_s = time.time() - message_count * MESSAGE_INTERVAL_S
-        proof = VerifiedProof(bytes(64), bytes(48), bytes(32))
+        proof = StoredProof(bytes(64), bytes(48), bytes(32))
         with store.open_transaction():
             for index, (is_received, member, content) in enumerate(
                 generate_traffic(members, message_count, random)
