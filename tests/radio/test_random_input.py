@@ -21,6 +21,7 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.radio.access.calendar import Booking
 from ridgemesh.radio.access.exchange import ScheduleExchange
+from ridgemesh.radio.access.load import LoadReport
 from ridgemesh.radio.authentication import FrameAuthenticator
 from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.fragments import fragment_packet
@@ -202,7 +203,7 @@ class InputGenerator:
         exchange = ScheduleExchange(context, self)
         exchange.own_mask, exchange.heard_mask = random.getrandbits(64), random.getrandbits(64)
         lists = self.draw_list(self.draw_address, 20), self.draw_list(draw_booking, 100)
-        exchange.send_message(random.choice([0, 1, 65000]), *lists, self.now_s)
+        exchange.send_message(LoadReport(random.choice([0, 1, 65000]), self.draw_flag()), *lists, self.now_s)
 
 
 def count_received_frames(node):

@@ -15,8 +15,8 @@ from support.simulation import create_chain
 
 from ridgemesh.core.result_cache import enable_result_caches
 from ridgemesh.radio.access.demands import DEMAND_COUNT_MAX
-from ridgemesh.radio.access.exchange import PEER_COUNT_MAX
 from ridgemesh.radio.access.interference import REPORT_COUNT_MAX
+from ridgemesh.radio.access.load import PEER_COUNT_MAX
 from ridgemesh.radio.access.planner import BRANCH_COUNT_MAX, POLLED_RELAY_COUNT_MAX
 from ridgemesh.radio.access.relay import HELD_GRANT_COUNT_MAX
 from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario

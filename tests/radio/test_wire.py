@@ -14,6 +14,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.radio.access.calendar import Booking
 from ridgemesh.radio.access.cycle import unwrap_tick
 from ridgemesh.radio.access.exchange import ScheduleExchange
+from ridgemesh.radio.access.load import LoadReport
 from ridgemesh.radio.fragments import split_fragment
 from ridgemesh.radio.frame import measure_frame, parse_frame
 from ridgemesh.radio.packet import Packet, PacketKind
@@ -120,13 +121,14 @@ def test_start_tick_is_recovered_at_any_mesh_time(now_tick, delay):
 )
 def test_peer_gets_the_bookings_that_concern_its_relays(pages, bookings, copy_count):
     port, context, bookings = Mock(), create_context(1), bookings * copy_count
-    ScheduleExchange(context, port).send_message(0.5, pages, bookings, 7)
+    ScheduleExchange(context, port).send_message(LoadReport(0.5, True), pages, bookings, 7)
     receiver = ScheduleExchange(create_context(2), Mock())
     receiver.own_mask = 1
     messages = [
         receiver.receive_message(1, call.args[1], 0) for call in port.send_schedule_message.mock_calls
     ]
-    assert {message[:3] for message in messages} == {(context.clock.timebase_id, 7, pages)}
+    assert {message[:5] for message in messages} == {
+        (context.clock.timebase_id, 7, (0.5, True), False, pages)
+    }
     expected = [booking for booking in bookings if (booking.harmful_mask | booking.exposed_mask) & 1]
     assert [booking for message in messages for booking in message.bookings] == expected
-    assert [receiver.get_peak_load(False, now_s) for now_s in (0, 600)] == [0.5, 0]

@@ -1,12 +1,11 @@
 """Small districts with enough traffic to engage the schedule."""
 
-import math
 from itertools import combinations
 from random import Random
 
 from support.simulation import create_chain, create_simulation
 
-from ridgemesh.radio.access import gateway
+from ridgemesh.radio.access.load import LoadMonitor
 from ridgemesh.testbed.report import ON_TIME_LIMIT_S, compute_time_to_proof_s
 
 ROUTERS = ("gateway0", "relay0", "relay1", "gateway1")
@@ -57,8 +56,8 @@ def engage_schedule(simulation, load_per_hour=900):
 
 def force_access_method(monkeypatch, has_schedule):
     """Make the gateways' choice of the access method independent of the load."""
-    for name in "ENGAGE_LOAD", "DISENGAGE_LOAD":
-        monkeypatch.setattr(gateway, name, -1 if has_schedule else math.inf)
+    constant = property(lambda self: has_schedule, lambda self, value: None)
+    monkeypatch.setattr(LoadMonitor, "is_schedule_needed", constant, raising=False)
 
 
 def is_scheduled(node):
