@@ -18,7 +18,7 @@ from support.processes import TIMEOUT_S, provision_member, start_command, wait_u
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.daemon.feeds import CotFeed
+from ridgemesh.daemon.feeds import CotFeed, FeedArbiter
 from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind
 from ridgemesh.node.config import TcpAddress, parse_config
 
@@ -132,7 +132,9 @@ def test_sos_overtakes_the_unsent_positions_of_a_cot_refresh(monkeypatch):
     for handheld in handhelds:
         add_message(handheld, Location(46, 7))
     with pytest.raises(ConnectionResetError):
-        asyncio.run(CotFeed("tcp://127.0.0.1:1", base.messenger)._send_changes(record_event))
+        asyncio.run(
+            CotFeed("tcp://127.0.0.1:1", base.messenger, FeedArbiter())._send_changes(record_event, None)
+        )
     assert event_types == ["a-f-G-U-C", "b-a-o-tbl"]
 
 

@@ -58,6 +58,7 @@ class MessageType(IntEnum):
     GROUP = 14
     HEALTH = 15
     SCHEDULE = 32
+    INCIDENT = 48  # Between coordinators. docs/incident-log.md has the layouts.
 
 
 class Message(NamedTuple):

@@ -14,8 +14,9 @@ from ridgemesh.node.names import match_team
 
 def _format_summary(group: GroupSummaryRecord) -> str:
     kind = "call-out" if group["is_callout"] else "group message"
+    author = f"by {escape_text(group['sent_by'])} " if group["sent_by"] else ""
     return (
-        f"{format_time(group['created_at_s'])}  {kind} {group['notice_id']} "
+        f"{format_time(group['created_at_s'])}  {kind} {group['notice_id']} {author}"
         f"to {escape_text(group['team'] or 'everyone')}  "
         f"{group['proven_count']} of {group['member_count']} proven\n  {escape_text(group['text'])}"
     )
@@ -72,7 +73,7 @@ def send_group_message(
 @node_option
 @json_option
 def list_group_messages(directory: Path, as_json: bool) -> None:
-    """List the newest group messages that this node sent."""
+    """List the newest group messages of this node and, at a coordinator, of the other coordinators."""
     print_records(NodeClient(directory).list_group_messages(), _format_summary, as_json)
 
 

@@ -116,6 +116,8 @@ def format_outbox_message(message: OutboxRecord) -> str:
     if message["proof"]:
         detail += f" (proof after {message['proof']['proven_at_s'] - message['created_at_s']:.1f} s)"
         detail += _format_signer(message["proof"]["call_sign"], message["call_sign"])
+    if message["sent_by"]:
+        detail += f"  sent by {escape_text(message['sent_by'])}"
     return _format_message(message, "to", message["recipient"], detail)
 
 

@@ -32,6 +32,13 @@ WAIT_EXIT_CODES = {
 )
 @click.option("--emergency", "is_emergency", is_flag=True, help="Send ahead of ordinary traffic.")
 @click.option("--direct", "is_direct", is_flag=True, help="Use a link to an outsider, at more airtime.")
+@click.option(
+    "--private/--shared",
+    "is_private",
+    default=None,
+    help="Whether the other coordinators see a coordinator's message to a handheld. "
+    "By default they do, unless it answers a private message.",
+)
 @expiry_option
 @click.option("--wait", "should_wait", is_flag=True, help="Wait for the proof or the expiry.")
 @click.option(
@@ -50,6 +57,7 @@ def command(
     is_own_position: bool,
     is_emergency: bool,
     is_direct: bool,
+    is_private: bool | None,
     expiry_s: float,
     should_wait: bool,
     timeout_s: float | None,
@@ -74,6 +82,8 @@ def command(
         request["text"] = " ".join(words)
     else:
         request["location"] = parse_location(location)
+    if is_private is not None:
+        request["is_private"] = is_private
     if is_own_position:
         request["fix_time_s"] = time.time()
 

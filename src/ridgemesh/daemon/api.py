@@ -95,6 +95,7 @@ class NodeApi:
             expiry_s=float,
             is_emergency=bool,
             is_direct=bool,
+            is_private=bool,
             idempotency_key=str,
         )
         return self._get_mailbox().send_message(values)

@@ -7,20 +7,23 @@ import time
 from collections.abc import Awaitable, Callable, Hashable
 from contextlib import closing
 from functools import partial
+from hashlib import sha256
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from ipaddress import ip_address
 from operator import itemgetter
 from urllib.parse import quote, urlencode, urlsplit
 
-from ridgemesh.crypto.roster import Member
+from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector, open_tcp_streams
 from ridgemesh.daemon.tasks import wait_for_first
 from ridgemesh.feeds.cot import STALE_AFTER_S, encode_alert, encode_position
+from ridgemesh.incident.replica import Replica
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import InboxMessage
 from ridgemesh.messaging.notices import get_notice
-from ridgemesh.messaging.positions import Position, list_newest_positions
+from ridgemesh.messaging.positions import Position, list_newest_positions, list_shared_position_senders
 from ridgemesh.messaging.sos import SosAlert, SosService
 from ridgemesh.node.config import parse_tcp_address
 
@@ -30,6 +33,28 @@ COT_EVENT_GAP_S = 0.001  # Keeps a refresh from overflowing a UDP receiver or st
 ACKNOWLEDGED_ALERT_LIFETIME_S = 86_400
 CALTOPO_FIX_AGE_MAX_S = 180
 READ_SIZE_BYTES = 65_536
+
+
+class FeedArbiter:
+    """Decides whether this node forwards the items that every coordinator has."""
+
+    def __init__(
+        self, replica: Replica | None = None, get_time_s: Callable[[], float] = time.monotonic
+    ) -> None:
+        self._replica = replica
+        self._get_time_s = get_time_s
+
+    def acquire_feed(self, server_name: str | None, is_working: bool = True) -> bool:
+        """`server_name` must be equal only for the same map server. With None, no other node takes over."""
+        replica = self._replica
+        if replica and replica.is_catching_up:  # The cancellation of an SOS may be still to come.
+            return False
+        if replica is None or server_name is None:
+            return True
+        feed_id, now_s = sha256(server_name.encode()).digest(), self._get_time_s()
+        if is_working:
+            return replica.feed_leases.acquire_lease(feed_id, now_s)
+        return not replica.feed_leases.is_leased_to_peer(feed_id, now_s)
 
 
 class MemberPositions:
@@ -53,6 +78,15 @@ class MemberPositions:
         self._row_id = newest_messages[0].row_id if newest_messages else 0
         return self._positions
 
+    def list_forwarded_positions(self, is_log_forwarded: bool) -> list[tuple[Member, Position]]:
+        """Without `is_log_forwarded`, omit the positions that handhelds sent to `command`."""
+        omitted = set() if is_log_forwarded else set(list_shared_position_senders(self._context.store))
+        return [
+            (member, position)
+            for member, position in self.read_positions().values()
+            if member.address not in omitted or member.role is not Role.HANDHELD
+        ]
+
 
 def _is_alert_current(alert: SosAlert, utc_s: float) -> bool:
     message = alert.cancellation or alert.message
@@ -65,7 +99,9 @@ def _is_alert_current(alert: SosAlert, utc_s: float) -> bool:
 class CotFeed:
     """Sends everything on connecting, then each change, and repeats events every `COT_REFRESH_INTERVAL_S`."""
 
-    def __init__(self, url: str, messenger: Messenger) -> None:
+    def __init__(self, url: str, messenger: Messenger, arbiter: FeedArbiter) -> None:
+        self._arbiter = arbiter
+        self._is_log_forwarded = False
         self._scheme, _, target = url.partition("://")
         self._address = parse_tcp_address(target)
         self._positions = MemberPositions(messenger.context)
@@ -81,6 +117,7 @@ class CotFeed:
     def get_status(self) -> dict[str, object]:
         return self._connection.get_status() | {
             "sent_count": self._sent_count,
+            "is_log_forwarded": self._is_log_forwarded,
             "alerts_without_position": self._alerts_without_position,
         }
 
@@ -96,7 +133,13 @@ class CotFeed:
                 await asyncio.sleep(0)
 
         try:
-            await wait_for_first([self._send_changes(send_event), discard_input()])
+            host, port, *_ = writer.get_extra_info("socket").getpeername()
+            # A private or loopback address means the same server only on the same computer.
+            system = self._context.host
+            scope = system.get_boot_id() if system and not ip_address(host).is_global else ""
+            await wait_for_first(
+                [self._send_changes(send_event, f"cot {scope} {host} {port}"), discard_input()]
+            )
         finally:
             writer.transport.abort()
 
@@ -105,12 +148,15 @@ class CotFeed:
         family, *_, address = (await loop.getaddrinfo(*self._address, type=socket.SOCK_DGRAM))[0]
         with socket.socket(family, socket.SOCK_DGRAM) as sender:
             sender.setblocking(False)
-            await self._send_changes(lambda event: loop.sock_sendto(sender, event, address))
+            await self._send_changes(lambda event: loop.sock_sendto(sender, event, address), None)
 
-    async def _send_changes(self, send_event: Callable[[bytes], Awaitable[object]]) -> None:
+    async def _send_changes(
+        self, send_event: Callable[[bytes], Awaitable[object]], server_name: str | None
+    ) -> None:
         self._connection.mark_connected()
         due_times_s: dict[Hashable, float] = {}
         while True:
+            self._is_log_forwarded = self._arbiter.acquire_feed(server_name)
             now_s, events = time.monotonic(), self._list_events()
             due_times_s = {state: due_times_s.get(state, -math.inf) for state in events}
             # Changes precede repetitions, of which thousands can be due. The rest waits for the next poll.
@@ -137,9 +183,11 @@ class CotFeed:
                 fix = positions[author.address][1] if author.address in positions else None
                 notice = get_notice(alert.message)
                 state = author, fix, notice.notice_id, notice.text, alert.cancellation is not None
-                events[state] = partial(encode_alert, *state, utc_s)
+                is_shared = isinstance(alert.message, InboxMessage) and alert.message.is_to_command
+                if self._is_log_forwarded or not (is_shared and author.role is Role.HANDHELD):
+                    events[state] = partial(encode_alert, *state, utc_s)
                 self._alerts_without_position += fix is None
-        for member, position in positions.values():
+        for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded):
             if utc_s < position.fixed_at_s + STALE_AFTER_S:
                 events[position] = partial(encode_position, member, position)
         return events
@@ -148,7 +196,9 @@ class CotFeed:
 class CalTopoFeed:
     """A report carries no time, so only a member's newest fix is sent, and only while it is fresh."""
 
-    def __init__(self, base_url: str, connect_key: str, messenger: Messenger) -> None:
+    def __init__(self, base_url: str, connect_key: str, messenger: Messenger, arbiter: FeedArbiter) -> None:
+        self._arbiter = arbiter
+        self._is_log_forwarded = False
         self._base_url = urlsplit(base_url)
         self._path = f"{self._base_url.path}/api/v1/position/report/{quote(connect_key, safe='')}"
         self._positions = MemberPositions(messenger.context)
@@ -160,14 +210,19 @@ class CalTopoFeed:
         await self._connection.run_forever(self._report_positions)
 
     def get_status(self) -> dict[str, object]:
-        return self._connection.get_status() | {"sent_count": self._sent_count}
+        return self._connection.get_status() | {
+            "sent_count": self._sent_count,
+            "is_log_forwarded": self._is_log_forwarded,
+        }
 
     async def _report_positions(self) -> None:
         while True:
+            server_name = self._base_url.netloc + self._path
+            self._is_log_forwarded = self._arbiter.acquire_feed(server_name, self._connection.error is None)
             # A request can take seconds, so the store is read again after each.
             due_entries = [
                 (member, position)
-                for member, position in self._positions.read_positions().values()
+                for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded)
                 if time.time() - position.fixed_at_s <= CALTOPO_FIX_AGE_MAX_S
                 and position != self._reported_positions.get(member.address)
             ]

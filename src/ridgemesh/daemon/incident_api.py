@@ -171,7 +171,7 @@ class IncidentApi:
 
     async def _list_group_messages(self, request: Request) -> dict[str, list[GroupSummaryRecord]]:
         page = parse_query(request, limit=PAGE_SIZE_RANGE, offset=INTEGER_RANGE)
-        return {"groups": list(map(_format_group_summary, self._groups.list_group_messages(**page)))}
+        return {"groups": list(map(self._format_group_summary, self._groups.list_group_messages(**page)))}
 
     async def _send_group_message(self, request: Request) -> GroupRecord:
         values = parse_body(
@@ -267,10 +267,23 @@ class IncidentApi:
             "proven_by": None if delivery.proven_at_s is None else signer["call_sign"],
         }
 
+    def _format_group_summary(self, group_message: GroupMessage) -> GroupSummaryRecord:
+        notice = get_notice(group_message.message)
+        return GroupSummaryRecord(
+            notice_id=notice.notice_id.hex(),
+            text=notice.text,
+            team=notice.team or None,
+            is_callout=notice.kind is NoticeKind.CALLOUT,
+            created_at_s=group_message.message.created_at_s,
+            member_count=group_message.member_count,
+            proven_count=group_message.proven_count,
+            sent_by=self._mailbox.format_author(group_message.message),
+        )
+
     def _format_group(self, group_message: GroupMessage) -> GroupRecord:
         deliveries = list_deliveries(self._store, get_notice(group_message.message))
         return {
-            **_format_group_summary(group_message),
+            **self._format_group_summary(group_message),
             "deliveries": list(map(self._format_delivery, deliveries)),
         }
 
@@ -303,16 +316,3 @@ class IncidentApi:
 
 def _parse_notice_id(text: str) -> bytes:
     return parse_hexadecimal("notice_id", text)
-
-
-def _format_group_summary(group_message: GroupMessage) -> GroupSummaryRecord:
-    notice = get_notice(group_message.message)
-    return GroupSummaryRecord(
-        notice_id=notice.notice_id.hex(),
-        text=notice.text,
-        team=notice.team or None,
-        is_callout=notice.kind is NoticeKind.CALLOUT,
-        created_at_s=group_message.message.created_at_s,
-        member_count=group_message.member_count,
-        proven_count=group_message.proven_count,
-    )

@@ -58,6 +58,7 @@ class GroupSummaryRecord(TypedDict):
     created_at_s: float
     member_count: int
     proven_count: int
+    sent_by: str | None
 
 
 class GroupRecord(GroupSummaryRecord):

@@ -92,6 +92,7 @@ def create_outbox_record(
     pending_reason: str | None = None,
     is_resent: bool = False,
     signer_call_sign: str | None = None,
+    sent_by: str | None = None,
 ) -> OutboxRecord:
     return {
         **_format_message(message, call_sign),
@@ -101,6 +102,8 @@ def create_outbox_record(
         "pending_reason": pending_reason,
         "proof": _format_proof(message, signer_call_sign or call_sign),
         "is_resent": is_resent,
+        "is_shared": message.is_shared,
+        "sent_by": sent_by,
     }
 
 
@@ -151,7 +154,13 @@ class Mailbox:
         )
         call_sign = format_call_sign(message.recipient, self._roster)
         signer = format_call_sign(message.signer, self._roster) if message.signer else None
-        return create_outbox_record(message, call_sign, pending_reason, is_resent, signer)
+        return create_outbox_record(
+            message, call_sign, pending_reason, is_resent, signer, self.format_author(message)
+        )
+
+    def format_author(self, message: OutboxMessage) -> str | None:
+        author = message.author
+        return (format_call_sign(author, self._roster) or author.hex()) if author else None
 
     def format_message(self, message: InboxMessage | OutboxMessage) -> InboxRecord | OutboxRecord:
         if isinstance(message, InboxMessage):

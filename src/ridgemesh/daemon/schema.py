@@ -20,6 +20,7 @@ class SendRequest(TypedDict):
     expiry_s: NotRequired[float]
     is_emergency: NotRequired[bool]
     is_direct: NotRequired[bool]
+    is_private: NotRequired[bool]
     idempotency_key: NotRequired[str]
 
 
@@ -62,6 +63,8 @@ class OutboxRecord(MessageRecord):
     pending_reason: str | None
     proof: ProofRecord | None
     is_resent: bool
+    is_shared: bool  # Every coordinator sees it.
+    sent_by: str | None  # The author's call sign, if this node has the message only from the incident log.
 
 
 class EventRecord(TypedDict):

@@ -134,7 +134,8 @@ class NodeService:
         from ridgemesh.messaging.recovery import prepare_database
 
         # Checking or upgrading a large file takes longer than the watchdog lets the event loop stall.
-        if path := await asyncio.to_thread(prepare_database, self._provisioned.layout.database):
+        node = self._provisioned
+        if path := await asyncio.to_thread(prepare_database, node.layout.database, node.identity.address):
             _logger.error(
                 "the message database was damaged and may have lost messages; the original is %s", path
             )
@@ -182,15 +183,16 @@ class NodeService:
             self._integrations["gpsd"] = PositionTracker(
                 config.gpsd, config.report_to, config.report_interval_s, mailbox.send_message
             )
+        if not (config.cot or config.caltopo_url):
+            return
+        from ridgemesh.daemon.feeds import CalTopoFeed, CotFeed, FeedArbiter
+
+        arbiter = FeedArbiter(cast("EndpointNode", self._driver.node).replica, self._driver.get_time_s)
         if config.cot:
-            from ridgemesh.daemon.feeds import CotFeed
-
-            self._integrations["cot"] = CotFeed(config.cot, mailbox.messenger)
+            self._integrations["cot"] = CotFeed(config.cot, mailbox.messenger, arbiter)
         if config.caltopo_url and config.caltopo_connect_key:
-            from ridgemesh.daemon.feeds import CalTopoFeed
-
             self._integrations["caltopo"] = CalTopoFeed(
-                config.caltopo_url, config.caltopo_connect_key, mailbox.messenger
+                config.caltopo_url, config.caltopo_connect_key, mailbox.messenger, arbiter
             )
 
     def _register_incident_routes(self, server: HttpServer, mailbox: Mailbox) -> None:

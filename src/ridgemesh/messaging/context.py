@@ -12,11 +12,13 @@ from ridgemesh.crypto.envelope import Label, PairwiseKeys, derive_pairwise_keys
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Member, Role, Roster
 from ridgemesh.messaging.clock import HostPort, SteadyClock
-from ridgemesh.messaging.inbox_order import WrittenOrder, compute_order_columns, derive_order, has_other_copy
+from ridgemesh.messaging.inbox_order import WrittenOrder, compute_order_columns, derive_order, is_duplicate
+from ridgemesh.messaging.incident_log import IncidentLog
+from ridgemesh.messaging.log_entries import MessageEntry
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Content, EventKind, InboxMessage, MessageEvent
 from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
 from ridgemesh.messaging.quota import charge_quota
-from ridgemesh.messaging.records import MessageRecord
+from ridgemesh.messaging.records import MessageRecord, encode_record
 from ridgemesh.messaging.store import MessageStore
 from ridgemesh.radio.packet import Packet
 
@@ -53,6 +55,12 @@ class MessagingContext:
     @cached_property
     def clock(self) -> SteadyClock:
         return SteadyClock(self.store, self.host, self.get_utc_s)
+
+    @cached_property
+    def incident_log(self) -> IncidentLog | None:
+        """Only a coordinator has one."""
+        is_coordinator = self.roster and self.roster.read_record(self.short_address).role is Role.COORDINATOR
+        return IncidentLog(self.store, self.identity.address) if is_coordinator else None
 
     @cached_property
     def get_pairwise_keys(self) -> Callable[[bytes], PairwiseKeys]:
@@ -101,7 +109,7 @@ class MessagingContext:
         Raises `QuotaError` if `sender` is outside the roster and may use no more space.
         """
         message = InboxMessage(0, message_id, sender, content, created_at_s, self.get_utc_s(), is_emergency)
-        return self._save_message(message, derive_order(message))
+        return self._show_message(self._save_message(message, derive_order(message)))
 
     def accept_record(
         self,
@@ -115,17 +123,29 @@ class MessagingContext:
         fields = record.content, record.created_at_s, self.get_utc_s(), record.is_emergency
         message = InboxMessage(0, message_id, sender, *fields, record.is_point, is_to_command)
         order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), label is Label.PROMPT)
-        return self._save_message(message, derive_order(message) if label is Label.UNSALTED else order)
+        order = derive_order(message) if label is Label.UNSALTED else order
+        if not (is_to_command and self.incident_log):
+            return self._show_message(self._save_message(message, order))
+        copies, plaintext = [(message_id, COMMAND_RECIPIENT)], encode_record(record)
+        entry = MessageEntry(sender, copies, plaintext, message.received_at_s, is_prompt=order.is_prompt)
+        with self.store.open_transaction():
+            self.incident_log.append_entry(entry)
+            saved_message = self._save_message(message, order)
+        return self._show_message(saved_message)
 
-    def _save_message(self, message: InboxMessage, order: WrittenOrder) -> bool:
+    def _show_message(self, message: InboxMessage | None) -> bool:
+        if message:
+            self.emit_event(MessageEvent(EventKind.SHOWN, message))
+        return message is not None
+
+    def _save_message(self, message: InboxMessage, order: WrittenOrder) -> InboxMessage | None:
+        """Return None for a duplicate."""
         store = self.store
-        if store.find_inbox_id(message.sender, message.message_id) or has_other_copy(store, message, order):
-            return False
+        if is_duplicate(store, message, order):
+            return None
         message = replace(message, clock_offset_s=self.clock.get_offset_s())
         with store.open_transaction():
             if self.find_member(message.sender) is None:
                 free_bytes = self.host.get_free_bytes() if self.host else math.inf
                 charge_quota(store, message.sender, message.content, self.clock.get_steady_s(), free_bytes)
-            message = store.add_inbox_message(message, **compute_order_columns(store, message, order))
-        self.emit_event(MessageEvent(EventKind.SHOWN, message))
-        return True
+            return store.add_inbox_message(message, **compute_order_columns(store, message, order))

@@ -124,8 +124,8 @@ _MIGRATIONS = (
         expiry_s REAL NOT NULL
     );
     """,
-    # Written order, the steady clock, `command` and the outsiders' quota. Existing rows are not rewritten:
-    # their order keys follow from their times, at 2,048 keys a second.
+    # Written order, the steady clock, `command`, the incident log and the outsiders' quota. Existing rows
+    # are not rewritten: their order keys follow from their times, at 2,048 keys a second.
     """
     DROP TRIGGER summarize_inbox;
     DROP TRIGGER summarize_outbox;
@@ -163,6 +163,8 @@ _MIGRATIONS = (
     ALTER TABLE outbox ADD order_key INTEGER;
     ALTER TABLE outbox ADD fix_order_key INTEGER;
     ALTER TABLE outbox ADD key_generation INTEGER;
+    ALTER TABLE outbox ADD is_shared INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE outbox ADD author BLOB;  -- Set if the row came from the incident log. It is never sent.
     ALTER TABLE outbox ADD is_report INTEGER AS (text IS NULL AND NOT is_point);
     CREATE INDEX outbox_texts ON outbox (recipient) WHERE NOT is_report;
     CREATE INDEX outbox_order_keys ON outbox (order_key) WHERE order_key IS NOT NULL;
@@ -182,6 +184,10 @@ _MIGRATIONS = (
         row_id INTEGER PRIMARY KEY, boot_id TEXT, boot_origin_s REAL, boot_start_s REAL, steady_s REAL
     );
     CREATE TABLE command_keys (sender BLOB PRIMARY KEY, generation INTEGER, key BLOB) WITHOUT ROWID;
+    CREATE TABLE incident_log (
+        row_id INTEGER PRIMARY KEY, key BLOB NOT NULL UNIQUE, digest INTEGER NOT NULL, body BLOB NOT NULL
+    );
+    CREATE INDEX incident_log_digests ON incident_log (digest);
     CREATE TABLE outsider_usage (
         period INTEGER, account BLOB, used_bytes INTEGER, PRIMARY KEY (period, account)
     ) WITHOUT ROWID;
@@ -192,8 +198,16 @@ _MIGRATIONS = (
         INSERT OR IGNORE INTO contacts (address) VALUES (NEW.sender);
         UPDATE contacts SET
             received_steady_s = NEW.received_at_s - NEW.clock_offset_s,
-            received_by_s = max(NEW.received_at_s, NEW.created_at_s),
-            active_at_s = iif(NEW.is_report, active_at_s, NEW.received_at_s - NEW.clock_offset_s),
+            received_by_s = max(NEW.received_at_s, NEW.created_at_s)
+        WHERE address = NEW.sender AND NOT (  -- The incident log also adds earlier receptions.
+            NEW.is_to_command AND coalesce(received_steady_s > NEW.received_at_s - NEW.clock_offset_s, 0)
+        );
+        UPDATE contacts SET
+            active_at_s = iif(
+                NEW.is_report OR NEW.is_to_command AND active_at_s > NEW.received_at_s - NEW.clock_offset_s,
+                active_at_s,
+                NEW.received_at_s - NEW.clock_offset_s
+            ),
             unread_count = unread_count + (NOT NEW.is_report),
             position_row_id = (
                 SELECT row_id FROM inbox WHERE sender = NEW.sender AND fix_order_key IS NOT NULL
@@ -212,7 +226,8 @@ _MIGRATIONS = (
         INSERT INTO contacts (address, active_at_s)
             SELECT NEW.recipient, NEW.created_at_s - NEW.clock_offset_s
             WHERE coalesce(NEW.notice_kind, '') NOT IN ('group', 'callout')
-            ON CONFLICT DO UPDATE SET active_at_s = excluded.active_at_s;
+            ON CONFLICT DO UPDATE SET active_at_s = excluded.active_at_s
+            WHERE NEW.author IS NULL OR coalesce(active_at_s, 0) < excluded.active_at_s;
         INSERT OR IGNORE INTO sent_notices
             SELECT NEW.row_id, NEW.notice_kind, NEW.notice_id WHERE NEW.notice_kind IS NOT NULL;
     END;

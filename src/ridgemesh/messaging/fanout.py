@@ -18,6 +18,7 @@ from ridgemesh.messaging.members import MemberExchange
 from ridgemesh.messaging.model import Notice, OutboxMessage
 from ridgemesh.messaging.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.records import MessageRecord, parse_message_record
+from ridgemesh.messaging.sharing import share_notice
 
 BATCH_SIZE = 500  # journal/large-groups.md has the measurements.
 
@@ -147,6 +148,7 @@ class NoticeFanout:
                 encoded, first_recipient, created_at_s + expiry_s, record.is_emergency, idempotency_key
             )
             messages = [message, *store.copy_outbox_message(message, copies)]
+            messages = share_notice(self._context, messages, encoded.plaintext)
             if submission.is_stored:
                 store.execute_statement("DELETE FROM fanouts WHERE notice_id = ?", notice_id)
             if remainder:

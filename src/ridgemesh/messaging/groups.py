@@ -84,7 +84,7 @@ class GroupService:
     def list_group_messages(
         self, limit: int = GROUP_PAGE_SIZE_DEFAULT, offset: int = 0
     ) -> list[GroupMessage]:
-        """Return one page of the group messages that this node sent, newest first."""
+        """Return one page of the group messages sent here or in the incident log, newest first."""
         page = f"{_GROUP_ROWS} ORDER BY first_row_id DESC LIMIT ? OFFSET ?"
         messages = self._store.select_outbox(f"WHERE row_id IN ({page}) ORDER BY row_id DESC", limit, offset)
         return list(map(self._count_proofs, messages))

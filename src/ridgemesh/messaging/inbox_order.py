@@ -39,7 +39,12 @@ def derive_order(message: InboxMessage) -> WrittenOrder:
     return WrittenOrder(key, fix_key, is_prompt, is_key_unique=False)
 
 
-def has_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> bool:
+def is_duplicate(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> bool:
+    is_saved = store.find_inbox_id(message.sender, message.message_id) is not None
+    return is_saved or _has_other_copy(store, message, order)
+
+
+def _has_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> bool:
     """Return whether `message` is saved under another id, as happens when its sender resends it."""
     content = message.content
     if isinstance(content, Notice):

@@ -28,6 +28,7 @@ from ridgemesh.messaging.outbox import Outbox
 from ridgemesh.messaging.outsiders import OutsiderExchange
 from ridgemesh.messaging.quota import QuotaError
 from ridgemesh.messaging.records import CREATED_AT_S_MAX
+from ridgemesh.messaging.sharing import is_message_shared
 from ridgemesh.messaging.store import RECOVERY_COUNTER
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.payloads import Payload
@@ -77,6 +78,7 @@ class Messenger:
         fix_time_s: float | None = None,
         is_fix_current: bool = False,
         is_point: bool = False,
+        is_private: bool | None = None,
         original: OutboxMessage | None = None,
     ) -> OutboxMessage:
         """Save a message for the 16-byte address `recipient` and return it after the commit.
@@ -86,6 +88,7 @@ class Messenger:
         A location's `fix_time_s`, in Unix time, replaces the creation time that the recipient sees.
         `is_fix_current` makes that fix the newest, even if an earlier one has a later time.
         `is_point` marks a location as a point of interest, and not this device's position.
+        `is_private` decides whether a coordinator's message to a handheld stays out of the incident log.
         A resend names its `original`, whose time and order a member then sees.
         Raises `InputError` for an invalid argument, and `StorageError` if the message was not saved.
         """
@@ -122,6 +125,7 @@ class Messenger:
                     written_at_s=record.created_at_s, fix_order_key=record.get_order_key()
                 )
         encoded = encoded._replace(is_point=is_point, clock_offset_s=self._clock.get_offset_s())
+        encoded = encoded._replace(is_shared=is_message_shared(self.context, recipient, encoded, is_private))
         if idempotency_key is not None and (previous := self.store.find_by_idempotency_key(idempotency_key)):
             request = recipient, encoded.content, is_emergency
             if request != (previous.recipient, previous.content, previous.is_emergency):
@@ -129,9 +133,12 @@ class Messenger:
             return previous
         expires_at_s = encoded.created_at_s + expiry_s
         fix_age_s = 0 if fix_time_s is None else max(0, round(encoded.created_at_s - fix_time_s))
-        message = self.store.add_outbox_message(
-            encoded, recipient, expires_at_s, is_emergency, idempotency_key, fix_age_s
-        )
+        with self.store.open_transaction():
+            message = self.store.add_outbox_message(
+                encoded, recipient, expires_at_s, is_emergency, idempotency_key, fix_age_s
+            )
+            if message.is_shared and self.context.incident_log:
+                self.context.incident_log.append_submission([message], encoded.plaintext)
         self._outbox.add_message(
             message, exchange.create_transfer(message, encoded.plaintext), expiry_s, now_s
         )

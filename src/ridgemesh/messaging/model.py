@@ -16,7 +16,7 @@ ALTITUDE_M_MAX = 1_000_000
 ACCURACY_M_MAX = 1_000_000
 NOTICE_ID_BYTES = 6
 FIX_AGE_S_MAX = 2**24 - 1
-# The address of whichever coordinators are online. No key pair has it.
+# The address of all coordinators, of which any one proves a message. No key pair has it.
 COMMAND_RECIPIENT = sha256(b"ridgemesh command").digest()[:16]
 
 
@@ -135,6 +135,8 @@ class OutboxMessage:
     order_key: int | None = None
     fix_order_key: int | None = None
     key_generation: int | None = None  # Of the command key. None for LXMF and for an unsalted id.
+    is_shared: bool = False  # It is in the incident log.
+    author: bytes | None = None  # Set if this node has it only from the incident log, and does not send it.
 
     @property
     def proof(self) -> StoredProof | None:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from ridgemesh.core.errors import InputError
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
     EXPIRY_S_MAX,
     FIX_AGE_S_MAX,
     NOTICE_ID_BYTES,
@@ -70,6 +71,7 @@ def resend_notice(
     messenger: Messenger, message: OutboxMessage, recipients: Sequence[bytes], now_s: float
 ) -> list[OutboxMessage]:
     """Submit the notice of `message` again, with the same notice id, time, lifetime and priority."""
+    _check_authorship(message)
     notice, lifetime_s = get_notice(message), _get_lifetime_s(message)
     return messenger.send_notice(
         recipients, notice, now_s, lifetime_s, message.is_emergency, original=message
@@ -80,6 +82,7 @@ def resend_message(messenger: Messenger, message: OutboxMessage, now_s: float) -
     """Submit the failed `message` again, once. A member that already has it proves it and shows no copy."""
     if message.status is not MessageStatus.FAILED:
         raise InputError(f"message is {message.status}; only a failed message can be resent")
+    _check_authorship(message)
     if isinstance(message.content, Location):
         raise InputError("a location report cannot be resent; send the current location")
     if replacement := messenger.store.find_replacement(message):
@@ -93,8 +96,15 @@ def resend_message(messenger: Messenger, message: OutboxMessage, now_s: float) -
         expiry_s=_get_lifetime_s(message),
         is_emergency=message.is_emergency,
         idempotency_key=get_resend_key(message),
+        is_private=None if message.recipient == COMMAND_RECIPIENT else not message.is_shared,
         original=message,
     )
+
+
+def _check_authorship(message: OutboxMessage) -> None:
+    """A recipient detects a resent copy by its sender and order key, which the incident log cannot supply."""
+    if message.author is not None:
+        raise InputError("only the node that sent a message can resend it; send a new message")
 
 
 def _get_lifetime_s(message: OutboxMessage) -> float:

@@ -214,7 +214,9 @@ class Outbox:
     def complete_message(self, message_id: bytes, proof: StoredProof, now_s: float) -> None:
         """Store `proof` and report the outcome, unless the message has expired."""
         self._expire_messages(now_s)
-        message = self._context.store.save_proof(message_id, proof, self._context.get_utc_s())
+        with self._context.store.open_transaction():
+            message = self._context.store.save_proof(message_id, proof, self._context.get_utc_s())
+            self._log_outcomes([message])
         if entry := self._entries.get(message_id):
             # After several timeouts, the elapsed time measures an outage and not queueing.
             is_sample = entry.timeout_count <= PROBE_TIMEOUT_COUNT and not message.is_emergency
@@ -471,6 +473,7 @@ class Outbox:
         try:
             with store.open_transaction():
                 messages = [store.mark_failed(entry.message.message_id) for entry in entries]
+                self._log_outcomes(messages)
         except StorageError:
             for entry in entries:
                 heapq.heappush(heap, (now_s + STORAGE_RETRY_S, entry.message.message_id))
@@ -478,6 +481,11 @@ class Outbox:
         for entry, message in zip(entries, messages, strict=True):
             self._remove_entry(entry, now_s)
             self._context.emit_event(MessageEvent(EventKind(message.status), message))
+
+    def _log_outcomes(self, messages: list[OutboxMessage]) -> None:
+        for message in messages:
+            if message.is_shared and self._context.incident_log:
+                self._context.incident_log.append_outcome(message)
 
     def _detach_entry(self, entry: _Entry, now_s: float) -> None:
         """Take `entry` out of its flow's queue, or out of flight."""

@@ -34,6 +34,12 @@ def list_newest_positions(store: MessageStore, after_row_id: int = 0) -> list[Po
     return _select_positions(store, query, after_row_id)
 
 
+def list_shared_position_senders(store: MessageStore) -> list[bytes]:
+    """Return the senders whose newest position was addressed to `command`."""
+    query = "SELECT address FROM contacts CROSS JOIN inbox ON row_id = position_row_id WHERE is_to_command"
+    return [address for (address,) in store.execute_statement(query)]
+
+
 def list_track(
     store: MessageStore, sender: bytes, *, since_s: float = 0, limit: int = TRACK_POINT_COUNT_MAX
 ) -> list[Position]:

@@ -59,6 +59,8 @@ class EncodedMessage(NamedTuple):
     order_key: int | None = None
     fix_order_key: int | None = None
     key_generation: int | None = None
+    is_shared: bool = False
+    author: bytes | None = None
 
 
 class Peer(NamedTuple):
@@ -114,8 +116,9 @@ class MessageStore:
         after_row_id: int | None = None,
         status: MessageStatus | None = None,
     ) -> list[OutboxMessage]:
-        """Return one page, ordered as in `list_inbox`."""
-        rows = self._select_page("outbox", limit, before_row_id, after_row_id, {"status = ?": status})
+        """Return one page, ordered as in `list_inbox`, of the messages that this node sends."""
+        filters = {"status = ?": status, "(author IS NULL) = ?": True}
+        rows = self._select_page("outbox", limit, before_row_id, after_row_id, filters)
         return list(map(_parse_outbox_row, rows))
 
     def select_inbox(self, clause: str, *parameters: object) -> list[InboxMessage]:
@@ -130,7 +133,10 @@ class MessageStore:
 
     @contextmanager
     def open_transaction(self) -> Iterator[None]:
-        """Commit the enclosed writes together on exit, or none of them after an exception."""
+        """Commit the enclosed writes together on exit, or none of them after an exception. It can nest."""
+        if self._database.in_transaction:
+            yield
+            return
         self.execute_statement("BEGIN IMMEDIATE")
         try:
             yield
@@ -164,7 +170,8 @@ class MessageStore:
 
     def list_pending_messages(self) -> list[tuple[OutboxMessage, bool, bytes]]:
         """Return each pending message with its `is_lxmf` and `plaintext`, oldest first."""
-        rows = self.execute_statement("SELECT * FROM outbox WHERE status = 'pending' ORDER BY row_id")
+        query = "SELECT * FROM outbox WHERE status = 'pending' AND author IS NULL ORDER BY row_id"
+        rows = self.execute_statement(query)
         return [(_parse_outbox_row(row), bool(row["is_lxmf"]), row["plaintext"]) for row in rows]
 
     def list_unproven_failures(
@@ -178,7 +185,7 @@ class MessageStore:
         rows = self.execute_statement(
             "SELECT * FROM outbox INDEXED BY outbox_unproven_failures WHERE message_id BETWEEN ? AND ?"
             " AND status = 'failed' AND signature IS NULL AND NOT is_lxmf"
-            f" AND {condition} ORDER BY row_id DESC LIMIT ?",
+            f" AND author IS NULL AND {condition} ORDER BY row_id DESC LIMIT ?",
             bytes([first_byte_min]),
             _get_upper_bound(bytes([first_byte_max])),
             *recipients,
@@ -389,7 +396,8 @@ def _parse_inbox_row(row: sqlite3.Row) -> InboxMessage:
 def _parse_outbox_row(row: sqlite3.Row) -> OutboxMessage:
     names = "recipient", "expires_at_s", "proven_at_s", "order_key", "fix_order_key", "key_generation"
     return OutboxMessage(
-        **_parse_message_row(row, *names, "signature", "signed_bytes", "public_key", "signer"),
+        **_parse_message_row(row, *names, "signature", "signed_bytes", "public_key", "signer", "author"),
+        is_shared=bool(row["is_shared"]),
         scheme=ProofScheme(row["scheme"]),
         cosigned=tuple(map(Statement._make, _STATEMENT.iter_unpack(row["cosigned"]))),
         status=MessageStatus(row["status"]),

@@ -27,6 +27,7 @@ from ridgemesh.crypto.identity import SIGNATURE_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.gateway.messages import MEMBER_KINDS
+from ridgemesh.incident.replica import Replica
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
@@ -99,8 +100,13 @@ class BackboneEndpointNode(EndpointNode):
                 random=context.random,
                 now_s=now_s,
             )
+            replica = self.replica = Replica(self.messenger.context, self._send_incident_message, now_s)
             self._transport = MemberTransport(
-                channel, context.random, self.messenger.receive_member_packet, self.messenger.resend_pending
+                channel,
+                context.random,
+                self.messenger.receive_member_packet,
+                self.messenger.resend_pending,
+                lambda: replica.is_joining,
             )
             self._pacer = AnnouncePacer(self._session, channel, now_s)
             self.updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), now_s)
@@ -112,6 +118,8 @@ class BackboneEndpointNode(EndpointNode):
             self._updates.handle_uplink_ready(now_s)
         if self._transport:
             self._transport.dispatcher.repeat_packets(None, now_s)
+        if self.replica:
+            self.replica.handle_uplink_ready(now_s)
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self._splitter.reset()
@@ -139,6 +147,7 @@ class BackboneEndpointNode(EndpointNode):
             delivery_timer_s,
             update_timer_s,
             pacer_timer_s,
+            self.replica.get_timer() if self.replica else math.inf,
             self.messenger.get_timer(),
         )
 
@@ -146,7 +155,10 @@ class BackboneEndpointNode(EndpointNode):
         self._session.handle_timer(now_s)
         if self._pacer:
             self._pacer.handle_timer(now_s)
+        if self.replica:
+            self.replica.handle_timer(now_s)
         if self._transport:
+            self._transport.release_replies(now_s)
             self._transport.dispatcher.handle_timer(now_s)
         if self.updater and self._updates:
             self.updater.handle_timer(now_s)
@@ -159,6 +171,7 @@ class BackboneEndpointNode(EndpointNode):
             "address": self._address.hex(),
             "membership": self.updater and self.updater.get_status(),
             "uplink": self._session.get_status(),
+            "incident_log": self.replica and self.replica.get_status(self._session.is_ready, now_s),
             "messages": self.messenger.get_status(now_s),
         }
 
@@ -194,6 +207,10 @@ class BackboneEndpointNode(EndpointNode):
     def _send_health_message(self, coordinator: int, message: bytes, now_s: float) -> None:
         assert self._channel is not None
         self._channel.send_message(coordinator, MessageType.HEALTH, message, now_s)
+
+    def _send_incident_message(self, coordinator: int, message: bytes, now_s: float) -> None:
+        assert self._channel is not None
+        self._channel.send_message(coordinator, MessageType.INCIDENT, message, now_s)
 
     def _translate_packet(self, packet: Packet) -> BackbonePacket | None:
         """Return the backbone form of `packet`, or None if the id of its link has been evicted."""
@@ -243,9 +260,11 @@ class BackboneEndpointNode(EndpointNode):
             self.messenger.receive_payload(InboundData(truncate_mac(body)), now_s)
 
     def _receive_message(self, message: Message, now_s: float) -> None:
-        assert self._health and self._pacer and self._transport
+        assert self._health and self._pacer and self._transport and self.replica
         if message.message_type == MessageType.HEALTH:
             self._health.receive_message(message.sender.short_address, message.content, now_s)
+        elif message.message_type == MessageType.INCIDENT:
+            self.replica.receive_datagram(message.sender, message.content, now_s)
         elif message.message_type == MessageType.ANNOUNCE_SLOT:
             self._pacer.receive_message(message.sender.short_address, message.content, now_s)
         else:

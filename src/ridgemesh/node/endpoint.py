@@ -6,6 +6,7 @@ from ridgemesh.node.base import Node, NodeContext
 from ridgemesh.radio.packet import UPLINK_ADDRESS
 
 if TYPE_CHECKING:
+    from ridgemesh.incident.replica import Replica
     from ridgemesh.messaging.messenger import Messenger
     from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
 
@@ -14,6 +15,7 @@ class EndpointNode(Node):
     """A handheld, coordinator or outsider. After a call to `messenger`, the driver rereads `get_timer`."""
 
     messenger: "Messenger"
+    replica: "Replica | None" = None  # Only a coordinator has one.
 
 
 def create_messenger(

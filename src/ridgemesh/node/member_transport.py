@@ -1,7 +1,7 @@
 """A coordinator's exchange of members' messages and proofs with gateways and other coordinators."""
 
 import math
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from random import Random
 
@@ -24,13 +24,19 @@ from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 # A gateway transmits the first reply to a message for command. The delay gives each retry another winner.
 _COMMAND_REPLY_DELAY_MAX_S = 0.5
+# An older reply would repeat, on the radio, that of the coordinator from which this one has caught up.
+_HELD_REPLY_AGE_S_MAX = 5.0
+_HELD_REPLY_COUNT_MAX = 256
 _CROSSING_TIME_S = 2.0  # A younger message has crossed the report, and is in that gateway's radio queue.
 _DELIVERY_ID_COUNT_MAX = 4096
 _SCHEDULED_SHARE_GAIN = 0.3
 
 
 class MemberTransport:
-    """`resend_pending(address, now_s)` is called for a handheld that has just become reachable."""
+    """`resend_pending(address, now_s)` is called for a handheld that has just become reachable.
+
+    Replies to messages for command are held while `is_catching_up()`.
+    """
 
     def __init__(
         self,
@@ -38,6 +44,7 @@ class MemberTransport:
         random: Random,
         receive_packet: Callable[[Packet, float], None],
         resend_pending: Callable[[bytes, float], None],
+        is_catching_up: Callable[[], bool] = lambda: False,
     ) -> None:
         self.dispatcher = Dispatcher(channel, CoordinatorDeliveryState(), random)
         self.scheduled_share = 0.0  # Of recent members' packets.
@@ -45,6 +52,8 @@ class MemberTransport:
         self._random = random
         self._receive_packet = receive_packet
         self._resend_pending = resend_pending
+        self._is_catching_up = is_catching_up
+        self._held_replies: deque[PendingDelivery] = deque(maxlen=_HELD_REPLY_COUNT_MAX)
         self._delivery_ids: OrderedDict[tuple[int, int], None] = OrderedDict()  # With their origins.
         self._message_times_s: dict[int, float] = {}  # The latest for each destination.
         self._command_delivery: Delivery | None = None  # While `receive_packet` handles one.
@@ -58,9 +67,15 @@ class MemberTransport:
             return
         due_s = now_s + self._random.uniform(0, _COMMAND_REPLY_DELAY_MAX_S)
         delivery_id = request.delivery_id ^ packet.kind  # A fragment report must not displace a proof.
-        self.dispatcher.schedule_delivery(
-            PendingDelivery(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet)
-        )
+        self._held_replies.append(PendingDelivery(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet))
+        self.release_replies(now_s)
+
+    def release_replies(self, now_s: float) -> None:
+        while self._held_replies and not self._is_catching_up():
+            reply = self._held_replies.popleft()
+            if now_s - reply.due_s <= _HELD_REPLY_AGE_S_MAX or reply.packet.is_emergency:
+                reply.due_s = max(reply.due_s, now_s)
+                self.dispatcher.schedule_delivery(reply)
 
     def receive_message(self, message: Message, now_s: float) -> None:
         """May raise `MalformedPacketError` or `struct.error`."""

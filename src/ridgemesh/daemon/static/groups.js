@@ -79,7 +79,10 @@ function createSummary({ group, failedCount }) {
     createElement("p.text", {}, group.text),
     createElement("progress", { value: group.proven_count, max: group.member_count }),
     createElement("strong", {}, `Reached ${group.proven_count} of ${group.member_count}`),
-    failedCount > 1 && createButton("button.primary", `Resend to all ${failedCount} failed`, resendMessage),
+    group.sent_by && createElement("small", {}, `Sent by ${group.sent_by}`),
+    failedCount > 1 &&
+      !group.sent_by &&
+      createButton("button.primary", `Resend to all ${failedCount} failed`, resendMessage),
   );
 }
 
@@ -110,7 +113,9 @@ function createProgress(noticeId, state) {
     elements: [createDetailToolbar("#groups", "Delivery"), createElement("div.scroll", {}, page)],
     async refreshView() {
       const { deliveries: records, ...group } = await getJson(`/groups/${noticeId}`);
-      deliveries = records.sort((left, right) => compareNames(formatName(left), formatName(right)));
+      deliveries = records
+        .map((record) => ({ ...record, sent_by: group.sent_by }))
+        .sort((left, right) => compareNames(formatName(left), formatName(right)));
       const failedCount = deliveries.filter(
         (delivery) => delivery.status === "failed" && !delivery.proven_at_s,
       ).length;

@@ -22,9 +22,14 @@ const PAGE_SIZE = 50;
 const DELAY_NOTE_MIN_S = 120;
 const READABLE_HEIGHT_MIN_PX = 32;
 
+function describeAudience(message) {
+  if (message.sent_by) return `Sent by ${message.sent_by}`;
+  return message.is_to_command ? "To command" : message.is_shared && "Visible to all coordinators";
+}
+
 function createMessage(message, heading) {
   const isSent = "recipient" in message;
-  const label = [heading, message.is_to_command && "To command", formatLabel(message)].filter(Boolean).join(" · ");
+  const label = [heading, describeAudience(message), formatLabel(message)].filter(Boolean).join(" · ");
   let time = formatTime(message.created_at_s);
   if (message.is_late || message.received_at_s - message.created_at_s > DELAY_NOTE_MIN_S) {
     time = `Written ${time}, arrived ${formatTime(message.received_at_s)}`;
@@ -141,6 +146,7 @@ function createUndeliveredList(state) {
 function createContactRow(contact, selectedAddress) {
   const message = contact.last_message;
   const previewParts = message ? [formatLabel(message), message.text] : [contact.team, contact.role];
+  const author = message?.recipient && `${message.sent_by ?? "You"}: `;
   return createElement(
     "a.row",
     { href: `#messages/${contact.address}`, "aria-current": contact.address === selectedAddress },
@@ -149,7 +155,7 @@ function createContactRow(contact, selectedAddress) {
       message && createElement("small", {}, createAge(message.received_at_s ?? message.created_at_s)),
     ),
     createLine(
-      createElement("p.preview", {}, message?.recipient && "You: ", previewParts.filter(Boolean).join(" · ")),
+      createElement("p.preview", {}, author, previewParts.filter(Boolean).join(" · ")),
       ["pending", "failed"].includes(message?.status) && createDeliveryState(message)[0],
       contact.unread_count && createElement("b.count", {}, contact.unread_count),
     ),

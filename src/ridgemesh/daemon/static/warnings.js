@@ -4,12 +4,20 @@ import { requestRefresh } from "./api.js";
 import { createButton, createElement, renderList } from "./dom.js";
 
 /** A warning with an `occurrence` can be dismissed until that value changes. */
-function listWarnings({ membership, messages, daemon }) {
+function listWarnings({ membership, messages, daemon, incident_log: log }) {
   return [
     membership?.is_revoked && {
       text: "This device was revoked. Nobody receives its messages or its SOS. Ask for a new device.",
     },
     ...(membership?.alerts ?? []).map(({ text }) => ({ text })),
+    log?.state === "catching_up" && {
+      text: "Catching up with the other coordinators. Positions, messages and SOS states may be out of date.",
+      tone: "warning",
+    },
+    log?.state === "alone" && {
+      text: "No other coordinator answers. Anything that only they received is missing here.",
+      occurrence: `alone:${daemon.process_id}`,
+    },
     messages.database_recoveries && {
       text: "This node's message database was damaged and has been rebuilt. Earlier messages may be missing.",
       occurrence: `recovery:${messages.database_recoveries}`,
@@ -21,13 +29,13 @@ function listWarnings({ membership, messages, daemon }) {
   ].filter((warning) => warning && !localStorage.getItem(`dismissed:${warning.occurrence}`));
 }
 
-function createWarningBanner({ text, occurrence }) {
+function createWarningBanner({ text, occurrence, tone = occurrence ? "warning" : "danger" }) {
   const dismissWarning = () => {
     localStorage.setItem(`dismissed:${occurrence}`, "true");
     requestRefresh();
   };
   return createElement(
-    `div.banner.${occurrence ? "warning" : "danger"}`,
+    `div.banner.${tone}`,
     {},
     createElement("div", {}, text),
     occurrence && createButton("button", "Dismiss", dismissWarning),

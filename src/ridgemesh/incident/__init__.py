@@ -1,0 +1,1 @@
+"""Replication of the incident log between coordinators."""

@@ -1,0 +1,67 @@
+"""The datagrams that coordinators exchange about the incident log. Each is a MessagePack array."""
+
+from typing import NamedTuple, get_args, get_origin
+
+from ridgemesh.backbone.serialization import pack_value, unpack_value
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.messaging.incident_log import LogBatch
+
+# What remains of a 500-byte packet after its header, the member channel and a message's other fields.
+DATA_BYTES_MAX = 385
+
+
+class Announcement(NamedTuple):
+    """`digests` are those of prefixes of the sender's log, starting with the whole of it."""
+
+    digests: list[int]
+    bodies: list[bytes]  # The newest entries, if they fit.
+    requests_reply: bool
+
+
+class BatchRequest(NamedTuple):
+    """Requests the entries up to `target_digest` that follow the longest prefix among `held_digests`."""
+
+    request_id: int
+    target_digest: int
+    held_digests: list[int]
+    fragment_count_max: int
+
+
+class BatchFragment(NamedTuple):
+    """Part of an encoded `LogBatch`."""
+
+    request_id: int
+    fragment_index: int
+    fragment_count: int
+    data: bytes
+
+
+class FeedClaim(NamedTuple):
+    """The sender is forwarding the log to the map server that `feed_id` stands for."""
+
+    feed_id: bytes
+
+
+IncidentMessage = Announcement | BatchRequest | BatchFragment | LogBatch | FeedClaim
+_MESSAGE_TYPES: tuple[type[IncidentMessage], ...] = get_args(IncidentMessage)  # The index is the wire value.
+
+
+def encode_message(message: IncidentMessage) -> bytes:
+    return pack_value([_MESSAGE_TYPES.index(type(message)), *message])
+
+
+def parse_message(data: bytes) -> IncidentMessage:
+    """Decode `data`, or raise `MalformedPacketError`."""
+    match unpack_value(data):
+        case [int(code), *values] if 0 <= code < len(_MESSAGE_TYPES):
+            field_types = _MESSAGE_TYPES[code].__annotations__.values()
+            if len(values) == len(field_types) and all(map(_has_type, values, field_types)):
+                return _MESSAGE_TYPES[code](*values)
+    raise MalformedPacketError(f"incident message of {len(data)} bytes has an unknown layout")
+
+
+def _has_type(value: object, field_type: type) -> bool:
+    if get_origin(field_type) is list:
+        (item_type,) = get_args(field_type)
+        return isinstance(value, list) and all(_has_type(item, item_type) for item in value)
+    return type(value) is field_type and (not isinstance(value, int) or 0 <= value < 2**63)

@@ -1,0 +1,212 @@
+"""When a coordinator announces its log, and whether its picture is current.
+
+A coordinator announces its log to all others at a random time after a change, and at intervals. It omits an
+announcement if another coordinator has announced the same log, so the traffic grows with the number of
+coordinators and not with its square. journal/incident-log.md has the alternatives.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from enum import StrEnum
+from typing import Any
+
+from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.incident.feed_leases import FeedLeases
+from ridgemesh.incident.messages import (
+    DATA_BYTES_MAX,
+    Announcement,
+    BatchFragment,
+    BatchRequest,
+    FeedClaim,
+    IncidentMessage,
+    encode_message,
+    parse_message,
+)
+from ridgemesh.incident.transfer import DIGEST_DISTANCES, BatchFetcher, BatchServer
+from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.model import EventKind, MessageEvent
+
+REPLY_TIMEOUT_S = 2.5  # A first exchange between two coordinators takes three round trips through the hub.
+HEARTBEAT_INTERVAL_S = 30.0
+PEER_TIMEOUT_S = 3 * HEARTBEAT_INTERVAL_S
+
+_UPLINK_TIMEOUT_S = 5.0  # After a start.
+_JOIN_TIMEOUT_S = 120.0  # Proofs must resume even if the transfers never end.
+_CHANGE_DELAY_RANGE_S = (0.05, 1.0)
+
+
+class ReplicaState(StrEnum):
+    CATCHING_UP = "catching_up"
+    CURRENT = "current"
+    ALONE = "alone"  # No other coordinator answers, so the log may lack entries.
+
+
+class Replica:
+    """`send_datagram(short_address, content, now_s)` encrypts for one coordinator that is not revoked."""
+
+    def __init__(
+        self, context: MessagingContext, send_datagram: Callable[[int, bytes, float], None], now_s: float
+    ) -> None:
+        assert context.incident_log is not None and context.roster is not None
+        self.feed_leases = FeedLeases(context.short_address, self._send_to_peers)
+        self._context = context
+        self._roster = context.roster
+        self._log = context.incident_log
+        self._send_datagram = send_datagram
+        self._server = BatchServer(self._log, self._send_message)
+        self._fetcher = BatchFetcher(self._log, context.random, self._send_message, self._merge_entries)
+        self._announced = self._log.read_head()  # The last head that any coordinator announced.
+        self._change_count = self._log.change_count
+        self._log_checked_at_s = now_s
+        self._awaited_digest: int | None = None  # The last announced head that this log lacked.
+        self._announce_at_s = math.inf
+        self._last_error: str | None = None
+        self._start_join(_UPLINK_TIMEOUT_S, now_s)
+
+    def _start_join(self, reply_timeout_s: float, now_s: float) -> None:
+        self._awaited_peers = set(self._list_peers())
+        self._is_joining = bool(self._awaited_peers)
+        self._heard_at_s = -math.inf
+        self._reply_deadline_s, self._join_deadline_s = now_s + reply_timeout_s, now_s + _JOIN_TIMEOUT_S
+
+    @property
+    def is_catching_up(self) -> bool:
+        return self._is_joining or self._fetcher.has_backlog
+
+    @property
+    def is_joining(self) -> bool:
+        """Whether the first exchange since the uplink became ready is still in progress."""
+        return self._is_joining
+
+    def handle_uplink_ready(self, now_s: float) -> None:
+        self._start_join(REPLY_TIMEOUT_S, now_s)
+        self._announce_at_s = min(self._announce_at_s, now_s + self._draw_heartbeat_delay_s())
+        with self._record_errors():
+            self._send_to_peers(self._create_announcement(requests_reply=True), now_s)
+
+    def receive_datagram(self, sender: Member, content: bytes, now_s: float) -> None:
+        if sender.role is not Role.COORDINATOR:
+            return
+        peer, self._heard_at_s = sender.short_address, now_s
+        with self._record_errors():
+            match message := parse_message(content):
+                case Announcement(digests=[_, *_]):
+                    self._receive_announcement(peer, message, now_s)
+                case BatchRequest():
+                    self._server.answer_request(peer, message, now_s)
+                case BatchFragment():
+                    self._fetcher.receive_fragment(peer, message, now_s)
+                    if self._log.read_head().digest == self._awaited_digest:
+                        self._omit_announcement(now_s)
+                case FeedClaim():
+                    self.feed_leases.receive_claim(peer, message, now_s)
+
+    def get_timer(self) -> float:
+        if self._change_count != self._log.change_count:
+            return self._log_checked_at_s
+        announce_at_s = math.inf if self._fetcher.has_backlog else self._announce_at_s
+        return min(announce_at_s, self._reply_deadline_s, self._fetcher.timer_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        self._log_checked_at_s = now_s
+        if self._change_count != self._log.change_count:
+            self._change_count = self._log.change_count
+            self._schedule_announcement(now_s)
+        if now_s >= self._reply_deadline_s:
+            self._awaited_peers.clear()
+            self._reply_deadline_s = math.inf
+        with self._record_errors():
+            self._fetcher.handle_timer(now_s)
+        if (self._fetcher.is_idle and not self._awaited_peers) or now_s >= self._join_deadline_s:
+            self._is_joining = False
+        # Half of a backlog is a log that no peer knows, so each of them would fetch it.
+        if now_s >= self._announce_at_s and not self._fetcher.has_backlog:
+            # This is later than the peers' heartbeats, so that each coordinator also hears one.
+            self._announce_at_s = now_s + HEARTBEAT_INTERVAL_S * self._context.random.uniform(1.1, 1.3)
+            with self._record_errors():
+                self._announce_log(now_s)
+
+    def get_status(self, has_uplink: bool, now_s: float) -> dict[str, Any]:
+        is_confirmed = (
+            has_uplink and now_s - self._heard_at_s < PEER_TIMEOUT_S and not self._fetcher.has_failed
+        )
+        state = ReplicaState.CURRENT if is_confirmed or not self._list_peers() else ReplicaState.ALONE
+        head = self._announced
+        with self._record_errors():
+            head = self._log.read_head()
+        return {
+            "state": (ReplicaState.CATCHING_UP if self.is_catching_up else state).value,
+            "entry_count": head.row_id,
+            "digest": f"{head.digest:016x}",
+            "last_error": self._last_error,
+        }
+
+    def _receive_announcement(self, peer: int, announcement: Announcement, now_s: float) -> None:
+        if announcement.bodies:
+            self._merge_entries(announcement.bodies)
+        head = self._log.read_head()
+        self._fetcher.add_target(peer, announcement.digests, now_s)
+        if announcement.requests_reply:
+            for claim in self.feed_leases.list_own_claims(now_s):
+                self._send_message(peer, claim, now_s)
+            self._send_message(peer, self._create_announcement(), now_s)
+        if peer in self._awaited_peers:  # A reply, which the other coordinators have not received.
+            self._awaited_peers.remove(peer)
+            if not self._awaited_peers:
+                self._reply_deadline_s = now_s
+        elif announcement.digests[0] == head.digest:
+            self._omit_announcement(now_s)
+        elif not self._fetcher.is_idle:
+            self._awaited_digest = announcement.digests[0]
+        elif not announcement.requests_reply:  # The peer lacks entries.
+            self._schedule_announcement(now_s)
+
+    def _omit_announcement(self, now_s: float) -> None:
+        """Record that a peer has announced a log equal to this one."""
+        self._announced, self._change_count = self._log.read_head(), self._log.change_count
+        self._announce_at_s = now_s + self._draw_heartbeat_delay_s()
+
+    def _schedule_announcement(self, now_s: float) -> None:
+        if self._announce_at_s > now_s + _CHANGE_DELAY_RANGE_S[1]:
+            self._announce_at_s = now_s + self._context.random.uniform(*_CHANGE_DELAY_RANGE_S)
+
+    def _draw_heartbeat_delay_s(self) -> float:
+        return HEARTBEAT_INTERVAL_S * self._context.random.uniform(0.5, 1)
+
+    def _announce_log(self, now_s: float) -> None:
+        previous, self._announced = self._announced, self._log.read_head()
+        bodies, digest, is_last = self._log.read_batch(previous, self._announced, DATA_BYTES_MAX)
+        if bodies and is_last and len(bodies[0]) <= DATA_BYTES_MAX:
+            self._send_to_peers(Announcement([digest], bodies, False), now_s)
+        else:
+            self._send_to_peers(self._create_announcement(), now_s)
+
+    def _create_announcement(self, requests_reply: bool = False) -> Announcement:
+        return Announcement(self._log.list_digests(DIGEST_DISTANCES), [], requests_reply)
+
+    def _merge_entries(self, bodies: list[bytes]) -> None:
+        context = self._context
+        for message in self._log.merge_entries(bodies, context.get_utc_s(), context.clock.get_offset_s()):
+            context.emit_event(MessageEvent(EventKind.SHOWN, message))
+
+    def _list_peers(self) -> list[int]:
+        coordinators = self._roster.list_short_addresses(Role.COORDINATOR)
+        return [peer for peer in coordinators if peer != self._context.short_address]
+
+    def _send_message(self, peer: int, message: IncidentMessage, now_s: float) -> None:
+        self._send_datagram(peer, encode_message(message), now_s)
+
+    def _send_to_peers(self, message: IncidentMessage, now_s: float) -> None:
+        content = encode_message(message)
+        for peer in self._list_peers():
+            self._send_datagram(peer, content, now_s)
+
+    @contextmanager
+    def _record_errors(self) -> Iterator[None]:
+        """Abandon a step that fails. A timeout or the next announcement repeats it."""
+        try:
+            yield
+        except (MalformedPacketError, StorageError) as error:
+            self._last_error = str(error)

@@ -1,0 +1,203 @@
+"""A coordinator's copy of the incident log, and the inbox and outbox rows that follow from it.
+
+The log is a set of entries in local order of arrival. Each row has the digest of the prefix that ends
+with it: the sum of the entries' keys. Equal digests mean equal sets, in whichever order they arrived.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from ridgemesh.messaging.conversations import dismiss_urgent_message
+from ridgemesh.messaging.inbox_order import (
+    PROMPT_AGE_S_MAX,
+    WrittenOrder,
+    compute_order_columns,
+    is_duplicate,
+)
+from ridgemesh.messaging.log_entries import (
+    LogEntry,
+    MessageEntry,
+    OutcomeEntry,
+    list_outcome_keys,
+    parse_entry,
+)
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, MessageStatus, OutboxMessage
+from ridgemesh.messaging.records import MessageRecord, parse_message_record
+from ridgemesh.messaging.store import EncodedMessage, MessageStore
+
+EMPTY_DIGEST = 0
+ALARM_AGE_S_MAX = 72 * 3600  # An older emergency message is history, and is only unread.
+
+_DIGEST_MODULUS = 2**63
+_COPY_COUNT_MAX = 16  # In one entry, which then fills about three packets.
+_READ_ROW_COUNT_MAX = 250
+
+
+class LogPosition(NamedTuple):
+    row_id: int
+    digest: int
+
+
+class LogBatch(NamedTuple):
+    bodies: list[bytes]
+    digest: int  # Of the prefix that ends with the last of `bodies`.
+    is_last: bool
+
+
+class IncidentLog:
+    """The log of the coordinator at `own_address`. Call `append_*` in the transaction of the message."""
+
+    def __init__(self, store: MessageStore, own_address: bytes) -> None:
+        self.change_count = 0  # Rises with each new entry, even if its transaction then fails.
+        self._store = store
+        self._own_address = own_address
+
+    def append_entry(self, entry: LogEntry) -> bool:
+        """Return False if the log already has `entry`."""
+        key, head = entry.compute_key(), self.read_head()
+        digest = (head.digest + int.from_bytes(key)) % _DIGEST_MODULUS
+        statement = "INSERT OR IGNORE INTO incident_log VALUES (?, ?, ?, ?) RETURNING 1"
+        is_new = bool(self._store.execute_statement(statement, head.row_id + 1, key, digest, entry.encode()))
+        self.change_count += is_new
+        return is_new
+
+    def append_submission(self, messages: Sequence[OutboxMessage], plaintext: bytes) -> None:
+        """Log `messages`, which are copies of the record `plaintext`."""
+        for start in range(0, len(messages), _COPY_COUNT_MAX):
+            first = messages[start]
+            copies = [(copy.message_id, copy.recipient) for copy in messages[start : start + _COPY_COUNT_MAX]]
+            expiry_s = round(first.expires_at_s - first.created_at_s)
+            self.append_entry(
+                MessageEntry(self._own_address, copies, plaintext, first.created_at_s, expiry_s)
+            )
+
+    def append_outcome(self, message: OutboxMessage) -> None:
+        is_failed = message.status is MessageStatus.FAILED
+        self.append_entry(
+            OutcomeEntry(message.message_id, is_failed, message.proven_at_s or 0, message.proof)
+        )
+
+    def merge_entries(
+        self, bodies: Sequence[bytes], utc_s: float, clock_offset_s: float
+    ) -> list[InboxMessage]:
+        """Save another log's encoded entries in one commit, and return the new inbox messages.
+
+        `utc_s` is the current Unix time, or infinity if it is unknown.
+        """
+        messages = []
+        with self._store.open_transaction():
+            for entry in filter(self.append_entry, map(parse_entry, bodies)):
+                if isinstance(entry, OutcomeEntry):
+                    self._apply_outcome(entry)
+                else:
+                    messages += self._apply_message(_limit_time(entry, utc_s), clock_offset_s)
+            for message in messages:
+                if message.is_emergency and ALARM_AGE_S_MAX < utc_s - message.received_at_s < math.inf:
+                    dismiss_urgent_message(self._store, message.message_id)
+        return messages
+
+    def read_head(self) -> LogPosition:
+        query = "SELECT row_id, digest FROM incident_log ORDER BY row_id DESC LIMIT 1"
+        rows = self._store.execute_statement(query)
+        return LogPosition(*rows[0]) if rows else LogPosition(0, EMPTY_DIGEST)
+
+    def list_digests(self, distances: Sequence[int]) -> list[int]:
+        """Return the digests of the prefixes that end `distances` rows before the head, longest first."""
+        head_row_id = self.read_head().row_id
+        row_ids = [head_row_id - distance for distance in distances if distance < head_row_id]
+        return [position.digest for position in self._select_positions("row_id", row_ids)] or [EMPTY_DIGEST]
+
+    def find_longest_prefix(self, digests: Sequence[int]) -> LogPosition:
+        """Return the end of the longest prefix that has one of `digests`, or else of the empty prefix."""
+        return next(iter(self._select_positions("digest", digests)), LogPosition(0, EMPTY_DIGEST))
+
+    def has_prefix(self, digest: int) -> bool:
+        return self.find_longest_prefix([digest]).digest == digest
+
+    def read_batch(self, start: LogPosition, end: LogPosition, size_bytes_max: int) -> LogBatch:
+        """Return entries after `start` and up to `end`. Only the first may exceed `size_bytes_max`."""
+        query = "SELECT row_id, digest, body FROM incident_log WHERE row_id > ? AND row_id <= ? ORDER BY 1"
+        last_row_id = min(end.row_id, start.row_id + _READ_ROW_COUNT_MAX)
+        bodies: list[bytes] = []
+        for row_id, digest, body in self._store.execute_statement(query, start.row_id, last_row_id):
+            size_bytes_max -= len(body) + 3  # With its length prefix.
+            if bodies and size_bytes_max < 0:
+                break
+            bodies.append(body)
+            start = LogPosition(row_id, digest)
+        return LogBatch(bodies, start.digest, start.row_id >= end.row_id)
+
+    def _select_positions(self, column: str, values: Sequence[int]) -> list[LogPosition]:
+        placeholders = ", ".join("?" * len(values))
+        query = f"SELECT row_id, digest FROM incident_log WHERE {column} IN ({placeholders})"
+        return sorted(map(LogPosition._make, self._store.execute_statement(query, *values)), reverse=True)
+
+    def _apply_message(self, entry: MessageEntry, clock_offset_s: float) -> list[InboxMessage]:
+        record, time_s = parse_message_record(entry.plaintext), entry.saved_at_s
+        messages = []
+        for message_id, recipient in entry.copies:
+            if recipient == COMMAND_RECIPIENT and entry.author != self._own_address:
+                messages += self._add_inbox_message(entry, message_id, record, clock_offset_s)
+            elif not self._store.has_outbox_message(message_id):
+                encoded = EncodedMessage(
+                    message_id,
+                    record.content,
+                    time_s,
+                    is_lxmf=False,
+                    plaintext=b"",
+                    is_point=record.is_point,
+                    written_at_s=record.created_at_s,
+                    clock_offset_s=clock_offset_s,
+                    is_shared=True,
+                    author=entry.author,
+                )
+                expires_at_s = time_s + entry.expiry_s
+                self._store.add_outbox_message(encoded, recipient, expires_at_s, record.is_emergency, None)
+                self._apply_logged_outcomes(message_id)
+        return messages
+
+    def _apply_logged_outcomes(self, message_id: bytes) -> None:
+        """An outcome precedes its message if the announcement of the message was lost."""
+        query = "SELECT body FROM incident_log WHERE key IN (?, ?, ?)"
+        for (body,) in self._store.execute_statement(query, *list_outcome_keys(message_id)):
+            if isinstance(outcome := parse_entry(body), OutcomeEntry):
+                self._apply_outcome(outcome)
+
+    def _add_inbox_message(
+        self, entry: MessageEntry, message_id: bytes, record: MessageRecord, clock_offset_s: float
+    ) -> list[InboxMessage]:
+        store = self._store
+        fields = record.content, record.created_at_s, entry.saved_at_s, record.is_emergency, record.is_point
+        message = InboxMessage(
+            0, message_id, entry.author, *fields, is_to_command=True, clock_offset_s=clock_offset_s
+        )
+        # A prompt message counts as its sender's newest, so history must not be taken for one.
+        is_overtaken = store.execute_statement(
+            "SELECT 1 FROM contacts WHERE address = ? AND received_steady_s > ?",
+            entry.author,
+            entry.saved_at_s - clock_offset_s,
+        )
+        is_prompt = entry.is_prompt and not is_overtaken
+        order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), is_prompt)
+        if is_duplicate(store, message, order):
+            return []
+        return [store.add_inbox_message(message, **compute_order_columns(store, message, order))]
+
+    def _apply_outcome(self, entry: OutcomeEntry) -> None:
+        """An author with an old disk can log two outcomes. In any order, a delivery then prevails."""
+        store, message_id = self._store, entry.message_id
+        message = store.get_outbox_message(message_id)
+        if message is None or (message.author is None and message.status is MessageStatus.PENDING):
+            return  # The outbox ends its own pending messages.
+        if entry.proof and not message.proof:
+            store.save_proof(message_id, entry.proof, entry.proven_at_s)
+        if message.author and message.status is not MessageStatus.DELIVERED:
+            status = MessageStatus.FAILED if entry.is_failed else MessageStatus.DELIVERED
+            store.execute_statement("UPDATE outbox SET status = ? WHERE message_id = ?", status, message_id)
+
+
+def _limit_time(entry: MessageEntry, utc_s: float) -> MessageEntry:
+    """An entry from after `utc_s` means that a coordinator's clock is wrong, so its age is unknown."""
+    is_prompt = entry.is_prompt and entry.saved_at_s <= utc_s + PROMPT_AGE_S_MAX
+    return entry._replace(saved_at_s=min(entry.saved_at_s, utc_s), is_prompt=is_prompt)

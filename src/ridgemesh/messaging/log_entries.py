@@ -1,0 +1,86 @@
+"""The entries of the incident log. The stored form is also the wire form: a MessagePack array."""
+
+import math
+from hashlib import sha256
+from typing import NamedTuple
+
+from ridgemesh.backbone.serialization import pack_value, unpack_value
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.bls import Statement
+from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
+from ridgemesh.messaging.model import COMMAND_RECIPIENT
+
+_MESSAGE_TYPE, _OUTCOME_TYPE = range(2)
+_KEY_BYTES = 16
+
+
+class MessageEntry(NamedTuple):
+    """A message to or from `command`, or some members' copies of a group message."""
+
+    author: bytes
+    copies: list[tuple[bytes, bytes]]  # The message id and the recipient of each.
+    plaintext: bytes  # An encoded `MessageRecord`.
+    saved_at_s: float  # Unix time of the coordinator that logged it first.
+    expiry_s: int = 0  # 0 if a recipient logged it.
+    is_prompt: bool = True
+
+    def compute_key(self) -> bytes:
+        """Return the same value at every coordinator that logs this message independently."""
+        return sha256(self.copies[0][0]).digest()[:_KEY_BYTES]
+
+    def encode(self) -> bytes:
+        copies = [(key, b"" if address == COMMAND_RECIPIENT else address) for key, address in self.copies]
+        return pack_value([_MESSAGE_TYPE, *self._replace(copies=copies, saved_at_s=float(self.saved_at_s))])
+
+
+class OutcomeEntry(NamedTuple):
+    """The final state of a coordinator's message. A failed one has a `proof` if that arrived late."""
+
+    message_id: bytes
+    is_failed: bool
+    proven_at_s: float = 0.0
+    proof: StoredProof | None = None
+
+    def compute_key(self) -> bytes:
+        return list_outcome_keys(self.message_id)[self.is_failed + (self.proof is None)]
+
+    def encode(self) -> bytes:
+        return pack_value([_OUTCOME_TYPE, *self._replace(proven_at_s=float(self.proven_at_s))])
+
+
+LogEntry = MessageEntry | OutcomeEntry
+
+
+def list_outcome_keys(message_id: bytes) -> list[bytes]:
+    """Return the keys of the outcomes delivered, failed with a proof, and failed without one."""
+    return [sha256(message_id + bytes([index])).digest()[:_KEY_BYTES] for index in range(3)]
+
+
+def parse_entry(data: bytes) -> LogEntry:
+    """Decode `data`, or raise `MalformedPacketError`."""
+    match unpack_value(data):
+        case [code, bytes(author), [_, *_] as pairs, bytes(text), float(time_s), int(expiry_s), bool(prompt)]:
+            if code == _MESSAGE_TYPE and len(author) == ADDRESS_BYTES and math.isfinite(time_s):
+                copies = [(key, address or COMMAND_RECIPIENT) for key, address in map(_parse_pair, pairs)]
+                return MessageEntry(author, copies, text, time_s, expiry_s, prompt)
+        case [code, bytes(message_id), bool(is_failed), float(time_s), proof]:
+            if code == _OUTCOME_TYPE and math.isfinite(time_s) and (is_failed or proof):
+                return OutcomeEntry(message_id, is_failed, time_s, _parse_proof(proof) if proof else None)
+    raise MalformedPacketError(f"log entry of {len(data)} bytes has an unknown layout")
+
+
+def _parse_proof(value: object) -> StoredProof:
+    match value:
+        case [bytes(signature), bytes(signed_bytes), bytes(key), bytes(signer), str(scheme), list(cosigned)]:
+            if scheme in tuple(ProofScheme):
+                statements = tuple(Statement(*_parse_pair(pair)) for pair in cosigned)
+                return StoredProof(signature, signed_bytes, key, signer, ProofScheme(scheme), statements)
+    raise MalformedPacketError(f"proof {value!r:.80} has an unknown layout")
+
+
+def _parse_pair(value: object) -> tuple[bytes, bytes]:
+    match value:
+        case [bytes(first), bytes(second)]:
+            return first, second
+    raise MalformedPacketError(f"{value!r:.80} is not a pair of byte strings")

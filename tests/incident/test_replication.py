@@ -1,0 +1,311 @@
+"""The incident log in a simulated district."""
+
+import sqlite3
+from collections import Counter
+from random import Random
+from unittest.mock import Mock
+
+import pytest
+from support.coordinators import create_position_entries
+from support.membership import revoke_node
+from support.simulation import create_simulation
+
+from ridgemesh.backbone.packet import MTU_BYTES
+from ridgemesh.backbone.serialization import pack_value
+from ridgemesh.backbone.session import UplinkSession
+from ridgemesh.core.errors import InputError
+from ridgemesh.incident.messages import Announcement, BatchRequest, encode_message
+from ridgemesh.messaging.conversations import list_conversation_messages
+from ridgemesh.messaging.database import open_database
+from ridgemesh.messaging.groups import GroupService
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
+from ridgemesh.messaging.notices import get_notice, resend_message
+from ridgemesh.messaging.positions import list_newest_positions, list_track
+from ridgemesh.messaging.sos import SosService
+from ridgemesh.messaging.teams import list_last_contacts
+from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
+
+
+def create_district(seed=1, coordinator_count=3):
+    backbone = {"announces_per_s": 0.1}
+    return create_simulation(seed, coordinator_count=coordinator_count, backbone=backbone)
+
+
+def call_node(node, method, *arguments, **options):
+    result = method(*arguments, node.host.now_s, **options)
+    node.host.schedule_timer()
+    return result
+
+
+def send_message(node, content, recipient=COMMAND_RECIPIENT, **options):
+    return call_node(node, node.node.messenger.send_message, recipient, content, **options)
+
+
+def get_log(node):
+    return node.node.messenger.context.incident_log
+
+
+def get_state(node):
+    return node.get_node_status()["incident_log"]["state"]
+
+
+def list_alert_states(node):
+    return [alert.state for alert in SosService(node.node.messenger).list_alerts()]
+
+
+def list_conversation_contents(node, peer):
+    return [message.content for message in list_conversation_messages(node.store, peer.address)][::-1]
+
+
+def copy_database(database):
+    copy = sqlite3.connect(":memory:", isolation_level=None)
+    database.backup(copy)
+    return copy
+
+
+def add_history(node, senders, duration_s):
+    utc_s = int(node.host.get_utc_s())
+    bodies = create_position_entries(senders, range(utc_s - duration_s, utc_s - 60, 60))
+    get_log(node).merge_entries(bodies, utc_s, 0)
+    node.host.schedule_timer()
+    return len(bodies)
+
+
+def change_shift(simulation, outgoing, incoming):
+    simulation.restart_node(incoming)
+    assert get_state(incoming) == "catching_up"
+    simulation.wait_until(lambda: get_state(incoming) == "current", timeout_s=15)
+    simulation.crash_node(outgoing)
+
+
+def test_each_shift_inherits_the_positions_messages_and_sos_state():
+    simulation = create_district()
+    (first, second, third), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(second)
+    simulation.crash_node(third)
+    send_message(handheld, Location(46.5, 7.5))
+    send_message(handheld, "Glove found")
+    alert = call_node(handheld, SosService(handheld.node.messenger).send_alert, None)
+    simulation.advance_time(120)
+    assert get_state(first) == "alone" and not handheld.get_node_status()["messages"]["pending"]
+    simulation.crash_node(handheld)
+
+    change_shift(simulation, first, second)
+    assert second.list_inbox_contents() == first.list_inbox_contents()
+    assert list_newest_positions(second.store)[0].location == Location(46.5, 7.5)
+    assert list_alert_states(second) == ["open"]
+
+    call_node(
+        second, SosService(second.node.messenger).acknowledge_alert, get_notice(alert.message).notice_id
+    )
+    change_shift(simulation, second, third)
+    assert list_alert_states(third) == ["acknowledged"]
+
+    second.host.database = open_database(":memory:")
+    change_shift(simulation, third, second)
+    assert list_alert_states(second) == ["acknowledged"]
+
+
+def test_coordinator_on_another_hub_catches_up_when_it_returns():
+    simulation = create_district()
+    isolated, hubs = (
+        simulation.coordinators[0],
+        [*simulation.coordinators[0].host.backbones, simulation.add_hub()],
+    )
+    for hub, state, contents in (hubs[1], "alone", []), (hubs[0], "current", ["Glove found"] * 2):
+        isolated.host.backbones = [hub]
+        isolated.host.close_connection()
+        isolated.host.handle_closed()
+        send_message(simulation.handhelds[0], "Glove found")
+        simulation.advance_time(60)
+        assert (get_state(isolated), isolated.list_inbox_contents()) == (state, contents)
+
+
+def test_replies_and_callouts_are_shared_with_their_outcomes_and_sent_only_by_their_author():
+    simulation = create_district()
+    (author, online, absent), (handheld, unreachable) = simulation.coordinators, simulation.handhelds
+    simulation.crash_node(absent)
+    simulation.crash_node(unreachable)
+    reply = send_message(author, "Search segment 4", handheld.address)
+    failure = send_message(author, "Return", unreachable.address, expiry_s=30)
+    simulation.wait_until(lambda: online.store.has_outbox_message(failure.message_id), timeout_s=2)
+    call_node(author, GroupService(author.node.messenger).send_group_message, None, "Meet", is_callout=True)
+    simulation.advance_time(120)
+    change_shift(simulation, author, absent)
+    simulation.crash_node(absent)
+    simulation.restart_node(absent)
+
+    for node in online, absent:
+        copy = node.store.get_outbox_message(reply.message_id)
+        assert (copy.status, copy.author) == ("delivered", author.address)
+        assert copy.proof == author.store.get_outbox_message(reply.message_id).proof
+        assert list_conversation_contents(node, handheld)[0] == "Search segment 4"
+        (callout,) = GroupService(node.node.messenger).list_group_messages()
+        assert callout.member_count == 4 and callout.proven_count >= 2
+        assert node.store.list_outbox() == [] and node.get_node_status()["messages"]["pending"] == 0
+        with pytest.raises(InputError, match="only the node that sent"):
+            resend_message(node.node.messenger, node.store.get_outbox_message(failure.message_id), 0)
+
+
+def test_private_messages_and_their_answers_stay_out_of_the_log():
+    simulation = create_district()
+    (base, other, _), handheld = simulation.coordinators, simulation.handhelds[0]
+    for sender, text, recipient, options in (
+        (handheld, "private question", base.address, {}),
+        (base, "private answer", handheld.address, {}),
+        (base, "shared on request", handheld.address, {"is_private": False}),
+        (handheld, "question", COMMAND_RECIPIENT, {}),
+        (base, "private on request", handheld.address, {"is_private": True}),
+        (base, "answer", handheld.address, {}),
+        (base, "between coordinators", simulation.coordinators[2].address, {}),
+    ):
+        send_message(sender, text, recipient, **options)
+        simulation.advance_time(30)
+    assert list_conversation_contents(other, handheld) == ["shared on request", "question", "answer"]
+    assert get_log(other).read_head().row_id == 5  # With two outcomes.
+
+
+def test_outcome_that_arrives_before_its_message_is_applied():
+    simulation = create_district(coordinator_count=2)
+    author, peer = simulation.coordinators
+    log = get_log(peer)
+    simulation.crash_node(peer)
+    message = send_message(author, "Search segment 4", simulation.handhelds[0].address)
+    simulation.advance_time(30)
+    rows = author.store.execute_statement("SELECT body FROM incident_log ORDER BY row_id DESC")
+    log.merge_entries([body for (body,) in rows], peer.host.get_utc_s(), 0)
+    assert peer.get_status(message.message_id) == "delivered"
+
+
+def test_catch_up_withholds_proofs_and_keeps_a_live_position_newest():
+    simulation = create_district(coordinator_count=2)
+    (online, absent), handheld = simulation.coordinators, simulation.handhelds[0]
+    send_message(handheld, "Starting")
+    simulation.advance_time(30)
+    simulation.crash_node(absent)
+    history_count = add_history(online, [node.address for node in simulation.handhelds], 36 * 3600) // 2
+    simulation.restart_node(absent)
+    simulation.wait_until(lambda: get_log(absent).read_head().row_id > 1)
+    dispatcher = absent.node._transport.dispatcher
+    dispatcher.schedule_delivery = Mock(wraps=dispatcher.schedule_delivery)
+
+    message = send_message(handheld, Location(45, 6))
+    simulation.wait_until(lambda: absent.store.find_inbox_id(handheld.address, message.message_id))
+    assert get_state(absent) == "catching_up" and not dispatcher.schedule_delivery.called
+    simulation.wait_until(lambda: get_state(absent) == "current")
+    track = list_track(absent.store, handheld.address)
+    assert len(track) == history_count + 1 and track[-1].location == Location(45, 6)
+    contact = list_last_contacts(absent.node.messenger.context)[handheld.address]
+    assert contact.heard_at_s > message.created_at_s - 3 and contact.confirmed_silence_s < 30
+
+
+def test_only_coordinators_in_the_roster_can_read_the_log(monkeypatch):
+    packets, write_packet = [], UplinkSession._write_packet
+    monkeypatch.setattr(
+        UplinkSession,
+        "_write_packet",
+        lambda self, packet: (packets.append(packet), write_packet(self, packet)),
+    )
+    simulation = create_district()
+    (base, absent, revoked), text = simulation.coordinators, Random(1).randbytes(1000).hex()
+    revoke_node(simulation, revoked)
+    simulation.advance_time(120)
+    simulation.crash_node(absent)
+    add_history(base, [simulation.handhelds[0].address], 12 * 3600)
+    send_message(base, text, simulation.handhelds[0].address)
+    simulation.restart_node(absent)
+    simulation.advance_time(120)
+    assert get_log(absent).read_head() == get_log(base).read_head()
+    assert get_log(revoked).read_head().row_id == 0
+    assert max(len(packet.encode()) for packet in packets) <= MTU_BYTES
+    traffic = b"".join(packet.body for packet in packets)
+    bodies = base.store.execute_statement("SELECT body FROM incident_log")
+    assert not any(body[24:40] in traffic for (body,) in bodies)
+
+    packets.clear()
+    request = encode_message(BatchRequest(1, get_log(base).read_head().digest, [], 4))
+    for node in revoked, simulation.gateways[0]:
+        member = base.host.membership.roster.find_record(node.address)
+        call_node(base, base.node.replica.receive_datagram, member, request)
+    assert packets == []
+
+
+@pytest.mark.parametrize(
+    "datagram",
+    [
+        b"\xc1",
+        pack_value([1, 1, 2**63, [], 4]),
+        pack_value([0, ["digest"], [], False]),
+        encode_message(
+            Announcement([1], [pack_value([0, bytes(16), [[b"id", b""]], b"\xff", 1.0, 0, True])], False)
+        ),
+    ],
+)
+def test_malformed_datagram_is_reported_and_changes_nothing(datagram):
+    base, peer = create_simulation(handheld_count=0, coordinator_count=2, startup_s=10).coordinators
+    call_node(
+        base,
+        base.node.replica.receive_datagram,
+        base.host.membership.roster.find_member(peer.address),
+        datagram,
+    )
+    status = base.get_node_status()["incident_log"]
+    assert status["entry_count"] == 0 and status["last_error"]
+
+
+@pytest.mark.parametrize(
+    "seed", [1, 2, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(3, 41))]
+)
+def test_logs_converge_after_crashes_pauses_partitions_and_disk_losses(seed, monkeypatch):
+    """The first coordinator keeps its disk. Disks are lost only if it has a copy of each proven message."""
+    random, sides, send_datagram = Random(seed), {}, BackboneEndpointNode._send_incident_message
+
+    def send_unreliably(self, peer, message, now_s):
+        if sides.get(peer) == sides.get(self.messenger.context.short_address) and random.random() > 0.05:
+            send_datagram(self, peer, message, now_s)
+
+    monkeypatch.setattr(BackboneEndpointNode, "_send_incident_message", send_unreliably)
+    simulation = create_district(seed, coordinator_count=4)
+    coordinators, runner, faults, sent = simulation.coordinators, simulation.runner, {}, []
+    backups = {node: open_database(":memory:") for node in coordinators}
+
+    def list_missing_texts(node):
+        return [
+            message.content
+            for sender, message in sent
+            if sender.get_status(message.message_id) == "delivered"
+            and not node.store.find_inbox_id(sender.address, message.message_id)
+        ]
+
+    for step in range(60):
+        node, handheld = random.choice(coordinators), random.choice(simulation.handhelds)
+        sent.append((handheld, send_message(handheld, f"report {step}")))
+        if fault := faults.pop(node, None):
+            if fault == "crash" and node is not coordinators[0] and not list_missing_texts(coordinators[0]):
+                old_disk, backups[node] = backups[node], copy_database(node.host.database)
+                node.host.database = random.choice([old_disk, open_database(":memory:")])
+            runner.end_fault(fault, node.name)
+        else:
+            send_message(node, f"task {step}", handheld.address, expiry_s=random.choice([20, 300]))
+            simulation.advance_time(random.uniform(0, 6))
+            faults[node] = random.choice(["crash", "crash", "pause", "uplink_outage"])
+            runner.start_fault(faults[node], node.name)
+        if step % 10 == 0:
+            sides |= {node.host.membership.short_address: random.randrange(2) for node in coordinators}
+        simulation.advance_time(random.uniform(10, 20))
+    sides.clear()
+    for node, fault in faults.items():
+        runner.end_fault(fault, node.name)
+    simulation.wait_until(
+        lambda: all(sender.get_status(m.message_id) == "delivered" for sender, m in sent[::-1]), 1800
+    )
+    simulation.advance_time(400)
+
+    def list_outcomes(node):
+        return {message.content: message.proof is not None for message in node.store.select_outbox("")}
+
+    for node in coordinators:
+        assert get_state(node) == "current"
+        assert get_log(node).read_head() == get_log(coordinators[0]).read_head()
+        assert Counter(node.list_inbox_contents()) == Counter(message.content for _, message in sent)
+        assert list_outcomes(node) == list_outcomes(coordinators[0])
