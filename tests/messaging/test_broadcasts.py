@@ -7,13 +7,15 @@ from unittest.mock import patch
 import pytest
 from support.busy_district import force_access_method, is_scheduled
 from support.simulation import create_chain, create_simulation
-from support.traffic import assert_delivered, list_radio_packets
+from support.traffic import assert_delivered, list_radio_packets, list_transmissions
 
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, create_member, encode_revocation
 from ridgemesh.messaging.broadcasts import (
     HANDHELD_COUNT_MIN,
+    POLLED_HANDHELD_COUNT_MIN,
     REPEAT_INTERVAL_S,
     REPEAT_UNPROVEN_COUNT_MIN,
+    Broadcast,
     BroadcastExchange,
 )
 from ridgemesh.messaging.groups import GroupService
@@ -22,7 +24,7 @@ from ridgemesh.messaging.records import MessageRecord
 from ridgemesh.messaging.repairs import REPAIR_BURST_COUNT, REPAIR_INTERVAL_S
 from ridgemesh.radio.access.demands import DemandTable
 from ridgemesh.radio.broadcast import CELL_COPY_COUNT_MAX, CellBroadcaster, is_broadcast_part
-from ridgemesh.radio.frame import extract_packets
+from ridgemesh.radio.frame import extract_packets, parse_frame
 from ridgemesh.radio.packet import UPLINK_ADDRESS
 from ridgemesh.testbed.authority import publish_changes
 
@@ -239,9 +241,9 @@ def test_broadcast_is_not_repeated(depleted_simulation, reason):
 
 @pytest.fixture
 def scheduled_simulation(monkeypatch):
-    """A gateway and its relay, each with 20 handhelds of which none hears another."""
+    """A gateway and its relay, each with half of the smallest polled group. No handheld hears another."""
     links = create_chain("gateway0", "relay0")
-    for index in range(40):
+    for index in range(POLLED_HANDHELD_COUNT_MIN):
         links += create_chain(("gateway0", "relay0")[index % 2], f"handheld{index}")
     simulation = create_simulation(links=links, startup_s=1200, backbone={"announces_per_s": 0.1})
     force_access_method(monkeypatch, has_schedule=True)
@@ -250,10 +252,29 @@ def scheduled_simulation(monkeypatch):
     return simulation
 
 
-def test_scheduled_cells_prove_a_callout_with_little_unicast(scheduled_simulation):
+def count_requesting_handhelds(simulation, since_s):
+    frames = (parse_frame(item.frame) for item in list_transmissions(simulation, since_s))
+    return len({frame.sender for frame in frames if frame.request and frame.request.backlog_bytes})
+
+
+def test_members_of_a_large_group_are_polled_and_need_no_request(scheduled_simulation):
+    start_s = scheduled_simulation.scheduler.now_s
     send_callout(scheduled_simulation)
-    assert wait_for_outcomes(scheduled_simulation)["delivered"] == len(scheduled_simulation.handhelds)
-    assert scheduled_simulation.coordinators[0].get_node_status()["messages"]["attempts"] <= 4
+    assert wait_for_outcomes(scheduled_simulation)["delivered"] == POLLED_HANDHELD_COUNT_MIN
+    assert count_attempts(scheduled_simulation) == 0
+    assert count_requesting_handhelds(scheduled_simulation, start_s) <= POLLED_HANDHELD_COUNT_MIN / 4
+
+
+def test_member_without_a_poll_requests_a_slot_for_its_proof(scheduled_simulation):
+    start_s = scheduled_simulation.scheduler.now_s
+    with (
+        patch.object(CellBroadcaster, "_poll_members"),
+        patch.object(Broadcast, "get_repair_delay_s", return_value=3000),
+    ):
+        send_callout(scheduled_simulation)
+        assert wait_for_outcomes(scheduled_simulation)["delivered"] == POLLED_HANDHELD_COUNT_MIN
+    assert count_attempts(scheduled_simulation) == 0
+    assert count_requesting_handhelds(scheduled_simulation, start_s) > POLLED_HANDHELD_COUNT_MIN / 2
 
 
 def test_unicast_repairs_the_proofs_of_a_scheduled_cell_whose_relay_restarts(scheduled_simulation):

@@ -4,7 +4,6 @@ A broadcast holds the same record as each member's unicast copy. Both give the s
 shows the message once, and one proof answers either.
 """
 
-import heapq
 import math
 import struct
 from collections.abc import Callable, Sequence
@@ -27,13 +26,16 @@ from ridgemesh.messaging.records import (
 from ridgemesh.messaging.repairs import REPAIR_INTERVAL_S
 from ridgemesh.radio.broadcast import (
     BROADCAST_BYTES_MAX,
-    GROUP_BYTES,
+    BROADCAST_HEADER_BYTES,
     GROUP_EVERYONE,
+    encode_broadcast_header,
+    parse_poll_window_s,
 )
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 # A copy is twice as long as a unicast envelope and a cell gets up to three, so unicast is cheaper below this.
 HANDHELD_COUNT_MIN = 10
+POLLED_HANDHELD_COUNT_MIN = 40
 
 # A repetition reaches members that were off or out of range, sooner than the `RepairQueue` serves them all.
 REPEAT_INTERVAL_S = 600.0
@@ -43,15 +45,22 @@ _REPEAT_INTERVAL_GROWTH = 1.2
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
 _HEADER = struct.Struct(">HH")  # sender, proof window in seconds
 _PROOF_WINDOW_BASE_S = 120.0  # A small group may be in one cell.
-_PROOF_INTERVAL_S = 0.5
-_RADIO_PROOF_INTERVAL_S = 3.0  # Every proof for a handheld crosses that handheld's cell.
+_PROOF_INTERVAL_S = 3.0
 _PROOF_RANGE = (0.07, 1.0)  # The start of the window is left to the broadcast's first copies.
 # Of the window. An earlier repair would mostly duplicate a proof that waits in a busy tree.
 _REPAIR_DELAY_SHARE = 0.75
+_EXPIRY_MIN_S = 2 * _PROOF_WINDOW_BASE_S * (1 + _REPAIR_DELAY_SHARE)
+_POLL_WINDOW_BASE_S = 90.0
+_POLL_INTERVAL_S = 0.375
+_RADIO_POLL_INTERVAL_S = 2.25  # Every proof for a handheld crosses that handheld's cell.
+# In poll windows.
+_UNPOLLED_PROOF_RANGE = (1.3, 1.6)  # For a member of a scheduled cell that no poll has reached.
+_POLLED_REPAIR_RANGE = (1.75, 2.3)
 
 
 class Broadcast(NamedTuple):
     packet: Packet
+    repeated_packet: Packet  # Without polls.
     proof_window_s: int
     recipients: frozenset[bytes]  # The handhelds.
     group_key: bytes
@@ -61,6 +70,8 @@ class Broadcast(NamedTuple):
         if message.recipient not in self.recipients:
             return 0.0
         message_id, window_s = message.message_id, self.proof_window_s
+        if parse_poll_window_s(self.packet.payload):
+            return _compute_delay_s(message_id, window_s, _POLLED_REPAIR_RANGE)
         return _compute_delay_s(message_id, window_s, _PROOF_RANGE) + _REPAIR_DELAY_SHARE * window_s
 
 
@@ -68,6 +79,25 @@ def _compute_delay_s(message_id: bytes, window_s: float, share_range: tuple[floa
     """Return the time that `message_id` selects within `share_range` of `window_s`."""
     start, end = share_range
     return window_s * (start + (end - start) * int.from_bytes(message_id[-2:]) / 2**16)
+
+
+def _compute_windows_s(handheld_count: int, is_from_radio: bool, expiry_s: float) -> tuple[int, float]:
+    """Return the proof window and the poll window. Every repair is due in the first half of `expiry_s`."""
+    window_s = _PROOF_WINDOW_BASE_S + handheld_count * _PROOF_INTERVAL_S
+    if handheld_count < POLLED_HANDHELD_COUNT_MIN:
+        return int(min(window_s, expiry_s / 2 / (1 + _REPAIR_DELAY_SHARE))), 0
+    interval_s = _RADIO_POLL_INTERVAL_S if is_from_radio else _POLL_INTERVAL_S
+    poll_window_s = _POLL_WINDOW_BASE_S + handheld_count * interval_s
+    return int(min(window_s, expiry_s / 2)), min(poll_window_s, expiry_s / 2 / _POLLED_REPAIR_RANGE[1])
+
+
+class _HeldProof(NamedTuple):
+    due_s: float
+    scheduled_due_s: float
+    packet: Packet
+
+    def get_due_s(self, is_scheduled: bool) -> float:
+        return self.scheduled_due_s if is_scheduled else self.due_s
 
 
 @dataclass(slots=True)
@@ -89,7 +119,8 @@ class BroadcastExchange:
         self._send_reply = send_reply
         self._is_pending = is_pending
         self._repetitions: dict[Broadcast, _Repetition] = {}
-        self._held_proofs: list[tuple[float, Packet]] = []  # After a restart, unicast repair replaces these.
+        self._held_proofs: list[_HeldProof] = []  # After a restart, unicast repair replaces these.
+        self._is_scheduled = False
         self._accepted_payload = b""
 
     def create_broadcast(
@@ -99,22 +130,22 @@ class BroadcastExchange:
         context = self._context
         handhelds = [member for member in members if member.role is Role.HANDHELD]
         group_key = context.group_keys.get_confidential_group_key() if context.group_keys else None
-        interval_s = _RADIO_PROOF_INTERVAL_S if context.profile.is_radio else _PROOF_INTERVAL_S
-        # Every repair starts in the first half of the message's lifetime.
-        window_s = int(
-            min(_PROOF_WINDOW_BASE_S + len(handhelds) * interval_s, expiry_s / 2 / (1 + _REPAIR_DELAY_SHARE))
-        )
-        if group_key is None or len(handhelds) < HANDHELD_COUNT_MIN or window_s < _PROOF_WINDOW_BASE_S:
+        window_s, poll_window_s = _compute_windows_s(len(handhelds), context.profile.is_radio, expiry_s)
+        if group_key is None or len(handhelds) < HANDHELD_COUNT_MIN or expiry_s < _EXPIRY_MIN_S:
             return None
         assert isinstance(record.content, Notice)
         group = handhelds[0].short_address if record.content.team else GROUP_EVERYONE
         body = _HEADER.pack(context.short_address, window_s) + encode_record(record)
         signature = context.identity.sign(_SIGNATURE_DOMAIN + body)
-        payload = group.to_bytes(GROUP_BYTES) + encrypt_group_envelope(group_key, body + signature)
+        envelope = encrypt_group_envelope(group_key, body + signature)
+        payload = encode_broadcast_header(group, poll_window_s) + envelope
         if len(payload) > BROADCAST_BYTES_MAX:
             return None
         packet = Packet(PacketKind.GROUP, context.short_address, UPLINK_ADDRESS, payload)
-        return Broadcast(packet, window_s, frozenset(member.address for member in handhelds), group_key)
+        repeated_packet = packet._replace(payload=encode_broadcast_header(group, 0) + envelope)
+        return Broadcast(
+            packet, repeated_packet, window_s, frozenset(member.address for member in handhelds), group_key
+        )
 
     def record_copies(self, broadcast: Broadcast, messages: Sequence[OutboxMessage], sent_s: float) -> None:
         """Repeat `broadcast`, first sent at `sent_s`, while many of its `messages` have no proof."""
@@ -129,7 +160,9 @@ class BroadcastExchange:
         context = self._context
         if payload == self._accepted_payload or context.roster is None or context.group_keys is None:
             return
-        plaintext = decrypt_group_envelope(context.group_keys.list_group_keys(), payload[GROUP_BYTES:])
+        plaintext = decrypt_group_envelope(
+            context.group_keys.list_group_keys(), payload[BROADCAST_HEADER_BYTES:]
+        )
         body, signature = plaintext[:-SIGNATURE_BYTES], plaintext[-SIGNATURE_BYTES:]
         if len(body) <= _HEADER.size:
             raise MalformedPacketError(f"broadcast of {len(payload)} bytes has no record")
@@ -153,20 +186,36 @@ class BroadcastExchange:
             proof = create_proof(context.identity, message_id)
             packet = Packet(PacketKind.PROOF, context.short_address, source, proof)
             due_s = now_s + _compute_delay_s(message_id, window_s, _PROOF_RANGE)
-            heapq.heappush(self._held_proofs, (due_s, packet))
-            self.timer_s = min(self.timer_s, due_s)
+            delay_s = _compute_delay_s(message_id, parse_poll_window_s(payload), _UNPOLLED_PROOF_RANGE)
+            self._held_proofs.append(_HeldProof(due_s, now_s + delay_s if delay_s else due_s, packet))
+            self._update_timer()
         self._accepted_payload = payload
+
+    def observe_schedule(self, is_scheduled: bool, has_granted_slot: bool, now_s: float) -> None:
+        """Release the held proofs for any granted slot, whose frame carries them or requests their slot."""
+        if has_granted_slot or is_scheduled != self._is_scheduled:
+            self._is_scheduled = is_scheduled
+            self._release_proofs(math.inf if has_granted_slot else now_s, now_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
-        while self._held_proofs and self._held_proofs[0][0] <= now_s:
-            self._send_reply(heapq.heappop(self._held_proofs)[1], now_s)
         for broadcast, repetition in list(self._repetitions.items()):
             if repetition.due_s <= now_s:
                 self._repeat_broadcast(broadcast, repetition, now_s)
-        proof_due_s = self._held_proofs[0][0] if self._held_proofs else math.inf
-        self.timer_s = min([proof_due_s, *(repetition.due_s for repetition in self._repetitions.values())])
+        self._release_proofs(now_s, now_s)
+
+    def _release_proofs(self, until_s: float, now_s: float) -> None:
+        for proof in list(self._held_proofs):
+            if proof.get_due_s(self._is_scheduled) <= until_s:
+                self._held_proofs.remove(proof)
+                self._send_reply(proof.packet, now_s)
+        self._update_timer()
+
+    def _update_timer(self) -> None:
+        due_times_s = [proof.get_due_s(self._is_scheduled) for proof in self._held_proofs]
+        due_times_s += [repetition.due_s for repetition in self._repetitions.values()]
+        self.timer_s = min(due_times_s, default=math.inf)
 
     def _repeat_broadcast(self, broadcast: Broadcast, repetition: _Repetition, now_s: float) -> None:
         """A revocation ends the repetitions, because the revoked member has their key."""
@@ -177,6 +226,6 @@ class BroadcastExchange:
         ):
             del self._repetitions[broadcast]
             return
-        self._context.offer_packet(broadcast.packet, now_s)
+        self._context.offer_packet(broadcast.repeated_packet, now_s)
         repetition.interval_s *= _REPEAT_INTERVAL_GROWTH
         repetition.due_s = now_s + repetition.interval_s

@@ -237,6 +237,8 @@ class Outbox:
                 entry.flow.record_proof(now_s - entry.first_sent_at_s, now_s)
             if entry.is_repair and entry.first_sent_at_s is not None:
                 self._repairs.record_success()
+            elif entry.is_repair:
+                self._repairs.postpone_repairs(now_s)
             self._remove_entry(entry, now_s)
             self._context.emit_event(MessageEvent(EventKind(message.status), message))
         self.record_contact(message.recipient, now_s)

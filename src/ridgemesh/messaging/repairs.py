@@ -50,5 +50,10 @@ class RepairQueue:
                 message_ids.append(message_id)
         return message_ids
 
+    def postpone_repairs(self, now_s: float) -> None:
+        """Handle a proof that needed no attempt: while such proofs arrive, the missing ones may follow."""
+        if self._due_times_s:
+            self._allowed_s = max(self._allowed_s, now_s + REPAIR_INTERVAL_S)
+
     def record_success(self) -> None:
         self._allowed_s -= _SUCCESS_CREDIT_COUNT * REPAIR_INTERVAL_S

@@ -30,6 +30,12 @@ class HandheldNode(RadioNode, EndpointNode):
         self._announced_s = -math.inf
         self._announce_reply: Packet | None = None
 
+    def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
+        radio, broadcasts = self.radio, self.messenger.broadcasts
+        radio.receive_frame(frame, margin_db, now_s)
+        if broadcasts.timer_s < math.inf:
+            broadcasts.observe_schedule(radio.is_scheduled, radio.has_granted_slot, now_s)
+
     def get_timer(self) -> float:
         radio_timer_s, messenger_timer_s = super().get_timer(), self.messenger.get_timer()
         return radio_timer_s if radio_timer_s < messenger_timer_s else messenger_timer_s

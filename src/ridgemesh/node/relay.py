@@ -23,7 +23,12 @@ class RouterNode(RadioNode):
         self._health = HealthSampler(now_s)
         self._neighbors = NeighborMonitor(arena)
         self._broadcaster = CellBroadcaster(
-            arena, self._roster, context.random, self._send_packet, self._list_broadcast_routes
+            arena,
+            self._roster,
+            context.random,
+            self._send_packet,
+            self._list_broadcast_routes,
+            self._demand_proof_slot,
         )
         super().__init__(context, arena, self._receive_packet, now_s, peers)
 
@@ -33,6 +38,9 @@ class RouterNode(RadioNode):
     def handle_timer(self, now_s: float) -> None:
         self._broadcaster.handle_timer(now_s)
         super().handle_timer(now_s)
+
+    def _demand_proof_slot(self, handheld: int, now_s: float) -> bool:
+        return self.radio.demand_proof_slot(handheld, now_s)
 
     def _list_broadcast_routes(self) -> list[tuple[int, int]]:
         return self.radio.list_routes()

@@ -115,6 +115,19 @@ class RadioNetwork:
         return self._access is self._schedule
 
     @property
+    def has_granted_slot(self) -> bool:
+        return isinstance(self._access, HandheldAccess) and self._access.has_granted_slot
+
+    def expect_proofs(self, proof_count: int) -> None:
+        """Count a broadcast's proofs as load now, so that a gateway's schedule starts before they do."""
+        assert self._gateway is not None
+        self._gateway.expect_proofs(proof_count)
+
+    def demand_proof_slot(self, handheld: int, now_s: float) -> bool:
+        """Poll a handheld of this node's cell. Return False under contention, and while the cell is busy."""
+        return isinstance(self._access, RelayAccess) and self._access.demand_proof_slot(handheld, now_s)
+
+    @property
     def parent(self) -> int:
         return self._router.parent
 

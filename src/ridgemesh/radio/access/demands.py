@@ -18,6 +18,7 @@ from ridgemesh.radio.wire.location import Location
 DEMAND_COUNT_MAX = 32
 
 _GRANT_COUNT_MAX = 3
+_POLLED_COUNT_MAX = 8
 _DEMAND_LIFETIME_S = 300.0
 _REGRANT_BYTES_MAX = 400
 _PROOF_ITEM_BYTES = 70
@@ -75,11 +76,7 @@ class DemandTable:
         stamps = {
             (record.address, record.is_downward): record.stamp for record in records if not record.grant_count
         }
-        records = [
-            record
-            for record in records
-            if record.child != sender and compute_age_s(record.stamp, now_s) < _DEMAND_LIFETIME_S
-        ]
+        records = [record for record in self._list_current_records(now_s) if record.child != sender]
         for address, location, is_downward, size_bytes in demands:
             stamp = stamps.get((address, is_downward), create_stamp(now_s))
             records.append(_Record(sender, address, location.relay, is_downward, size_bytes, 0, stamp))
@@ -89,6 +86,22 @@ class DemandTable:
         if request and demands and len(records) <= DEMAND_COUNT_MAX and not frame.hops:
             self._acks.add_ack(sender, frame.frame_id, True, now_s)
         return is_from_child
+
+    def demand_proof_slot(self, handheld: int, now_s: float) -> bool:
+        """Add a demand on behalf of `handheld`. Return False while many of this cell's demands wait."""
+        own_address, records = self._context.own_address, self._list_current_records(now_s)
+        addresses = [record.address for record in records if record.parent == own_address]
+        if len(addresses) >= _POLLED_COUNT_MAX or len(records) >= DEMAND_COUNT_MAX - _POLLED_COUNT_MAX:
+            return False
+        if handheld not in addresses:  # It may be off, so it starts with one grant counted.
+            stamp = create_stamp(now_s)
+            records.append(_Record(handheld, handheld, own_address, False, _PROOF_ITEM_BYTES, 1, stamp))
+        self._records.store_records(records)
+        return True
+
+    def _list_current_records(self, now_s: float) -> list[_Record]:
+        records = self._records.read_records()
+        return [record for record in records if compute_age_s(record.stamp, now_s) < _DEMAND_LIFETIME_S]
 
     def list_aged_demands(self, now_s: float) -> list[tuple[Demand, float]]:
         demands = []

@@ -38,6 +38,7 @@ class GatewayAccess(RelayAccess):
         self._planner = Planner(context, self._cycle, router, self._link, self._demands)
         self.is_engaged = self._has_signal_reports = False
         self._load = LoadMonitor(context)
+        self.expect_proofs = self._load.expect_proofs
         self._review_due_s = self.planning_timer_s = now_s
         self._turn_s = -math.inf
 

@@ -3,6 +3,7 @@
 import math
 from typing import NamedTuple
 
+from ridgemesh.crypto.proof import PROOF_BYTES
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.link.queue import compute_age_s, create_stamp
@@ -54,6 +55,10 @@ class LoadMonitor:
         for hop in frame.hops:
             size_bytes = _PACKET_OVERHEAD_BYTES + len(hop.packet.payload)
             self._load += self._context.parameters.get_airtime_s(size_bytes) / self._memory_s
+
+    def expect_proofs(self, proof_count: int) -> None:
+        airtime_s = self._context.parameters.get_airtime_s(_PACKET_OVERHEAD_BYTES + PROOF_BYTES)
+        self._load += min(proof_count * airtime_s / self._memory_s, _FULL_LOAD)
 
     def record_peer(self, peer: int, report: LoadReport, is_adjacent: bool, now_s: float) -> None:
         self._peers.put_record(_Peer(peer, *report, is_adjacent, create_stamp(now_s)))

@@ -45,6 +45,7 @@ class RelayAccess(SlotAccess):
         self._router = router
         self._demands = DemandTable(self._context, router, self._link.acks)
         self._grants = RecordList(self._context.arena, "radio_grants", HELD_GRANT_COUNT_MAX, "HBHH", Grant)
+        self.demand_proof_slot = self._demands.demand_proof_slot
         self._polling_parent = 0
         self._poll_deadline_s = -math.inf
 

@@ -46,6 +46,10 @@ class SlotAccess(ChannelAccess):
     @abstractmethod
     def _build_frame(self, slot: Slot, now_s: float) -> bytes | None: ...
 
+    @property
+    def has_granted_slot(self) -> bool:
+        return any(slot.direction != RANDOM_ACCESS for slot in self._slots.read_records())
+
     def get_timer(self) -> float:
         if not self._slots.count:
             return self._get_access_due_s()
