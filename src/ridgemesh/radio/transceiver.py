@@ -32,7 +32,6 @@ from ridgemesh.radio.wire.routing_items import (
     parse_solicitation,
 )
 
-UPDATE_FRAME_BYTES_MAX = 96
 BEACON_GRACE_S = 30.0
 
 _TIMESTAMP_LEAD_MAX_S = 0.15  # A larger lead is the wrapped timestamp of a frame that was handled late.
@@ -42,6 +41,9 @@ class UpdateExchange(Protocol):
     """Sends and receives UPDATE frames, which reach nodes that lack the district key or the mesh time."""
 
     due_s: float
+
+    def measure_frame_bytes(self, now_s: float) -> int:
+        """Return a bound on the size of the frame from `take_frame`, or 0 if none is due."""
 
     def take_frame(self, now_s: float) -> bytes | None:
         """Return the whole frame, of at most 96 bytes, that was due at `due_s`."""
@@ -83,7 +85,7 @@ class Transceiver:
 
     def measure_standalone_bytes(self, now_s: float) -> int:
         """Return a bound on the size of the frame from `take_standalone_frame`."""
-        return UPDATE_FRAME_BYTES_MAX if self._updates and self._updates.due_s <= now_s else 0
+        return self._updates.measure_frame_bytes(now_s) if self._updates else 0
 
     def take_standalone_frame(self, now_s: float) -> bytes | None:
         if self._updates and self._updates.due_s <= now_s and (frame := self._updates.take_frame(now_s)):

@@ -7,9 +7,10 @@ import hmac
 import math
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.key_chain import WRAPPED_GRANT_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.base import NodeContext
-from ridgemesh.node.updates.messages import MessageType, UpdateMessage, parse_message
+from ridgemesh.node.updates.messages import REQUEST, MessageType, UpdateMessage, parse_message
 from ridgemesh.node.updates.updater import KEY_SWITCH_AGE_S, MembershipUpdater
 from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.frame import TAG_BYTES, ControlType, Frame, encode_control, encode_header
@@ -17,6 +18,8 @@ from ridgemesh.radio.frame import TAG_BYTES, ControlType, Frame, encode_control,
 _NO_ADDRESS = 0
 _ADDRESS_BYTES = 2
 _CHUNK_BYTES = 74  # Fills the smallest MTU.
+_FRAME_BYTES_MAX = 96
+_OVERHEAD_BYTES = 18  # The frame of a message without a payload.
 _ADVERTISEMENT_INTERVAL_MIN_S = 8.0
 _ADVERTISEMENT_INTERVAL_MAX_S = 600.0
 _TRANSITION_INTERVAL_S = 120.0  # The longest interval while the old key is still in use.
@@ -68,6 +71,18 @@ class RadioExchange:
         updater.alerts.listeners.append(self._schedule_reports)
         if not self._is_handheld:
             self._handle_change(now_s)
+
+    def measure_frame_bytes(self, now_s: float) -> int:
+        """Each member needs a request and a key grant, so those two take no larger slot than they fill."""
+        if self._pending_request and self._response_due_s <= now_s:
+            _, request = self._pending_request
+            is_key_grant = request.version[0] == self._updater.version[0] and not self._updater.is_forked(
+                request
+            )
+            return _OVERHEAD_BYTES + WRAPPED_GRANT_BYTES if is_key_grant else _FRAME_BYTES_MAX
+        if self._reports_due_s <= now_s < self._request_due_s:
+            return _FRAME_BYTES_MAX
+        return _OVERHEAD_BYTES + REQUEST.size if self.due_s <= now_s else 0
 
     def take_frame(self, now_s: float) -> bytes | None:
         message: UpdateMessage | None

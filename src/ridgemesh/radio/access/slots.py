@@ -122,7 +122,8 @@ class SlotAccess(ChannelAccess):
         slots = [
             slot
             for slot in self._slots.read_records()
-            if slot.direction != RANDOM_ACCESS or self._link.emergency_due_s <= now_s
+            if slot.direction != RANDOM_ACCESS
+            or min(self._link.emergency_due_s, self._transceiver.standalone_due_s) <= now_s
         ]
         for _, direction, start_tick, size_bytes in (grants[index] for index in indexes):
             slots.append(Slot(unwrap_tick(start_tick, tick), direction, size_bytes))
