@@ -1,4 +1,4 @@
-"""Simulates handhelds' restarts, then a clone, on the default district: `duplicate_check.py SEED COUNT`."""
+"""Simulates restarts, then a clone, on the default district: `duplicate_check.py SEED COUNT [LOAD]`."""
 
 import argparse
 from dataclasses import replace
@@ -16,8 +16,8 @@ from ridgemesh.testbed.simulator import Simulator
 PHASE_S = 900
 
 
-def run_benchmark(seed: int, restart_count: int) -> None:
-    document = generate_scenario(GeneratorOptions(seed, 1000, warmup=1200, duration=2 * PHASE_S, drain=125))
+def run_benchmark(seed: int, restart_count: int, load: int) -> None:
+    document = generate_scenario(GeneratorOptions(seed, load, warmup=1200, duration=2 * PHASE_S, drain=125))
     document["backbone"]["announces_per_s"] = 1
     scenario = parse_scenario(document)
     simulator, take_frame, airtimes_s = Simulator(scenario), RadioExchange.take_frame, []
@@ -56,6 +56,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("seed", type=int)
     parser.add_argument("restart_count", type=int)
+    parser.add_argument("load", type=int, nargs="?", default=1000)
     arguments = parser.parse_args()
     with enable_result_caches():
-        run_benchmark(arguments.seed, arguments.restart_count)
+        run_benchmark(arguments.seed, arguments.restart_count, arguments.load)

@@ -63,6 +63,7 @@ def test_each_node_belongs_to_one_shard():
     assert plan.list_names(2) == ["gate", "desk", "../press"]
 
 
+@pytest.mark.slow
 def test_nodes_of_a_lost_shard_count_as_crashed(tmp_path, machines):
     events = [create_send(at_s, *pair) for at_s in (1, 25) for pair in (("base", "desk"), ("desk", "base"))]
     events.append(create_fault("crash", 3, "team", 1))

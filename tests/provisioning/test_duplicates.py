@@ -75,6 +75,7 @@ def test_handheld_does_not_answer_the_report_of_its_own_restart():
     assert not handheld.node.updater.alerts.has_radio_reports()
 
 
+@pytest.mark.slow
 def test_alert_of_a_relay_reaches_coordinators_and_expires():
     simulation = create_district()
     relay, (base,) = simulation.relays[1], simulation.coordinators

@@ -28,6 +28,14 @@ def test_surge_engages_the_schedule_at_once_and_a_lower_load_keeps_it():
     assert frame_count and all(decisions[:51]) and not decisions[-1]
 
 
+def test_expected_proofs_engage_the_schedule_and_get_more_time_in_a_busy_tree():
+    monitor = LoadMonitor(create_context(1))
+    idle_window_s = monitor.expect_proofs(60)
+    monitor.review_load(INTERVAL_S, 60, 0)
+    assert monitor.is_schedule_needed
+    assert monitor.expect_proofs(60) > 2 * idle_window_s > 0
+
+
 def test_single_sender_does_not_engage_the_schedule():
     assert not any(list_decisions([40] * 50, handheld_count=1))
 

@@ -52,6 +52,7 @@ def test_schedule_has_fewer_collisions_than_contention(monkeypatch):
     assert scheduled_share < contention_share / 3
 
 
+@pytest.mark.slow
 def test_schedule_carries_a_load_that_contention_cannot(monkeypatch):
     def measure_on_time_share():
         simulation = create_district(links=create_links([24, 16, 3, 3]))
@@ -92,11 +93,11 @@ def test_limited_radios_stay_on_contention(options):
     ("radio", "load_per_hour"),
     [
         ({"mtu_bytes": 96}, 400),
-        ({"mtu_bytes": 255}, 500),
+        pytest.param({"mtu_bytes": 255}, 500, marks=pytest.mark.slow),
         ({"bitrate_bps": 300, "preamble_s": 0.5}, 150),
-        ({"bitrate_bps": 5000, "preamble_s": 0.04}, 2000),
+        pytest.param({"bitrate_bps": 5000, "preamble_s": 0.04}, 2000, marks=pytest.mark.slow),
         ({"latency_s": 0.6, "jitter_s": 0.3}, 400),
-        ({"latency_s": 0, "jitter_s": 0}, 500),
+        pytest.param({"latency_s": 0, "jitter_s": 0}, 500, marks=pytest.mark.slow),
         ({"duty_cycle_percent": 15}, 400),
     ],
     ids=str,

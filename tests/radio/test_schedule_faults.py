@@ -52,6 +52,7 @@ FAULTS = {
     "team_move": [create_move(f"handheld{index}", "relay1") for index in range(4)],
     "targeted_flood": [create_flood(kind, "handheld12") for kind in get_args(FloodKind)],
 }
+QUICK_FAULTS = "gateway_empty_disk", "no_uplink", "relay_pause", "team_move"
 
 
 def assert_recovery(simulation):
@@ -62,7 +63,9 @@ def assert_recovery(simulation):
     assert compute_on_time_share(records) >= 0.9
 
 
-@pytest.mark.parametrize("name", FAULTS)
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=[pytest.mark.slow] * (name not in QUICK_FAULTS)) for name in FAULTS]
+)
 def test_scheduled_district_recovers_from_fault(name):
     simulation = create_scheduled_district()
     for fault in FAULTS[name]:

@@ -41,7 +41,7 @@ POLLED_HANDHELD_COUNT_MIN = 40
 REPEAT_INTERVAL_S = 600.0
 REPEAT_UNPROVEN_COUNT_MIN = int(REPEAT_INTERVAL_S / REPAIR_INTERVAL_S)
 
-_REPEAT_INTERVAL_GROWTH = 1.2
+_REPEAT_INTERVAL_GROWTH = 2
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
 _HEADER = struct.Struct(">HH")  # sender, proof window in seconds
 _PROOF_WINDOW_BASE_S = 120.0  # A small group may be in one cell.

@@ -84,20 +84,24 @@ class CellBroadcaster:
         self._payload_bytes = self._target_count = 0
 
     def start_broadcast(
-        self, payload: bytes, now_s: float, expect_proofs: Callable[[int], None] | None = None
+        self, payload: bytes, now_s: float, expect_proofs: Callable[[int], float] | None = None
     ) -> bool:
         """Return False unless a route leads to a group member.
 
         A new broadcast cancels the polls and copies of the previous one that are not queued yet.
-        If it is polled, `expect_proofs` gets the count of members below this node.
+        If it is polled, `expect_proofs` turns the count of members into the least poll window for this tree.
         """
         routes = self._list_member_routes(payload)
         if not routes or not BROADCAST_HEADER_BYTES < len(payload) <= BROADCAST_BYTES_MAX:
             return False
-        digest = compute_digest(Packet(PacketKind.GROUP, UPLINK_ADDRESS, UPLINK_ADDRESS, payload), False)
+        envelope = payload[BROADCAST_HEADER_BYTES:]
+        digest = compute_digest(Packet(PacketKind.GROUP, UPLINK_ADDRESS, UPLINK_ADDRESS, envelope), False)
         if self._recent.contains_key(digest, now_s):
             return True
         self._recent.add_key(digest, now_s)
+        if expect_proofs and parse_poll_window_s(payload):
+            tree_window_s = max(parse_poll_window_s(payload), expect_proofs(len(routes)))
+            payload = encode_broadcast_header(int.from_bytes(payload[:GROUP_BYTES]), tree_window_s) + envelope
         self._payload[: len(payload)], self._payload_bytes = payload, len(payload)
         self._send_relay_copies(routes, now_s)
         self._repeat_due_s = now_s + _RELAY_REPEAT_DELAY_S
@@ -107,9 +111,7 @@ class CellBroadcaster:
             self._targets[index] = member
         self._copy_due_s = now_s if members else math.inf
         self._poll_due_s = math.inf
-        if (window_s := parse_poll_window_s(payload)) and expect_proofs:
-            expect_proofs(len(routes))
-        if window_s and members:
+        if members and (window_s := parse_poll_window_s(payload)):
             self._poll_interval_s = window_s / math.ceil(len(members) / _POLL_BATCH_COUNT)
             self._poll_due_s = now_s + _POLL_DELAY_S + self._random.uniform(0, self._poll_interval_s)
             self._poll_end_s = now_s + _POLL_DELAY_S + _POLL_OVERRUN_FACTOR * window_s

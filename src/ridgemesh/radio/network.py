@@ -118,10 +118,10 @@ class RadioNetwork:
     def has_granted_slot(self) -> bool:
         return isinstance(self._access, HandheldAccess) and self._access.has_granted_slot
 
-    def expect_proofs(self, proof_count: int) -> None:
-        """Count a broadcast's proofs as load now, so that a gateway's schedule starts before they do."""
+    def expect_proofs(self, proof_count: int) -> float:
+        """Have a gateway's schedule start before a broadcast's proofs do, and return the time they need."""
         assert self._gateway is not None
-        self._gateway.expect_proofs(proof_count)
+        return self._gateway.expect_proofs(proof_count)
 
     def demand_proof_slot(self, handheld: int, now_s: float) -> bool:
         """Poll a handheld of this node's cell. Return False under contention, and while the cell is busy."""

@@ -10,6 +10,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.key_chain import WRAPPED_GRANT_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.base import NodeContext
+from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.updates.messages import REQUEST, MessageType, UpdateMessage, parse_message
 from ridgemesh.node.updates.updater import KEY_SWITCH_AGE_S, MembershipUpdater
 from ridgemesh.radio.clock import compute_time_scale
@@ -142,7 +143,9 @@ class RadioExchange:
         self._updater.alerts.report_duplicate(now_s)
 
     def _schedule_response(self, requester: int, request: UpdateMessage, earliest_s: float) -> None:
-        if not self._pending_request:
+        """A relay's request replaces a handheld's, because a whole subtree waits for the answer."""
+        get_role, pending = self._membership.roster.get_role, self._pending_request
+        if not pending or (get_role(requester) in ROUTER_ROLES and get_role(pending[0]) not in ROUTER_ROLES):
             self._pending_request = requester, request
             self._response_due_s = max(earliest_s, self._response_allowed_s)
 

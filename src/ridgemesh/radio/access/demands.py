@@ -19,6 +19,7 @@ DEMAND_COUNT_MAX = 32
 
 _GRANT_COUNT_MAX = 3
 _POLLED_COUNT_MAX = 8
+_POLL_GRANT_COUNT = 1  # A polled handheld may be off, so its demand starts with this many grants counted.
 _DEMAND_LIFETIME_S = 300.0
 _REGRANT_BYTES_MAX = 400
 _PROOF_ITEM_BYTES = 70
@@ -93,9 +94,11 @@ class DemandTable:
         addresses = [record.address for record in records if record.parent == own_address]
         if len(addresses) >= _POLLED_COUNT_MAX or len(records) >= DEMAND_COUNT_MAX - _POLLED_COUNT_MAX:
             return False
-        if handheld not in addresses:  # It may be off, so it starts with one grant counted.
+        if handheld not in addresses:
             stamp = create_stamp(now_s)
-            records.append(_Record(handheld, handheld, own_address, False, _PROOF_ITEM_BYTES, 1, stamp))
+            records.append(
+                _Record(handheld, handheld, own_address, False, _PROOF_ITEM_BYTES, _POLL_GRANT_COUNT, stamp)
+            )
         self._records.store_records(records)
         return True
 

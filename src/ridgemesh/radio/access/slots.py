@@ -34,6 +34,7 @@ class SlotAccess(ChannelAccess):
         self._slots = RecordList(self._context.arena, "radio_slots", SLOT_COUNT_MAX + 1, "qBH", Slot)
         self._slot_start_s = math.inf
         self._is_backing_off = False  # The only slot was drawn for routine packets; an emergency draws anew.
+        self._has_random_slot = False
         self._attempt_count = 0  # Random-access frames since the last answer.
 
     @abstractmethod
@@ -53,6 +54,8 @@ class SlotAccess(ChannelAccess):
     def get_timer(self) -> float:
         if not self._slots.count:
             return self._get_access_due_s()
+        if not self._has_random_slot:  # A busy relay always holds a granted slot.
+            return min(self._slot_start_s, self._transceiver.standalone_due_s)
         return (
             min(self._slot_start_s, self._link.emergency_due_s)
             if self._is_backing_off
@@ -64,6 +67,9 @@ class SlotAccess(ChannelAccess):
             self._store_slots([], now_s)
         if not self._slots.count:
             self._obtain_slot(now_s)
+            return
+        if now_s < self._slot_start_s:
+            self._select_random_slot(0, 1, now_s)
             return
         slot, *later_slots = self._slots.read_records()
         is_late = now_s - self._slot_start_s > _LATENESS_MAX_S
@@ -89,6 +95,7 @@ class SlotAccess(ChannelAccess):
         """Keep `slots`, except those that a change of the timebase has moved into the far future."""
         slots = sorted(slot for slot in slots if slot.start < self._get_tick(now_s) + START_MODULUS // 2)
         self._slots.store_records(slots)
+        self._has_random_slot = any(slot.direction == RANDOM_ACCESS for slot in slots)
         self._is_backing_off = False
         self._slot_start_s = self._get_local_time_s(slots[0].start, now_s) if slots else math.inf
 

@@ -12,6 +12,7 @@ from collections.abc import Callable, Collection, Iterable
 from typing import Protocol
 
 from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame, Hop, encode_hop
 from ridgemesh.radio.link.acks import AckList
@@ -41,6 +42,7 @@ _PROOF_SHARE = 0.93
 _FORWARDED_LIFETIME_S = 150.0
 _OWN_LIFETIME_S = 600.0
 _ATTEMPT_COUNT_MAX = 10
+_BROADCAST_ATTEMPT_COUNT_MAX = 2
 _RESEND_COUNT = 2
 _LAST_HOP_ATTEMPT_COUNT_MAX = 5
 
@@ -276,6 +278,8 @@ class LinkLayer:
                 attempt_count_max = (
                     1 if self._routes.is_unreachable(entry.next_hop) else _LAST_HOP_ATTEMPT_COUNT_MAX
                 )
+                if is_broadcast_part(self.queue.read_packet(entry)):  # Any listener would do.
+                    attempt_count_max, is_last_hop = _BROADCAST_ATTEMPT_COUNT_MAX, False
             if entry.attempt_count >= attempt_count_max:
                 exhausted_entries.append(entry)
                 if is_last_hop:

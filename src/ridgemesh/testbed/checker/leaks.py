@@ -5,7 +5,7 @@ from collections import defaultdict
 from ridgemesh.crypto.identity import compute_address
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio import payloads
-from ridgemesh.radio.broadcast import is_in_group
+from ridgemesh.radio.broadcast import BROADCAST_HEADER_BYTES, is_in_group
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import decode_payload, extract_content
@@ -66,12 +66,13 @@ class LeakChecker:
 
     def _check_broadcast(self, packet: Packet) -> None:
         roster, mentioned = self._context.district.roster, self.mentioned_short_addresses
+        envelope = packet.payload[BROADCAST_HEADER_BYTES:]  # A gateway sets the header's poll window.
         if packet.destination not in mentioned or not any(
             roster.get_role(address) is Role.HANDHELD and is_in_group(roster, address, packet.payload)
             for address in mentioned
         ):
             self._report("transmitted a broadcast for a group that its radio side never mentioned")
-        elif not any(packet.payload in body for body in reversed(self._bodies[self._own_address])):
+        elif not any(envelope in body for body in reversed(self._bodies[self._own_address])):
             self._report("transmitted a broadcast that matches no backbone packet")
 
     def _list_permitted_destinations(self, packet: Packet, payload: payloads.Payload | None) -> list[bytes]:
