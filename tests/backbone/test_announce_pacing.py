@@ -108,7 +108,7 @@ def test_default_client_behind_a_second_stock_hub_learns_every_path(stock, monke
     client = stock.start_client(stock.start_hub(upstream_port=district_hub.port).port)
     with closing(StockHubProxy(district_hub.port)) as proxy:
         monkeypatch.setattr(gateway_rig, "Hub", proxy.start_proxy)
-        monkeypatch.setattr(gateway_rig, "Coordinator", lambda rig: None)  # Its announce is not paced.
+        monkeypatch.setattr(gateway_rig, "Coordinator", lambda *_: None)  # Its announce is not paced.
         rig = Rig(gateway_count=12, handheld_count=handheld_count)
         addresses = power_on_handhelds(rig, rig.gateways)
         rig.advance_time(45 + 1.35 * handheld_count)
