@@ -37,8 +37,13 @@ def monitor():
     return NeighborMonitor(Arena(NeighborMonitor.STATE_BYTES))
 
 
-def create_neighbor(address, silent_s=0, reception_percent=100):
-    return {"short_address": address, "silent_s": silent_s, "reception_percent": reception_percent}
+def create_neighbor(address, silent_s=0, reception_percent=100, interval_s=30):
+    return {
+        "short_address": address,
+        "silent_s": silent_s,
+        "interval_s": interval_s,
+        "reception_percent": reception_percent,
+    }
 
 
 def deliver_report(table, reporter, now_s, monitor=None, neighbors=(), has_modem=True):
@@ -85,6 +90,11 @@ def test_relay_that_another_node_still_hears_stays_up(table, monitor):
 def test_weak_link_needs_a_longer_silence(monitor):
     monitor.observe_neighbors([create_neighbor(MIDDLE, reception_percent=50)], 0)
     assert (monitor.is_report_due(700), monitor.is_report_due(900)) == (False, True)
+
+
+def test_rare_frames_need_a_longer_silence(monitor):
+    monitor.observe_neighbors([create_neighbor(MIDDLE, interval_s=200)], 0)
+    assert (monitor.is_report_due(800), monitor.is_report_due(1000)) == (False, True)
 
 
 def test_full_monitor_keeps_the_best_links(table, monitor):

@@ -8,28 +8,34 @@ from typing import Any, NamedTuple
 from ridgemesh.core.arena import Arena
 from ridgemesh.node.health import MONITORED_NEIGHBOR_COUNT, RELAY_SILENCE_TIMEOUT_S, encode_neighbor
 
-# Every live relay transmits at least this often.
-TRANSMISSION_INTERVAL_MAX_S = 60
 # The longest time between two calls of `observe_neighbors`.
 OBSERVATION_INTERVAL_S = 20
 
+_INTERVAL_MIN_S = 60  # A busy relay can become idle.
+_INTERVAL_FACTOR = 1.5  # The estimates of the interval and of the reception rest on few frames.
+_TIMEOUT_STEP_S = 10
 _RECEPTION_PERCENT_MIN = 50
 _RECEPTION_PERCENT_MAX = 95
 _FALSE_ALARM_PROBABILITY = 1e-4
 _ENTRY = struct.Struct(">HBd?")
 
 
+def _count_timeout_steps(neighbor: dict[str, Any]) -> int:
+    """Return the time in which so many frames are missed that loss on the link is no explanation."""
+    reception = min(max(neighbor["reception_percent"], 1), _RECEPTION_PERCENT_MAX) / 100
+    frame_count = math.log(_FALSE_ALARM_PROBABILITY, 1 - reception)
+    timeout_s = frame_count * max(neighbor["interval_s"] * _INTERVAL_FACTOR, _INTERVAL_MIN_S)
+    return min(int(timeout_s / _TIMEOUT_STEP_S), 255)
+
+
 class _Entry(NamedTuple):
     address: int  # 0 in a free slot.
-    reception_percent: int  # At the last frame, because the estimate may decay during a silence.
+    timeout_steps: int  # As of the last frame.
     heard_at_s: float
     is_reported_lost: bool
 
     def is_lost(self, now_s: float) -> bool:
-        """Return whether so many frames in a row are missing that loss on the link is no explanation."""
-        loss_share = 1 - min(self.reception_percent, _RECEPTION_PERCENT_MAX) / 100
-        frame_count = math.log(_FALSE_ALARM_PROBABILITY, loss_share)
-        return now_s - self.heard_at_s > frame_count * TRANSMISSION_INTERVAL_MAX_S
+        return now_s - self.heard_at_s > self.timeout_steps * _TIMEOUT_STEP_S
 
     def is_expired(self, now_s: float) -> bool:
         """Return whether coordinators' own timeout has passed, so that the loss needs no further report."""
@@ -49,17 +55,15 @@ class NeighborMonitor:
         entries = {entry.address: entry for entry in self._read_entries()}
         for neighbor in neighbors:
             address, heard_at_s = neighbor["short_address"], now_s - neighbor["silent_s"]
-            reception_percent = neighbor["reception_percent"]
+            steps = _count_timeout_steps(neighbor)
             if address not in entries:
-                if reception_percent >= _RECEPTION_PERCENT_MIN:
-                    entries[address] = _Entry(address, reception_percent, heard_at_s, False)
+                if neighbor["reception_percent"] >= _RECEPTION_PERCENT_MIN:
+                    entries[address] = _Entry(address, steps, heard_at_s, False)
             elif heard_at_s > entries[address].heard_at_s + 1:  # `silent_s` is rounded.
-                entries[address] = entries[address]._replace(
-                    reception_percent=max(reception_percent, 1), heard_at_s=heard_at_s
-                )
+                entries[address] = entries[address]._replace(timeout_steps=steps, heard_at_s=heard_at_s)
         ranking = sorted(
             entries.values(),
-            key=lambda entry: (entry.is_expired(now_s), not entry.is_reported_lost, -entry.reception_percent),
+            key=lambda entry: (entry.is_expired(now_s), not entry.is_reported_lost, entry.timeout_steps),
         )
         self._write_entries(ranking[:MONITORED_NEIGHBOR_COUNT])
 

@@ -60,7 +60,7 @@ class RelayNode(RouterNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, Arena(context.state_budget_bytes), now_s)
         self._report_deadline_s = now_s + context.random.uniform(_REPORT_WAIT_S, RELAY_INTERVAL_MAX_S)
-        self._observation_due_s = now_s
+        self._observation_due_s = now_s + context.random.uniform(0, OBSERVATION_INTERVAL_S)
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
         self.radio.receive_frame(frame, margin_db, now_s)

@@ -4,6 +4,7 @@ from hashlib import blake2s
 from random import Random
 
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.crypto.roster import Role
 
 # An older timebase wins, so that a restarted relay never disturbs a running network. Between timebases of
 # similar age the higher id wins. The two ranges overlap, so that at least one of two neighbors always yields.
@@ -28,9 +29,11 @@ def _compute_handover_nonce(timebase_id: bytes, mesh_time_s: float) -> bytes:
 class MeshClock:
     """Seconds since some relay created the timebase `timebase_id`. It never runs backward within one."""
 
-    def __init__(self, random: Random, is_follower: bool, now_s: float) -> None:
-        self._rate = _FOLLOWER_RATE if is_follower else 1.0
-        self.timebase_id = self._previous_timebase_id = random.randbytes(4)
+    def __init__(self, random: Random, role: Role, now_s: float) -> None:
+        self._rate = _FOLLOWER_RATE if role is Role.HANDHELD else 1.0
+        # Gateways agree on their timebase over the backbone, so a relay that joins theirs changes only once.
+        timebase_id = (role is Role.GATEWAY) << 31 | random.getrandbits(31)
+        self.timebase_id = self._previous_timebase_id = timebase_id.to_bytes(4)
         self._previous_offset_s = 0.0
         self._handover_end_s = now_s
         self._set_time(0.0, now_s)

@@ -6,7 +6,7 @@ from random import Random
 from typing import Any
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.core.errors import InputError
+from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.ports import ModemPort, RadioParameters
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.access.base import AccessParts, ChannelAccess
@@ -75,7 +75,7 @@ class RadioNetwork:
         self._is_handheld = role is Role.HANDHELD
         self._deliver_upper_packet = deliver_packet
         self._observe_frame: Callable[[bytes, float], None] | None = None
-        clock = MeshClock(random, self._is_handheld, now_s)
+        clock = MeshClock(random, role, now_s)
         context = RadioContext(
             role, short_address, roster, parameters, clock, arena, random, compute_time_scale(parameters)
         )
@@ -273,7 +273,10 @@ class RadioNetwork:
         if packet.kind is not PacketKind.ROUTING:
             return self._deliver_upper_packet(packet, now_s)
         if isinstance(self._router, RelayRouter) and packet.destination == UPLINK_ADDRESS:
-            report = parse_relay_report(packet.payload)
+            try:
+                report = parse_relay_report(packet.payload)
+            except MalformedPacketError:
+                return True
             self._router.page_handhelds(report.lost_handhelds)
             if self._gateway:
                 self._gateway.receive_report(packet.source, report, now_s)
@@ -325,6 +328,7 @@ class RadioNetwork:
         if now_s >= self._link.timer_s:
             self._link.handle_timer(now_s)
         if now_s >= self._router.timer_s:
+            self._forwarder.report_stalled_packets(now_s)
             for packet in self._router.handle_timer(now_s):
                 self._forwarder.route_upward_packet(packet, NO_FRAME_ID, now_s)
         if self._gateway and now_s >= self._gateway.planning_timer_s:
@@ -339,6 +343,7 @@ class RadioNetwork:
                 "call_sign": self._context.roster.get_call_sign(neighbor.address),
                 "short_address": neighbor.address,
                 "silent_s": round(now_s - neighbor.heard_s),
+                "interval_s": round(neighbor.interval_s),
                 "reception_percent": round(100 * neighbor.reception),
                 "margin_db": None if math.isnan(neighbor.margin_db) else round(neighbor.margin_db, 1),
                 "path_cost": round(self._router.compute_path_cost(neighbor, neighbor.heard_s), 2),

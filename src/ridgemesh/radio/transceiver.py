@@ -222,6 +222,7 @@ class Transceiver:
             self._router.receive_solicitation(solicitation, frame.sender, now_s)
         delay_min_s = context.parameters.get_airtime_s(len(data)) + context.parameters.latency_s
         if freshness is Freshness.UNKNOWN:
+            self._router.neighbors.record_unverified_frame(frame.sender, now_s)
             if beacon is None or not self._router.evaluate_timebase(frame, beacon, now_s):
                 return None
             context.clock.adopt_timebase(beacon.timebase_id, beacon.mesh_time_s + delay_min_s, now_s)

@@ -23,6 +23,8 @@ _RECEPTION_COST = 0.7
 _INITIAL_RECEPTION = 0.7
 _INTERVAL_MIN_S = 15.0
 _INTERVAL_MEMORY_S = 300.0
+_STARTUP_S = 600.0
+_LIFETIME_S = 1800.0
 _RESTART_MEMORY_S = 600.0
 _RESTART_COUNT_MAX = 5
 _RESTART_COST = 0.25
@@ -59,7 +61,7 @@ class Neighbor(NamedTuple):
 
 
 class LinkEstimator:
-    def __init__(self, context: RadioContext) -> None:
+    def __init__(self, context: RadioContext, now_s: float) -> None:
         is_handheld = self._is_handheld = context.role is Role.HANDHELD
         capacity = NEIGHBOR_COUNT_MAX[context.role]
         self._table = AddressTable(
@@ -67,6 +69,9 @@ class LinkEstimator:
         )
         self._time_scale = context.time_scale
         self._memory_s = (_HANDHELD_MEMORY_S if is_handheld else _RELAY_MEMORY_S) * context.time_scale
+        self._context = context
+        self._unverified_mask = 0
+        self._startup_end_s = now_s + _STARTUP_S * context.time_scale
         self.get_neighbor = self._table.get_record
 
     def __iter__(self) -> Iterator[Neighbor]:
@@ -74,6 +79,16 @@ class LinkEstimator:
 
     def __len__(self) -> int:
         return len(self._table)
+
+    @property
+    def density(self) -> int:
+        """The number of relays in range."""
+        return max(len(self._table), self._unverified_mask.bit_count())
+
+    def record_unverified_frame(self, sender: int, now_s: float) -> None:
+        """Count a relay of another timebase, because all relays of a district can start together."""
+        if now_s < self._startup_end_s and self._context.is_relay(sender):
+            self._unverified_mask |= 1 << self._context.get_relay_id(sender)
 
     def record_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> Neighbor | None:
         """Update the estimate for the relay that sent `frame`, and return the previous one."""
@@ -130,9 +145,10 @@ class LinkEstimator:
             miss_count = max(neighbor.miss_count, _TOLERATED_MISS_COUNT)
             self._table.put_record(neighbor._replace(miss_count=miss_count))
 
-    def remove_silent_neighbors(self, before_s: float) -> None:
+    def remove_silent_neighbors(self, now_s: float) -> None:
+        self._unverified_mask *= now_s < self._startup_end_s + _LIFETIME_S * self._time_scale
         for neighbor in self._table:
-            if neighbor.heard_s < before_s:
+            if now_s - neighbor.heard_s > _LIFETIME_S * self._time_scale and self.is_lost(neighbor, now_s):
                 self._table.remove_record(neighbor.address)
 
     def _count_misses(self, neighbor: Neighbor, now_s: float) -> float:

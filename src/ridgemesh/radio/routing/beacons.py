@@ -8,6 +8,8 @@ from ridgemesh.radio.link.estimator import INITIAL_INTERVAL_S, LinkEstimator
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.routing_items import Beacon
 
+DENSITY_MAX = 18  # Among more relays in range, periodic traffic slows down further.
+
 _BEACON_INTERVAL_MIN_S = 5.0
 _BEACON_INTERVAL_S = 32.0
 _BEACON_INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range under 5% of the channel.
@@ -51,7 +53,7 @@ class BeaconSchedule:
     @property
     def spread_s(self) -> float:
         """The time over which the relays in range spread their reactions to one event."""
-        return _ANSWER_WINDOW_S + len(self._neighbors) ** 2 / 20
+        return _ANSWER_WINDOW_S + self._neighbors.density**2 / 20
 
     def restart_beacons(self, now_s: float) -> None:
         self._interval_s = _BEACON_INTERVAL_MIN_S + self.spread_s
@@ -97,6 +99,7 @@ class BeaconSchedule:
             path_version,
             tuple(page.address for page in self._pages),
             (*clock.list_handover_nonces(start_s), *nonces),
+            self._neighbors.density,
         )
 
     def record_frame(self, now_s: float) -> None:
@@ -108,11 +111,14 @@ class BeaconSchedule:
     @property
     def silence_limit_s(self) -> float:
         """The time by which the neighbors expect the next frame."""
-        return self._frame_s + _SILENCE_FACTOR * self._frame_interval_s
+        return self._frame_s + _SILENCE_FACTOR * max(self._frame_interval_s, self.spread_s)
 
     def record_beacon(self, now_s: float) -> None:
         """Note that the beacon has been sent, and double the interval to the next."""
-        interval_max_s = max(_BEACON_INTERVAL_S, _BEACON_INTERVAL_PER_RELAY_S * (len(self._neighbors) + 1))
+        density = self._neighbors.density
+        interval_max_s = max(
+            _BEACON_INTERVAL_S, _BEACON_INTERVAL_PER_RELAY_S * (density + 1) * max(density / DENSITY_MAX, 1)
+        )
         self._interval_s = min(2 * self._interval_s, interval_max_s)
         delay_s = self._context.draw_delay_s(0.8 * self._interval_s, 1.1 * self._interval_s)
         self.early_s, self.due_s = now_s + (1 - _EARLY_SHARE) * delay_s, now_s + delay_s

@@ -1,5 +1,6 @@
 """What a node does with the packets in a frame: deliver, forward or ignore them."""
 
+import math
 from collections.abc import Callable
 
 from ridgemesh.core.errors import MalformedPacketError
@@ -8,7 +9,7 @@ from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import Reassembler
 from ridgemesh.radio.frame import Frame, Hop
 from ridgemesh.radio.link.layer import LinkLayer
-from ridgemesh.radio.link.queue import NO_FRAME_ID, compute_digest
+from ridgemesh.radio.link.queue import NO_FRAME_ID, EntryState, compute_age_s, compute_digest
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.relay import RelayRouter
@@ -19,6 +20,9 @@ from ridgemesh.radio.wire.routing_items import parse_relay_report
 DUPLICATE_LIFETIME_S = 25.0
 
 _DUPLICATE_COUNT = 64
+_BATCH_INTERVAL_S = 15.0
+_STALLED_AGE_S = 15.0
+_STALLED_SILENCE_S = 60.0
 
 
 class Forwarder:
@@ -35,6 +39,7 @@ class Forwarder:
         self._router = router
         self._link = link
         self._deliver_packet = deliver_packet
+        self._batch_due_s = -math.inf
         self._reassembler = Reassembler(context.arena)
         self._duplicates = RecentKeys(
             context.arena, "radio_duplicates", _DUPLICATE_COUNT, DUPLICATE_LIFETIME_S
@@ -145,7 +150,37 @@ class Forwarder:
         if not router.parent and self._context.is_handheld(packet.destination):
             router.beacons.add_page(packet.destination)
         # Without a parent, the packet waits for one or for the uplink.
-        return self._link.enqueue_packets([packet], True, now_s, frame_id)
+        is_queued = self._link.enqueue_packets([packet], True, now_s, frame_id)
+        if (
+            packet.kind is PacketKind.ATTACH
+            and router.get_working_relay(packet.source) == self._context.own_address
+        ):
+            self._batch_update(packet, now_s)
+        return is_queued
+
+    def _batch_update(self, packet: Packet, now_s: float) -> None:
+        """Hold a handheld's update that follows another, because a failed relay causes many at once."""
+        parent = self._router.neighbors.get_neighbor(self._router.parent)
+        if parent is None or parent.is_scheduled:
+            return
+        if self._batch_due_s <= now_s:
+            self._batch_due_s = max(self._batch_due_s + _BATCH_INTERVAL_S * self._context.time_scale, now_s)
+        entries = self._link.queue.find_entries(compute_digest(packet, True))
+        if self._batch_due_s > now_s and all(entry.state == EntryState.WAITING for entry in entries):
+            self._link.reserve_entries(entries, self._batch_due_s, now_s)
+
+    def report_stalled_packets(self, now_s: float) -> None:
+        """Have the handhelds behind a silent child paged, because they may be in range of another relay."""
+        neighbors = self._router.neighbors
+        for entry in self._link.queue.list_entries():
+            child = None if entry.is_upward else neighbors.get_neighbor(entry.next_hop)
+            if (
+                child
+                and self._context.is_handheld(entry.destination)
+                and now_s - child.heard_s > compute_age_s(entry.queued_stamp, now_s) > _STALLED_AGE_S
+                and now_s - child.heard_s > _STALLED_SILENCE_S * self._context.time_scale
+            ):
+                self._router.record_unreachable(entry.destination, now_s)
 
     def deliver_waiting_packets(self, now_s: float) -> None:
         """Pass the queued upward packets to the uplink, which has just become available."""

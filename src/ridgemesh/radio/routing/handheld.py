@@ -9,7 +9,8 @@ from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.radio.routing.router import NEIGHBOR_LIFETIME_S, Router
+from ridgemesh.radio.routing.beacons import DENSITY_MAX
+from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.location import (
     DISTURBED_BY_HANDHELD,
@@ -28,6 +29,7 @@ _REFRESH_INTERVAL_S = 7200.0  # Renews the gateway's lease.
 _UPDATE_WINDOW_S = 10.0
 _UPDATE_WINDOW_PER_HANDHELD_S = 1.0  # When every handheld has the same reason for an update.
 _UPDATE_WINDOW_MAX_S = 600.0
+_FAILOVER_WINDOW_S = 120.0  # When a relay is silent although this handheld has not moved.
 _PAGE_INTERVAL_S = 150.0  # An earlier page is a copy of the last.
 _ABSENCE_S = 240.0
 _UPLINK_TIMEOUT_S = 45.0  # A relay that has lost its uplink usually finds another within this time.
@@ -50,10 +52,12 @@ class HandheldRouter(Router):
         super().__init__(context, now_s)
         self._peers = AddressTable(context.arena, "radio_peers", _PEER_COUNT, "", _Peer)
         self.registered_relay = 0  # Where the network expects this handheld.
+        self._density = 0  # The highest that a relay has advertised.
+        self._start_share = context.random.uniform(0.15, 1)
         self._frame_count, self._counted_s = 0.0, now_s  # Recent frames of other handhelds.
         self._failure_count = 0  # Consecutive frames without an acknowledgement.
         self._update_due_s = math.inf
-        self._uplink_heard_s = self._page_allowed_s = -math.inf
+        self._appearance_s = self._uplink_heard_s = self._page_allowed_s = -math.inf
 
     @property
     def contender_count(self) -> float:
@@ -107,12 +111,13 @@ class HandheldRouter(Router):
                 self._peers.put_record(_Peer(sender))
             return
         for hop in frame.hops:
-            if (
-                hop.next_hop == self._context.own_address
-            ):  # Its source could not reach this handheld directly.
+            if hop.next_hop == self._context.own_address:  # Its source has no direct link.
                 self._peers.remove_record(hop.packet.source)
-        if (margin_db or 0) >= _CLEAR_MARGIN_DB and self.neighbors.get_neighbor(sender) is None:
-            self.neighbors.suspect_neighbors()  # Only a move makes a clear relay appear.
+        known = self.neighbors.get_neighbor(sender)
+        if known is None or self.neighbors.is_lost(known, now_s):
+            self._appearance_s = now_s
+            if known is None and (margin_db or 0) >= _CLEAR_MARGIN_DB:
+                self.neighbors.suspect_neighbors()  # Only a move makes a clear relay appear.
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
         absence_s = now_s - previous.heard_s if previous else math.inf
         if not self.parent:
@@ -125,6 +130,7 @@ class HandheldRouter(Router):
         if sender == self.parent:
             self.solicitor.stop_soliciting()
         if beacon := frame.beacon:
+            self._density = max(self._density, beacon.density)
             if self._context.own_address in beacon.pages and now_s >= self._page_allowed_s:
                 self._page_allowed_s = now_s + _PAGE_INTERVAL_S * self._context.time_scale
                 self._schedule_update(_UPDATE_WINDOW_S, now_s)
@@ -170,16 +176,15 @@ class HandheldRouter(Router):
 
     def handle_timer(self, now_s: float) -> list[Packet]:
         context = self._context
-        self.neighbors.remove_silent_neighbors(now_s - NEIGHBOR_LIFETIME_S * context.time_scale)
+        self.neighbors.remove_silent_neighbors(now_s)
         best = self._find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s)
         if not best:
             self.parent, self.timer_s = 0, math.inf
             return []
-        if self._needs_update(best, now_s):
-            is_mass_start = context.clock.get_mesh_time_s(now_s) < _UPDATE_WINDOW_MAX_S * context.time_scale
-            self._schedule_update(
-                self._compute_shared_window_s() if is_mass_start else _UPDATE_WINDOW_S, now_s
-            )
+        if not self.registered_relay and self._is_start_deferred(now_s):
+            self._update_due_s = math.inf
+        elif self._needs_update(best, now_s):
+            self._schedule_update(self._select_update_window_s(now_s), now_s)
         packets = []
         if now_s >= max(self._update_due_s, self.budget.ready_s):
             self.parent = best
@@ -206,6 +211,28 @@ class HandheldRouter(Router):
             gain > _UPDATE_GAIN_MIN
             and self.neighbors.compute_link_cost(registered, now_s) > _UPDATE_LINK_COST
         )
+
+    def _is_start_deferred(self, now_s: float) -> bool:
+        """Spread a dense district's first updates further, because all its cells share one channel."""
+        window_s = self._compute_shared_window_s() * self._context.time_scale * self._density / DENSITY_MAX
+        return (
+            self._density > DENSITY_MAX
+            and self._context.clock.get_mesh_time_s(now_s) < self._start_share * window_s
+        )
+
+    def _select_update_window_s(self, now_s: float) -> float:
+        """Spread the updates that a whole district or cell needs at the same time."""
+        context, registered = self._context, self.neighbors.get_neighbor(self.registered_relay)
+        is_mass_start = context.clock.get_mesh_time_s(now_s) < _UPDATE_WINDOW_MAX_S * context.time_scale
+        if is_mass_start and self._density <= DENSITY_MAX:
+            return self._compute_shared_window_s()
+        if (
+            registered
+            and self._appearance_s <= registered.heard_s
+            and self.neighbors.is_overdue(registered, now_s)
+        ):
+            return min(self._compute_shared_window_s(), _FAILOVER_WINDOW_S * (1 + registered.is_scheduled))
+        return _UPDATE_WINDOW_S
 
     def _compute_shared_window_s(self) -> float:
         handheld_count = len(self._context.roster.list_short_addresses(Role.HANDHELD))

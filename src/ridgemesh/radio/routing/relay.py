@@ -1,5 +1,6 @@
 """Routing at a relay or gateway: its position in a tree, and the routes that frames show it."""
 
+import math
 from collections.abc import Iterable
 
 from ridgemesh.radio.context import RadioContext
@@ -10,7 +11,7 @@ from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.routing.beacons import BeaconSchedule
 from ridgemesh.radio.routing.locations import LocationTable, Presence, RelayTree
 from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX, Reporter
-from ridgemesh.radio.routing.router import NEIGHBOR_LIFETIME_S, Router
+from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.wire.location import (
     DISTURBED_BY_HANDHELD,
     DISTURBS_HANDHELD,
@@ -29,11 +30,11 @@ from ridgemesh.radio.wire.routing_items import (
 )
 
 _RELAY_HYSTERESIS = 0.5
+_MOVE_MEMORY_S = 200.0
 _RELAY_CHECK_INTERVAL_S = 5.0
 _ANYCAST_MARGIN_DB = 8
 _SOLICITATION_COUNT = 3
 _NEW_LINK_REPORT_DELAY_S = 120.0
-_CHANGE_REPORT_DELAY_S = 20.0
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
 _PAGE_FAILURE_COUNT = 4
 
@@ -51,6 +52,7 @@ class RelayRouter(Router):
         self.path_version = context.random.getrandbits(8)
         self._path_id = self._get_path_id(context.own_address)
         self._position = (0, context.own_address, False)  # parent, root, whether an uplink is reachable
+        self._move_count, self._moved_s = 0.0, now_s  # Recent changes of the parent.
         self._reporter = Reporter(context, self.neighbors, self.locations, self.tree)
         self.timer_s = now_s
         self.solicitor.start_soliciting(ANY_RELAY, _SOLICITATION_COUNT, now_s + context.draw_delay_s(0, 2))
@@ -76,6 +78,8 @@ class RelayRouter(Router):
 
     def _update_parent(self, now_s: float) -> None:
         own_address = self._context.own_address
+        move_count = self._move_count * math.exp((self._moved_s - now_s) / _MOVE_MEMORY_S)
+        hysteresis = _RELAY_HYSTERESIS * (1 + move_count**2)
         own_rank = self._rank_root(own_address)
         # A route through a silent neighbor counts only if it was advertised well into that silence.
         silent_neighbors = [other for other in self.neighbors if self.neighbors.is_overdue(other, now_s)]
@@ -91,11 +95,11 @@ class RelayRouter(Router):
             and len(neighbor.path) + 1 < DEPTH_MAX
             and (neighbor.address == self.parent or not self._is_stale(neighbor, silent_neighbors, now_s))
         )
-        self.parent = (
-            0 if self.has_own_uplink else self._find_best_parent(candidates, _RELAY_HYSTERESIS, now_s)
-        )
+        self.parent = 0 if self.has_own_uplink else self._find_best_parent(candidates, hysteresis, now_s)
         position = self.parent, self.root, self.has_uplink
         if position != self._position:
+            if self._position[0] not in (0, self.parent):
+                self._move_count, self._moved_s = move_count + 1, now_s
             self._position = position
             self.tree.remove_relay(self.parent)
             self._handle_path_change(now_s)
@@ -153,13 +157,11 @@ class RelayRouter(Router):
             route.path,
         )
         if previous is None:
-            self._reporter.schedule_report(_NEW_LINK_REPORT_DELAY_S, now_s)
+            self._reporter.schedule_report(_NEW_LINK_REPORT_DELAY_S + 10 * self.beacons.spread_s, now_s)
         if route.path[0] == self._path_id if route.path else route.root == own_address:
-            if not has_moved and self.tree.get_parent(sender) != own_address:
-                self._reporter.schedule_report(_CHANGE_REPORT_DELAY_S, now_s)  # It was reported as lost.
             self.tree.set_parent(sender, own_address)
         elif self.tree.get_parent(sender) == own_address:
-            self._remove_child(sender, now_s)
+            self.tree.remove_relay(sender)
         if has_moved:
             self._update_parent(now_s)
         if frame.beacon and previous and sender == self.parent:
@@ -174,10 +176,6 @@ class RelayRouter(Router):
             and (margin_db or 0) >= _ANYCAST_MARGIN_DB
             and self.has_uplink
         )
-
-    def _remove_child(self, child: int, now_s: float) -> None:
-        self.tree.remove_relay(child)
-        self._reporter.schedule_report(_CHANGE_REPORT_DELAY_S, now_s)
 
     def _observe_parent_beacon(self, beacon: Beacon, previous: Neighbor, now_s: float) -> None:
         for handheld in beacon.pages:
@@ -240,8 +238,10 @@ class RelayRouter(Router):
 
     def learn_report(self, relay: int, report: RelayReport) -> None:
         self.tree.set_parent(relay, report.parent)
+        path = self.tree.find_path(relay)
         for child in report.children:
-            if not self.tree.find_path(child):
+            # A parent further up may be a guess of `learn_hop`.
+            if child not in path and (not self.tree.find_path(child) or self.tree.get_parent(child) in path):
                 self.tree.set_parent(child, relay)
         if len(report.children) < REPORT_CHILD_COUNT_MAX:
             for child in set(self.tree.list_children(relay)).difference(report.children):
@@ -251,8 +251,8 @@ class RelayRouter(Router):
                 self._count_failure(record.address)
 
     def page_handhelds(self, handhelds: Iterable[int]) -> None:
-        """Ask those of `handhelds` that this tree has ever heard for an update."""
-        for handheld in filter(self.locations.get_record, handhelds):
+        """Ask `handhelds` for an update, because their routes have failed."""
+        for handheld in filter(self._context.is_handheld, handhelds):
             self.beacons.add_page(handheld)
 
     def find_path(self, destination: int) -> list[int]:
@@ -330,13 +330,20 @@ class RelayRouter(Router):
     def create_report(self) -> RelayReport:
         return self._reporter.create_report(self.parent)
 
-    def handle_timer(self, now_s: float) -> list[Packet]:
-        context = self._context
-        self.neighbors.remove_silent_neighbors(now_s - NEIGHBOR_LIFETIME_S * context.time_scale)
-        for child in self.tree.list_children(context.own_address):
+    def _check_children(self, now_s: float) -> None:
+        has_silent_child = False
+        for child in self.tree.list_children(self._context.own_address):
             neighbor = self.neighbors.get_neighbor(child)
             if neighbor is None or self.neighbors.is_lost(neighbor, now_s):
-                self._remove_child(child, now_s)
+                self.tree.remove_relay(child)
+            elif neighbor.is_scheduled:
+                has_silent_child |= self.neighbors.is_overdue(neighbor, now_s, -2)
+        self._reporter.check_children(has_silent_child, now_s)
+
+    def handle_timer(self, now_s: float) -> list[Packet]:
+        context = self._context
+        self.neighbors.remove_silent_neighbors(now_s)
+        self._check_children(now_s)
         self._update_parent(now_s)
         self.beacons.advance_pages(now_s)
         packets = []

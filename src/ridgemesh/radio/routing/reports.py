@@ -6,6 +6,7 @@ from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import ITEM_PAYLOAD_BYTES_MAX, PACKET_OVERHEAD_BYTES_MAX
 from ridgemesh.radio.link.estimator import LinkEstimator
 from ridgemesh.radio.packet import PacketKind
+from ridgemesh.radio.routing.beacons import DENSITY_MAX
 from ridgemesh.radio.routing.locations import LocationTable, RelayTree
 from ridgemesh.radio.wire.location import RELAY_ID_COUNT, encode_addresses
 from ridgemesh.radio.wire.routing_items import (
@@ -21,6 +22,7 @@ ATTACH_ADDRESS_COUNT_MAX = 24
 
 _REPORT_INTERVAL_S = 900.0
 _REPETITION_DELAY_S = 300.0  # The root does not confirm a list of handhelds, so that is sent twice.
+_CHILD_CHANGE_DELAY_S = 10.0
 _LOSS_INTERVAL_S = 60.0  # Between reports of lost handhelds.
 _HOLD_DOWN_S = 8.0  # For each recent change of the path, because another is likely to follow.
 _HOLD_DOWN_MAX_S = 60.0
@@ -41,6 +43,7 @@ class Reporter:
         self.due_s = math.inf
         self._changed_s = self._loss_allowed_s = -math.inf
         self._hold_down_s = 0.0
+        self._children_hash = 0
         self._list_count = 0  # How often the handhelds remain to be listed.
         self._lost_handhelds: tuple[int, ...] = ()
         self._attach_cursor = 0  # The cell's handhelds above this address are unreported.
@@ -50,10 +53,23 @@ class Reporter:
 
     def handle_path_change(self, window_s: float, now_s: float) -> None:
         """Report the handhelds too, because the root may know nothing of this relay."""
-        hold_down_s = self._hold_down_s * math.exp((self._changed_s - now_s) / _CHANGE_MEMORY_S)
+        hold_down_s = self._get_hold_down_s(now_s)
         self._hold_down_s, self._changed_s = min(hold_down_s + _HOLD_DOWN_S, _HOLD_DOWN_MAX_S), now_s
         self.due_s = now_s + self._context.draw_delay_s(hold_down_s, 2 * hold_down_s + window_s)
         self._list_count, self._attach_cursor = 2, 0
+
+    def check_children(self, has_silent_child: bool, now_s: float) -> None:
+        """Report a change of the children. A silent one may be one that the root has forgotten to poll."""
+        if self._hash_children() != self._children_hash:
+            self.schedule_report(_CHILD_CHANGE_DELAY_S + self._get_hold_down_s(now_s), now_s)
+        elif has_silent_child:
+            self.schedule_report(_LOSS_INTERVAL_S, now_s)
+
+    def _hash_children(self) -> int:
+        return hash(frozenset(self._tree.list_children(self._context.own_address)))
+
+    def _get_hold_down_s(self, now_s: float) -> float:
+        return self._hold_down_s * math.exp((self._changed_s - now_s) / _CHANGE_MEMORY_S)
 
     def add_lost_handheld(self, handheld: int, now_s: float) -> None:
         self.due_s = min(self.due_s, max(now_s, self._loss_allowed_s))
@@ -88,11 +104,12 @@ class Reporter:
             payloads.append((PacketKind.ROUTING, payload[: self._payload_bytes_max]))  # Drops weak links.
             if self._lost_handhelds and parent:
                 self._loss_allowed_s = now_s + _LOSS_INTERVAL_S * self._context.time_scale
-            self._lost_handhelds = ()
+            self._lost_handhelds, self._children_hash = (), self._hash_children()
         if self._list_count and (handhelds := self._take_unreported_handhelds()):
             payloads.append((PacketKind.ATTACH, encode_addresses(handhelds)))
         if not self._attach_cursor:
             interval_s = _REPETITION_DELAY_S if self._list_count else _REPORT_INTERVAL_S
+            interval_s *= max(self._neighbors.density / DENSITY_MAX, 1) ** 3
             self.due_s = now_s + self._context.draw_delay_s(0.8 * interval_s, interval_s)
         return payloads
 

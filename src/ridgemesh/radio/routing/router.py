@@ -15,16 +15,14 @@ from ridgemesh.radio.routing.solicitor import Solicitor
 from ridgemesh.radio.wire.location import ADDRESS_MASK, Location
 from ridgemesh.radio.wire.routing_items import Beacon, Solicitation
 
-NEIGHBOR_LIFETIME_S = 1800.0
-
 
 class Router(ABC):
     """Implements the link layer's `Routes`. `parent` is the relay that upward packets go to, or 0."""
 
     def __init__(self, context: RadioContext, now_s: float) -> None:
         self._context = context
-        self.neighbors = LinkEstimator(context)
-        self.budget = ControlBudget(context, now_s)
+        self.neighbors = LinkEstimator(context, now_s)
+        self.budget = ControlBudget(context, self.neighbors, now_s)
         self.solicitor = Solicitor(context)
         self.parent = 0
         self.timer_s = math.inf

@@ -16,12 +16,14 @@ LINK_CLASS_COUNT = 4
 
 _ADVERTISEMENT = struct.Struct(">BBH")  # timestamp, cost, flags and root
 ADVERTISEMENT_BYTES_MIN = _ADVERTISEMENT.size
-_BEACON = struct.Struct(">4s5sBBB")  # timebase id, mesh time, boot id, path version, count of pages
+_BEACON = struct.Struct(">4s5sBBB")  # timebase id, mesh time, boot id, path version, counts
 _SOLICITATION = struct.Struct(">H4s")
 _REPORT = struct.Struct(">HBBBB")  # parent, its margin, counts of children, roots and lost handhelds
 _TICKS_PER_S = 200
 MESH_TIME_MAX_S = 2**39 / _TICKS_PER_S  # Half of the field's range.
 _COST_STEPS_PER_HOP = 8
+_PAGE_COUNT_MODULUS = 8
+_DENSITY_MAX = 62
 _UPLINK_FLAG = 0x8000
 _SCHEDULED_FLAG = 0x4000
 _COMPLETE_FLAG = 0x2000
@@ -50,6 +52,7 @@ class Beacon(NamedTuple):
     path_version: int  # Changes when the sender or one of its ancestors restarts or changes its parent.
     pages: tuple[int, ...]  # Handhelds that should send an update.
     nonces: tuple[bytes, ...]  # Of the solicitations that it answers.
+    density: int = 0  # The relays in the sender's range, rounded down to an even number.
 
 
 class Solicitation(NamedTuple):
@@ -88,14 +91,16 @@ def parse_advertisement(body: bytes) -> Advertisement:
 
 def encode_beacon(beacon: Beacon) -> bytes:
     ticks = min(int(beacon.mesh_time_s * _TICKS_PER_S), 2**40 - 1).to_bytes(5)
-    header = _BEACON.pack(beacon.timebase_id, ticks, beacon.boot_id, beacon.path_version, len(beacon.pages))
+    counts = min(beacon.density, _DENSITY_MAX) // 2 * _PAGE_COUNT_MODULUS + len(beacon.pages)
+    header = _BEACON.pack(beacon.timebase_id, ticks, beacon.boot_id, beacon.path_version, counts)
     return header + encode_addresses(beacon.pages) + b"".join(beacon.nonces)
 
 
 def parse_beacon(body: bytes) -> Beacon:
     if len(body) < _BEACON.size:
         raise MalformedPacketError(f"beacon has {len(body)} bytes, fewer than {_BEACON.size}")
-    timebase_id, ticks, boot_id, path_version, page_count = _BEACON.unpack_from(body)
+    timebase_id, ticks, boot_id, path_version, counts = _BEACON.unpack_from(body)
+    half_density, page_count = divmod(counts, _PAGE_COUNT_MODULUS)
     nonce_offset = _BEACON.size + 2 * page_count
     if len(body) < nonce_offset or (len(body) - nonce_offset) % NONCE_BYTES:
         raise MalformedPacketError(f"beacon with {page_count=} cannot have {len(body)} bytes")
@@ -106,6 +111,7 @@ def parse_beacon(body: bytes) -> Beacon:
         path_version,
         parse_addresses(body[_BEACON.size : nonce_offset]),
         tuple(body[offset : offset + NONCE_BYTES] for offset in range(nonce_offset, len(body), NONCE_BYTES)),
+        2 * half_density,
     )
 
 
