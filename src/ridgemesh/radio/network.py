@@ -33,6 +33,7 @@ from ridgemesh.radio.packet import (
 )
 from ridgemesh.radio.routing.forwarder import Forwarder
 from ridgemesh.radio.routing.handheld import HandheldRouter
+from ridgemesh.radio.routing.liveness import PeerLiveness
 from ridgemesh.radio.routing.locations import Presence
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
@@ -103,11 +104,16 @@ class RadioNetwork:
         self._contention = ContentionAccess(parts, router)
         self._access: ChannelAccess = self._contention
         self._parent = 0
+        self._liveness = PeerLiveness(arena) if peers else None
 
     @property
     def retry_timeout_min_s(self) -> float:
         """How long a sender should leave a lost packet to the network's own repair."""
-        is_slow = self.is_scheduled or (self._is_handheld and self.parent != 0 and self._router.is_detour())
+        is_slow = (
+            self.is_scheduled
+            or self._router.neighbors.is_dense
+            or (self._is_handheld and self.parent != 0 and self._router.is_detour())
+        )
         return SCHEDULED_RETRY_TIMEOUT_S * self._context.time_scale * is_slow
 
     @property
@@ -236,7 +242,8 @@ class RadioNetwork:
         return self._router
 
     def receive_schedule_message(self, peer: int, content: bytes, now_s: float) -> None:
-        assert self._gateway is not None
+        assert self._gateway and self._liveness
+        self._liveness.record_message(peer, now_s)
         self._gateway.receive_message(peer, content, now_s)
 
     def receive_frame(self, data: bytes, margin_db: float | None, now_s: float) -> None:
@@ -265,9 +272,13 @@ class RadioNetwork:
             self._forwarder.receive_hops(frame, margin_db, _DUPLICATE_SHARE * self.retry_timeout_min_s, now_s)
         if self._is_handheld:
             self._link.inquiry.observe_frame(frame, gap_count, now_s)
-        elif self._gateway and len(router.neighbors):  # Contention admits more handhelds to a lone cell.
+        elif self._gateway and self._can_schedule():
             self._gateway.measure_frame(frame, margin_db)
         self._access.observe_frame(frame, len(data), now_s)
+
+    def _can_schedule(self) -> bool:
+        """Contention admits more handhelds to a lone cell, and slots cannot overlap in a dense district."""
+        return len(self._router.neighbors) > 0 and not self._router.neighbors.is_dense
 
     def _deliver_packet(self, packet: Packet, now_s: float) -> bool:
         if packet.kind is not PacketKind.ROUTING:
@@ -283,7 +294,7 @@ class RadioNetwork:
         return True
 
     def _handle_sent_frame(self, data: bytes, now_s: float) -> None:
-        if self._gateway:
+        if self._gateway and self._can_schedule():
             self._gateway.measure_frame(parse_frame(data), None)
         if self._observe_frame:
             self._observe_frame(data, now_s)
@@ -328,6 +339,8 @@ class RadioNetwork:
         if now_s >= self._link.timer_s:
             self._link.handle_timer(now_s)
         if now_s >= self._router.timer_s:
+            if self._liveness and (gateways := self._liveness.take_silent_peers(now_s)):
+                self._get_relay_router().page_gateways(gateways)
             self._forwarder.report_stalled_packets(now_s)
             for packet in self._router.handle_timer(now_s):
                 self._forwarder.route_upward_packet(packet, NO_FRAME_ID, now_s)

@@ -149,7 +149,8 @@ class Transceiver:
                 item, builder.feedback_bytes * (now_s < router.beacon_due_s + BEACON_GRACE_S * is_scheduled)
             ):
                 router.beacons.record_beacon(now_s)
-                router.budget.charge_item(FRAME_OVERHEAD_BYTES + len(item), now_s)
+                advertisement = self._encode_advertisement(router, False, False, NO_TIMESTAMP, now_s)
+                router.budget.charge_item(FRAME_OVERHEAD_BYTES + len(advertisement + item), now_s)
         router.beacons.record_frame(now_s)
         timestamp = NO_TIMESTAMP
         if start_s is not None:
@@ -221,8 +222,9 @@ class Transceiver:
         if solicitation:
             self._router.receive_solicitation(solicitation, frame.sender, now_s)
         delay_min_s = context.parameters.get_airtime_s(len(data)) + context.parameters.latency_s
+        if beacon:
+            self._router.neighbors.record_beacon(frame.sender, beacon.density, now_s)
         if freshness is Freshness.UNKNOWN:
-            self._router.neighbors.record_unverified_frame(frame.sender, now_s)
             if beacon is None or not self._router.evaluate_timebase(frame, beacon, now_s):
                 return None
             context.clock.adopt_timebase(beacon.timebase_id, beacon.mesh_time_s + delay_min_s, now_s)

@@ -1,7 +1,7 @@
 """The one estimate of each link to a relay, which routing and channel access both use."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Role
@@ -12,6 +12,7 @@ from ridgemesh.radio.wire.routing_items import DEPTH_MAX
 
 NEIGHBOR_COUNT_MAX = {Role.HANDHELD: 8, Role.RELAY: 40, Role.GATEWAY: 26}
 INITIAL_INTERVAL_S = 40.0
+DENSITY_MAX = 18  # Among more relays in range, periodic traffic slows down further.
 
 # A handheld follows the shadowing of its links. A relay averages over it, because its moves cost airtime.
 _HANDHELD_MEMORY_S = 40.0
@@ -23,6 +24,7 @@ _RECEPTION_COST = 0.7
 _INITIAL_RECEPTION = 0.7
 _INTERVAL_MIN_S = 15.0
 _INTERVAL_MEMORY_S = 300.0
+_DENSITY_GAIN = 0.1
 _STARTUP_S = 600.0
 _LIFETIME_S = 1800.0
 _RESTART_MEMORY_S = 600.0
@@ -71,6 +73,8 @@ class LinkEstimator:
         self._memory_s = (_HANDHELD_MEMORY_S if is_handheld else _RELAY_MEMORY_S) * context.time_scale
         self._context = context
         self._unverified_mask = 0
+        self.advertised_density = 0.0
+        self._density_gain = _GAIN_MAX if is_handheld else _DENSITY_GAIN
         self._startup_end_s = now_s + _STARTUP_S * context.time_scale
         self.get_neighbor = self._table.get_record
 
@@ -85,9 +89,15 @@ class LinkEstimator:
         """The number of relays in range."""
         return max(len(self._table), self._unverified_mask.bit_count())
 
-    def record_unverified_frame(self, sender: int, now_s: float) -> None:
-        """Count a relay of another timebase, because all relays of a district can start together."""
-        if now_s < self._startup_end_s and self._context.is_relay(sender):
+    @property
+    def is_dense(self) -> bool:
+        """Whether the relays in range all hear many others."""
+        return self.advertised_density > DENSITY_MAX
+
+    def record_beacon(self, sender: int, density: int, now_s: float) -> None:
+        """Count a beacon of any timebase, because all relays of a district can start together."""
+        self.advertised_density += self._density_gain * (density - self.advertised_density)
+        if now_s < self._startup_end_s:
             self._unverified_mask |= 1 << self._context.get_relay_id(sender)
 
     def record_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> Neighbor | None:
@@ -98,7 +108,7 @@ class LinkEstimator:
         previous = self._table.get_record(sender)
         if previous is None:
             if self._table.is_full:
-                worst = max(self._table, key=lambda neighbor: self.compute_link_cost(neighbor, now_s))
+                worst = max(self._table, key=lambda neighbor: self._rank_neighbor(neighbor, now_s))
                 self._table.remove_record(worst.address)
             reception, interval_s = _INITIAL_RECEPTION, INITIAL_INTERVAL_S * self._time_scale
             failure_count, restart_count, boot_id, path_version, sample_count = 0.0, 0.0, 0, 0, 1
@@ -115,12 +125,19 @@ class LinkEstimator:
             failure_count *= math.exp(-elapsed_s / (_FAILURE_MEMORY_FACTOR * self._memory_s))
             restart_count *= math.exp(-elapsed_s / _RESTART_MEMORY_S)
         if beacon := frame.beacon:
+            self.suspect_neighbors(beacon.pages)
             restart_count = min(restart_count + (boot_id not in (0, beacon.boot_id)), _RESTART_COUNT_MAX)
             boot_id, path_version = beacon.boot_id, beacon.path_version
         link = sender, now_s, mean_db, reception, interval_s, failure_count, 0
         history = restart_count, boot_id, path_version, sample_count, sequence
         self._table.put_record(Neighbor(*link, *history, advertisement.is_scheduled, *advertisement.route))
         return previous
+
+    def _rank_neighbor(self, neighbor: Neighbor, now_s: float) -> tuple[bool, float]:
+        """A full table evicts the neighbor with the highest rank."""
+        return not neighbor.has_uplink or self.is_lost(neighbor, now_s), self.compute_link_cost(
+            neighbor, now_s
+        )
 
     def update_interval(self, interval_s: float, elapsed_s: float) -> float:
         """Return the mean gap between frames. A gap counts by its length, so that bursts do not lower it."""
@@ -139,9 +156,9 @@ class LinkEstimator:
             miss_count = min(neighbor.miss_count + (not is_acknowledged), 255)
             self._table.put_record(neighbor._replace(failure_count=failure_count, miss_count=miss_count))
 
-    def suspect_neighbors(self) -> None:
-        """Treat every neighbor as overdue until it is heard again."""
-        for neighbor in self._table:
+    def suspect_neighbors(self, addresses: Iterable[int]) -> None:
+        """Treat the neighbors among `addresses` as overdue until they are heard again."""
+        for neighbor in filter(None, map(self._table.get_record, addresses)):
             miss_count = max(neighbor.miss_count, _TOLERATED_MISS_COUNT)
             self._table.put_record(neighbor._replace(miss_count=miss_count))
 

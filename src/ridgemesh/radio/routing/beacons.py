@@ -4,11 +4,9 @@ import math
 from typing import NamedTuple
 
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.estimator import INITIAL_INTERVAL_S, LinkEstimator
+from ridgemesh.radio.link.estimator import DENSITY_MAX, INITIAL_INTERVAL_S, LinkEstimator
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.routing_items import Beacon
-
-DENSITY_MAX = 18  # Among more relays in range, periodic traffic slows down further.
 
 _BEACON_INTERVAL_MIN_S = 5.0
 _BEACON_INTERVAL_S = 32.0
@@ -117,7 +115,8 @@ class BeaconSchedule:
         """Note that the beacon has been sent, and double the interval to the next."""
         density = self._neighbors.density
         interval_max_s = max(
-            _BEACON_INTERVAL_S, _BEACON_INTERVAL_PER_RELAY_S * (density + 1) * max(density / DENSITY_MAX, 1)
+            _BEACON_INTERVAL_S,
+            _BEACON_INTERVAL_PER_RELAY_S * (density + 1) * max(density / DENSITY_MAX, 1) ** 1.5,
         )
         self._interval_s = min(2 * self._interval_s, interval_max_s)
         delay_s = self._context.draw_delay_s(0.8 * self._interval_s, 1.1 * self._interval_s)

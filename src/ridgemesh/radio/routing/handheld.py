@@ -6,10 +6,9 @@ from typing import NamedTuple
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame
-from ridgemesh.radio.link.estimator import Neighbor
+from ridgemesh.radio.link.estimator import DENSITY_MAX, Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.radio.routing.beacons import DENSITY_MAX
 from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.location import (
@@ -52,8 +51,7 @@ class HandheldRouter(Router):
         super().__init__(context, now_s)
         self._peers = AddressTable(context.arena, "radio_peers", _PEER_COUNT, "", _Peer)
         self.registered_relay = 0  # Where the network expects this handheld.
-        self._density = 0  # The highest that a relay has advertised.
-        self._start_share = context.random.uniform(0.15, 1)
+        self._start_share = context.random.uniform(0.2, 1)
         self._frame_count, self._counted_s = 0.0, now_s  # Recent frames of other handhelds.
         self._failure_count = 0  # Consecutive frames without an acknowledgement.
         self._update_due_s = math.inf
@@ -116,8 +114,8 @@ class HandheldRouter(Router):
         known = self.neighbors.get_neighbor(sender)
         if known is None or self.neighbors.is_lost(known, now_s):
             self._appearance_s = now_s
-            if known is None and (margin_db or 0) >= _CLEAR_MARGIN_DB:
-                self.neighbors.suspect_neighbors()  # Only a move makes a clear relay appear.
+            if known is None and (margin_db or 0) >= _CLEAR_MARGIN_DB:  # This handheld has moved.
+                self.neighbors.suspect_neighbors(other.address for other in self.neighbors)
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
         absence_s = now_s - previous.heard_s if previous else math.inf
         if not self.parent:
@@ -130,7 +128,6 @@ class HandheldRouter(Router):
         if sender == self.parent:
             self.solicitor.stop_soliciting()
         if beacon := frame.beacon:
-            self._density = max(self._density, beacon.density)
             if self._context.own_address in beacon.pages and now_s >= self._page_allowed_s:
                 self._page_allowed_s = now_s + _PAGE_INTERVAL_S * self._context.time_scale
                 self._schedule_update(_UPDATE_WINDOW_S, now_s)
@@ -147,7 +144,7 @@ class HandheldRouter(Router):
         if not self.parent or self._is_handover(beacon, now_s):
             return True
         if frame.sender == self.parent:
-            if self.solicitor.is_answer(beacon, now_s):
+            if not self.registered_relay or self.solicitor.is_answer(beacon, now_s):
                 return True
             delay_s = self._context.draw_delay_s(0, self._compute_shared_window_s() / 2)
             self.solicitor.start_soliciting(frame.sender, 2, now_s + delay_s)
@@ -193,7 +190,9 @@ class HandheldRouter(Router):
             self._update_due_s = now_s + _UPDATE_WINDOW_MAX_S / 2 * context.time_scale
             payload = encode_addresses([context.own_address])
             packets.append(self._create_control_packet(PacketKind.ATTACH, payload, now_s))
-        check_s = now_s + _HANDHELD_CHECK_INTERVAL_S * context.time_scale
+        check_s = now_s + context.draw_delay_s(
+            0.5 * _HANDHELD_CHECK_INTERVAL_S, 1.5 * _HANDHELD_CHECK_INTERVAL_S
+        )
         self.timer_s = min(check_s, max(self._update_due_s, self.budget.ready_s))
         return packets
 
@@ -213,19 +212,16 @@ class HandheldRouter(Router):
         )
 
     def _is_start_deferred(self, now_s: float) -> bool:
-        """Spread a dense district's first updates further, because all its cells share one channel."""
-        window_s = self._compute_shared_window_s() * self._context.time_scale * self._density / DENSITY_MAX
+        """Spread the first updates of a district that has just started. A dense one shares one channel."""
+        window_s = self._compute_shared_window_s() * max(self.neighbors.advertised_density / DENSITY_MAX, 1)
         return (
-            self._density > DENSITY_MAX
-            and self._context.clock.get_mesh_time_s(now_s) < self._start_share * window_s
+            self._context.clock.get_mesh_time_s(now_s)
+            < self._start_share * window_s * self._context.time_scale
         )
 
     def _select_update_window_s(self, now_s: float) -> float:
-        """Spread the updates that a whole district or cell needs at the same time."""
-        context, registered = self._context, self.neighbors.get_neighbor(self.registered_relay)
-        is_mass_start = context.clock.get_mesh_time_s(now_s) < _UPDATE_WINDOW_MAX_S * context.time_scale
-        if is_mass_start and self._density <= DENSITY_MAX:
-            return self._compute_shared_window_s()
+        """Spread the updates that a whole cell needs at the same time."""
+        registered = self.neighbors.get_neighbor(self.registered_relay)
         if (
             registered
             and self._appearance_s <= registered.heard_s

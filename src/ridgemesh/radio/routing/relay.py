@@ -31,6 +31,7 @@ from ridgemesh.radio.wire.routing_items import (
 
 _RELAY_HYSTERESIS = 0.5
 _MOVE_MEMORY_S = 200.0
+_PAGE_ALL = 1
 _RELAY_CHECK_INTERVAL_S = 5.0
 _ANYCAST_MARGIN_DB = 8
 _SOLICITATION_COUNT = 3
@@ -252,8 +253,15 @@ class RelayRouter(Router):
 
     def page_handhelds(self, handhelds: Iterable[int]) -> None:
         """Ask `handhelds` for an update, because their routes have failed."""
-        for handheld in filter(self._context.is_handheld, handhelds):
+        for handheld in filter(
+            self._context.is_handheld if _PAGE_ALL else self.locations.get_record, handhelds
+        ):
             self.beacons.add_page(handheld)
+
+    def page_gateways(self, gateways: Iterable[int]) -> None:
+        """Tell the neighbors of `gateways` that those have left the backbone, unless this one has."""
+        for gateway in gateways if self.has_own_uplink else ():
+            self.beacons.add_page(gateway)
 
     def find_path(self, destination: int) -> list[int]:
         """Return the nodes from this one to `destination`. One without a route may be in range."""

@@ -4,9 +4,8 @@ import math
 
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import ITEM_PAYLOAD_BYTES_MAX, PACKET_OVERHEAD_BYTES_MAX
-from ridgemesh.radio.link.estimator import LinkEstimator
+from ridgemesh.radio.link.estimator import DENSITY_MAX, LinkEstimator
 from ridgemesh.radio.packet import PacketKind
-from ridgemesh.radio.routing.beacons import DENSITY_MAX
 from ridgemesh.radio.routing.locations import LocationTable, RelayTree
 from ridgemesh.radio.wire.location import RELAY_ID_COUNT, encode_addresses
 from ridgemesh.radio.wire.routing_items import (

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.frame import FRAME_OVERHEAD_BYTES, ITEM_HEADER_BYTES_MAX, Frame
+from ridgemesh.radio.frame import PACKET_OVERHEAD_BYTES_MAX, Frame
 from ridgemesh.radio.link.estimator import LinkEstimator, Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
@@ -90,7 +90,7 @@ class Router(ABC):
 
     def _create_control_packet(self, kind: PacketKind, payload: bytes, now_s: float) -> Packet:
         if self.parent:  # A root delivers its reports to itself.
-            self.budget.charge_item(FRAME_OVERHEAD_BYTES + ITEM_HEADER_BYTES_MAX + len(payload), now_s)
+            self.budget.charge_item(PACKET_OVERHEAD_BYTES_MAX + len(payload), now_s)
         return Packet(kind, self._context.own_address, UPLINK_ADDRESS, payload)
 
     def _is_handover(self, beacon: Beacon, now_s: float) -> bool:

@@ -50,7 +50,7 @@ class Beacon(NamedTuple):
     mesh_time_s: float
     boot_id: int
     path_version: int  # Changes when the sender or one of its ancestors restarts or changes its parent.
-    pages: tuple[int, ...]  # Handhelds that should send an update.
+    pages: tuple[int, ...]  # Handhelds that should send an update, and gateways that may have failed.
     nonces: tuple[bytes, ...]  # Of the solicitations that it answers.
     density: int = 0  # The relays in the sender's range, rounded down to an even number.
 

@@ -1,0 +1,128 @@
+"""Each routing table at and past its capacity, and the control budget."""
+
+from random import Random
+
+import pytest
+from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, create_context
+from support.radio_mesh import RadioMesh
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.frame import Frame
+from ridgemesh.radio.link.estimator import NEIGHBOR_COUNT_MAX
+from ridgemesh.radio.packet import PacketKind
+from ridgemesh.radio.routing.budget import CONTROL_AIRTIME_SHARE, CONTROL_BURST_S
+from ridgemesh.radio.routing.handheld import HandheldRouter
+from ridgemesh.radio.routing.locations import HANDHELD_COUNT_MAX, RELAY_COUNT_MAX, LocationTable, RelayTree
+from ridgemesh.radio.routing.relay import RelayRouter
+from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX
+from ridgemesh.radio.wire.location import Location, parse_addresses
+from ridgemesh.radio.wire.routing_items import NO_TIMESTAMP, Advertisement, Route, Solicitation
+
+GATEWAY = 1
+
+
+def observe_route(router, sender, route, margin_db=20, now_s=0):
+    advertisement = Advertisement(route, False, True, NO_TIMESTAMP)
+    router.observe_frame(Frame(sender, 0, {}, [], [], bytes(2), None, advertisement, None), margin_db, now_s)
+
+
+@pytest.mark.parametrize("excess_count", [0, 1, 50])
+def test_full_location_table_forgets_the_handhelds_heard_least_recently(excess_count):
+    table = LocationTable(create_context(GATEWAY))
+    handhelds = range(FIRST_HANDHELD, FIRST_HANDHELD + HANDHELD_COUNT_MAX + excess_count)
+    for handheld in handhelds:
+        table.set_location(handhelds[0], Location(GATEWAY))
+        table.set_location(handheld, Location(GATEWAY, b"\x81"))
+    assert {record.address for record in table} == {handhelds[0], *handhelds[1 + excess_count :]}
+    assert (table.get_footprint(handhelds[-1]), table.get_footprint(handhelds[100])) == (b"\x81", None)
+
+
+@pytest.mark.parametrize("excess_count", [0, 1, 20])
+def test_full_tree_forgets_the_relays_reported_least_recently(excess_count):
+    tree = RelayTree(create_context(GATEWAY))
+    relays = list(range(FIRST_RELAY, FIRST_RELAY + RELAY_COUNT_MAX + excess_count))
+    for relay in relays:
+        tree.set_parent(relay, GATEWAY)
+    assert tree.list_relays() == relays[excess_count:]
+
+
+@pytest.mark.parametrize("excess_count", [0, 1, 30])
+@pytest.mark.parametrize("own_address", [2, FIRST_RELAY, FIRST_HANDHELD])
+def test_full_neighbor_table_keeps_the_best_link(own_address, excess_count):
+    context = create_context(own_address)
+    router = (HandheldRouter if context.role is Role.HANDHELD else RelayRouter)(context, 0)
+    observe_route(router, GATEWAY, Route(GATEWAY, True, 0, b""))
+    for index in range(NEIGHBOR_COUNT_MAX[context.role] - 1 + excess_count):
+        observe_route(router, 10 + index, Route(GATEWAY, True, 1, b""), margin_db=3)
+    router.handle_timer(1)
+    assert (len(router.neighbors), router.parent) == (NEIGHBOR_COUNT_MAX[context.role], GATEWAY)
+
+
+@pytest.mark.parametrize("own_address", [FIRST_RELAY, FIRST_HANDHELD])
+def test_full_neighbor_table_keeps_the_only_route_to_an_uplink(own_address):
+    context = create_context(own_address)
+    router = (HandheldRouter if context.role is Role.HANDHELD else RelayRouter)(context, 0)
+    observe_route(router, GATEWAY, Route(GATEWAY, True, 0, b""), margin_db=5)
+    for relay in range(10, 70):
+        observe_route(router, relay, Route(relay, False, 0, b""), margin_db=9)
+    router.handle_timer(1)
+    assert router.has_uplink
+
+
+def test_full_peer_table_forgets_the_handheld_heard_least_recently():
+    router = HandheldRouter(create_context(FIRST_HANDHELD), 0)
+    peers = range(FIRST_HANDHELD + 1, FIRST_HANDHELD + 50)
+    for peer in peers:
+        router.observe_frame(Frame(peer, 0, {}, [], [], bytes(2), None, None, None), 20, 0)
+    assert [peer for peer in peers if not router.can_reach(peer, 0)] == [peers[0]]
+
+
+def test_beacon_has_the_newest_four_pages_and_nonces():
+    router = RelayRouter(create_context(GATEWAY), 0)
+    handhelds = range(FIRST_HANDHELD, FIRST_HANDHELD + 5)
+    router.page_handhelds(handhelds)
+    for handheld in handhelds:
+        router.receive_solicitation(Solicitation(GATEWAY, handheld.to_bytes(4)), handheld, 0)
+    beacon = router.beacons.create_beacon(0, 1)
+    assert beacon.pages == tuple(map(int.from_bytes, beacon.nonces)) == tuple(handhelds[1:])
+
+
+@pytest.mark.parametrize("handheld_count", [24, 25, 100])
+def test_relay_lists_a_large_cell_in_several_packets(handheld_count):
+    router = RelayRouter(create_context(FIRST_RELAY), 0)
+    handhelds = tuple(range(FIRST_HANDHELD, FIRST_HANDHELD + handheld_count))
+    for handheld in handhelds:
+        router.locations.set_relay(handheld, FIRST_RELAY)
+    observe_route(router, GATEWAY, Route(GATEWAY, True, 0, b""))
+    packets = [packet for now_s in range(60) for packet in router.handle_timer(now_s)]
+    payloads = [packet.payload for packet in packets if packet.kind is PacketKind.ATTACH]
+    assert parse_addresses(b"".join(payloads)) == handhelds
+
+
+@pytest.mark.parametrize("child_count", [REPORT_CHILD_COUNT_MAX, 2 * REPORT_CHILD_COUNT_MAX])
+def test_report_with_too_many_children_removes_none(child_count):
+    root, relay = RelayRouter(create_context(GATEWAY), 0), RelayRouter(create_context(FIRST_RELAY), 0)
+    root.tree.set_parent(FIRST_RELAY, GATEWAY)
+    for child in range(10, 10 + child_count):
+        root.tree.set_parent(child, FIRST_RELAY)
+        relay.tree.set_parent(child, FIRST_RELAY)
+    root.learn_report(FIRST_RELAY, relay.create_report()._replace(parent=GATEWAY))
+    assert len(root.tree.list_relays()) == 1 + child_count
+
+
+def test_flapping_uplink_and_replayed_solicitations_stay_within_the_control_budget():
+    mesh, random, duration_s = RadioMesh("g0-r1-r2-h3"), Random(1), 1800
+    mesh.advance_time(120)
+    recording = [frame for _, frame in mesh.frames]
+    mesh.frames.clear()
+    for index in range(duration_s):
+        mesh["g0"].set_uplink_available(index % 6 < 3)
+        mesh["r2"].receive_frame(random.choice(recording), 20)
+        mesh.advance_time(1)
+    # The last relay forwards nothing, and sends hardly any acknowledgement.
+    airtimes_s = [
+        mesh.medium.parameters.get_airtime_s(len(frame)) for name, frame in mesh.frames if name == "r2"
+    ]
+    retransmission_count = mesh["r2"].radio.get_status(mesh["r2"].get_time_s())["retransmissions"]
+    budget_s = CONTROL_AIRTIME_SHARE * duration_s + CONTROL_BURST_S
+    assert budget_s / 2 < sum(airtimes_s) <= budget_s + (1 + retransmission_count) * max(airtimes_s)
