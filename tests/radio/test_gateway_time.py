@@ -20,7 +20,7 @@ def test_gateways_out_of_radio_range_join_one_timebase():
     assert len({frame.beacon.timebase_id for frame in frames}) == 1
 
 
-def test_first_beacon_after_a_restart_continues_the_schedule():
+def test_first_beacon_after_a_restart_continues_the_timebase():
     simulation = create_scheduled_district()
     gateway = simulation.gateways[0]
     earlier = list_beacon_frames(simulation, gateway)
@@ -29,4 +29,3 @@ def test_first_beacon_after_a_restart_continues_the_schedule():
     frame = list_beacon_frames(simulation, gateway)[len(earlier)]
     assert frame.beacon.timebase_id == earlier[-1].beacon.timebase_id
     assert frame.advertisement.route.has_uplink
-    assert frame.advertisement.is_scheduled

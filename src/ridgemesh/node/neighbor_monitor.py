@@ -69,7 +69,8 @@ class NeighborMonitor:
 
     def is_report_due(self, now_s: float) -> bool:
         """Return whether a neighbor was lost or has returned since the last `encode_changes`."""
-        return any(entry.is_lost(now_s) != entry.is_reported_lost for entry in self._read_entries())
+        entries = (entry for entry in self._read_entries() if not entry.is_expired(now_s))
+        return any(entry.is_lost(now_s) != entry.is_reported_lost for entry in entries)
 
     def encode_changes(self, now_s: float) -> bytes:
         """Return the suffix of a health report. A loss is repeated, because a report can be lost too."""

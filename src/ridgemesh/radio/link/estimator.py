@@ -10,7 +10,7 @@ from ridgemesh.radio.frame import SEQUENCE_MODULUS, Frame
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.routing_items import DEPTH_MAX
 
-NEIGHBOR_COUNT_MAX = {Role.HANDHELD: 8, Role.RELAY: 40, Role.GATEWAY: 26}
+NEIGHBOR_COUNT_MAX = {Role.HANDHELD: 8, Role.RELAY: 40, Role.GATEWAY: 25}
 INITIAL_INTERVAL_S = 40.0
 DENSITY_MAX = 18  # Among more relays in range, periodic traffic slows down further.
 
@@ -87,7 +87,8 @@ class LinkEstimator:
     @property
     def density(self) -> int:
         """The number of relays in range."""
-        return max(len(self._table), self._unverified_mask.bit_count())
+        advertised_count = int(self.advertised_density) * (self._table.is_full and not self._is_handheld)
+        return max(len(self._table), self._unverified_mask.bit_count(), advertised_count)
 
     @property
     def is_dense(self) -> bool:

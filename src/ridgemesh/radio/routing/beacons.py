@@ -3,6 +3,7 @@
 import math
 from typing import NamedTuple
 
+from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import DENSITY_MAX, INITIAL_INTERVAL_S, LinkEstimator
 from ridgemesh.radio.tables import AddressTable
@@ -17,6 +18,7 @@ _NONCE_COUNT = 4
 _PAGE_COUNT = 4
 _PAGE_COPY_COUNT = 3
 _ANSWER_INTERVAL_S = 900.0
+_ADDRESSED_ANSWER_INTERVAL_S = 120.0
 _ANSWER_BURST_COUNT = 4
 _PAGE_INTERVAL_S = 60.0  # Pages bring a beacon forward at most this often.
 _SILENCE_FACTOR = 2.0  # Neighbors expect frames at their recent interval, so that may grow only gradually.
@@ -44,9 +46,12 @@ class BeaconSchedule:
         self.boot_id = context.random.randrange(1, 256)
         self._interval_s = _BEACON_INTERVAL_MIN_S
         self._frame_interval_s = INITIAL_INTERVAL_S * context.time_scale
-        self._frame_s = self._page_allowed_s = now_s
-        # By then a restarted relay has found its parent, and a restarted gateway its uplink.
-        self.early_s = self.due_s = self._first_s = now_s + context.draw_delay_s(6, 9)
+        self._frame_s = self._page_allowed_s = self._addressed_allowed_s = now_s
+        # By then a restarted relay has found its parent, and a gateway its uplink and its peers' time.
+        has_peers = (
+            context.role is Role.GATEWAY and len(context.roster.list_short_addresses(Role.GATEWAY)) > 1
+        )
+        self.early_s = self.due_s = self._first_s = now_s + context.draw_delay_s(6, 9) + 6 * has_peers
 
     @property
     def spread_s(self) -> float:
@@ -65,7 +70,10 @@ class BeaconSchedule:
         allowed_s = max(
             requester.allowed_s if requester else -math.inf, now_s - _ANSWER_BURST_COUNT * _ANSWER_INTERVAL_S
         )
-        if now_s >= allowed_s:
+        if is_addressed and now_s >= self._addressed_allowed_s:  # The requester cannot join without it.
+            self._addressed_allowed_s = now_s + _ADDRESSED_ANSWER_INTERVAL_S
+            self._advance_beacon(0, now_s)
+        elif now_s >= allowed_s:
             allowed_s += _ANSWER_INTERVAL_S
             self._advance_beacon(0 if is_addressed else self.spread_s, now_s)
         self._requesters.put_record(

@@ -20,6 +20,8 @@ from ridgemesh.radio.wire.routing_items import parse_relay_report
 DUPLICATE_LIFETIME_S = 25.0
 
 _DUPLICATE_COUNT = 64
+_CONTROL_KINDS = PacketKind.ATTACH, PacketKind.ROUTING
+_CONTROL_DUPLICATE_LIFETIME_S = 50.0
 _BATCH_INTERVAL_S = 15.0
 _STALLED_AGE_S = 15.0
 _STALLED_SILENCE_S = 60.0
@@ -54,6 +56,8 @@ class Forwarder:
             self._receive_as_handheld(router, frame, now_s)
             return
         own_address = self._context.own_address
+        if frame.advertisement and self._link.queue.used_bytes:
+            self._remove_forwarded_packets(frame, now_s)
         is_anycast = router.accepts_anycast(frame, margin_db)
         # A parent that overhears a packet for its child takes it, and its acknowledgement tells the child.
         hops = [
@@ -75,6 +79,18 @@ class Forwarder:
                 is_addressed,
                 now_s,
             )
+
+    def _remove_forwarded_packets(self, frame: Frame, now_s: float) -> None:
+        """A packet that its next hop passes on needs no acknowledgement."""
+        entries = [
+            entry
+            for hop in frame.hops
+            if hop.next_hop != self._context.own_address
+            for entry in self._link.queue.find_entries(compute_digest(hop.packet, hop.is_upward))
+            if entry.next_hop == frame.sender and entry.state in (EntryState.WAITING, EntryState.SENT)
+        ]
+        if entries:
+            self._link.remove_entries(set(entries), now_s)
 
     def _receive_as_handheld(self, router: HandheldRouter, frame: Frame, now_s: float) -> None:
         link, own_address = self._link, self._context.own_address
@@ -104,14 +120,20 @@ class Forwarder:
         self, router: RelayRouter, hop: Hop, frame: Frame, duplicate_lifetime_s: float, now_s: float
     ) -> bool:
         packet = hop.packet
+        is_control = packet.kind in _CONTROL_KINDS
         if frame.advertisement:
             record = router.locations.get_record(packet.source)
             if hop.is_upward and record and hop.location and record.relay != hop.location.relay:
                 duplicate_lifetime_s = 0  # The handheld has lost the relay through which its proof went.
             router.learn_hop(hop, frame.sender)
         digest = compute_digest(packet, hop.is_upward)
-        if hop.is_upward:  # A packet that went toward a failed root can come back on its way to another.
-            digest = (int.from_bytes(digest) ^ router.path_version).to_bytes(len(digest))
+        if hop.is_upward:
+            # A packet that went toward a failed root can come back on its way to another.
+            salt = router.path_version
+            if is_control:  # A handheld's updates differ only in their relay.
+                salt |= (hop.location.relay if hop.location else 0) << 8
+                duplicate_lifetime_s = _CONTROL_DUPLICATE_LIFETIME_S
+            digest = (int.from_bytes(digest) ^ salt).to_bytes(len(digest))
         if self._duplicates.contains_key(digest, now_s, 0 if packet.is_emergency else duplicate_lifetime_s):
             if hop.is_upward and packet.kind is PacketKind.MESSAGE:
                 self._link.resend_proofs(packet.source, 0 if frame.request else DUPLICATE_LIFETIME_S, now_s)
@@ -122,8 +144,7 @@ class Forwarder:
             is_accepted = self._deliver_whole_packet(packet, now_s)
         else:
             is_accepted = self._link.enqueue_packets([packet], False, now_s)
-        # An update or a report can rightly repeat the bytes of an earlier one.
-        if is_accepted and packet.kind not in (PacketKind.ATTACH, PacketKind.ROUTING):
+        if is_accepted and (frame.advertisement or not is_control):
             self._duplicates.add_key(digest, now_s)
         return is_accepted
 
@@ -145,7 +166,7 @@ class Forwarder:
             return self._link.enqueue_packets([packet], False, now_s, NO_FRAME_ID)
         if router.has_own_uplink:
             return self._deliver_whole_packet(packet, now_s)
-        if not router.parent and packet.kind in (PacketKind.ATTACH, PacketKind.ROUTING):
+        if packet.kind in _CONTROL_KINDS and router.ends_reports(packet.source):
             return packet.kind is PacketKind.ATTACH or self._deliver_packet(packet, now_s)
         if not router.parent and self._context.is_handheld(packet.destination):
             router.beacons.add_page(packet.destination)

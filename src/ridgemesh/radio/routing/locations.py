@@ -101,6 +101,14 @@ class RelayTree:
             self._links.remove_record(relay)
             self._links.put_record(_TreeLink(relay, parent))
 
+    def attach_branch(self, relay: int, child: int) -> None:
+        """Put the highest known ancestor of `relay` below `child`, until a report names its parent."""
+        for _ in range(DEPTH_MAX):
+            if relay == child:
+                return
+            relay = self.get_parent(relay) or relay
+        self.set_parent(relay, child)
+
     def get_parent(self, relay: int) -> int:
         link = self._links.get_record(relay)
         return link.parent if link else 0

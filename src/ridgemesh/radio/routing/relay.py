@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable
 
+from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame, Hop
 from ridgemesh.radio.link.estimator import Neighbor
@@ -80,7 +81,7 @@ class RelayRouter(Router):
     def _update_parent(self, now_s: float) -> None:
         own_address = self._context.own_address
         move_count = self._move_count * math.exp((self._moved_s - now_s) / _MOVE_MEMORY_S)
-        hysteresis = _RELAY_HYSTERESIS * (1 + move_count**2)
+        hysteresis = _RELAY_HYSTERESIS * (1 + (move_count + 2 * self.neighbors.is_dense) ** 2)
         own_rank = self._rank_root(own_address)
         # A route through a silent neighbor counts only if it was advertised well into that silence.
         silent_neighbors = [other for other in self.neighbors if self.neighbors.is_overdue(other, now_s)]
@@ -101,9 +102,11 @@ class RelayRouter(Router):
         if position != self._position:
             if self._position[0] not in (0, self.parent):
                 self._move_count, self._moved_s = move_count + 1, now_s
-            self._position = position
             self.tree.remove_relay(self.parent)
-            self._handle_path_change(now_s)
+            self.beacons.restart_beacons(now_s)
+            if self.has_uplink or self.parent != self._position[0]:  # A lost uplink invalidates no route.
+                self._handle_path_change(now_s)
+            self._position = position
 
     def _is_stale(self, neighbor: Neighbor, silent_neighbors: list[Neighbor], now_s: float) -> bool:
         return any(
@@ -181,7 +184,11 @@ class RelayRouter(Router):
     def _observe_parent_beacon(self, beacon: Beacon, previous: Neighbor, now_s: float) -> None:
         for handheld in beacon.pages:
             self.beacons.add_page(handheld)
-        if (previous.boot_id, previous.path_version) not in ((beacon.boot_id, beacon.path_version), (0, 0)):
+        is_affected = self.has_uplink or self._context.role is not Role.GATEWAY
+        if previous.boot_id and (
+            previous.boot_id != beacon.boot_id
+            or (is_affected and previous.path_version != beacon.path_version)
+        ):
             self._handle_path_change(now_s)
 
     def evaluate_timebase(self, frame: Frame, beacon: Beacon, now_s: float) -> bool:
@@ -234,8 +241,8 @@ class RelayRouter(Router):
                 # The relay cannot know which of its handhelds have left, so a working route is kept.
                 if not self.get_working_relay(handheld):
                     self.locations.set_relay(handheld, relay)
-        if relay != sender and self._context.is_relay(relay) and not self.tree.find_path(relay):
-            self.tree.set_parent(relay, sender)  # The relay's own report corrects this.
+        if self._context.is_relay(relay) and not self.tree.find_path(relay):
+            self.tree.attach_branch(relay, sender)
 
     def learn_report(self, relay: int, report: RelayReport) -> None:
         self.tree.set_parent(relay, report.parent)
@@ -296,6 +303,12 @@ class RelayRouter(Router):
             return not self.has_own_uplink and self.has_route(destination)
         relay = self.get_working_relay(destination)
         return relay != 0 and (relay == self._context.own_address or self.is_detour())
+
+    def ends_reports(self, source: int) -> bool:
+        """Without an uplink, a relay's reports end at the second gateway. The root pages what it lacks."""
+        if not self.parent or self.has_uplink or self._context.role is not Role.GATEWAY:
+            return not self.parent
+        return Role.GATEWAY in map(self._context.roster.get_role, self.tree.find_path(source)[1:])
 
     def get_next_hop(self, entry: QueueEntry) -> int:
         return self.parent if entry.is_upward else self.find_path(entry.destination)[:2][-1]

@@ -108,7 +108,8 @@ class Reporter:
             payloads.append((PacketKind.ATTACH, encode_addresses(handhelds)))
         if not self._attach_cursor:
             interval_s = _REPETITION_DELAY_S if self._list_count else _REPORT_INTERVAL_S
-            interval_s *= max(self._neighbors.density / DENSITY_MAX, 1) ** 3
+            hop_count = len(neighbor.path) + 1 if (neighbor := self._neighbors.get_neighbor(parent)) else 0
+            interval_s *= max(hop_count / 2, 1) * max(self._neighbors.density / DENSITY_MAX, 1) ** 3
             self.due_s = now_s + self._context.draw_delay_s(0.8 * interval_s, interval_s)
         return payloads
 

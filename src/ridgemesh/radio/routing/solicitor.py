@@ -5,7 +5,7 @@ import math
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.wire.routing_items import ANY_RELAY, NONCE_BYTES, Beacon, Solicitation
 
-NONCE_LIFETIME_S = 30.0
+NONCE_LIFETIME_S = 60.0  # A scheduled relay answers in its next slot.
 
 _BACKOFF_MIN_S = 4.0
 _BACKOFF_MAX_S = 120.0
@@ -17,9 +17,9 @@ class Solicitor:
         self.due_s = math.inf
         self._target = ANY_RELAY
         self._remaining_count = 0
-        self._allowed_s = self._nonce_expiry_s = -math.inf
+        self._allowed_s = -math.inf
         self._backoff_s = _BACKOFF_MIN_S
-        self._nonce = b""
+        self._nonces: list[tuple[bytes, float]] = []  # The last two, each with its expiry.
 
     def start_soliciting(self, target: int, attempt_count: int, due_s: float) -> None:
         self._target, self._remaining_count = target, attempt_count
@@ -38,16 +38,18 @@ class Solicitor:
 
     def is_answer(self, beacon: Beacon, now_s: float) -> bool:
         """Return whether `beacon` echoes a recent nonce, and so is no recording."""
-        return now_s < self._nonce_expiry_s and self._nonce in beacon.nonces
+        return any(now_s < expiry_s and nonce in beacon.nonces for nonce, expiry_s in self._nonces)
 
     def take_solicitation(self, now_s: float) -> Solicitation:
         """Return the solicitation that was due at `due_s`."""
         lifetime_s = NONCE_LIFETIME_S * self._context.time_scale
-        if now_s > self._nonce_expiry_s - lifetime_s / 4:
-            self._nonce = self._context.random.randbytes(NONCE_BYTES)
-            self._nonce_expiry_s = now_s + lifetime_s
+        if not self._nonces or now_s > self._nonces[-1][1] - 0.7 * lifetime_s:
+            self._nonces = [
+                *self._nonces[-1:],
+                (self._context.random.randbytes(NONCE_BYTES), now_s + lifetime_s),
+            ]
         self.defer_solicitation(now_s)
         self._backoff_s = min(2 * self._backoff_s, _BACKOFF_MAX_S)
         self._remaining_count -= 1
         self.due_s = self._allowed_s if self._remaining_count > 0 else math.inf
-        return Solicitation(self._target, self._nonce)
+        return Solicitation(self._target, self._nonces[-1][0])
