@@ -27,6 +27,6 @@ def create_roster():
 
 def create_context(own_address):
     roster, random = create_roster(), Random(own_address)
-    clock = MeshClock(random, False, 0)
+    clock = MeshClock(random, Role.GATEWAY, 0)
     role = roster.get_role(own_address)
     return RadioContext(role, own_address, roster, RadioParameters(), clock, Arena(65536), random, 1)

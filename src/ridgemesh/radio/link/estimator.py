@@ -34,6 +34,8 @@ _TOLERATED_MISS_COUNT = 2
 _LOST_MISS_COUNT = 5
 _LOST_SILENCE_S = 150.0
 _FAILURE_COST = 0.01
+_FAILURE_COUNT_MAX = 20
+_ONE_WAY_FAILURE_COUNT = 5  # More suggest that the neighbor does not hear this relay.
 _WEAK_LINK_COST = 2.5
 _WEAK_LINK_SCALE_DB = 5.0
 _LOSSY_LINK_COST = 8.0
@@ -154,6 +156,7 @@ class LinkEstimator:
     def record_outcome(self, address: int, is_acknowledged: bool) -> None:
         if neighbor := self._table.get_record(address):
             failure_count = neighbor.failure_count / 2 if is_acknowledged else neighbor.failure_count + 1
+            failure_count = min(failure_count, _FAILURE_COUNT_MAX)
             miss_count = min(neighbor.miss_count + (not is_acknowledged), 255)
             self._table.put_record(neighbor._replace(failure_count=failure_count, miss_count=miss_count))
 
@@ -196,4 +199,6 @@ class LinkEstimator:
                 )
         excess_miss_count = max(self._count_misses(neighbor, now_s) - _TOLERATED_MISS_COUNT, 0)
         cost += _FAILURE_COST * neighbor.failure_count**2 + _RESTART_COST * neighbor.restart_count**2
+        if not self._is_handheld:
+            cost += (neighbor.failure_count / _ONE_WAY_FAILURE_COUNT) ** 4
         return cost + excess_miss_count**2

@@ -1,7 +1,7 @@
 """When a relay sends its beacons, and the nonces and pages that they carry."""
 
 import math
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
@@ -15,8 +15,9 @@ _BEACON_INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range u
 _EARLY_SHARE = 0.3  # In this last part of its interval, a beacon joins any frame that is sent.
 _ANSWER_WINDOW_S = 2.0
 _NONCE_COUNT = 4
+_REQUESTER_COUNT = 3
 _PAGE_COUNT = 4
-_PAGE_COPY_COUNT = 3
+_COPY_COUNT = 3
 _ANSWER_INTERVAL_S = 900.0
 _ADDRESSED_ANSWER_INTERVAL_S = 120.0
 _ANSWER_BURST_COUNT = 4
@@ -26,13 +27,29 @@ _SILENCE_FACTOR = 2.0  # Neighbors expect frames at their recent interval, so th
 
 class _Requester(NamedTuple):
     address: int
-    nonce: bytes  # Empty once answered.
     allowed_s: float
+
+
+class _Nonce(NamedTuple):
+    address: int
+    remaining_count: int
+    nonce: bytes
 
 
 class _Page(NamedTuple):
     address: int
     remaining_count: int
+
+
+_RecordT = TypeVar("_RecordT", _Nonce, _Page)
+
+
+def _count_copies(table: AddressTable[_RecordT]) -> None:
+    for record in table:
+        if record.remaining_count > 1:
+            table.put_record(record._replace(remaining_count=record.remaining_count - 1))
+        else:
+            table.remove_record(record.address)
 
 
 class BeaconSchedule:
@@ -41,7 +58,8 @@ class BeaconSchedule:
     def __init__(self, context: RadioContext, neighbors: LinkEstimator, now_s: float) -> None:
         self._context = context
         self._neighbors = neighbors
-        self._requesters = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "5pd", _Requester)
+        self._requesters = AddressTable(context.arena, "radio_requesters", _REQUESTER_COUNT, "d", _Requester)
+        self._nonces = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "B4s", _Nonce)
         self._pages = AddressTable(context.arena, "radio_pages", _PAGE_COUNT, "B", _Page)
         self.boot_id = context.random.randrange(1, 256)
         self._interval_s = _BEACON_INTERVAL_MIN_S
@@ -62,10 +80,14 @@ class BeaconSchedule:
         self._interval_s = _BEACON_INTERVAL_MIN_S + self.spread_s
         self._advance_beacon(self.spread_s, now_s)
 
-    def request_beacon(
-        self, sender: int, now_s: float, nonce: bytes = b"", is_addressed: bool = False
-    ) -> None:
-        """Echo `nonce` in the next beacon. A requester in a boot loop soon stops bringing that forward."""
+    def add_nonce(self, sender: int, nonce: bytes) -> None:
+        self._nonces.put_record(_Nonce(sender, _COPY_COUNT, nonce))
+
+    def remove_nonce(self, sender: int) -> None:
+        self._nonces.remove_record(sender)
+
+    def request_beacon(self, sender: int, now_s: float, is_addressed: bool = False) -> None:
+        """Bring the next beacon forward. A requester in a boot loop soon loses that right."""
         requester = self._requesters.get_record(sender)
         allowed_s = max(
             requester.allowed_s if requester else -math.inf, now_s - _ANSWER_BURST_COUNT * _ANSWER_INTERVAL_S
@@ -76,9 +98,7 @@ class BeaconSchedule:
         elif now_s >= allowed_s:
             allowed_s += _ANSWER_INTERVAL_S
             self._advance_beacon(0 if is_addressed else self.spread_s, now_s)
-        self._requesters.put_record(
-            _Requester(sender, nonce or (requester.nonce if requester else b""), allowed_s)
-        )
+        self._requesters.put_record(_Requester(sender, allowed_s))
 
     def _advance_beacon(self, window_s: float, now_s: float) -> None:
         if self.due_s > now_s + window_s * self._context.time_scale:
@@ -87,17 +107,17 @@ class BeaconSchedule:
 
     def add_page(self, handheld: int) -> None:
         if not self._pages.get_record(handheld):
-            self._pages.put_record(_Page(handheld, _PAGE_COPY_COUNT))
+            self._pages.put_record(_Page(handheld, _COPY_COUNT))
 
     def advance_pages(self, now_s: float) -> None:
         """Bring the beacon forward if it has a new page."""
-        if now_s >= self._page_allowed_s and any(count == _PAGE_COPY_COUNT for _, count in self._pages):
+        if now_s >= self._page_allowed_s and any(count == _COPY_COUNT for _, count in self._pages):
             self._page_allowed_s = now_s + _PAGE_INTERVAL_S * self._context.time_scale
             self._advance_beacon(self.spread_s, now_s)
 
     def create_beacon(self, path_version: int, start_s: float) -> Beacon:
         clock = self._context.clock
-        nonces = [requester.nonce for requester in self._requesters if requester.nonce]
+        nonces = [record.nonce for record in self._nonces]
         return Beacon(
             clock.timebase_id,
             clock.get_mesh_time_s(start_s),
@@ -129,10 +149,5 @@ class BeaconSchedule:
         self._interval_s = min(2 * self._interval_s, interval_max_s)
         delay_s = self._context.draw_delay_s(0.8 * self._interval_s, 1.1 * self._interval_s)
         self.early_s, self.due_s = now_s + (1 - _EARLY_SHARE) * delay_s, now_s + delay_s
-        for requester in self._requesters:
-            self._requesters.put_record(requester._replace(nonce=b""))
-        for address, remaining_count in self._pages:
-            if remaining_count > 1:
-                self._pages.put_record(_Page(address, remaining_count - 1))
-            else:
-                self._pages.remove_record(address)
+        _count_copies(self._nonces)
+        _count_copies(self._pages)

@@ -204,7 +204,7 @@ class HandheldRouter(Router):
         if self.neighbors.is_lost(registered, now_s):
             return True
         if best.has_uplink > registered.has_uplink:
-            return now_s > self._uplink_heard_s + registered.interval_s + _UPLINK_TIMEOUT_S
+            return best.heard_s > self._uplink_heard_s + registered.interval_s + _UPLINK_TIMEOUT_S
         gain = self.compute_path_cost(registered, now_s) - self.compute_path_cost(best, now_s)
         return (
             gain > _UPDATE_GAIN_MIN

@@ -32,7 +32,6 @@ from ridgemesh.radio.wire.routing_items import (
 
 _RELAY_HYSTERESIS = 0.5
 _MOVE_MEMORY_S = 200.0
-_PAGE_ALL = 1
 _RELAY_CHECK_INTERVAL_S = 5.0
 _ANYCAST_MARGIN_DB = 8
 _SOLICITATION_COUNT = 3
@@ -81,7 +80,7 @@ class RelayRouter(Router):
     def _update_parent(self, now_s: float) -> None:
         own_address = self._context.own_address
         move_count = self._move_count * math.exp((self._moved_s - now_s) / _MOVE_MEMORY_S)
-        hysteresis = _RELAY_HYSTERESIS * (1 + (move_count + 2 * self.neighbors.is_dense) ** 2)
+        hysteresis = _RELAY_HYSTERESIS * (1 + move_count**2 + self.neighbors.is_dense)
         own_rank = self._rank_root(own_address)
         # A route through a silent neighbor counts only if it was advertised well into that silence.
         silent_neighbors = [other for other in self.neighbors if self.neighbors.is_overdue(other, now_s)]
@@ -154,6 +153,7 @@ class RelayRouter(Router):
         if frame.advertisement is None:
             return
         route = frame.advertisement.route
+        self.beacons.remove_nonce(sender)  # It has joined this timebase.
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
         has_moved = previous is None or (previous.root, previous.has_uplink, previous.path) != (
             route.root,
@@ -218,10 +218,11 @@ class RelayRouter(Router):
         self.beacons.restart_beacons(now_s)
 
     def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
-        if solicitation.target in (ANY_RELAY, self._context.own_address):
-            is_addressed = solicitation.target != ANY_RELAY
-            nonce = solicitation.nonce if is_addressed or not self._context.is_handheld(sender) else b""
-            self.beacons.request_beacon(sender, now_s, nonce, is_addressed)
+        is_addressed = solicitation.target == self._context.own_address
+        if is_addressed or not self._context.is_handheld(sender):
+            self.beacons.add_nonce(sender, solicitation.nonce)
+        if is_addressed or solicitation.target == ANY_RELAY:
+            self.beacons.request_beacon(sender, now_s, is_addressed)
 
     def learn_hop(self, hop: Hop, sender: int) -> None:
         """Learn the routes that a packet from the relay `sender` shows."""
@@ -260,9 +261,7 @@ class RelayRouter(Router):
 
     def page_handhelds(self, handhelds: Iterable[int]) -> None:
         """Ask `handhelds` for an update, because their routes have failed."""
-        for handheld in filter(
-            self._context.is_handheld if _PAGE_ALL else self.locations.get_record, handhelds
-        ):
+        for handheld in filter(self._context.is_handheld, handhelds):
             self.beacons.add_page(handheld)
 
     def page_gateways(self, gateways: Iterable[int]) -> None:

@@ -2,13 +2,14 @@
 
 import math
 
+from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.wire.routing_items import ANY_RELAY, NONCE_BYTES, Beacon, Solicitation
 
-NONCE_LIFETIME_S = 60.0  # A scheduled relay answers in its next slot.
+NONCE_LIFETIME_S = 200.0  # The answer can wait for several beacons.
 
 _BACKOFF_MIN_S = 4.0
-_BACKOFF_MAX_S = 120.0
+_BACKOFF_MAX_S = {Role.HANDHELD: 120.0, Role.RELAY: 30.0, Role.GATEWAY: 30.0}
 
 
 class Solicitor:
@@ -43,13 +44,13 @@ class Solicitor:
     def take_solicitation(self, now_s: float) -> Solicitation:
         """Return the solicitation that was due at `due_s`."""
         lifetime_s = NONCE_LIFETIME_S * self._context.time_scale
-        if not self._nonces or now_s > self._nonces[-1][1] - 0.7 * lifetime_s:
+        if not self._nonces or now_s > self._nonces[-1][1] - lifetime_s / 2:
             self._nonces = [
                 *self._nonces[-1:],
                 (self._context.random.randbytes(NONCE_BYTES), now_s + lifetime_s),
             ]
         self.defer_solicitation(now_s)
-        self._backoff_s = min(2 * self._backoff_s, _BACKOFF_MAX_S)
+        self._backoff_s = min(2 * self._backoff_s, _BACKOFF_MAX_S[self._context.role])
         self._remaining_count -= 1
         self.due_s = self._allowed_s if self._remaining_count > 0 else math.inf
         return Solicitation(self._target, self._nonces[-1][0])
