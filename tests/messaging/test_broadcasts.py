@@ -210,14 +210,14 @@ def test_absent_members_share_one_allowance_for_attempts(depleted_simulation, ha
     simulation.assert_promises_kept()
 
 
-def test_copy_for_an_absent_member_is_sent_at_most_twice(simulation):
+def test_copy_for_an_absent_member_is_not_retransmitted(simulation):
     for name in RIDGE_NAMES:
         simulation.crash_node(simulation.nodes[name])
     send_callout(simulation)
     simulation.advance_time(300)
     absent = {simulation.nodes[name].host.membership.short_address for name in RIDGE_NAMES}
     parts = filter(is_broadcast_part, list_radio_packets(simulation))
-    assert max(Counter(part for part in parts if part.destination in absent).values()) <= 2
+    assert max(Counter(part for part in parts if part.destination in absent).values()) == 1
     assert simulation.nodes["handheld20"].list_inbox_contents()
 
 

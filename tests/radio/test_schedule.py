@@ -56,8 +56,8 @@ def test_schedule_has_fewer_collisions_than_contention(monkeypatch):
 def test_schedule_carries_a_load_that_contention_cannot(monkeypatch):
     def measure_on_time_share():
         simulation = create_district(links=create_links([24, 16, 3, 3]))
-        run_traffic(simulation, 120, 1100)
-        records = run_traffic(simulation, 480, 1100)
+        run_traffic(simulation, 120, 1400)
+        records = run_traffic(simulation, 480, 1400)
         simulation.advance_time(ON_TIME_LIMIT_S)
         return compute_on_time_share(records)
 
@@ -71,7 +71,7 @@ def test_schedule_follows_the_load():
     radios = simulation.handhelds + simulation.relays + simulation.gateways
     run_traffic(simulation, 300, 60)
     assert not any(map(is_scheduled, radios))
-    records = run_traffic(simulation, 400, 1000)
+    records = run_traffic(simulation, 400, 1300)
     assert all(map(is_scheduled, simulation.relays + simulation.gateways))
     simulation.advance_time(900)
     assert not any(map(is_scheduled, radios))

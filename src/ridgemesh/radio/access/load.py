@@ -17,8 +17,8 @@ _MEAN_LOAD_MAX = 0.115
 _MEAN_TREE_COUNT_MIN = 8
 _RELEASE_SHARE = 0.62  # Of those. The schedule has fewer retransmissions, so the same traffic is less load.
 _FULL_LOAD = 0.5
-_PROOF_LOAD_MAX = 0.25
-_PROOF_LOAD_MIN = 0.06
+_PROOF_LOAD_MAX = 0.33  # A broadcast's proofs get what the current load leaves of this.
+_PROOF_LOAD_MIN = 0.045
 _LOAD_MEMORY_S = 120.0
 _PEER_LIFETIME_S = 60.0
 _PACKET_OVERHEAD_BYTES = 15
@@ -62,7 +62,7 @@ class LoadMonitor:
         """Add the proofs to the load, and return the time in which they fit beside the current traffic."""
         airtime_s = self._context.parameters.get_airtime_s(_PACKET_OVERHEAD_BYTES + PROOF_BYTES)
         self._load += min(proof_count * airtime_s / self._memory_s, _FULL_LOAD)
-        return proof_count * airtime_s / max(_PROOF_LOAD_MAX * (1 - self.pressure), _PROOF_LOAD_MIN)
+        return proof_count * airtime_s / max(_PROOF_LOAD_MAX - self.pressure * _FULL_LOAD, _PROOF_LOAD_MIN)
 
     def record_peer(self, peer: int, report: LoadReport, is_adjacent: bool, now_s: float) -> None:
         self._peers.put_record(_Peer(peer, *report, is_adjacent, create_stamp(now_s)))

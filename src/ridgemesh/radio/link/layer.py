@@ -42,7 +42,6 @@ _PROOF_SHARE = 0.93
 _FORWARDED_LIFETIME_S = 150.0
 _OWN_LIFETIME_S = 600.0
 _ATTEMPT_COUNT_MAX = 10
-_BROADCAST_ATTEMPT_COUNT_MAX = 2
 _RESEND_COUNT = 2
 _LAST_HOP_ATTEMPT_COUNT_MAX = 5
 
@@ -278,8 +277,8 @@ class LinkLayer:
                 attempt_count_max = (
                     1 if self._routes.is_unreachable(entry.next_hop) else _LAST_HOP_ATTEMPT_COUNT_MAX
                 )
-                if is_broadcast_part(self.queue.read_packet(entry)):  # Any listener would do.
-                    attempt_count_max, is_last_hop = _BROADCAST_ATTEMPT_COUNT_MAX, False
+                if is_broadcast_part(self.queue.read_packet(entry)):  # Others in the cell have heard it.
+                    attempt_count_max, is_last_hop = 1, False
             if entry.attempt_count >= attempt_count_max:
                 exhausted_entries.append(entry)
                 if is_last_hop:
