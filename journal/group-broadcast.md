@@ -54,7 +54,31 @@ handhelds was lost, and the gateway did not retransmit it, apparently because a 
 packet cleared the whole frame. A second copy after 50 s gives 108 s. It raises the airtime of copies from 168-230 s to
 193-262 s on those seeds.
 
+## Absent members, and polling in rounds
+
+The sections above were measured with the previous scheduler. These runs use rounds, field conditions and a backbone at
+0.2 announces a second. Routing changed after each of the first two rows. With half the handhelds off,
+the figure is the share of other messages on time in the next 30 minutes, on seed 301.
+
+| Option | 4,000 messages/h | Plain TNCs, 1,000 messages/h |
+| --- | --- | --- |
+| Unicast repair in the ordinary windows (94.5% without the call-out) | 65.4% | |
+| One allowance for repairs, and repeated broadcasts (96.3% without the call-out) | | 72.0% |
+| + polling; under contention, 3 s per handheld instead of 0.5 s | 90.2% | 90.9% |
+| + two attempts for a cell's copy instead of five, poll window by tree, doubling repetition interval | 90.9% | 97.9% |
+| + one attempt for a cell's copy | | 98.8% |
+| + instead, poll windows 1.8 times as long in loaded trees and four waiting demands | 93.4% | |
+| No call-out | 99.1% | 100% |
+
+- A copy for a member that is off was retransmitted and then paged, although its cell had heard it. Copies took 1,400 s
+  of airtime on plain TNCs, more than twice as much as the proofs.
+- With all 600 on, at 1,000 messages/h, proofs took 2,236 requests on seed 301, and 55 were missing after 600 s. Polling
+  alone gave 426 requests and 40 missing, with 79% of other messages on time in both. The fourth row gave 273, 24 and
+  95.5% (over 15 minutes instead of 10).
+- Copies 50 s apart, and one slot for each poll instead of two, gained nothing beyond the noise and delayed proofs.
+- The chosen design has one attempt for a cell's copy, and gives proofs the load that a tree has left below 0.33.
+
 ## Open
 
-A large cell behind a weak link, as on seed 6. Call-outs with many handhelds switched off, each of which costs up to
-five unused slots, are not measured.
+Each poll of a handheld that is off wastes two slots and the room that was booked for its proof on every hop. A poll
+for a request alone, or proofs that relays merge, would cost less.

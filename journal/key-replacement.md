@@ -57,6 +57,19 @@ the old one. A new relay also granted its key as "the only one accepted", which 
 | Provision the previous key, and catch up as if off | An isolated new device uses a key that the revoked one holds. |
 | Provision the new key with "phase unknown", and ask a peer (chosen) | One request and one grant for each added device. |
 
+## Under the schedule
+
+An update frame cannot share a booked frame, because its receiver may lack the key, so it uses random access. These are
+single simulated runs of `benchmarks/key_replacement.py 301 2500 revoke`. Nodes send with the new key after 30 minutes.
+
+| Option | Relays of 28 after 10; 30 minutes | Handhelds of 600 after 30 minutes | On time |
+| --- | --- | --- | --- |
+| Every update frame in a slot for 96 bytes | 6; 17 | 309 | 80.6% |
+| Requests in a short slot and key grants in the long one | 14; 28 | 564 | 93.6% |
+| **+ relays' requests first; a relay draws a slot while it holds a granted one (chosen)** | 19; 28 | 595 | 94.8% |
+
+Relays are still slow: each hop needs three requests and answers, and a chunk needs two free short slots.
+
 ## Faults found
 
 - Hubs drop a packet that equals an earlier one. The envelope is deterministic, so a gateway's request was dropped

@@ -71,7 +71,8 @@ def test_schedule_follows_the_load():
     radios = simulation.handhelds + simulation.relays + simulation.gateways
     run_traffic(simulation, 300, 60)
     assert not any(map(is_scheduled, radios))
-    records = run_traffic(simulation, 400, 1300)
+    engage_schedule(simulation, 1400)
+    records = run_traffic(simulation, 300, 1000)
     assert all(map(is_scheduled, simulation.relays + simulation.gateways))
     simulation.advance_time(900)
     assert not any(map(is_scheduled, radios))
