@@ -19,6 +19,7 @@ _GRANT_TIMEOUT_S = 50.0
 _UPDATE_CYCLE_COUNT = 2
 _ANYCAST_ATTEMPT_COUNT = 3  # Earlier anycast costs more in duplicates than it saves.
 _REQUEST_SHARE = 0.5
+_F5 = 3
 _POOR_LINK_COST = 2.5
 
 
@@ -81,7 +82,7 @@ class HandheldAccess(SlotAccess):
         # On a poor link the relay's answer is often lost too, and a repetition disturbs few other frames.
         parent = router.neighbors.get_neighbor(router.parent)
         is_poor = parent is None or router.neighbors.compute_link_cost(parent, now_s) > _POOR_LINK_COST
-        self._feedback_timeout_s = FEEDBACK_TIMEOUT_S * self._context.time_scale / (2 if is_poor else 1)
+        self._feedback_timeout_s = FEEDBACK_TIMEOUT_S * self._context.time_scale / (4 if self._attempt_count >= _F5 else 2 if is_poor else 1)
         self._grant_deadline_s = now_s + self._feedback_timeout_s if backlog_bytes else -math.inf
         return frame
 

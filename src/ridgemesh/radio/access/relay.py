@@ -112,8 +112,8 @@ class RelayAccess(SlotAccess):
         grants = self._list_held_grants([slot])[1:]
         self._demands.record_grants(grants, now_s)
         receivers = {grant.address for grant in grants}
-        parents = set() if slot.direction == Direction.DOWN else {self._router.parent}
-        builder = self._transceiver.start_frame(slot.size_bytes, receivers | parents, now_s)
+        # The parent usually overhears a downward frame, so that carries its acknowledgement too.
+        builder = self._transceiver.start_frame(slot.size_bytes, receivers | {self._router.parent}, now_s)
         if grants:
             builder.add_item(encode_control(ControlType.GRANTS, encode_grants(grants)))
         # Other downward packets go only to neighbors that have a slot in which to answer.
@@ -179,6 +179,6 @@ class RelayAccess(SlotAccess):
 
     def get_ack_timeout_s(self, entry: QueueEntry, now_s: float) -> float:
         timeout_s = _RELAY_ACK_TIMEOUT_S * self._context.time_scale / (4 if entry.is_emergency else 1)
-        if not entry.is_upward and (entry.is_emergency or self._context.is_handheld(entry.next_hop)):
+        if not entry.is_upward:
             return min(self._get_answer_deadline_s(entry.next_hop, now_s) - now_s, timeout_s)
         return timeout_s

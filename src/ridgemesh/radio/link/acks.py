@@ -9,7 +9,8 @@ from ridgemesh.radio.frame import ACK_COUNT_MAX
 from ridgemesh.radio.tables import RecordList
 
 _CAPACITY = ACK_COUNT_MAX + 8
-_ACK_COPY_COUNT = 3  # A lost acknowledgement costs a whole frame, and a copy 2 bytes.
+_ACK_COPY_COUNT = 2  # A lost acknowledgement costs a whole frame, and a copy 2 bytes.
+_CELL_ACK_COPY_COUNT = 3  # From a relay to a handheld, whose reception no booking protects.
 
 
 class Ack(NamedTuple):
@@ -50,17 +51,15 @@ class AckList:
         ]
         return sorted(acks, key=lambda ack: ack.sent_count)
 
+    def _count_copies(self, ack: Ack) -> int:
+        context = self._context
+        is_for_cell = context.is_handheld(ack.neighbor) and context.is_relay(context.own_address)
+        return _CELL_ACK_COPY_COUNT if is_for_cell else _ACK_COPY_COUNT
+
     def record_sent(self, sent_acks: Collection[Ack], is_own: bool = True) -> None:
         acks = (
             ack._replace(sent_count=ack.sent_count + (ack in sent_acks)) for ack in self._acks.read_records()
         )
-        copy_count = _ACK_COPY_COUNT if self._context.is_relay(self._context.own_address) else 2
-        self._acks.store_records(
-            [
-                ack
-                for ack in acks
-                if ack.sent_count < min(copy_count, 9 if self._context.is_handheld(ack.neighbor) else 2)
-            ]
-        )
+        self._acks.store_records(ack for ack in acks if ack.sent_count < self._count_copies(ack))
         if is_own:
             self.urgent_since_s = math.inf
