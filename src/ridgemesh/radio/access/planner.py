@@ -10,7 +10,7 @@ from ridgemesh.radio.access.round import Job, Round, RoundContext
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.link.layer import LinkLayer
-from ridgemesh.radio.link.queue import compute_age_s
+from ridgemesh.radio.link.queue import EntryState, compute_age_s
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import AddressTable
@@ -24,6 +24,7 @@ _JOIN_DELAY_S = 1.0  # How much a further job may delay the gateway's frame.
 _JOB_COUNT_MAX = 24
 _DEMAND_AGE_S = 15.0  # What a demand has waited before the gateway hears it.
 _EMERGENCY_AGE_S = 100.0
+_BOOKED_ATTEMPT_INTERVAL = 3  # An emergency gets a slot after this many attempts without one.
 _POLL_INTERVAL_S = 35.0  # Of an idle relay at full load.
 _POLL_INTERVAL_PER_RELAY_S = 1.5
 _POLL_BYTES = 40  # A relay is polled sooner as its expected backlog approaches this.
@@ -128,7 +129,12 @@ class Planner:
 
     def _list_packet_jobs(self, now_s: float) -> Iterator[Job]:
         link = self._link
-        for entry in link.list_sendable_entries():
+        emergencies = [
+            entry
+            for entry in link.list_sendable_entries(EntryState.SENT)
+            if entry.is_emergency and entry.attempt_count % _BOOKED_ATTEMPT_INTERVAL == 0
+        ]
+        for entry in emergencies + link.list_sendable_entries():
             path = self._router.find_path(entry.destination)
             last_hop = (
                 entry if len(path) == 2 else entry._replace(next_hop=entry.destination, attempt_count=0)

@@ -6,7 +6,6 @@ from collections import Counter
 from ridgemesh.radio.access.base import AccessParts
 from ridgemesh.radio.access.cycle import (
     CONTROL_ALLOWANCE_BYTES,
-    DOUBLE_SLOT_BYTES,
     SHORT_SLOT_BYTES,
     unwrap_tick,
 )
@@ -50,22 +49,22 @@ class RelayAccess(SlotAccess):
         self._poll_deadline_s = -math.inf
 
     def _get_access_due_s(self) -> float:
-        """A relay that is being polled needs random access only for an emergency."""
+        """A relay that is being polled needs no random access."""
         link = self._link
         due_s = min(link.due_s, link.acks.urgent_since_s, self._router.beacon_due_s)
         if self._polling_parent == self._router.parent:
             due_s = max(due_s, self._poll_deadline_s)
-        return min(due_s, link.emergency_due_s, self._transceiver.standalone_due_s)
+        return min(due_s, self._transceiver.standalone_due_s)
 
     def _obtain_slot(self, now_s: float) -> None:
-        has_emergency = self._link.emergency_due_s <= now_s
-        self._select_random_slot(DOUBLE_SLOT_BYTES if has_emergency else SHORT_SLOT_BYTES, 1, now_s)
+        self._select_random_slot(SHORT_SLOT_BYTES, 1, now_s)
 
     def _expect_poll(self, timeout_s: float, now_s: float) -> None:
         self._polling_parent = self._router.parent
         self._poll_deadline_s = now_s + timeout_s * self._context.time_scale
 
     def observe_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
+        self._preemption.observe_frame(frame, now_s)
         is_addressed = self._demands.observe_frame(frame, now_s)
         if frame.sender == self._router.parent and (grants := self._accept_grants(frame, now_s)):
             is_addressed = True
@@ -147,6 +146,12 @@ class RelayAccess(SlotAccess):
             )
         return self._transceiver.finish_relay_frame(builder, True, now_s + self._modem.extra_delay_s, now_s)
 
+    def _build_emergency_frame(self, size_bytes: int, now_s: float) -> bytes:
+        builder = self._transceiver.start_frame(size_bytes, None, now_s)
+        entries = (entry for entry in self._link.list_sendable_entries() if entry.is_emergency)
+        builder.add_packets(entries, 0)
+        return self._transceiver.finish_relay_frame(builder, True, None, now_s)
+
     def _encode_demands(self, sent_entries: list[QueueEntry], room_bytes: int, now_s: float) -> bytes:
         """Return the item with as many demands as fit, counting the queued packets but `sent_entries`."""
         link, own_address = self._link, self._context.own_address
@@ -177,8 +182,8 @@ class RelayAccess(SlotAccess):
         """A child answers before this relay's upward slot, in which a loss can then be reported."""
         return self._slot_start_s - _RESERVATION_MARGIN_S / 100
 
-    def get_ack_timeout_s(self, entry: QueueEntry, now_s: float) -> float:
-        timeout_s = _RELAY_ACK_TIMEOUT_S * self._context.time_scale / (4 if entry.is_emergency else 1)
+    def _get_routine_timeout_s(self, entry: QueueEntry, now_s: float) -> float:
+        timeout_s = _RELAY_ACK_TIMEOUT_S * self._context.time_scale
         if not entry.is_upward:
             return min(self._get_answer_deadline_s(entry.next_hop, now_s) - now_s, timeout_s)
         return timeout_s

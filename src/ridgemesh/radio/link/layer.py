@@ -42,6 +42,7 @@ _PROOF_SHARE = 0.93
 _FORWARDED_LIFETIME_S = 150.0
 _OWN_LIFETIME_S = 600.0
 _ATTEMPT_COUNT_MAX = 10
+_EARLY_ATTEMPT_COUNT = 5
 _RESEND_COUNT = 2
 _LAST_HOP_ATTEMPT_COUNT_MAX = 5
 
@@ -279,11 +280,12 @@ class LinkLayer:
                 )
                 if is_broadcast_part(self.queue.read_packet(entry)):  # Others in the cell have heard it.
                     attempt_count_max, is_last_hop = 1, False
-            if entry.attempt_count >= attempt_count_max:
+            if entry.attempt_count >= (_ATTEMPT_COUNT_MAX if entry.is_emergency else attempt_count_max):
                 exhausted_entries.append(entry)
                 if is_last_hop:
                     self._routes.record_unreachable(entry.next_hop, now_s)
-        for neighbor in {entry.next_hop for entry in entries}:
+        # An emergency's first attempts go outside the schedule, where a loss says little about the link.
+        for neighbor in {entry.next_hop for entry in entries if not _is_early_emergency(entry)}:
             self._routes.record_outcome(neighbor, False, now_s)
         self.drop_count += len(exhausted_entries)
         self.remove_entries(exhausted_entries, now_s)
@@ -296,6 +298,12 @@ class LinkLayer:
         for entry in self.list_entries(EntryState.SENT):
             if entry.next_hop == previous_parent:
                 self._release_entry(entry._replace(attempt_count=1), now_s)
+
+    def repeat_emergencies(self, now_s: float) -> None:
+        """Stop waiting for the acknowledgements of upward emergency packets."""
+        for entry in self.list_entries(EntryState.SENT):
+            if entry.is_emergency and entry.is_upward:
+                self._release_entry(entry, now_s)
 
     def stop_retries(self, entries: Iterable[QueueEntry]) -> None:
         for entry in entries:
@@ -322,3 +330,7 @@ class LinkLayer:
                 self.due_s = min(self.due_s, entry.due_s)
                 if entry.is_emergency:
                     self.emergency_due_s = min(self.emergency_due_s, entry.due_s)
+
+
+def _is_early_emergency(entry: QueueEntry) -> bool:
+    return entry.is_emergency and entry.attempt_count <= _EARLY_ATTEMPT_COUNT
