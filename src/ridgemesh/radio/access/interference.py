@@ -15,7 +15,7 @@ from ridgemesh.radio.wire.routing_items import LINK_CLASS_COUNT, LINK_CLASS_STEP
 REPORT_COUNT_MAX = 24
 
 _RELAY_GUARD_DB = 6.0  # Covers the fading of two links, and interference that adds up.
-_HANDHELD_MARGIN_DB = 12.0  # Assumed for a handheld's link to its own relay.
+_HANDHELD_MARGIN_DB = 9.0  # Assumed for a handheld's link to its own relay.
 
 
 class _Links(NamedTuple):
