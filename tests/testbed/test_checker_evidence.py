@@ -152,7 +152,9 @@ class Script:
         self._checker.record_reception(gateway, frame)
 
     def _transmit_packet(self, sender, packet):
-        frame = encode_packet_frame(self._addresses[sender], packet.destination, [packet], is_upward=False)
+        frame = encode_packet_frame(
+            self._addresses[sender], self._addresses["relay0"], [packet], is_upward=False
+        )
         self._checker.record_transmission(sender, frame)
         return frame
 
@@ -169,6 +171,7 @@ def script(monkeypatch):
         ("handheld0", 115, "duplicate"),
         ("handheld0", 125, "dropped"),
         ("handheld1", 5, "dropped"),
+        ("gateway1", 5, "dropped"),
         (None, 5, "dropped"),
     ],
 )
@@ -370,6 +373,17 @@ def test_airtime_limit_excuses_outsiders_replies_only_under_a_targeted_flood(
         script.receive_outsider_reply(400 + 15 * index)
         script.report_status(401 + 15 * index, limited_count=index + 1)
     assert script.count_outcomes() == {expected_outcome: 14}
+
+
+def test_retransmissions_on_an_idle_channel_excuse_no_rate_limit(script):
+    script.contact_outsider()
+    script.receive_reply(390)
+    script.transmit_reply(391)
+    for index in range(5):
+        script.transmit_reply(399 + 15 * index)
+        script.receive_outsider_reply(400 + 15 * index)
+        script.report_status(401 + 15 * index, limited_count=index + 1)
+    assert script.count_outcomes(2000) == {"forwarded": 1, "dropped": 5}
 
 
 def test_targeted_flood_excuses_no_members_reply(script):

@@ -1,6 +1,6 @@
 """Feeds the bytes on both sides of each gateway to the P4 and P5 checks.
 
-Of a frame, the checks read only the sender and the packets. They know no routing and no link layer.
+Of a frame, the checks read only the sender, the packets and their next hops. They know no acknowledgements.
 """
 
 from collections import defaultdict
@@ -74,9 +74,12 @@ class BoundaryChecker:
             self._replies.record_inbound_packet(name, packet, decoded)
 
     def record_reception(self, name: str, frame: bytes) -> None:
+        address = self._context.district.short_addresses[name]
+        is_router = self._context.scenario.roles[name] is not Role.HANDHELD
         for destination, content in self._frame_contents.get(frame, ()):
-            is_handheld = self._context.scenario.roles[name] is Role.HANDHELD
-            if not is_handheld or self._context.district.short_addresses[name] == destination:
+            # A relay that only overhears a frame forwards nothing of it.
+            is_next_hop = is_router and any(hop.next_hop == address for hop in parse_frame(frame).hops)
+            if is_next_hop or address == destination:
                 self._replies.record_decoded_content(content)
         if name in self._gateways:
             with suppress(MalformedPacketError):

@@ -26,7 +26,7 @@ class RadioLoad:
         self._frame_times_s: list[float] = []
         self._total_airtimes_s = [0.0]
         self._transmitted_contents: set[bytes] = set()
-        self._repeated_at_s = -math.inf
+        self._repeated_at_s = self._queued_at_s = -math.inf
         self._loss_counts: Counter[str] = Counter()
         self._intervals = [_StatusInterval(-math.inf, -math.inf, Counter())]
 
@@ -44,6 +44,8 @@ class RadioLoad:
     def record_status(self, status: dict[str, Any], booted_at_s: float, now_s: float) -> None:
         if not status["radio"]["queued_bytes"]:
             self.queue_empty_at_s = now_s - STATUS_AGE_MAX_S
+        else:
+            self._queued_at_s = now_s
         start_s = self._intervals[-1].end_s
         if start_s <= booted_at_s <= now_s:
             self._loss_counts.clear()
@@ -53,8 +55,15 @@ class RadioLoad:
 
     def was_congested(self, arrival_s: float, now_s: float) -> bool:
         """Return whether the channel was busy around or since `arrival_s`, or a link needed repetitions."""
+        return self._repeated_at_s >= arrival_s - LOAD_WINDOW_S or self._was_busy(arrival_s, now_s)
+
+    def had_room(self, arrival_s: float, now_s: float) -> bool:
+        """Return whether the channel was not busy, and no status around `arrival_s` shows a queued byte."""
+        return self._queued_at_s < arrival_s - LOAD_WINDOW_S and not self._was_busy(arrival_s, now_s)
+
+    def _was_busy(self, arrival_s: float, now_s: float) -> bool:
         start_s = arrival_s - LOAD_WINDOW_S
-        return self._repeated_at_s >= start_s or any(
+        return any(
             self._compute_share(start_s, end_s) >= BUSY_CHANNEL_SHARE
             for end_s in (arrival_s, min(arrival_s + LOAD_WINDOW_S, now_s), now_s)
         )

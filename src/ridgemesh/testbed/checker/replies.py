@@ -118,7 +118,8 @@ class ReplyChecker:
             return cause
         if copy.recipient or not load.was_congested(copy.received_at_s, now_s):
             return "dropped"
-        refusal_names = ["radio_unavailable"] + ([] if reply.is_from_member else ["rate_limited"])
+        is_exempt = reply.is_from_member or load.had_room(copy.received_at_s, now_s)
+        refusal_names = ["radio_unavailable"] + ([] if is_exempt else ["rate_limited"])
         if load.consume_loss(refusal_names, copy.received_at_s, reply.arrived_at_s + REPLY_TIMEOUT_S):
             return "congested"
         return None if may_be_queued and now_s < reply.arrived_at_s + BUSY_REPLY_TIMEOUT_S else "dropped"
