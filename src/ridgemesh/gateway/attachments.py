@@ -159,10 +159,14 @@ class Attachments:
             entry.has_outsider_contact = age_s <= _CONTACT_LIFETIME_S
             self._update_entry(handheld, entry, now_s)
 
-    def renew_lease(self, owner: int, handheld: int, entry: LocalEntry, now_s: float) -> None:
-        """Have the `owner` of the hub path forward outsiders' packets here for as long as `entry` lasts."""
+    def renew_lease(self, owner: int, server: int, handheld: int, entry: LocalEntry, now_s: float) -> None:
+        """Have the `owner` of the hub path forward outsiders' packets here for as long as `entry` lasts.
+
+        The `server` to which it forwards now may still claim the handheld, so that one is told too.
+        """
         sighting = Sighting(handheld, self._get_age_s(handheld, entry, now_s))
-        self._send_report([owner], SightingReport([sighting], lease_ticks=entry.lifetime_ticks), now_s)
+        peers = sorted({owner, server} - {0, self._channel.own_short_address})
+        self._send_report(peers, SightingReport([sighting], lease_ticks=entry.lifetime_ticks), now_s)
 
     def report_all_handhelds(self, has_come_online: bool, now_s: float) -> None:
         """Tell the other gateways, which answer with newer sightings, and once online coordinators too."""
