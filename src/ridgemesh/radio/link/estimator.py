@@ -14,6 +14,8 @@ NEIGHBOR_COUNT_MAX = {Role.HANDHELD: 8, Role.RELAY: 40, Role.GATEWAY: 25}
 INITIAL_INTERVAL_S = 40.0
 DENSITY_MAX = 18  # Among more relays in range, periodic traffic slows down further.
 
+_BEACON_INTERVAL_S = 32.0
+_BEACON_INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range under 5% of the channel.
 # A handheld follows the shadowing of its links. A relay averages over it, because its moves cost airtime.
 _HANDHELD_MEMORY_S = 40.0
 _RELAY_MEMORY_S = 600.0
@@ -23,6 +25,7 @@ _RECEPTION_GAIN = 0.2
 _RECEPTION_COST = 0.7
 _INITIAL_RECEPTION = 0.7
 _INTERVAL_MIN_S = 15.0
+_INTERVAL_MAX_S = 3600.0
 _INTERVAL_MEMORY_S = 300.0
 _DENSITY_GAIN = 0.1
 _STARTUP_S = 600.0
@@ -40,6 +43,12 @@ _WEAK_LINK_COST = 2.5
 _WEAK_LINK_SCALE_DB = 5.0
 _LOSSY_LINK_COST = 8.0
 _LOSSY_LINK_SCALE_DB = 1.5
+
+
+def compute_beacon_interval_s(density: float) -> float:
+    """Return the interval of an idle relay that hears `density` others."""
+    interval_s = _BEACON_INTERVAL_PER_RELAY_S * (density + 1) * math.pow(max(density / DENSITY_MAX, 1), 1.5)
+    return max(interval_s, _BEACON_INTERVAL_S)
 
 
 class Neighbor(NamedTuple):
@@ -131,6 +140,10 @@ class LinkEstimator:
             self.suspect_neighbors(beacon.pages)
             restart_count = min(restart_count + (boot_id not in (0, beacon.boot_id)), _RESTART_COUNT_MAX)
             boot_id, path_version = beacon.boot_id, beacon.path_version
+        if self.is_dense:  # Relays there send nothing just to keep their interval.
+            interval_s = min(
+                compute_beacon_interval_s(self.advertised_density) * self._time_scale, _INTERVAL_MAX_S
+            )
         link = sender, now_s, mean_db, reception, interval_s, failure_count, 0
         history = restart_count, boot_id, path_version, sample_count, sequence
         self._table.put_record(Neighbor(*link, *history, advertisement.is_scheduled, *advertisement.route))
@@ -145,7 +158,7 @@ class LinkEstimator:
     def update_interval(self, interval_s: float, elapsed_s: float) -> float:
         """Return the mean gap between frames. A gap counts by its length, so that bursts do not lower it."""
         gain = min(elapsed_s / (_INTERVAL_MEMORY_S * self._time_scale), _GAIN_MAX)
-        interval_s += gain * (min(elapsed_s, _LOST_MISS_COUNT * interval_s, 3600) - interval_s)
+        interval_s += gain * (min(elapsed_s, _LOST_MISS_COUNT * interval_s, _INTERVAL_MAX_S) - interval_s)
         return max(interval_s, _INTERVAL_MIN_S * self._time_scale)
 
     def count_missed_frames(self, frame: Frame) -> int:

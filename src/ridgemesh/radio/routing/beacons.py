@@ -5,13 +5,11 @@ from typing import NamedTuple, TypeVar
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.estimator import DENSITY_MAX, INITIAL_INTERVAL_S, LinkEstimator
+from ridgemesh.radio.link.estimator import INITIAL_INTERVAL_S, LinkEstimator, compute_beacon_interval_s
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.routing_items import Beacon
 
 _BEACON_INTERVAL_MIN_S = 5.0
-_BEACON_INTERVAL_S = 32.0
-_BEACON_INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range under 5% of the channel.
 _EARLY_SHARE = 0.3  # In this last part of its interval, a beacon joins any frame that is sent.
 _ANSWER_WINDOW_S = 2.0
 _NONCE_COUNT = 4
@@ -111,6 +109,8 @@ class BeaconSchedule:
 
     def advance_pages(self, now_s: float) -> None:
         """Bring the beacon forward if it has a new page."""
+        if self._neighbors.is_dense:
+            return
         if now_s >= self._page_allowed_s and any(count == _COPY_COUNT for _, count in self._pages):
             self._page_allowed_s = now_s + _PAGE_INTERVAL_S * self._context.time_scale
             self._advance_beacon(self.spread_s, now_s)
@@ -137,15 +137,13 @@ class BeaconSchedule:
     @property
     def silence_limit_s(self) -> float:
         """The time by which the neighbors expect the next frame."""
+        if self._neighbors.is_dense:
+            return math.inf
         return self._frame_s + _SILENCE_FACTOR * max(self._frame_interval_s, self.spread_s)
 
     def record_beacon(self, now_s: float) -> None:
         """Note that the beacon has been sent, and double the interval to the next."""
-        density = self._neighbors.density
-        interval_max_s = max(
-            _BEACON_INTERVAL_S,
-            _BEACON_INTERVAL_PER_RELAY_S * (density + 1) * max(density / DENSITY_MAX, 1) ** 1.5,
-        )
+        interval_max_s = compute_beacon_interval_s(self._neighbors.density)
         self._interval_s = min(2 * self._interval_s, interval_max_s)
         delay_s = self._context.draw_delay_s(0.8 * self._interval_s, 1.1 * self._interval_s)
         self.early_s, self.due_s = now_s + (1 - _EARLY_SHARE) * delay_s, now_s + delay_s

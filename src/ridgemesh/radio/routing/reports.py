@@ -55,7 +55,7 @@ class Reporter:
         hold_down_s = self._get_hold_down_s(now_s)
         self._hold_down_s, self._changed_s = min(hold_down_s + _HOLD_DOWN_S, _HOLD_DOWN_MAX_S), now_s
         self.due_s = now_s + self._context.draw_delay_s(hold_down_s, 2 * hold_down_s + window_s)
-        self._list_count, self._attach_cursor = 2, 0
+        self._list_count, self._attach_cursor = 1 if self._neighbors.is_dense else 2, 0
 
     def check_children(self, has_silent_child: bool, now_s: float) -> None:
         """Report a change of the children. A silent one may be one that the root has forgotten to poll."""
