@@ -19,7 +19,7 @@ from ridgemesh.radio.wire.access_items import START_MODULUS, TICKS_PER_S, Direct
 BRANCH_COUNT_MAX = 24
 POLLED_RELAY_COUNT_MAX = 40
 
-_HOLD_S = 2.0  # At full load, work waits this long for other work to share its frames.
+_HOLD_S = 3.0  # At full load, work waits this long for other work to share its frames.
 _JOIN_DELAY_S = 1.0  # How much a further job may delay the gateway's frame.
 _JOB_COUNT_MAX = 24
 _DEMAND_AGE_S = 15.0  # What a demand has waited before the gateway hears it.
@@ -28,7 +28,7 @@ _BOOKED_ATTEMPT_INTERVAL = 2  # An emergency gets a slot after this many attempt
 _POLL_INTERVAL_S = 35.0  # Of an idle relay at full load.
 _POLL_INTERVAL_PER_RELAY_S = 1.5
 _POLL_BYTES = 40  # A relay is polled sooner as its expected backlog approaches this.
-_SLACK_BYTES = 18
+_SLACK_BYTES = 12
 _RATE_MEMORY_S = 120.0
 _UPWARD_HEADER_BYTES = 8
 
