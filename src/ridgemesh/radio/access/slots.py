@@ -82,7 +82,7 @@ class SlotAccess(ChannelAccess):
             self._modem.transmit_frame(frame, PREEMPTION_PERSISTENCE, now_s)
 
     def handle_timer(self, now_s: float) -> None:
-        if self._preemption.due_s <= now_s < self._slot_start_s:
+        if self._preemption.due_s <= now_s < self._slot_start_s and not self._is_slot_imminent:
             self._preempt_schedule(now_s)
             return
         if not self._slots.count:

@@ -1,0 +1,26 @@
+"""Whole districts with fading, walking teams and the full backbone load."""
+
+import pytest
+
+from ridgemesh.testbed.field.figures import measure_median_s, measure_share
+from ridgemesh.testbed.field.runs import Variant, simulate_variant
+from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("seed", "load", "on_time_share_min", "median_max_s"),
+    [
+        (303, 1000, 0.99, 10),
+        (303, 2000, 0.985, 25),
+        # A typical district misses the target of 99% at 4,000/h. These limits guard what it reaches.
+        (303, 4000, 0.93, 30),
+        (307, 4000, 0.985, 30),
+    ],
+)
+def test_field_district_carries_its_load(seed, load, on_time_share_min, median_max_s):
+    options = GeneratorOptions(seed=seed, load=load, field=True, duration=1800, drain=130)
+    run = simulate_variant(Variant(generate_scenario), options)
+    assert run.report["violations"] == []
+    assert measure_share([run]).value >= on_time_share_min
+    assert measure_median_s([run]).value <= median_max_s
