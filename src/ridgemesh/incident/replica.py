@@ -107,9 +107,10 @@ class Replica:
         if self._change_count != self._log.change_count:
             return self._log_checked_at_s
         announce_at_s = math.inf if self._fetcher.has_backlog else self._announce_at_s
-        return min(announce_at_s, self._reply_deadline_s, self._fetcher.timer_s)
+        return min(announce_at_s, self._reply_deadline_s, self._fetcher.timer_s, self._server.timer_s)
 
     def handle_timer(self, now_s: float) -> None:
+        self._server.handle_timer(now_s)
         self._log_checked_at_s = now_s
         if self._change_count != self._log.change_count:
             self._change_count = self._log.change_count

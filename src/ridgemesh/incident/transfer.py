@@ -1,6 +1,7 @@
 """The transfer of log entries in batches. The side that lacks them requests each batch."""
 
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
@@ -24,6 +25,8 @@ _ATTEMPT_COUNT_MAX = 3
 _CURSOR_COUNT_MAX = 4  # In one request.
 _FRAGMENT_COUNT_MIN = 4
 _FRAGMENT_COUNT_MAX = 48  # For all requesters together. It leaves room in the uplink's socket buffer.
+_FRAGMENT_INTERVAL_S = 0.002  # The mean. A burst has at most `_FRAGMENT_COUNT_MAX` fragments.
+_QUEUED_FRAGMENT_COUNT_MAX = 1024
 
 SendMessage = Callable[[int, IncidentMessage, float], None]
 
@@ -32,6 +35,9 @@ class BatchServer:
     def __init__(self, log: IncidentLog, send_message: SendMessage) -> None:
         self._log = log
         self._send_message = send_message
+        self.timer_s = math.inf
+        self._queue: deque[tuple[int, BatchFragment]] = deque(maxlen=_QUEUED_FRAGMENT_COUNT_MAX)
+        self._next_burst_s = -math.inf
         self._request_times_s: dict[int, float] = {}
 
     def answer_request(self, peer: int, request: BatchRequest, now_s: float) -> None:
@@ -46,7 +52,18 @@ class BatchServer:
         data = encode_message(log.read_batch(start, end, fragment_count * DATA_BYTES_MAX))
         parts = [data[offset : offset + DATA_BYTES_MAX] for offset in range(0, len(data), DATA_BYTES_MAX)]
         for index, part in enumerate(parts):
-            self._send_message(peer, BatchFragment(request.request_id, index, len(parts), part), now_s)
+            self._queue.append((peer, BatchFragment(request.request_id, index, len(parts), part)))
+        self.timer_s = max(now_s, self._next_burst_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        """Pace the fragments, because a full socket buffer would drop proofs too."""
+        if now_s < self.timer_s:
+            return
+        fragment_count = min(len(self._queue), _FRAGMENT_COUNT_MAX)
+        for _ in range(fragment_count):
+            self._send_message(*self._queue.popleft(), now_s)
+        self._next_burst_s = now_s + fragment_count * _FRAGMENT_INTERVAL_S
+        self.timer_s = self._next_burst_s if self._queue else math.inf
 
 
 @dataclass(slots=True)

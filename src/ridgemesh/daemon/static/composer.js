@@ -20,7 +20,8 @@ function submitOnEnter(event) {
   event.currentTarget.form.requestSubmit();
 }
 
-export function createComposer(address, handleSent) {
+/** `canBePrivate` offers to keep a coordinator's message out of the incident log. */
+export function createComposer(address, canBePrivate, handleSent) {
   const text = createElement("textarea", {
     rows: 1,
     placeholder: "Message",
@@ -33,16 +34,19 @@ export function createComposer(address, handleSent) {
   const expiry = createElement("select", { "aria-label": "Expiry" }, ...expiryOptions);
   expiry.value = EXPIRY_DEFAULT_S;
   const emergency = createElement("input", { type: "checkbox" });
-  const draft = new Draft(address, { text, expiry, emergency });
+  const privacy = createElement("input", { type: "checkbox" });
+  const draft = new Draft(address, { text, expiry, emergency, privacy });
   const options = createElement(
     "div.toolbar.composer",
     {},
     expiry,
     createElement("label.line", {}, emergency, "Emergency"),
+    canBePrivate && createElement("label.line", {}, privacy, "Private"),
   );
   /** An option that differs from its default stays visible. */
   const showOptions = (isRequested) => {
-    options.hidden = !isRequested && !emergency.checked && Number(expiry.value) === EXPIRY_DEFAULT_S;
+    const isChanged = emergency.checked || privacy.checked || Number(expiry.value) !== EXPIRY_DEFAULT_S;
+    options.hidden = !isRequested && !isChanged;
   };
   const submitMessage = async () => {
     if (!text.value.trim()) return;
@@ -51,6 +55,7 @@ export function createComposer(address, handleSent) {
       text: text.value,
       expiry_s: Number(expiry.value),
       is_emergency: emergency.checked,
+      ...(privacy.checked && { is_private: true }),
     });
     showOptions(false);
     handleSent();

@@ -112,7 +112,10 @@ function createConversation(address, state) {
   });
   olderButton.hidden = true;
   const scroller = createElement("div.scroll.thread", {}, thread, olderButton);
-  const { form, options, optionsButton } = createComposer(address, () => scroller.scrollTo(0, 0));
+  const canBePrivate =
+    state.status.role === "coordinator" &&
+    state.members.some((member) => member.address === address && member.role === "handheld");
+  const { form, options, optionsButton } = createComposer(address, canBePrivate, () => scroller.scrollTo(0, 0));
   const markRead = createReadMarker(address, scroller);
   return {
     elements: [createDetailToolbar("#messages", formatName(peer), optionsButton), scroller, options, form],
