@@ -5,16 +5,17 @@ import { createButton, createElement, renderList } from "./dom.js";
 
 /** A warning with an `occurrence` can be dismissed until that value changes. */
 function listWarnings({ membership, messages, daemon, incident_log: log }) {
+  const logState = daemon.is_hub_connected && log?.state; // Otherwise the header says "No hub".
   return [
     membership?.is_revoked && {
       text: "This device was revoked. Nobody receives its messages or its SOS. Ask for a new device.",
     },
     ...(membership?.alerts ?? []).map(({ text }) => ({ text })),
-    log?.state === "catching_up" && {
+    logState === "catching_up" && {
       text: "Catching up with the other coordinators. Positions, messages and SOS states may be out of date.",
       tone: "warning",
     },
-    log?.state === "alone" && {
+    logState === "alone" && {
       text: "No other coordinator answers. Anything that only they received is missing here.",
       occurrence: `alone:${daemon.process_id}`,
     },

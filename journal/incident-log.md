@@ -1,0 +1,56 @@
+# The incident log
+
+## Problem
+
+An SOS and positions go to `command` by default, and a gateway copies them only to the coordinators that are online. The next
+shift saw an empty map and no open SOS, although the sender held a proof.
+
+This is not the usual replicated log. Twenty coordinators receive nearly the same items independently and in slightly different
+orders, packets have 500 bytes, and a disk can go back in time.
+
+## Options
+
+Only the last was built. The other figures are counted from the formats.
+
+| Option | Why not |
+| --- | --- |
+| One sequence for each coordinator, with version vectors | Each position is logged by 20 origins. An old disk reuses sequence numbers. |
+| A row cursor for each peer | After 12 hours, 43,200 ids are compared with each of 19 peers. An old disk invalidates the cursor silently. |
+| A hash tree over time ranges | It sends only the difference, but one missing item takes a round trip for each level. |
+| A sum of keys for every prefix of the local order | Chosen. Any digest that two logs share is a common subset, found in one round trip. It is also a cursor that an old disk cannot misread. |
+
+The price is that entries after the common prefix are sent even if the requester has them. Requests name the last 12 prefixes and
+then powers of two. Announcements name theirs too: otherwise one stray entry on a returning node would make 19 peers fetch thousands.
+
+If every coordinator announced every change, one position a second would cost 380 packets a second. With a random delay, and
+suppression by an equal announcement as in Trickle, the best case is 19.
+
+## Details that changed the design
+
+- Entries that fit ride in the announcement, which replaces 57 packets by 19. An outcome can then precede its message, so a new
+  message looks up its three possible outcome keys.
+- A message that is labelled prompt counts as its sender's newest. Replayed after a live position, 12-hour-old history would have
+  started a new order epoch and moved the marker back. An entry keeps the label only if nothing later has arrived from its sender.
+- Copying the readable rows of a damaged database would keep digests that claim the lost rows. Recovery replays the log instead.
+- The first version answered each request at once. With 20 processes on three cores, 43 uplink writes were dropped and the slowest
+  2,000-byte text took 3.0 s. Pacing fragments at 500 a second gave no drop and 1.0 s. A call-out's 619 rows went from 3.3 to 5.2 s,
+  and catch-up stayed at 28 to 30 s. Each figure is from one run of the benchmark.
+- Sharing every message to a handheld would have published the answers to private ones. Sharing only on request would have hidden
+  most assignments from the next shift. The default follows the handheld's newest message.
+- Equal feed URLs do not mean one server: `127.0.0.1:8087` is a different map on each laptop. Such addresses are scoped by the boot id.
+
+## Cost in the simulator
+
+Districts of 150 handhelds and 20 coordinators, 1,000 messages an hour, 35 minutes, run alternately on a busy machine.
+No run had a violation.
+
+| Seed | CPU before | CPU after | On time before | On time after |
+| --- | --- | --- | --- | --- |
+| 77 | 44.3 s | 42.5 s | 97.2% | 92.3% |
+| 78 | 40.0 s | 53.0 s | 94.8% | 94.8% |
+| 79 | 47.0 s | 42.0 s | 93.4% | 93.4% |
+| 80 | 33.7 s | 47.6 s | 99.4% | 99.4% |
+| 81 | 43.4 s | 47.6 s | 96.6% | 96.6% |
+
+The noise exceeds the effect: seed 78 took 42.1 s when it was repeated. In that run the replica's handlers took 1.1 s, for 4,256
+datagrams, without the hub's share. Generated scenarios send nothing to `command`, so these are heartbeats and coordinators' texts.
