@@ -35,6 +35,7 @@ _MOVE_MEMORY_S = 200.0
 _RELAY_CHECK_INTERVAL_S = 5.0
 _ANYCAST_MARGIN_DB = 8
 _SOLICITATION_COUNT = 3
+_FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _NEW_LINK_REPORT_DELAY_S = 120.0
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
 _PAGE_FAILURE_COUNT = 4
@@ -54,6 +55,7 @@ class RelayRouter(Router):
         self._path_id = self._get_path_id(context.own_address)
         self._position = (0, context.own_address, False)  # parent, root, whether an uplink is reachable
         self._move_count, self._moved_s = 0.0, now_s  # Recent changes of the parent.
+        self._first_report_s = now_s + _FIRST_REPORT_DELAY_S
         self._reporter = Reporter(context, self.neighbors, self.locations, self.tree)
         self.timer_s = now_s
         self.solicitor.start_soliciting(ANY_RELAY, _SOLICITATION_COUNT, now_s + context.draw_delay_s(0, 2))
@@ -65,6 +67,10 @@ class RelayRouter(Router):
     @property
     def beacon_due_s(self) -> float:
         return max(min(self.beacons.due_s, self.beacons.silence_limit_s), self.budget.ready_s)
+
+    @property
+    def _report_due_s(self) -> float:
+        return max(self._reporter.due_s, self.budget.ready_s, self._first_report_s)
 
     def set_uplink_available(self, is_available: bool, now_s: float) -> None:
         self.has_own_uplink = is_available
@@ -367,9 +373,9 @@ class RelayRouter(Router):
         self._update_parent(now_s)
         self.beacons.advance_pages(now_s)
         packets = []
-        if now_s >= max(self._reporter.due_s, self.budget.ready_s):
+        if now_s >= self._report_due_s:
             payloads = self._reporter.take_payloads(self.parent, now_s)
             packets = [self._create_control_packet(kind, payload, now_s) for kind, payload in payloads]
         check_s = now_s + _RELAY_CHECK_INTERVAL_S * context.time_scale
-        self.timer_s = min(check_s, max(self._reporter.due_s, self.budget.ready_s, now_s))
+        self.timer_s = min(check_s, max(self._report_due_s, now_s))
         return packets
