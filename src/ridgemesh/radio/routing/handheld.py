@@ -30,6 +30,7 @@ _UPDATE_WINDOW_PER_HANDHELD_S = 1.0  # When every handheld has the same reason f
 _UPDATE_WINDOW_MAX_S = 600.0
 _FAILOVER_WINDOW_S = 120.0  # When a relay is silent although this handheld has not moved.
 _PAGE_INTERVAL_S = 150.0  # An earlier page is a copy of the last.
+_SEARCH_INTERVAL_S = 300.0, 500.0  # Without a relay. A dense district's beacons are rarer.
 _ABSENCE_S = 240.0
 _UPLINK_TIMEOUT_S = 45.0  # A relay that has lost its uplink usually finds another within this time.
 _CLEAR_MARGIN_DB = 10.0
@@ -51,6 +52,7 @@ class HandheldRouter(Router):
         super().__init__(context, now_s)
         self._peers = AddressTable(context.arena, "radio_peers", _PEER_COUNT, "", _Peer)
         self.registered_relay = 0  # Where the network expects this handheld.
+        self.timer_s = now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
         self._start_share = context.random.uniform(0.2, 1)
         self._frame_count, self._counted_s = 0.0, now_s  # Recent frames of other handhelds.
         self._failure_count = 0  # Consecutive frames without an acknowledgement.
@@ -176,7 +178,9 @@ class HandheldRouter(Router):
         self.neighbors.remove_silent_neighbors(now_s)
         best = self._find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s)
         if not best:
-            self.parent, self.timer_s = 0, math.inf
+            if not self.parent:
+                self.solicitor.start_soliciting(ANY_RELAY, 1, now_s)
+            self.parent, self.timer_s = 0, now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
             return []
         if not self.registered_relay and self._is_start_deferred(now_s):
             self._update_due_s = math.inf
