@@ -49,7 +49,7 @@ Detection was not the bottleneck: the relays had moved within 50 s. Eighty handh
 four hops in its own frames, and one relay changed its parent eight times under the resulting loss.
 
 With failed gateways also paged by their peers, seeds 1-12 give the figures below. That change shows no gain beyond the
-noise here. It brought the idle case in `test_field_conditions.py` within 120 s.
+noise here.
 
 | 1,000/h, stub | early | reference | later | reference |
 | --- | --- | --- | --- | --- |

@@ -36,6 +36,8 @@ _RESTART_COST = 0.25
 _TOLERATED_MISS_COUNT = 2
 _LOST_MISS_COUNT = 5
 _LOST_SILENCE_S = 150.0
+_LOST_FAILURE_COUNT = 8
+_FAILING_SILENCE_S = 75.0
 _FAILURE_COST = 0.01
 _FAILURE_COUNT_MAX = 20
 _ONE_WAY_FAILURE_COUNT = 5  # More suggest that the neighbor does not hear this relay.
@@ -194,8 +196,10 @@ class LinkEstimator:
         return miss_count > _TOLERATED_MISS_COUNT
 
     def is_lost(self, neighbor: Neighbor, now_s: float) -> bool:
-        """Failures alone only raise the cost, because a congested parent is better than none."""
+        """A few failures only raise the cost, because a congested parent is better than none."""
         timeout_s = max(_LOST_SILENCE_S * self._time_scale, _LOST_MISS_COUNT * neighbor.interval_s)
+        if neighbor.miss_count >= _LOST_FAILURE_COUNT and not self._is_handheld:
+            timeout_s = _FAILING_SILENCE_S * self._time_scale
         return now_s - neighbor.heard_s > timeout_s
 
     def compute_link_cost(self, neighbor: Neighbor, now_s: float) -> float:
