@@ -40,7 +40,8 @@ _LOST_FAILURE_COUNT = 8
 _FAILING_SILENCE_S = 75.0
 _FAILURE_COST = 0.01
 _FAILURE_COUNT_MAX = 20
-_ONE_WAY_FAILURE_COUNT = 5  # More suggest that the neighbor does not hear this relay.
+_FAILURE_LIMIT = 5  # More suggest that the neighbor does not hear this node.
+_SCHEDULED_FAILURE_LIMIT = 8  # At full load, collisions explain more, and a move costs more.
 _WEAK_LINK_COST = 2.5
 _WEAK_LINK_SCALE_DB = 5.0
 _LOSSY_LINK_COST = 8.0
@@ -216,6 +217,6 @@ class LinkEstimator:
                 )
         excess_miss_count = max(self._count_misses(neighbor, now_s) - _TOLERATED_MISS_COUNT, 0)
         cost += _FAILURE_COST * neighbor.failure_count**2 + _RESTART_COST * neighbor.restart_count**2
-        if not self._is_handheld:
-            cost += (neighbor.failure_count / _ONE_WAY_FAILURE_COUNT) ** 4
+        failure_limit = _SCHEDULED_FAILURE_LIMIT if neighbor.is_scheduled else _FAILURE_LIMIT
+        cost += (neighbor.failure_count / failure_limit) ** 4
         return cost + excess_miss_count**2

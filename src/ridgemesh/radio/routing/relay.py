@@ -38,7 +38,7 @@ _SOLICITATION_COUNT = 3
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _NEW_LINK_REPORT_DELAY_S = 120.0
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
-_PAGE_FAILURE_COUNT = 4
+_PAGE_FAILURE_COUNT = 3
 
 
 class RelayRouter(Router):
