@@ -60,7 +60,8 @@ def test_sos_and_its_updates_cross_the_radio_once_each(network, sender, coordina
     assert list_states() == ["open"] * len(services)
     assert [delivery.status for delivery in services[0].get_alert(notice_id).deliveries] == ["delivered"]
     network.advance_time(600)
-    assert pop_radio_sizes(network) == [21, 11, 45, 65]  # The first message also costs a key exchange.
+    # The first SOS has the key for six coordinators. If none of them is online, it costs a key exchange.
+    assert pop_radio_sizes(network) == [110, 21, *([11, 45] if online_count == 1 else []), 65]
     for send_update, state in (
         (services[1].acknowledge_alert, "acknowledged"),
         (services[0].cancel_alert, "cancelled"),

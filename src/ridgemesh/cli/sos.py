@@ -67,7 +67,12 @@ def send_alert(
 @json_option
 def list_alerts(directory: Path, as_json: bool) -> None:
     """List open and recent alerts with their acknowledgements, newest first."""
-    print_records(NodeClient(directory).list_sos_alerts(), _format_alert, as_json, "No alerts.")
+    client = NodeClient(directory)
+    print_records(client.list_sos_alerts(), _format_alert, as_json, "No alerts.")
+    for call_sign in client.get_status()["messages"]["unreadable_emergencies"]:
+        click.echo(
+            f"EMERGENCY from {escape_text(call_sign)} that cannot be read yet. Treat it as an SOS.", err=True
+        )
 
 
 @command.command("acknowledge")

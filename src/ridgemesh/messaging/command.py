@@ -7,6 +7,7 @@ hash of the next generation's. A coordinator that cannot decrypt a message holds
 
 It defers to any coordinator that asked first, or at the same time from a lower address. The one that obtains
 the key passes it to the others, so the radio carries one request. journal/command.md has the alternatives.
+An emergency cannot depend on an answer from its sender, so it travels with the wrapped key.
 """
 
 import hmac
@@ -17,11 +18,13 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 
 from ridgemesh.crypto.envelope import MessageKey
+from ridgemesh.crypto.identity import KEY_BYTES
 from ridgemesh.crypto.key_chain import derive_earlier_key
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, Member, Role
+from ridgemesh.crypto.wrapped_keys import COMMAND_KEY_BYTES, unwrap_key, wrap_key
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
-from ridgemesh.messaging.records import KEY_ROUND_COUNT, KeyGrantRecord, KeyRequestRecord
+from ridgemesh.messaging.records import ENVELOPE_BYTES_MAX, KEY_ROUND_COUNT, KeyGrantRecord, KeyRequestRecord
 from ridgemesh.radio.packet import Packet
 
 _DELAY_MAX_S = 0.5
@@ -29,6 +32,7 @@ _PEER_TIMEOUT_S = 1.2  # A first exchange between two coordinators takes three r
 _EMERGENCY_RETRY_S = 10.0
 _ROUTINE_RETRY_S = 45.0
 _REQUEST_COUNT_MAX = 3  # Since the last packet. A sender that has no proof retries, which starts over.
+_WRAPPED_KEY_COUNT_MAX = 48  # Further coordinators get the key from these.
 _HELD_PACKET_COUNT_MAX = 24  # Two priorities, three messages in flight each, four fragments a round.
 
 
@@ -69,7 +73,49 @@ class CommandKeys:
         return self._count_revocations(self._context.roster.number)
 
     def get_send_key(self, generation: int) -> MessageKey:
-        return MessageKey(self._derive_own_key(generation), self._context.identity.address, COMMAND_RECIPIENT)
+        return MessageKey(
+            self._derive_own_key(generation)[:COMMAND_KEY_BYTES],
+            self._context.identity.address,
+            COMMAND_RECIPIENT,
+        )
+
+    def is_own_key_known(self, generation: int) -> bool:
+        """Return whether a coordinator has proven a recent message under the key of `generation`."""
+        query = (
+            "SELECT 1 FROM outbox WHERE row_id > (SELECT max(row_id) FROM outbox) - 1000"
+            " AND recipient = ? AND key_generation = ? AND signature IS NOT NULL LIMIT 1"
+        )
+        return bool(self._context.store.execute_statement(query, COMMAND_RECIPIENT, generation))
+
+    def wrap_own_key(self, generation: int) -> list[bytes]:
+        coordinators = self._context.list_other_coordinators()[:_WRAPPED_KEY_COUNT_MAX]
+        pairwise_keys = [self._context.get_pairwise_keys(peer.address).send_key for peer in coordinators]
+        key = self._derive_own_key(generation)[:COMMAND_KEY_BYTES]
+        return wrap_key(key, generation, pairwise_keys, ENVELOPE_BYTES_MAX)
+
+    def receive_wrapped_keys(self, owner: Member, payload: bytes, now_s: float) -> list[Packet]:
+        """Save this coordinator's key from `payload`, and return the held packets that it decrypts."""
+        result = unwrap_key(payload, self._context.get_pairwise_keys(owner.address).receive_key)
+        if result is None:
+            return []
+        # The missing half serves only to derive the keys of earlier generations.
+        grant = KeyGrantRecord(0, owner.short_address, result[0], result[1].ljust(KEY_BYTES, b"\0"))
+        self.save_newer_grant(grant)
+        return self.receive_grant(owner, grant, now_s)
+
+    def save_newer_grant(self, grant: KeyGrantRecord) -> None:
+        if owner := self._context.get_member(grant.owner):
+            self._context.store.execute_statement(
+                "INSERT INTO command_keys VALUES (?1, ?2, ?3)"
+                " ON CONFLICT DO UPDATE SET generation = ?2, key = ?3 WHERE generation < ?2",
+                owner.address,
+                grant.generation,
+                grant.key,
+            )
+
+    def list_unreadable_emergencies(self) -> list[str]:
+        """Return the call signs of the senders whose emergency packets await their keys."""
+        return [owner.call_sign for owner, fetch in self._fetches.items() if fetch.is_emergency]
 
     def generate_receive_keys(self, sender: Member) -> Iterator[MessageKey]:
         grant = self._find_grant(sender)
@@ -181,5 +227,5 @@ def _generate_keys(owner: Member, grant: KeyGrantRecord) -> Iterator[MessageKey]
     """Yield the keys of `grant.generation` and of every earlier generation."""
     key = grant.key
     for _ in range(grant.generation + 1):
-        yield MessageKey(key, owner.address, COMMAND_RECIPIENT)
+        yield MessageKey(key[:COMMAND_KEY_BYTES], owner.address, COMMAND_RECIPIENT)
         key = derive_earlier_key(key, 1)

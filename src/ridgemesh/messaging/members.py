@@ -7,6 +7,7 @@ from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.envelope import Label, MessageKey
 from ridgemesh.crypto.proof import compute_message_id, create_proof, get_proof_subject
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
+from ridgemesh.crypto.wrapped_keys import WRAPPED_KEYS_MARKER
 from ridgemesh.messaging.aggregate_proofs import AggregateMatcher, ShareSigner
 from ridgemesh.messaging.command import CommandKeys
 from ridgemesh.messaging.context import MessagingContext, list_recipient_addresses
@@ -57,12 +58,17 @@ class MemberTransfer:
         self.planner = planner
         self._exchange = exchange
         self._message = message
+        self.is_unanswered = False  # The last attempt has had no reply.
 
     def prepare_attempt(self, now_s: float) -> PendingReason | None:
         return None if self._exchange.find_destination(self._message.recipient) else PendingReason.NO_ROUTE
 
     def create_attempt(self, now_s: float) -> list[Packet]:
-        return self._exchange.create_packets(self._message, self.destination, self.planner.create_records())
+        packets = self._exchange.create_key_packets(self._message, self.is_unanswered)
+        self.is_unanswered = True
+        return packets + self._exchange.create_packets(
+            self._message, self.destination, self.planner.create_records()
+        )
 
 
 class MemberExchange:
@@ -77,7 +83,7 @@ class MemberExchange:
         self._proofs = ProofMatcher(context, outbox)
         self._aggregates = AggregateMatcher(context, outbox)
         self._share_signer = ShareSigner(context)
-        self._command_keys = CommandKeys(context, self._send_record)
+        self.command_keys = CommandKeys(context, self._send_record)
 
     def assign_message_ids(
         self, recipients: Sequence[bytes], record: MessageRecord
@@ -141,6 +147,20 @@ class MemberExchange:
             for envelope in envelopes
         ]
 
+    def create_key_packets(self, message: OutboxMessage, is_retry: bool) -> list[Packet]:
+        """Return the wrapped command key, if `message` is an emergency that coordinators may fail to read."""
+        generation = message.key_generation or 0
+        if not (message.is_emergency and message.recipient == COMMAND_RECIPIENT) or (
+            not is_retry and self.command_keys.is_own_key_known(generation)
+        ):
+            return []
+        # A long frame is lost more often, so the first attempt has one payload. See journal/command.md.
+        payloads = self.command_keys.wrap_own_key(generation)[: None if is_retry else 1]
+        return [
+            Packet(PacketKind.MESSAGE, self._context.short_address, COMMAND_ADDRESS, payload, True)
+            for payload in payloads
+        ]
+
     def receive_envelope(self, packet: Packet, now_s: float, *, should_reply: bool = True) -> None:
         """Handle a MESSAGE packet. The reply to one for `command` is sent before this call returns."""
         reception = self._decrypt_packet(packet, now_s)
@@ -154,28 +174,28 @@ class MemberExchange:
             self._proofs.receive_proof(packet, now_s)
 
     def get_timer(self) -> float:
-        return self._command_keys.timer_s
+        return self.command_keys.timer_s
 
     def handle_timer(self, now_s: float) -> None:
-        self._command_keys.handle_timer(now_s)
+        self.command_keys.handle_timer(now_s)
 
     def _get_generation(self, recipient: bytes) -> int:
-        return self._command_keys.get_generation() if recipient == COMMAND_RECIPIENT else 0
+        return self.command_keys.get_generation() if recipient == COMMAND_RECIPIENT else 0
 
     def _get_send_key(self, recipient: bytes, generation: int) -> MessageKey:
         if recipient == COMMAND_RECIPIENT:
-            return self._command_keys.get_send_key(generation)
+            return self.command_keys.get_send_key(generation)
         return self._context.get_pairwise_keys(recipient).send_key
 
     def _decrypt_packet(self, packet: Packet, now_s: float) -> _Reception | None:
-        """Return None if `packet` is held until its sender's command key is known."""
+        """Return None if `packet` has wrapped keys, or is held until its sender's command key is known."""
         context = self._context
         sender = context.get_member(packet.source)
         if sender is None or sender.role not in MEMBER_ENDPOINT_ROLES:
             raise MalformedPacketError(f"source {packet.source} is not a handheld or coordinator")
         is_to_command = packet.destination == COMMAND_ADDRESS
         for key in (
-            self._command_keys.generate_receive_keys(sender)
+            self.command_keys.generate_receive_keys(sender)
             if is_to_command
             else [context.get_pairwise_keys(sender.address).receive_key]
         ):
@@ -184,7 +204,11 @@ class MemberExchange:
                 return _Reception(packet, sender, key, label, parse_record(plaintext))
         if not is_to_command:
             raise MalformedPacketError("envelope failed authentication")
-        self._command_keys.hold_packet(sender, packet, now_s)
+        if packet.payload.startswith(WRAPPED_KEYS_MARKER):
+            for held_packet in self.command_keys.receive_wrapped_keys(sender, packet.payload, now_s):
+                self.receive_envelope(held_packet, now_s)
+        else:
+            self.command_keys.hold_packet(sender, packet, now_s)
         return None
 
     def _receive_record(self, reception: _Reception, now_s: float) -> Packet | None:
@@ -201,11 +225,11 @@ class MemberExchange:
             case ReportRecord():
                 self._receive_report(sender, record, now_s)
             case KeyRequestRecord():
-                self._command_keys.receive_request(sender, record, packet.is_emergency, now_s)
+                self.command_keys.receive_request(sender, record, packet.is_emergency, now_s)
             case KeyGrantRecord():
                 # If another coordinator passed the key on, that one has replied.
                 should_reply = record.owner == sender.short_address
-                for held_packet in self._command_keys.receive_grant(sender, record, now_s):
+                for held_packet in self.command_keys.receive_grant(sender, record, now_s):
                     self.receive_envelope(held_packet, now_s, should_reply=should_reply)
         return None
 
@@ -216,6 +240,7 @@ class MemberExchange:
                 and isinstance(transfer, MemberTransfer)
                 and transfer.planner.is_report_current(report)
             ):
+                transfer.is_unanswered = False
                 self._outbox.continue_transfer(
                     message.message_id, transfer.planner.apply_report(report), now_s
                 )

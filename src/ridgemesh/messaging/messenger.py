@@ -47,6 +47,7 @@ class Messenger:
         self.context = context
         self._outbox = Outbox(context, now_s)
         self._members = MemberExchange(context, self._outbox, self._send_reply)
+        self.command_keys = self._members.command_keys
         self._outsiders = OutsiderExchange(context, self._outbox, self._send_reply)
         self.broadcasts = BroadcastExchange(context, self._send_reply, self._outbox.is_pending)
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
@@ -240,6 +241,7 @@ class Messenger:
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return self._outbox.get_status(now_s) | {
+            "unreadable_emergencies": self.command_keys.list_unreadable_emergencies(),
             "rejected_packets": self._rejected_count,
             "refused_outsider_messages": self._refused_count,
             "database_recoveries": self._recovery_count,

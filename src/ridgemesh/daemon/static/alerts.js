@@ -98,7 +98,7 @@ function createUrgentBanner(message) {
 
 let isAlarmActive = false;
 
-export function renderAlerts({ alerts, urgentMessages }) {
+export function renderAlerts({ alerts, urgentMessages, status }) {
   const openAlerts = alerts.filter((alert) => !alert.is_own && alert.state === "open");
   const ownAlert = alerts.find((alert) => alert.is_own && isAlertCurrent(alert));
   const unsettledAlerts = alerts.filter((alert) => isAlertRecent(alert) && describeUndeliveredUpdate(alert));
@@ -108,7 +108,7 @@ export function renderAlerts({ alerts, urgentMessages }) {
   renderList(document.querySelector("#alerts"), [...items, ...urgentMessages], (item) =>
     item.alert ? createAlertBanner(item) : createUrgentBanner(item),
   );
-  isAlarmActive = openAlerts.length + urgentMessages.length > 0;
+  isAlarmActive = openAlerts.length + urgentMessages.length + status.messages.unreadable_emergencies.length > 0;
   return openAlerts.length;
 }
 
