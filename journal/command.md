@@ -55,6 +55,17 @@ saved all 1,200 that went to command. The cells have the median and the 99th per
 | command, 1 online | 33 s, 150 s | 20 s, 65 s |
 | command, 20 online | 31 s, 120 s | 18 s, 52 s |
 
-## Left
+## An SOS from a handheld that cannot answer
 
-A coordinator that was offline does not get what the others received. That needs the coordinators' replicated log.
+The key request made a first SOS invisible if the handheld then died or heard nothing. An emergency now has the key wrapped for each
+coordinator, in packets of six. One handheld behind one relay, four simulated seeds; the cells have the time to proof of a first SOS.
+
+| First attempt | 3 coordinators, 1 online | 20, 1 online | 20, all online |
+| --- | --- | --- | --- |
+| no key, as before | 9.9 to 10.6 s | 9.7 to 10.3 s | 9.7 to 10.3 s |
+| the key for all (376 bytes for 20) | 5.2 to 7.3 s | 21.8 to 25.5 s | 6.7 to 21.8 s |
+| the key for the first six (chosen) | 5.2 to 7.3 s | 8.0 to 12.0 s | 5.9 to 11.9 s |
+
+Retries have all slots. Until one arrives, a coordinator without a slot shows who sent an emergency that it cannot read.
+Fetching every handheld's key in advance was not built: it would cost 600 radio exchanges even where nobody writes to `command`.
+A coordinator that was offline catches up from the [incident log](incident-log.md).

@@ -54,3 +54,6 @@ No run had a violation.
 
 The noise exceeds the effect: seed 78 took 42.1 s when it was repeated. In that run the replica's handlers took 1.1 s, for 4,256
 datagrams, without the hub's share. Generated scenarios send nothing to `command`, so these are heartbeats and coordinators' texts.
+
+Seed 77's on-time share is not explained. The replica shares the node's random generator, which shifts retry times, but with a
+generator of its own the share was 90.6%. The other four seeds have the same share and total airtime before and after.

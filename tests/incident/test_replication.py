@@ -14,10 +14,13 @@ from ridgemesh.backbone.packet import MTU_BYTES
 from ridgemesh.backbone.serialization import pack_value
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.proof import get_signed_bytes
+from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.incident.messages import Announcement, BatchRequest, encode_message
 from ridgemesh.messaging.conversations import list_conversation_messages
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.groups import GroupService
+from ridgemesh.messaging.log_entries import OutcomeEntry
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.notices import get_notice, resend_message
 from ridgemesh.messaging.positions import list_newest_positions, list_track
@@ -175,6 +178,36 @@ def test_outcome_that_arrives_before_its_message_is_applied():
     rows = author.store.execute_statement("SELECT body FROM incident_log ORDER BY row_id DESC")
     log.merge_entries([body for (body,) in rows], peer.host.get_utc_s(), 0)
     assert peer.get_status(message.message_id) == "delivered"
+
+
+@pytest.mark.parametrize("fault", ["signature", "signer", "message"])
+def test_replicated_outcome_with_an_invalid_proof_is_not_a_delivery(fault):
+    simulation = create_district(coordinator_count=2)
+    (author, peer), (recipient, other) = simulation.coordinators, simulation.handhelds
+    simulation.crash_node(recipient)
+    message_id = send_message(author, "Search segment 4", recipient.address).message_id
+    identity = simulation.district.identities[(other if fault == "signer" else recipient).name]
+    signed_bytes = get_signed_bytes(bytes(32) if fault == "message" else message_id)
+    signature = bytes(64) if fault == "signature" else identity.sign(signed_bytes)
+    proof = StoredProof(signature, signed_bytes, identity.public_key[32:], identity.address)
+    get_log(author).append_entry(OutcomeEntry(message_id, False, author.host.get_utc_s(), proof))
+    simulation.advance_time(5)
+    assert get_log(peer).read_head().row_id == 2 and peer.get_status(message_id) == "pending"
+
+
+def test_next_shift_reads_a_message_without_requesting_its_key():
+    simulation = create_district(coordinator_count=2)
+    (first, second), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(second)
+    send_message(handheld, "Starting")
+    simulation.advance_time(60)
+    simulation.restart_node(second)
+    simulation.advance_time(15)
+    simulation.crash_node(first)
+    handheld.node.messenger.receive_member_packet = Mock()
+    send_message(handheld, "Glove found")
+    simulation.advance_time(10)
+    assert second.list_inbox_contents() == ["Starting", "Glove found"]
 
 
 def test_catch_up_withholds_proofs_and_keeps_a_live_position_newest():

@@ -135,7 +135,12 @@ class NodeService:
 
         # Checking or upgrading a large file takes longer than the watchdog lets the event loop stall.
         node = self._provisioned
-        if path := await asyncio.to_thread(prepare_database, node.layout.database, node.identity.address):
+        arguments = (
+            node.layout.database,
+            node.identity.address,
+            node.membership.roster if node.membership else None,
+        )
+        if path := await asyncio.to_thread(prepare_database, *arguments):
             _logger.error(
                 "the message database was damaged and may have lost messages; the original is %s", path
             )

@@ -42,7 +42,18 @@ class FeedClaim(NamedTuple):
     feed_id: bytes
 
 
-IncidentMessage = Announcement | BatchRequest | BatchFragment | LogBatch | FeedClaim
+class KeyPageRequest(NamedTuple):
+    after_address: bytes
+
+
+class KeyPage(NamedTuple):
+    grants: list[bytes]  # Encoded `KeyGrantRecord`s, in the order of their owners' addresses.
+    last_address: bytes
+
+
+IncidentMessage = (
+    Announcement | BatchRequest | BatchFragment | LogBatch | FeedClaim | KeyPageRequest | KeyPage
+)
 _MESSAGE_TYPES: tuple[type[IncidentMessage], ...] = get_args(IncidentMessage)  # The index is the wire value.
 
 

@@ -14,6 +14,7 @@ from typing import Any
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.incident.feed_leases import FeedLeases
+from ridgemesh.incident.key_copies import KeyCopier
 from ridgemesh.incident.messages import (
     DATA_BYTES_MAX,
     Announcement,
@@ -21,10 +22,13 @@ from ridgemesh.incident.messages import (
     BatchRequest,
     FeedClaim,
     IncidentMessage,
+    KeyPage,
+    KeyPageRequest,
     encode_message,
     parse_message,
 )
 from ridgemesh.incident.transfer import DIGEST_DISTANCES, BatchFetcher, BatchServer
+from ridgemesh.messaging.command import CommandKeys
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import EventKind, MessageEvent
 
@@ -47,7 +51,11 @@ class Replica:
     """`send_datagram(short_address, content, now_s)` encrypts for one coordinator that is not revoked."""
 
     def __init__(
-        self, context: MessagingContext, send_datagram: Callable[[int, bytes, float], None], now_s: float
+        self,
+        context: MessagingContext,
+        command_keys: CommandKeys,
+        send_datagram: Callable[[int, bytes, float], None],
+        now_s: float,
     ) -> None:
         assert context.incident_log is not None and context.roster is not None
         self.feed_leases = FeedLeases(context.short_address, self._send_to_peers)
@@ -55,6 +63,7 @@ class Replica:
         self._roster = context.roster
         self._log = context.incident_log
         self._send_datagram = send_datagram
+        self._key_copier = KeyCopier(command_keys, self._send_message)
         self._server = BatchServer(self._log, self._send_message)
         self._fetcher = BatchFetcher(self._log, context.random, self._send_message, self._merge_entries)
         self._announced = self._log.read_head()  # The last head that any coordinator announced.
@@ -82,6 +91,7 @@ class Replica:
 
     def handle_uplink_ready(self, now_s: float) -> None:
         self._start_join(REPLY_TIMEOUT_S, now_s)
+        self._key_copier.reset_sources()
         self._announce_at_s = min(self._announce_at_s, now_s + self._draw_heartbeat_delay_s())
         with self._record_errors():
             self._send_to_peers(self._create_announcement(requests_reply=True), now_s)
@@ -94,6 +104,11 @@ class Replica:
             match message := parse_message(content):
                 case Announcement(digests=[_, *_]):
                     self._receive_announcement(peer, message, now_s)
+                    self._key_copier.add_source(peer, now_s)
+                case KeyPageRequest():
+                    self._key_copier.answer_request(peer, message, now_s)
+                case KeyPage():
+                    self._key_copier.receive_page(peer, message, now_s)
                 case BatchRequest():
                     self._server.answer_request(peer, message, now_s)
                 case BatchFragment():

@@ -16,6 +16,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import lru_cache
+from itertools import islice
 
 from ridgemesh.crypto.envelope import MessageKey
 from ridgemesh.crypto.identity import KEY_BYTES
@@ -100,18 +101,31 @@ class CommandKeys:
             return []
         # The missing half serves only to derive the keys of earlier generations.
         grant = KeyGrantRecord(0, owner.short_address, result[0], result[1].ljust(KEY_BYTES, b"\0"))
-        self.save_newer_grant(grant)
+        self.save_newer_grants([grant])
         return self.receive_grant(owner, grant, now_s)
 
-    def save_newer_grant(self, grant: KeyGrantRecord) -> None:
-        if owner := self._context.get_member(grant.owner):
-            self._context.store.execute_statement(
-                "INSERT INTO command_keys VALUES (?1, ?2, ?3)"
-                " ON CONFLICT DO UPDATE SET generation = ?2, key = ?3 WHERE generation < ?2",
-                owner.address,
-                grant.generation,
-                grant.key,
-            )
+    def save_newer_grants(self, grants: list[KeyGrantRecord]) -> None:
+        statement = (
+            "INSERT INTO command_keys VALUES (?1, ?2, ?3)"
+            " ON CONFLICT DO UPDATE SET generation = ?2, key = ?3 WHERE generation < ?2"
+        )
+        with self._context.store.open_transaction():
+            for grant in grants:
+                if owner := self._context.get_member(grant.owner):
+                    self._context.store.execute_statement(
+                        statement, owner.address, grant.generation, grant.key
+                    )
+
+    def list_grants(self, after_address: bytes, limit: int) -> dict[bytes, KeyGrantRecord]:
+        """Return the next keys that may be passed to a coordinator, by the address of their owner."""
+        query = "SELECT * FROM command_keys WHERE sender > ? AND generation <= ? ORDER BY sender"
+        rows = self._context.store.execute_statement(query, after_address, self.get_generation())
+        grants = (
+            (address, KeyGrantRecord(0, owner.short_address, generation, key))
+            for address, generation, key in rows
+            if (owner := self._context.find_member(address))
+        )
+        return dict(islice(grants, limit))
 
     def list_unreadable_emergencies(self) -> list[str]:
         """Return the call signs of the senders whose emergency packets await their keys."""

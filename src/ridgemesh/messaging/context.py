@@ -60,7 +60,7 @@ class MessagingContext:
     def incident_log(self) -> IncidentLog | None:
         """Only a coordinator has one."""
         is_coordinator = self.roster and self.roster.read_record(self.short_address).role is Role.COORDINATOR
-        return IncidentLog(self.store, self.identity.address) if is_coordinator else None
+        return IncidentLog(self.store, self.identity.address, self.roster) if is_coordinator else None
 
     @cached_property
     def get_pairwise_keys(self) -> Callable[[bytes], PairwiseKeys]:

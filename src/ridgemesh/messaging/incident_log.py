@@ -8,6 +8,10 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from ridgemesh.crypto.identity import KEY_BYTES
+from ridgemesh.crypto.proof import get_signed_bytes
+from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.messaging.conversations import dismiss_urgent_message
 from ridgemesh.messaging.inbox_order import (
     PROMPT_AGE_S_MAX,
@@ -46,11 +50,15 @@ class LogBatch(NamedTuple):
 
 
 class IncidentLog:
-    """The log of the coordinator at `own_address`. Call `append_*` in the transaction of the message."""
+    """The log of the coordinator at `own_address`. Call `append_*` in the transaction of the message.
 
-    def __init__(self, store: MessageStore, own_address: bytes) -> None:
+    Without `roster` no proof can be verified, so merged outcomes that have one change no outbox row.
+    """
+
+    def __init__(self, store: MessageStore, own_address: bytes, roster: Roster | None = None) -> None:
         self.change_count = 0  # Rises with each new entry, even if its transaction then fails.
         self._store = store
+        self._roster = roster
         self._own_address = own_address
 
     def append_entry(self, entry: LogEntry) -> bool:
@@ -190,11 +198,27 @@ class IncidentLog:
         message = store.get_outbox_message(message_id)
         if message is None or (message.author is None and message.status is MessageStatus.PENDING):
             return  # The outbox ends its own pending messages.
+        if entry.proof and not self._verify_proof(message, entry.proof):
+            return
         if entry.proof and not message.proof:
             store.save_proof(message_id, entry.proof, entry.proven_at_s)
         if message.author and message.status is not MessageStatus.DELIVERED:
             status = MessageStatus.FAILED if entry.is_failed else MessageStatus.DELIVERED
             store.execute_statement("UPDATE outbox SET status = ? WHERE message_id = ?", status, message_id)
+
+    def _verify_proof(self, message: OutboxMessage, proof: StoredProof) -> bool:
+        """A coordinator's messages get only Ed25519 proofs."""
+        signer = self._roster.find_record(proof.signer) if self._roster and proof.signer else None
+        if signer is None:
+            return False
+        is_for_command = message.recipient == COMMAND_RECIPIENT and signer.role is Role.COORDINATOR
+        return (
+            (is_for_command or message.recipient == signer.address)
+            and proof.scheme is ProofScheme.ED25519
+            and proof.public_key == signer.public_key[KEY_BYTES:]
+            and proof.signed_bytes == get_signed_bytes(message.message_id)
+            and proof.verify_signature()
+        )
 
 
 def _limit_time(entry: MessageEntry, utc_s: float) -> MessageEntry:

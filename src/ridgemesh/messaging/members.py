@@ -154,7 +154,7 @@ class MemberExchange:
             not is_retry and self.command_keys.is_own_key_known(generation)
         ):
             return []
-        # A long frame is lost more often, so the first attempt has one payload. See journal/command.md.
+        # More payloads delayed the proof, so the first attempt has one. See journal/command.md.
         payloads = self.command_keys.wrap_own_key(generation)[: None if is_retry else 1]
         return [
             Packet(PacketKind.MESSAGE, self._context.short_address, COMMAND_ADDRESS, payload, True)

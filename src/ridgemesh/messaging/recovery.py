@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.crypto.roster import Roster
 from ridgemesh.messaging.conversations import mark_read
 from ridgemesh.messaging.database import SCHEMA_VERSION, open_database, sync_log
 from ridgemesh.messaging.incident_log import IncidentLog
@@ -20,17 +21,17 @@ _UNREADABLE_ROW_COUNT_MAX = 50_000  # In a row. More than one interior page abov
 _FILE_SUFFIXES = ("-shm", "-wal")
 
 
-def prepare_database(path: Path, own_address: bytes = b"") -> Path | None:
+def prepare_database(path: Path, own_address: bytes = b"", roster: Roster | None = None) -> Path | None:
     """Check every page of the database at `path`, which no node may have open, and upgrade its schema.
 
     A damaged file is replaced by one with its readable rows. The result is then the damaged file's new path.
-    A coordinator passes `own_address`, which identifies its own messages in the incident log.
+    A coordinator passes `own_address` and `roster`, with which its incident log is replayed.
     """
     damaged_path = None
     try:
         sync_log(path)
         if path.exists() and _is_damaged(path):
-            damaged_path = _replace_database(path, own_address)
+            damaged_path = _replace_database(path, own_address, roster)
     except (sqlite3.Error, OSError) as error:
         remedy = "; restore a backup, or move the file away to start with no messages"
         raise StorageError(
@@ -56,7 +57,7 @@ def _read_schema_version(database: sqlite3.Connection) -> int:
     return int(database.execute("PRAGMA user_version").fetchone()[0])
 
 
-def _replace_database(path: Path, own_address: bytes) -> Path:
+def _replace_database(path: Path, own_address: bytes, roster: Roster | None) -> Path:
     """Swap in the recovered file atomically, so that a start after a crash repeats the recovery."""
     recovered_path = Path(f"{path}.recovered")
     for suffix in (*_FILE_SUFFIXES, ""):
@@ -64,7 +65,7 @@ def _replace_database(path: Path, own_address: bytes) -> Path:
     with closing(sqlite3.connect(path)) as source:
         tables = [name for (name,) in source.execute("SELECT name FROM sqlite_master WHERE type = 'table'")]
         with closing(open_database(recovered_path, _read_schema_version(source))) as target:
-            _copy_tables(source, MessageStore(target), tables, own_address)
+            _copy_tables(source, MessageStore(target), tables, own_address, roster)
     candidates = (Path(f"{path}.damaged-{number}") for number in count(1))
     damaged_path = next(candidate for candidate in candidates if not candidate.exists())
     os.link(path, damaged_path)
@@ -81,7 +82,11 @@ def _replace_database(path: Path, own_address: bytes) -> Path:
 
 
 def _copy_tables(
-    source: sqlite3.Connection, target: MessageStore, tables: list[str], own_address: bytes
+    source: sqlite3.Connection,
+    target: MessageStore,
+    tables: list[str],
+    own_address: bytes,
+    roster: Roster | None,
 ) -> None:
     with target.open_transaction():
         for table in (table for table in tables if table not in (*_SUMMARY_TABLES, "incident_log")):
@@ -99,13 +104,15 @@ def _copy_tables(
                 if (row_id,) not in undismissed:
                     target.execute_statement("DELETE FROM urgent_messages WHERE row_id = ?", row_id)
         if "incident_log" in tables:
-            _replay_incident_log(source, target, own_address)
+            _replay_incident_log(source, target, own_address, roster)
         target.advance_counter(RECOVERY_COUNTER, 1)
 
 
-def _replay_incident_log(source: sqlite3.Connection, target: MessageStore, own_address: bytes) -> None:
+def _replay_incident_log(
+    source: sqlite3.Connection, target: MessageStore, own_address: bytes, roster: Roster | None
+) -> None:
     """Restore the messages of the readable entries. The digests are new, so peers supply the rest."""
-    log = IncidentLog(target, own_address)
+    log = IncidentLog(target, own_address, roster)
     offset_s = next((message.clock_offset_s for message in target.list_inbox(limit=1)), 0.0)
     for _, body in _read_rows_by_id(source, "SELECT row_id, body FROM incident_log NOT INDEXED"):
         with suppress(MalformedPacketError):
