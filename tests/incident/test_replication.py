@@ -286,9 +286,7 @@ def test_malformed_datagram_is_reported_and_changes_nothing(datagram):
     assert status["entry_count"] == 0 and status["last_error"]
 
 
-@pytest.mark.parametrize(
-    "seed", [1, 2, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(3, 41))]
-)
+@pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 41))])
 def test_logs_converge_after_crashes_pauses_partitions_and_disk_losses(seed, monkeypatch):
     """The first coordinator keeps its disk. Disks are lost only if it has a copy of each proven message."""
     random, sides, send_datagram = Random(seed), {}, BackboneEndpointNode._send_incident_message

@@ -19,7 +19,6 @@ def call_sos_service(node, method, argument):
 @pytest.mark.parametrize("online_count", [1, 20])
 def test_every_online_coordinator_follows_an_sos_that_is_sent_once(online_count):
     simulation = create_simulation(handheld_count=1, relay_count=1, coordinator_count=20)
-    simulation.coordinators.sort(key=lambda node: node.host.membership.short_address)
     (handheld,), online = simulation.handhelds, simulation.coordinators[-online_count:]
     for coordinator in simulation.coordinators[:-online_count]:
         simulation.crash_node(coordinator)
@@ -45,7 +44,8 @@ def test_every_online_coordinator_follows_an_sos_that_is_sent_once(online_count)
     wait_for_state("cancelled")
     simulation.advance_time(120)
     assert handheld.get_node_status()["messages"]["attempts"] == 2
-    key_requests = [11] if online_count == 1 else []  # The SOS has the keys of the first six coordinators.
+    key_holders = {member.address for member in messenger.context.list_other_coordinators()[:6]}
+    key_requests = [] if any(node.address in key_holders for node in online) else [11]
     # The SOS's proof, the acknowledgement and the cancellation's proof.
     assert [len(call.args[0].payload) for call in receive_packet.call_args_list] == [
         *key_requests,

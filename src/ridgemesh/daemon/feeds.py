@@ -79,11 +79,11 @@ class MemberPositions:
         return self._positions
 
     def list_forwarded_positions(self, is_log_forwarded: bool) -> list[tuple[Member, Position]]:
-        """Without `is_log_forwarded`, omit the positions that handhelds sent to `command`."""
+        """Return the last read positions, without those of the incident log unless `is_log_forwarded`."""
         omitted = set() if is_log_forwarded else set(list_shared_position_senders(self._context.store))
         return [
             (member, position)
-            for member, position in self.read_positions().values()
+            for member, position in self._positions.values()
             if member.address not in omitted or member.role is not Role.HANDHELD
         ]
 
@@ -220,6 +220,7 @@ class CalTopoFeed:
             server_name = self._base_url.netloc + self._path
             self._is_log_forwarded = self._arbiter.acquire_feed(server_name, self._connection.error is None)
             # A request can take seconds, so the store is read again after each.
+            self._positions.read_positions()
             due_entries = [
                 (member, position)
                 for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded)
