@@ -33,6 +33,10 @@ clearly beyond the noise, so the quicker rules cost no capacity that this test c
 | updates after a failure not spread | +11% |
 | page only handhelds that the tree has heard | -12% |
 
+A later factorial of 384 runs at 3,200/h (standard error 3.4%) gave -6% for the floor of 40 s, +9% without the early page,
+and -10% without the steep cost of a relay's fifth failure. That cost now starts at the eighth failure under the schedule,
+and the page follows the third. Those two values were not measured.
+
 Paging everywhere stays, because it is the only quick way to a handheld of a dead relay at the edge of a tree.
 
 ## Deaths
@@ -86,10 +90,19 @@ Messages between adjacent valleys that were proven in 300 s, with two uplinks le
 | without a share limit | 77%, 43% | |
 | duplicates of reports dropped; reports end at the second gateway; none after a mere loss of the uplink; overheard forwarding counts as an acknowledgement | 92%, 83% | 38%, 25% |
 
+The whole product does worse than the stub. At 250/h on seeds 1-2 it proves 47% and 55%, because the remaining gateways also
+ask each taken-over handheld for an announce, over up to 15 hops. Pacing those requests by the hop count is untried.
+
 My first estimate, a channel that is 16% busy, was wrong. The busiest gateway hears three hidden relays and its own cell,
 which fill about a third of its time before any retransmission. That is past the limit of unslotted access, so **500/h is
 not met**. It needs a schedule that works without the backbone. Fixed slots by depth would fit this one topology, and were
 not built.
+
+## Boot loop
+
+A relay that restarts every 30 s raised the other nodes' control airtime by 22-25% (seeds 1-2, 900 s), so the limit of 10%
+**is not met**. Its handhelds move to weaker relays, and its neighbors answer its solicitations and forward its reports.
+A relay now sends no report in its first 40 s. That change was not measured by itself.
 
 ## Dense districts
 

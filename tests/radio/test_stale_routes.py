@@ -43,6 +43,18 @@ def test_former_relay_does_not_take_a_handheld_back_with_its_list(new_relay, see
     assert_delivered(simulation, coordinator, handheld, 30)
 
 
+def test_relay_repeats_an_update_that_it_had_to_drop():
+    simulation = create_simulation(relay_count=1, handheld_count=1, startup_s=0)
+    handheld = simulation.handhelds[0]
+    simulation.crash_node(handheld)
+    simulation.advance_time(900)
+    simulation.apply_event("set_links", node="gateway0", links=[["gateway0", "relay0", 20, 0, -30, 1]])
+    simulation.restart_node(handheld)
+    simulation.advance_time(240)
+    simulation.apply_event("set_links", node="gateway0", links=create_chain("gateway0", "relay0"))
+    assert_delivered(simulation, simulation.coordinators[0], handheld, 360)
+
+
 def test_idle_district_stops_reporting_its_handhelds():
     simulation = create_simulation(relay_count=2, handheld_count=12, startup_s=900)
     simulation.advance_time(2400)

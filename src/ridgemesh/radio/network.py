@@ -341,6 +341,7 @@ class RadioNetwork:
         if now_s >= self._router.timer_s:
             if self._liveness and (gateways := self._liveness.take_silent_peers(now_s)):
                 self._get_relay_router().page_gateways(gateways)
+            self._forwarder.check_dropped_updates(now_s)
             self._forwarder.report_stalled_packets(now_s)
             for packet in self._router.handle_timer(now_s):
                 self._forwarder.route_upward_packet(packet, NO_FRAME_ID, now_s)

@@ -42,6 +42,7 @@ class Forwarder:
         self._link = link
         self._deliver_packet = deliver_packet
         self._batch_due_s = -math.inf
+        self._had_update, self._drop_count = False, 0  # At the last check.
         self._reassembler = Reassembler(context.arena)
         self._duplicates = RecentKeys(
             context.arena, "radio_duplicates", _DUPLICATE_COUNT, DUPLICATE_LIFETIME_S
@@ -189,6 +190,16 @@ class Forwarder:
         entries = self._link.queue.find_entries(compute_digest(packet, True))
         if self._batch_due_s > now_s and all(entry.state == EntryState.WAITING for entry in entries):
             self._link.reserve_entries(entries, self._batch_due_s, now_s)
+
+    def check_dropped_updates(self, now_s: float) -> None:
+        """List the cell again if an ATTACH may have been dropped, because no handheld repeats it."""
+        if isinstance(self._router, RelayRouter):
+            if self._had_update and self._link.drop_count != self._drop_count:
+                self._router.record_lost_update(now_s)
+            self._drop_count = self._link.drop_count
+            self._had_update = any(
+                entry.kind == PacketKind.ATTACH for entry in self._link.queue.list_entries()
+            )
 
     def report_stalled_packets(self, now_s: float) -> None:
         """Have the handhelds behind a silent child paged, because they may be in range of another relay."""

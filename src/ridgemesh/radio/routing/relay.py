@@ -353,6 +353,9 @@ class RelayRouter(Router):
             self.locations.set_presence(handheld, Presence.UNREACHABLE)
         self._reporter.add_lost_handheld(handheld, now_s)
 
+    def record_lost_update(self, now_s: float) -> None:
+        self._reporter.repeat_list(now_s)
+
     def create_report(self) -> RelayReport:
         return self._reporter.create_report(self.parent)
 

@@ -57,6 +57,10 @@ class Reporter:
         self.due_s = now_s + self._context.draw_delay_s(hold_down_s, 2 * hold_down_s + window_s)
         self._list_count, self._attach_cursor = 1 if self._neighbors.is_dense else 2, 0
 
+    def repeat_list(self, now_s: float) -> None:
+        self._list_count = max(self._list_count, 1)
+        self.schedule_report(self._context.random.uniform(0.3, 1) * _REPETITION_DELAY_S, now_s)
+
     def check_children(self, has_silent_child: bool, now_s: float) -> None:
         """Report a change of the children. A silent one may be one that the root has forgotten to poll."""
         if self._hash_children() != self._children_hash:
