@@ -46,10 +46,10 @@ the code of its time, so gains do not multiply exactly.
 | | Frames of 400 bytes instead of 200 | -19% | yes |
 | | A second round with upward frames before a branch has reported | +14% | no |
 | | A poll after every downward proof | -2% | no |
-| 5860f16 | A lost downward frame is repeated once the child's slot has passed | -14% | yes |
-| 5860f16 | From the third attempt, a handheld tries in every window | -8% | yes |
+| 0998f6c | A lost downward frame is repeated once the child's slot has passed | -14% | yes |
+| 0998f6c | From the third attempt, a handheld tries in every window | -8% | yes |
 | | Several attempts in one window, from the third or second | +2%, +15% | no |
-| | Emergencies preempt the schedule | +25% | yes |
+| d16c591 | Emergencies preempt the schedule | +25% | yes |
 
 Preemption was kept because it raised the emergencies proven within 60 s from 87% to 97% at 4,000/h. Without carrier sense it did worse
 on both counts. About 30 constants were also varied, among them the cycle, the slot counts, the poll interval and the
