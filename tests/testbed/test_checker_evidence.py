@@ -50,9 +50,10 @@ class Script:
             "gateway0", BackbonePacket(PacketType.DATA, address, bytes(96)), True
         )
 
-    def receive_reply(self, at_s, content=REPLY, gateway="gateway0"):
+    def receive_reply(self, at_s, content=REPLY, gateway="gateway0", delivery_id=None):
         self._scheduler.run_until(at_s)
-        packet = self._tag_packet(gateway, self._create_packet("coordinator0", "handheld0", content))
+        reply = self._create_packet("coordinator0", "handheld0", content)
+        packet = self._tag_packet(gateway, reply, delivery_id=delivery_id)
         self._checker.record_uplink_packet(gateway, packet, is_outbound=False)
 
     def receive_command_reply(self, at_s, content, alternative_id):
@@ -137,9 +138,9 @@ class Script:
     def _create_packet(self, source, destination, content):
         return Packet(PacketKind.MESSAGE, self._addresses[source], self._addresses[destination], content)
 
-    def _tag_packet(self, recipient, packet, alternative_id=None):
+    def _tag_packet(self, recipient, packet, alternative_id=None, delivery_id=None):
         body = len(self._channel_packets).to_bytes(8)
-        self._channel_packets[body] = ChannelPacket(packet.payload, packet, True, alternative_id)
+        self._channel_packets[body] = ChannelPacket(packet.payload, packet, True, alternative_id, delivery_id)
         return BackbonePacket(PacketType.DATA, self._district.identities[recipient].address, body)
 
     def _receive_payload(self, gateway, handheld, payload):
@@ -191,6 +192,14 @@ def test_one_reply_from_command_covers_only_its_alternatives(script, at_s, alter
     script.transmit_reply(1)
     script.receive_command_reply(at_s, OTHER_REPLY, alternative_id)
     assert script.count_outcomes() == {"forwarded": 1, expected_outcome: 1}
+
+
+@pytest.mark.parametrize(("second_id", "expected_outcomes"), [(7, {}), (8, {"dropped": 1})])
+def test_repeated_delivery_needs_only_one_transmission(script, second_id, expected_outcomes):
+    script.receive_reply(0, delivery_id=7)
+    script.transmit_reply(1)
+    script.receive_reply(2, delivery_id=second_id)
+    assert script.count_outcomes() == {"forwarded": 1} | expected_outcomes
 
 
 def test_decoded_frame_covers_only_its_own_content(script):

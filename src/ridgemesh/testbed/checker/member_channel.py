@@ -17,9 +17,9 @@ class ChannelPacket(NamedTuple):
     plaintext: bytes  # The checker searches it for the radio payloads that a gateway hands on or returns.
     member_packet: Packet | None = None  # A message or proof, with its final destination.
     is_tagged: bool = False  # False for an outsider's packet, whose `plaintext` is its body.
-    alternative_id: int | None = (
-        None  # Shared by the replies to a message for command, of which one is needed.
-    )
+    # Shared by the replies to a message for command, of which one is needed.
+    alternative_id: int | None = None
+    delivery_id: int | None = None  # Shared by a sender's repetitions on the backbone, but not by a retry.
 
 
 class MemberChannelDecoder:
@@ -44,5 +44,5 @@ class MemberChannelDecoder:
             delivery = parse_delivery(plaintext[1:])
             if delivery.packet.kind in MEMBER_KINDS:
                 alternative_id = delivery.delivery_id if delivery.flags & DeliveryFlag.ALTERNATIVE else None
-                return ChannelPacket(plaintext, delivery.packet, True, alternative_id)
+                return ChannelPacket(plaintext, delivery.packet, True, alternative_id, delivery.delivery_id)
         return ChannelPacket(plaintext, is_tagged=True)

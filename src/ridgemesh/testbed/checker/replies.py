@@ -45,6 +45,7 @@ class ReplyChecker:
         self._decoding_times_s: dict[bytes, float] = {}  # By content.
         self._alternative_ids: dict[bytes, tuple[int, int]] = {}  # By content; with the handheld.
         self._alternative_times_s: dict[tuple[int, int] | None, float] = {}  # Of transmission, by id.
+        self._delivery_ids: dict[bytes, int | None] = {}  # By content; of the arrival that made it pending.
         self._flood_ends_s: dict[str, float] = {}  # By handheld.
 
     def record_flood(self, handheld: str, end_s: float) -> None:
@@ -65,7 +66,8 @@ class ReplyChecker:
         if copies := self._find_copies(decoded.plaintext):
             # This gateway is now responsible instead of those that handed the reply on.
             copies[:] = [*(c for c in copies if not c.recipient), self._create_copy(copies[0].reply, gateway)]
-        elif reply:
+        elif reply and not self._is_repetition(reply, decoded):
+            self._delivery_ids[reply.content] = decoded.delivery_id
             self._pending[reply.content] = [self._create_copy(reply, gateway)]
             self._context.scheduler.call_at(now_s + REPLY_TIMEOUT_S, self.check_deadlines)
 
@@ -91,6 +93,12 @@ class ReplyChecker:
 
     def count_outcomes(self) -> dict[str, int]:
         return dict(self._outcomes + Counter(undecided=len(self._pending)))
+
+    def _is_repetition(self, reply: Reply, decoded: ChannelPacket) -> bool:
+        """Return whether the outcome of this very delivery has been recorded already."""
+        return decoded.delivery_id is not None and decoded.delivery_id == self._delivery_ids.get(
+            reply.content
+        )
 
     def _create_copy(self, reply: Reply, gateway: str) -> _Copy:
         return _Copy(
