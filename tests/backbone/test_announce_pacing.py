@@ -3,6 +3,7 @@
 import socket
 import time
 from contextlib import closing, suppress
+from unittest.mock import Mock
 
 import pytest
 from support import gateway_rig
@@ -108,7 +109,7 @@ def test_default_client_behind_a_second_stock_hub_learns_every_path(stock, monke
     client = stock.start_client(stock.start_hub(upstream_port=district_hub.port).port)
     with closing(StockHubProxy(district_hub.port)) as proxy:
         monkeypatch.setattr(gateway_rig, "Hub", proxy.start_proxy)
-        monkeypatch.setattr(gateway_rig, "Coordinator", lambda *_: None)  # Its announce is not paced.
+        monkeypatch.setattr(gateway_rig, "Coordinator", lambda *_: Mock())  # Its announce is not paced.
         rig = Rig(gateway_count=12, handheld_count=handheld_count)
         addresses = power_on_handhelds(rig, rig.gateways)
         rig.advance_time(45 + 1.35 * handheld_count)

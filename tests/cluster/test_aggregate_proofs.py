@@ -1,6 +1,7 @@
 import asyncio
 import json
 
+import pytest
 from support.cluster_scenarios import create_document
 from support.processes import run_command
 
@@ -9,6 +10,7 @@ from ridgemesh.testbed.cluster.run import open_cluster
 from ridgemesh.testbed.scenario import parse_scenario
 
 
+@pytest.mark.slow
 def test_send_command_prints_a_coordinators_verifiable_proof():
     document = create_document(999)
     document["radio"] = document["radio"] | {"bitrate_bps": 100_000, "preamble_s": 0.005, "latency_s": 0.01}

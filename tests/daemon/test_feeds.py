@@ -42,6 +42,7 @@ def answer_request(listener, status_line):
     return target
 
 
+@pytest.mark.slow
 def test_cot_over_tcp_carries_positions_an_sos_and_its_cancellation(
     tmp_path, hub_port, create_listener, start_node
 ):

@@ -105,6 +105,7 @@ def test_recipient_with_a_slow_clock_shows_the_newest_fix_of_a_backlog(nodes):
     assert [position["location"]["lat"] for position in track] == list(range(6))
 
 
+@pytest.mark.slow
 def test_text_for_a_stopped_recipient_is_listed_before_the_one_that_overtook_it(nodes):
     sender, recipient = nodes
     sender.start_node()

@@ -73,6 +73,7 @@ def get_membership(client):
     return client.get_status()["membership"]
 
 
+@pytest.mark.slow
 def test_fork_is_reported_and_repaired_between_real_processes():
     Path("roster.csv").write_text(
         "call sign,role\nEast,coordinator\nWest,coordinator\nLost,coordinator\nNorth,gateway\n"

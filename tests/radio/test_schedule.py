@@ -97,9 +97,9 @@ def test_limited_radios_stay_on_contention(options):
         pytest.param({"mtu_bytes": 255}, 500, marks=pytest.mark.slow),
         ({"bitrate_bps": 300, "preamble_s": 0.5}, 150),
         pytest.param({"bitrate_bps": 5000, "preamble_s": 0.04}, 2000, marks=pytest.mark.slow),
-        ({"latency_s": 0.6, "jitter_s": 0.3}, 400),
+        pytest.param({"latency_s": 0.6, "jitter_s": 0.3}, 400, marks=pytest.mark.slow),
         pytest.param({"latency_s": 0, "jitter_s": 0}, 500, marks=pytest.mark.slow),
-        ({"duty_cycle_percent": 15}, 400),
+        pytest.param({"duty_cycle_percent": 15}, 400, marks=pytest.mark.slow),
     ],
     ids=str,
 )
@@ -128,7 +128,7 @@ def test_schedule_works_on_an_imperfect_channel(options):
     assert compute_on_time_share(records) >= 0.95
 
 
-@pytest.mark.parametrize("name", ["handheld0", "handheld12", "relay0"])
+@pytest.mark.parametrize("name", [pytest.param("handheld0", marks=pytest.mark.slow), "handheld12", "relay0"])
 @pytest.mark.usefixtures("forced_schedule")
 def test_node_without_ready_contends_in_a_scheduled_tree(name):
     simulation = create_district(startup_s=0)
@@ -156,6 +156,7 @@ def test_single_sender_does_not_engage_the_schedule():
     assert not has_used_schedule(simulation)
 
 
+@pytest.mark.slow
 def test_overload_passes_emergencies_and_clears():
     simulation = create_scheduled_district()
     run_traffic(simulation, 240, 3000)

@@ -52,7 +52,7 @@ FAULTS = {
     "team_move": [create_move(f"handheld{index}", "relay1") for index in range(4)],
     "targeted_flood": [create_flood(kind, "handheld12") for kind in get_args(FloodKind)],
 }
-QUICK_FAULTS = "gateway_empty_disk", "no_uplink", "relay_pause", "team_move"
+QUICK_FAULTS = "gateway_empty_disk", "relay_pause"
 
 
 def assert_recovery(simulation):
@@ -73,9 +73,8 @@ def test_scheduled_district_recovers_from_fault(name):
     assert_recovery(simulation)
 
 
-@pytest.mark.parametrize(
-    "seed", [pytest.param(seed, marks=[pytest.mark.slow] * (seed > 1)) for seed in range(1, 61)]
-)
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(1, 61))
 def test_scheduled_district_recovers_from_random_faults(seed):
     random = Random(seed)
     simulation = create_scheduled_district(seed)

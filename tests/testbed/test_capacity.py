@@ -14,6 +14,7 @@ def test_search_converges_below_the_limit(limit, expected):
     assert expected / 1.04 <= result["capacity"] <= expected
 
 
+@pytest.mark.slow
 def test_command_reports_passing_load_and_stops_overload_early(tmp_path):
     district = "--relays 1 --gateways 1 --handhelds 6 --coordinators 1 --outsiders 0"
     search = "--seeds 1,2 --start-load 6000 --resolution 0.6 --warmup 100 --duration 150 --drain 150"
