@@ -28,6 +28,8 @@ _COPY_INTERVAL_S = 20.0
 _RELAY_REPEAT_DELAY_S = 50.0  # A copy that is lost between two relays would cost a whole subtree.
 _POLL_WINDOW_STEP_S = 8
 _POLL_DELAY_S = 25.0  # By then most members have a copy.
+_PROMPT_WINDOW_S = 400.0  # A longer poll window shows a busy tree, and stretches the delays above.
+_STRETCH_MAX = 2.5
 _POLL_BATCH_COUNT = 4  # Their proofs share the relay's frame.
 _POLL_RETRY_S = 5.0
 _POLL_OVERRUN_FACTOR = 1.4  # Members that are not polled by then have sent their own requests.
@@ -104,7 +106,7 @@ class CellBroadcaster:
             payload = encode_broadcast_header(int.from_bytes(payload[:GROUP_BYTES]), tree_window_s) + envelope
         self._payload[: len(payload)], self._payload_bytes = payload, len(payload)
         self._send_relay_copies(routes, now_s)
-        self._repeat_due_s = now_s + _RELAY_REPEAT_DELAY_S
+        self._repeat_due_s = now_s + self._stretch_delay_s(_RELAY_REPEAT_DELAY_S)
         members = [handheld for handheld, next_hop in routes if next_hop == handheld]
         self._target_count = min(len(members), CELL_COPY_COUNT_MAX)
         for index, member in enumerate(self._random.sample(members, self._target_count)):
@@ -113,8 +115,9 @@ class CellBroadcaster:
         self._poll_due_s = math.inf
         if members and (window_s := parse_poll_window_s(payload)):
             self._poll_interval_s = window_s / math.ceil(len(members) / _POLL_BATCH_COUNT)
-            self._poll_due_s = now_s + _POLL_DELAY_S + self._random.uniform(0, self._poll_interval_s)
-            self._poll_end_s = now_s + _POLL_DELAY_S + _POLL_OVERRUN_FACTOR * window_s
+            start_s = now_s + self._stretch_delay_s(_POLL_DELAY_S)
+            self._poll_due_s = start_s + self._random.uniform(0, self._poll_interval_s)
+            self._poll_end_s = start_s + _POLL_OVERRUN_FACTOR * window_s
             self._polled_address = self._polled_count = 0
         self.timer_s = now_s
         self.handle_timer(now_s)
@@ -126,7 +129,7 @@ class CellBroadcaster:
         if now_s >= self._copy_due_s:
             self._target_count -= 1
             self._send_copy(self._targets[self._target_count], now_s)
-            delay_s = _COPY_INTERVAL_S * self._random.uniform(0.5, 1.5)
+            delay_s = self._stretch_delay_s(_COPY_INTERVAL_S) * self._random.uniform(0.5, 1.5)
             self._copy_due_s = now_s + delay_s if self._target_count else math.inf
         if now_s >= self._repeat_due_s:
             self._repeat_due_s = math.inf
@@ -136,6 +139,10 @@ class CellBroadcaster:
             self._poll_members(now_s)
         poll_timer_s = self._poll_due_s if now_s < self._poll_due_s else now_s + _POLL_RETRY_S
         self.timer_s = min(self._copy_due_s, self._repeat_due_s, poll_timer_s)
+
+    def _stretch_delay_s(self, delay_s: float) -> float:
+        window_s = parse_poll_window_s(bytes(self._payload[:BROADCAST_HEADER_BYTES]))
+        return delay_s * min(max(window_s / _PROMPT_WINDOW_S, 1), _STRETCH_MAX)
 
     def _poll_members(self, now_s: float) -> None:
         routes = (
