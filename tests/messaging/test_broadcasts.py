@@ -251,12 +251,17 @@ def test_broadcast_is_not_repeated(depleted_simulation, reason):
 
 
 @pytest.fixture
-def scheduled_simulation(monkeypatch):
+def polled_simulation():
     """A gateway and its relay, each with half of the smallest polled group. No handheld hears another."""
     links = create_chain("gateway0", "relay0")
     for index in range(POLLED_HANDHELD_COUNT_MIN):
         links += create_chain(("gateway0", "relay0")[index % 2], f"handheld{index}")
-    simulation = create_simulation(links=links, startup_s=1200, backbone={"announces_per_s": 0.1})
+    return create_simulation(links=links, startup_s=1200, backbone={"announces_per_s": 0.1})
+
+
+@pytest.fixture
+def scheduled_simulation(polled_simulation, monkeypatch):
+    simulation = polled_simulation
     force_access_method(monkeypatch, has_schedule=True)
     simulation.advance_time(60)
     assert all(map(is_scheduled, simulation.handhelds))
@@ -268,12 +273,12 @@ def count_requesting_handhelds(simulation, since_s):
     return len({frame.sender for frame in frames if frame.request and frame.request.backlog_bytes})
 
 
-def test_members_of_a_large_group_are_polled_and_need_no_request(scheduled_simulation):
-    start_s = scheduled_simulation.scheduler.now_s
-    send_callout(scheduled_simulation)
-    assert wait_for_outcomes(scheduled_simulation)["delivered"] == POLLED_HANDHELD_COUNT_MIN
-    assert count_attempts(scheduled_simulation) == 0
-    assert count_requesting_handhelds(scheduled_simulation, start_s) <= POLLED_HANDHELD_COUNT_MIN / 4
+def test_members_of_a_large_group_are_polled_and_need_no_request(polled_simulation):
+    start_s = polled_simulation.scheduler.now_s
+    send_callout(polled_simulation)
+    assert wait_for_outcomes(polled_simulation)["delivered"] == POLLED_HANDHELD_COUNT_MIN
+    assert count_attempts(polled_simulation) == 0
+    assert count_requesting_handhelds(polled_simulation, start_s) <= POLLED_HANDHELD_COUNT_MIN / 4
 
 
 def test_member_without_a_poll_requests_a_slot_for_its_proof(scheduled_simulation):

@@ -156,7 +156,6 @@ def test_single_sender_does_not_engage_the_schedule():
     assert not has_used_schedule(simulation)
 
 
-@pytest.mark.slow
 def test_overload_passes_emergencies_and_clears():
     simulation = create_scheduled_district()
     run_traffic(simulation, 240, 3000)
