@@ -19,7 +19,7 @@ DEMAND_COUNT_MAX = 32
 
 _GRANT_COUNT_MAX = 3
 _POLLED_COUNT_MAX = 8
-_POLL_GRANT_COUNT = 1  # A polled handheld may be off, so its demand starts with this many grants counted.
+_POLL_GRANT_COUNT = 2  # A polled handheld may be off, so its demand starts with this many grants counted.
 _DEMAND_LIFETIME_S = 300.0
 _REGRANT_BYTES_MAX = 400
 _PROOF_ITEM_BYTES = 70

@@ -50,7 +50,7 @@ class LoadMonitor:
         self._peers = AddressTable(context.arena, "radio_peer_loads", PEER_COUNT_MAX, "e??H", _Peer)
         self._load = 0.0
         self.report = LoadReport(0.0, False)
-        self.is_schedule_needed = self._is_district_busy = False
+        self.is_schedule_needed = False
         self.pressure = 0.0  # The highest load among this tree and the adjacent ones, from 0 to 1.
 
     def measure_frame(self, frame: Frame) -> None:
@@ -62,7 +62,7 @@ class LoadMonitor:
         """Add the proofs to the load, and return the time in which they fit beside the current traffic."""
         airtime_s = self._context.parameters.get_airtime_s(_PACKET_OVERHEAD_BYTES + PROOF_BYTES)
         self._load += min(proof_count * airtime_s / self._memory_s, _FULL_LOAD)
-        spare_load = 0 if self._is_district_busy else _PROOF_LOAD_MAX - self.pressure * _FULL_LOAD
+        spare_load = 0 if self.is_schedule_needed else _PROOF_LOAD_MAX - self.pressure * _FULL_LOAD
         return proof_count * airtime_s / max(spare_load, _PROOF_LOAD_MIN)
 
     def record_peer(self, peer: int, report: LoadReport, is_adjacent: bool, now_s: float) -> None:
@@ -77,7 +77,6 @@ class LoadMonitor:
         loads = [own_load, *(peer.load for peer in self._peers)]
         mean_load = sum(loads) / max(len(loads), _MEAN_TREE_COUNT_MIN)
         share = max(max(loads) / _PEAK_LOAD_MAX, mean_load / _MEAN_LOAD_MAX)
-        self._is_district_busy = mean_load > _MEAN_LOAD_MAX
         is_requested = any(peer.needs_schedule for peer in self._peers)
         self.report = LoadReport(own_load, share > (_RELEASE_SHARE if self.is_schedule_needed else 1))
         self.is_schedule_needed = self.report.needs_schedule or is_requested
