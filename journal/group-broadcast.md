@@ -75,10 +75,14 @@ the figure is the share of other messages on time in the next 30 minutes, on see
 - With all 600 on, at 1,000 messages/h, proofs took 2,236 requests on seed 301, and 55 were missing after 600 s. Polling
   alone gave 426 requests and 40 missing, with 79% of other messages on time in both. The fourth row gave 273, 24 and
   95.5% (over 15 minutes instead of 10).
-- Copies 50 s apart, and one slot for each poll instead of two, gained nothing beyond the noise and delayed proofs.
-- The chosen design has one attempt for a cell's copy, and gives proofs the load that a tree has left below 0.33.
+- Copies 50 s apart, and one slot for each poll instead of two, gained little and delayed proofs.
+- Giving proofs the load that a tree has left below 0.33 still cost others 6.4 points at 4,000 messages/h on seed 305.
+  Slowing every tree once the mean load passed the schedule's threshold cost 3.8 and 9.3 points on seeds 301 and 303.
+- The chosen design gives proofs a load of 0.045 wherever the schedule was already in use, and the spare load elsewhere.
+  It polls each member once and sends a cell's copy once. Seed 305 then loses 2.0 points and seed 306 loses 4.0. The
+  price is that a tenth of the proofs are missing after 32 minutes.
 
 ## Open
 
-Each poll of a handheld that is off wastes two slots and the room that was booked for its proof on every hop. A poll
+Each poll of a handheld that is off wastes a slot and the room that was booked for its proof on every hop. A poll
 for a request alone, or proofs that relays merge, would cost less.
