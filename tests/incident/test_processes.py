@@ -12,6 +12,8 @@ from support.api import invoke_command
 from support.coordinators import create_position_entries, provision_coordinators, wait_for_equal_logs
 from support.processes import bind_socket, wait_until
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def resources():
@@ -62,7 +64,6 @@ def test_logs_converge_after_a_kill_a_pause_and_old_empty_and_damaged_disks(tmp_
         assert (message["text"], message["sent_by"]) == ("Search segment 4", "coordinator0")
 
 
-@pytest.mark.slow
 def test_one_coordinator_feeds_a_shared_server_and_another_takes_over(tmp_path, resources):
     server = resources.enter_context(bind_socket())
     server.listen()
