@@ -202,6 +202,19 @@ def test_repeated_delivery_needs_only_one_transmission(script, second_id, expect
     assert script.count_outcomes() == {"forwarded": 1} | expected_outcomes
 
 
+@pytest.mark.parametrize(("is_transmitted", "expected_outcome"), [(True, "forwarded"), (False, "dropped")])
+def test_wait_in_a_congested_queue_leaves_the_next_gateway_its_time(script, is_transmitted, expected_outcome):
+    script.occupy_channel(0.6)
+    script.receive_reply(100)
+    script.report_status(230, queued_bytes=900)
+    script.hand_on_reply("gateway0", "gateway1")
+    script.receive_reply(231, gateway="gateway1")
+    script.report_status(232)
+    if is_transmitted:
+        script.transmit_reply(240, sender="gateway1")
+    assert script.count_outcomes() == {expected_outcome: 1}
+
+
 def test_decoded_frame_covers_only_its_own_content(script):
     script.receive_reply(0)
     script.receive_reply(0, OTHER_REPLY)

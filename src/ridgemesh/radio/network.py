@@ -247,6 +247,7 @@ class RadioNetwork:
         self._gateway.receive_message(peer, content, now_s)
 
     def receive_frame(self, data: bytes, margin_db: float | None, now_s: float) -> None:
+        self._modem.record_reception(len(data))
         frame = self._transceiver.receive_frame(data, margin_db, now_s)
         if frame is None:
             return

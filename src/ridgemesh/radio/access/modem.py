@@ -63,6 +63,11 @@ class Modem:
         self._observe_frame(frame, now_s)
         self._port.transmit_frame(frame)
 
+    def record_reception(self, size_bytes: int) -> None:
+        """Without READY, allow for the time in which a received frame kept the modem from transmitting."""
+        if not self.reports_ready:
+            self.timeout_s += self._context.parameters.get_airtime_s(size_bytes)
+
     def finish_frame(self, is_reported: bool, now_s: float) -> None:
         """Handle READY, or the end of the wait for it."""
         self.timeout_s = math.inf

@@ -16,7 +16,7 @@ from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.access_items import START_MODULUS, TICKS_PER_S, Direction
 
-BRANCH_COUNT_MAX = 24
+BRANCH_COUNT_MAX = 18
 POLLED_RELAY_COUNT_MAX = 40
 
 _HOLD_S = 3.0  # At full load, work waits this long for other work to share its frames.
@@ -38,6 +38,7 @@ class _Branch(NamedTuple):
 
     address: int
     first_start_tick: int
+    upward_end_tick: int
     end_tick: int
 
 
@@ -56,7 +57,7 @@ class Planner:
         self._router = router
         self._link = link
         self._demands = demands
-        self._branches = AddressTable(context.arena, "radio_branches", BRANCH_COUNT_MAX, "HH", _Branch)
+        self._branches = AddressTable(context.arena, "radio_branches", BRANCH_COUNT_MAX, "HHH", _Branch)
         self._polls = AddressTable(context.arena, "radio_polls", POLLED_RELAY_COUNT_MAX, "He", _Poll)
         self._last_tick = 0
 
@@ -120,12 +121,13 @@ class Planner:
                 self._polls.remove_record(poll.address)
 
     def _is_free(self, job: Job, tick: int) -> bool:
-        """A branch's last frame reports all its demands, so upward work waits for that."""
+        """A branch's last upward frame reports all its demands, so upward work waits for that."""
         if len(job.path) < 2:  # Stale reports can put a relay deeper than DEPTH_MAX.
             return False
         if (branch := self._branches.get_record(job.path[1])) is None:
             return True
-        return job.upward_bytes is None and unwrap_tick(branch.first_start_tick, tick) <= tick
+        is_reported = job.upward_bytes is None or unwrap_tick(branch.upward_end_tick, tick) <= tick
+        return is_reported and unwrap_tick(branch.first_start_tick, tick) <= tick
 
     def _list_packet_jobs(self, now_s: float) -> Iterator[Job]:
         link = self._link
@@ -197,9 +199,16 @@ class Planner:
         return jobs
 
     def _record_round(self, round_: Round, tick: int) -> None:
+        senders = {grant.address for grant in round_.grants if grant.direction & Direction.UP}
         for child, (first_start, end) in round_.branch_intervals.items():
-            end = max(end, self.get_branch_end(child, tick))
-            self._branches.put_record(_Branch(child, first_start % START_MODULUS, end % START_MODULUS))
+            branch = self._branches.get_record(child)
+            upward_end = max(unwrap_tick(branch.upward_end_tick, tick), tick) if branch else tick
+            ticks = (
+                first_start,
+                end if child in senders else upward_end,
+                max(end, self.get_branch_end(child, tick)),
+            )
+            self._branches.put_record(_Branch(child, *(value % START_MODULUS for value in ticks)))
         for address, direction, start_tick, _ in round_.grants:
             if direction & Direction.UP and self._context.is_relay(address):
                 poll = self._polls.get_record(address)

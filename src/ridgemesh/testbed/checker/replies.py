@@ -55,6 +55,11 @@ class ReplyChecker:
         self.contacts.record_outbound_packet(gateway, packet, decoded)
         for copy in self._find_copies(decoded.plaintext):
             if copy.gateway == gateway:
+                now_s = self._context.scheduler.now_s
+                if not copy.recipient and self.loads[gateway].was_congested(copy.received_at_s, now_s):
+                    # The wait in a congested queue does not count against the next gateway.
+                    arrived_at_s = copy.reply.arrived_at_s + now_s - copy.received_at_s
+                    copy.reply = copy.reply._replace(arrived_at_s=arrived_at_s)
                 copy.recipient = self._names.get(packet.destination)
 
     def record_inbound_packet(self, gateway: str, packet: BackbonePacket, decoded: ChannelPacket) -> None:
