@@ -28,7 +28,7 @@ _BOOKED_ATTEMPT_INTERVAL = 2  # An emergency gets a slot after this many attempt
 _POLL_INTERVAL_S = 35.0  # Of an idle relay at full load.
 _POLL_INTERVAL_PER_RELAY_S = 1.5
 _POLL_BYTES = 40  # A relay is polled sooner as its expected backlog approaches this.
-_SLACK_BYTES = 12
+_SLACK_BYTES = 18
 _RATE_MEMORY_S = 120.0
 _UPWARD_HEADER_BYTES = 8
 
