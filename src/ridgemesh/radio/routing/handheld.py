@@ -116,6 +116,8 @@ class HandheldRouter(Router):
         known = self.neighbors.get_neighbor(sender)
         if known is None or self.neighbors.is_lost(known, now_s):
             self._appearance_s = now_s
+            if sender == self.registered_relay:  # It may have restarted and drawn the same boot id.
+                self._schedule_update(self._compute_shared_window_s(), now_s)
             if known is None and (margin_db or 0) >= _CLEAR_MARGIN_DB:  # This handheld has moved.
                 self.neighbors.suspect_neighbors(other.address for other in self.neighbors)
         previous = self.neighbors.record_frame(frame, margin_db, now_s)

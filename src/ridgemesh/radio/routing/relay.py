@@ -238,6 +238,9 @@ class RelayRouter(Router):
             is_known = record and location and record.relay == location.relay
             if location and not is_known and self._context.is_handheld(packet.destination):
                 self.locations.set_relay(packet.destination, location.relay)
+            if self.get_working_relay(packet.source):
+                # The source may have left, and no acknowledgement would show that its proof got lost here.
+                self._count_failure(packet.source)
             return
         relay = packet.source
         if location and self._context.is_handheld(packet.source):
