@@ -50,3 +50,7 @@ version of the radio that was overloaded there. No run had a violation.
 | merged shares | 484 s | 629 | 61% |
 
 With merging, 334 of 654 shares arrived together with others. Verification took 1.4 s of the simulation's 110 s of CPU time.
+
+On the finished radio (0b39a11, seeds 416-430, `--field`, simulated), the median district falls below 99% at about 2,450/h with aggregates
+and 2,200/h without, by interpolation: a gain of 12%. At 98.3% it is 15%. That is at the edge of the 15% that they had to gain, and within the
+noise of 15 seeds. They stay because they also cut the late messages at 3,000/h from 6.7% to 3.6%.

@@ -10,7 +10,8 @@ The schedule of 8c54041 planned from surveys of every link. With fading, each ch
 
 All figures are simulated with `--field`. Except in the first row, the real radio package ran under a stand-in for the gateway and
 messaging layers, with packets of the real sizes and no backbone load. That is three times as fast, and within a point of the full
-simulator. Tuning used seeds 1-29 and 301-324.
+simulator. Tuning used seeds 1-29, 301-324 and, at the very end, 401-415. Fresh seeds do worse at 4,000/h: 87% on time in the full simulator, against
+93% on seeds 301-324 before preemption.
 
 *Late* is the geometric mean, over seeds, of the share of messages without a proof in 120 s. Two runs of 24 seeds differ by about 10%
 in it. Small effects were therefore measured by drawing many options at random in each of 384 or more runs, and fitting their
@@ -54,6 +55,9 @@ the code of its time, so gains do not multiply exactly.
 Preemption was kept because it raised the emergencies proven within 60 s from 87% to 97% at 4,000/h. Without carrier sense it did worse
 on both counts. About 30 constants were also varied, among them the cycle, the slot counts, the poll interval and the
 load's weight in route costs. None gained over 10%.
+
+Jobs with upward frames at first waited until their branch had no booking at all, so a stream of proofs starved messages for minutes. The P5
+checker found that (9e52d63).
 
 Gateways first decided alone when to schedule. Between 1,500 and 3,000/h they flapped, and contending trees broke their neighbors'
 slots. They now switch together.
