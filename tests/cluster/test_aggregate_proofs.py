@@ -6,6 +6,7 @@ from support.cluster_scenarios import create_document
 from support.processes import run_command
 
 from ridgemesh.crypto.stored_proof import parse_proof_fields
+from ridgemesh.daemon.client import NodeClient
 from ridgemesh.testbed.cluster.run import open_cluster
 from ridgemesh.testbed.scenario import parse_scenario
 
@@ -17,11 +18,13 @@ def test_send_command_prints_a_coordinators_verifiable_proof():
 
     async def send_texts():
         async with open_cluster(parse_scenario(document)) as cluster:
+            await cluster.call_api("team", NodeClient.get_status)  # Waits until the node has started.
             options = "Copy", "--wait", "--json", "--node", cluster.directories["team"]
             results = [
                 await asyncio.to_thread(run_command, "send", *arguments, *options)
                 for arguments in (["base"], ["command"], ["base", "--emergency"])
             ]
+            assert [result.stderr for result in results if result.returncode] == []
             return cluster.district, [json.loads(result.stdout)["proof"] for result in results]
 
     district, proofs = asyncio.run(send_texts())

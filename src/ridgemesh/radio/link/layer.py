@@ -274,10 +274,14 @@ class LinkLayer:
         for entry in entries:
             self._release_entry(entry, now_s)
             attempt_count_max = _ATTEMPT_COUNT_MAX
-            if is_last_hop := not entry.is_upward and self._context.is_handheld(entry.next_hop):
+            # The route may have changed since this attempt.
+            is_current = not entry.is_upward and entry.next_hop == self._routes.get_next_hop(entry)
+            if is_last_hop := is_current and self._context.is_handheld(entry.next_hop):
                 attempt_count_max = (
                     1 if self._routes.is_unreachable(entry.next_hop) else _LAST_HOP_ATTEMPT_COUNT_MAX
                 )
+                if self._context.role is Role.GATEWAY and self._routes.get_location(entry) is None:
+                    attempt_count_max = _ATTEMPT_COUNT_MAX  # After a restart, the route can take a minute.
                 if is_broadcast_part(self.queue.read_packet(entry)):  # Others in the cell have heard it.
                     attempt_count_max, is_last_hop = 1, False
             if entry.attempt_count >= (_ATTEMPT_COUNT_MAX if entry.is_emergency else attempt_count_max):
