@@ -53,7 +53,8 @@ class HealthSampler:
         self._drop_count = 0
 
     def create_report(self, radio_status: dict[str, Any], now_s: float, has_modem: bool = True) -> bytes:
-        airtime_percent = 100 * (radio_status["airtime_s"] - self._airtime_s) / (now_s - self._sampled_at_s)
+        elapsed_s = max(now_s - self._sampled_at_s, 1)  # After a pause, two reports can be due at once.
+        airtime_percent = 100 * (radio_status["airtime_s"] - self._airtime_s) / elapsed_s
         values = (
             radio_status["handheld_count"],
             round(airtime_percent * _AIRTIME_STEPS_PER_PERCENT),
