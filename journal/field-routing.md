@@ -114,3 +114,12 @@ A relay now sends no report in its first 40 s. That change was not measured by i
 
 Without turns, nine in ten of the handhelds' frames were lost. The summed airtime of all nodes in the second half hour then
 fell from about 14% to 4% when nodes there stopped measuring intervals and expected only regular beacons.
+
+## Faults that the random schedules found
+
+| schedule | fault | change |
+| --- | --- | --- |
+| 840 | A relay turned proofs toward a handheld that had left. They get no acknowledgement, so the route never failed. | A downward packet from a handheld ends the turning toward it. |
+| 696 | A wiped gateway drew its former boot id, so its handheld never registered again. | A handheld also registers after its relay was long silent. A short restart with the same id, one in 255, still goes unnoticed. |
+| 622 | Two health reports at one instant divided by zero. | The interval has a minimum. |
+| 779 | A relay on lossy links alternates between two trees, and an outsider's message expires. | None; the test expects this failure. |
