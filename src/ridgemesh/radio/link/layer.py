@@ -273,26 +273,28 @@ class LinkLayer:
         exhausted_entries = []
         for entry in entries:
             self._release_entry(entry, now_s)
-            attempt_count_max = _ATTEMPT_COUNT_MAX
             # The route may have changed since this attempt.
             is_current = not entry.is_upward and entry.next_hop == self._routes.get_next_hop(entry)
-            if is_last_hop := is_current and self._context.is_handheld(entry.next_hop):
-                attempt_count_max = (
-                    1 if self._routes.is_unreachable(entry.next_hop) else _LAST_HOP_ATTEMPT_COUNT_MAX
-                )
-                if self._context.role is Role.GATEWAY and self._routes.get_location(entry) is None:
-                    attempt_count_max = _ATTEMPT_COUNT_MAX  # After a restart, the route can take a minute.
-                if is_broadcast_part(self.queue.read_packet(entry)):  # Others in the cell have heard it.
-                    attempt_count_max, is_last_hop = 1, False
-            if entry.attempt_count >= (_ATTEMPT_COUNT_MAX if entry.is_emergency else attempt_count_max):
+            is_last_hop = is_current and self._context.is_handheld(entry.next_hop)
+            is_broadcast = is_last_hop and is_broadcast_part(self.queue.read_packet(entry))
+            if entry.attempt_count >= self._get_attempt_limit(entry, is_last_hop, is_broadcast):
                 exhausted_entries.append(entry)
-                if is_last_hop:
+                if is_last_hop and not is_broadcast:
                     self._routes.record_unreachable(entry.next_hop, now_s)
         # An emergency's first attempts go outside the schedule, where a loss says little about the link.
         for neighbor in {entry.next_hop for entry in entries if not _is_early_emergency(entry)}:
             self._routes.record_outcome(neighbor, False, now_s)
         self.drop_count += len(exhausted_entries)
         self.remove_entries(exhausted_entries, now_s)
+
+    def _get_attempt_limit(self, entry: QueueEntry, is_last_hop: bool, is_broadcast: bool) -> int:
+        if entry.is_emergency or not is_last_hop:
+            return _ATTEMPT_COUNT_MAX
+        if is_broadcast:  # Others in the cell have heard it.
+            return 1
+        if self._context.role is Role.GATEWAY and self._routes.get_location(entry) is None:
+            return _ATTEMPT_COUNT_MAX  # After a restart, the route can take a minute.
+        return 1 if self._routes.is_unreachable(entry.next_hop) else _LAST_HOP_ATTEMPT_COUNT_MAX
 
     def _release_entry(self, entry: QueueEntry, now_s: float) -> None:
         self.queue.store_entry(entry._replace(state=EntryState.WAITING, due_s=now_s))
