@@ -30,6 +30,7 @@ from ridgemesh.testbed.terrain import (
     select_gateways,
 )
 from ridgemesh.testbed.texts import BASE_TEXTS, FIELD_TEXTS, generate_text
+from ridgemesh.testbed.uplinks import add_best_uplinks
 
 JsonObject = dict[str, Any]
 
@@ -65,6 +66,7 @@ class GeneratorOptions:
     load: int = _define_option(4000, "Offered messages per hour.", 1)
     relays: int = _define_option(40, "Relay count, gateways included.", 1)
     gateways: int = _define_option(12, "Gateway count.", 0)
+    extra_uplinks: int = _define_option(0, "Make gateways of this many more relays, at the best sites.", 0)
     handhelds: int = _define_option(600, "Handheld count.", 2)
     coordinators: int = _define_option(20, "Coordinator count.", 1)
     outsiders: int = _define_option(100, "Outsider count.", 0)
@@ -312,7 +314,7 @@ def generate_scenario(options: GeneratorOptions) -> JsonObject:
     state_budget_bytes = settings.pop("state_budget_bytes")
     if options.duty_cycle != 100:
         settings["radio"]["duty_cycle_percent"] = options.duty_cycle
-    return {
+    document = {
         "format": FORMAT_VERSION,
         "seed": options.seed,
         "warmup_s": options.warmup,
@@ -325,6 +327,7 @@ def generate_scenario(options: GeneratorOptions) -> JsonObject:
         "links": generator.compute_links(),
         "events": generator.generate_events(),
     }
+    return add_best_uplinks(document, options.extra_uplinks)
 
 
 def create_unbounded_scenario(
