@@ -20,13 +20,25 @@ Only the chosen options were built. The others were rejected by calculation.
 | What if the radio refuses the merged packet? | It is queued before the old one is cancelled. | After cancelling first, the old packet might be refused too. |
 
 `pyblst` verifies one share in 1.7 ms and adds 0.5 MB of resident memory. `py-arkworks-bls12381` took 2.6 ms and 1.2 MB, and
-is the independent implementation in the tests.
+was the independent implementation in the tests. They have since changed roles, because `pyblst` has no wheels for 32-bit ARM.
+On a busier machine the new library signs in 0.7 ms and verifies in 3.8 ms.
 
 The [Ed25519 batches](direct-slots.md) are gone. They covered the same proofs, and their batch of two (66 bytes) was hardly
 shorter than an aggregate of two (68).
 
 The first id cache was keyed by a prefix of the signature. A test's all-zero signature matched the zeroed rows, passed as
 verified and raised an exception in the gateway. The key is now a hash of the payload.
+
+## Handhelds' proofs
+
+A handheld's proof is the bare signature: 48 bytes instead of 65, for the 29% of the generator's messages that a member sends to
+a handheld, and for each answer to a call-out. It needs no signer id, because the candidate message names its recipient.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| Where are the keys? | In the coordinators' list, with no new format. A signer id counts only coordinators' keys, so it still has one byte. | A second list needs a roster format and a change type. |
+| Can a further share be under 19 bytes? | Hardly. P1 binds each share to 16 bytes of its id, and every verifier needs all of them. The handheld's address takes 13 bits. | A signer id in the address's 3 spare bits, if an earlier share has the same one, saves at most 1 byte. |
+| Can the signature be shorter? | No. | It has 382 bits. The recipient could find 6 omitted ones by up to 64 subgroup checks, for 1 byte. |
 
 ## What others learn
 

@@ -156,3 +156,46 @@ def test_other_proofs_stay_ed25519(network, sender_index, recipient_index, is_em
     message = sender.send_message(network.endpoints[recipient_index], "Copy", is_emergency=is_emergency)
     network.advance_time(10)
     assert get_proof(sender, message).scheme == "ed25519"
+
+
+@pytest.mark.parametrize(("sender_index", "is_source_known"), [(0, False), (2, True)])
+def test_handheld_with_a_proof_key_answers_with_48_bytes(network, sender_index, is_source_known):
+    sender, recipient = network.endpoints[sender_index], network.endpoints[1]
+    network.add_proof_key(recipient)
+    network.drop_packets(lambda packet: packet.kind is PacketKind.PROOF)
+    messages = [sender.send_message(recipient, "Copy") for _ in range(3)]
+    network.advance_time(10)
+    packets = network.list_packets(recipient)
+    assert [len(packet.payload) for packet in packets] == [48] * 3
+    sender.restart_messenger()
+    for packet in reversed(packets):
+        sender.receive_packet(packet._replace(source=packet.source * is_source_known), network.now_s)
+    for message in messages:
+        proof = parse_proof_fields(get_proof(sender, message).format_fields())
+        assert (proof.scheme, proof.cosigned) == ("bls12381", ())
+        assert proof.public_key == BlsKey(recipient.identity).public_key and proof.verify_signature()
+        assert proof.signed_bytes == b"ridgemesh proof share 1" + message.message_id[:16]
+
+
+@pytest.mark.parametrize("source", [0, 1, 2])
+def test_signature_of_another_handheld_proves_nothing(network, coordinator, source):
+    forger, recipient = network.endpoints[:2]
+    for handheld in forger, recipient:
+        network.add_proof_key(handheld)
+    recipient.is_online = False
+    message = coordinator.send_message(recipient, "unsaved")
+    network.advance_time(10)
+    signature = BlsKey(forger.identity).sign(get_share_signed_bytes(message.message_id))
+    coordinator.receive_packet(Packet(PacketKind.PROOF, source, 3, signature), network.now_s)
+    assert coordinator.get_message_status(message) == "pending"
+
+
+def test_sender_that_lacks_a_handhelds_key_gets_ed25519_for_its_retry(network, coordinator):
+    older_roster = copy(network.roster)
+    network.add_proof_key(network.endpoints[0])
+    network.roster = older_roster
+    coordinator.restart_messenger()
+    message = coordinator.send_message(network.endpoints[0], "Copy")
+    network.advance_time(100)
+    assert [len(packet.payload) for packet in network.list_packets(network.endpoints[0])] == [48, 65]
+    assert get_proof(coordinator, message).scheme == "ed25519"

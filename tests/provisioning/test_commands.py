@@ -112,7 +112,7 @@ def test_revoked_call_sign_can_be_issued_again_and_its_old_key_opens_nothing(nod
     Path("roster.csv").write_text(ROSTER + "../Запад,relay\n")
     assert run_line("district add d roster.csv").count("Added") == 2
     old_node, new_node = load_node(nodes_directory / "lost"), load_node(nodes_directory / "lost_5")
-    assert (new_node.membership.roster.number, new_node.membership.key_epoch) == (5, 1)
+    assert (new_node.membership.roster.number, new_node.membership.key_epoch) == (6, 1)
     assert old_node.membership.roster.number == 1
     assert load_node(nodes_directory / "relay").membership.short_address == 6
     with pytest.raises(InputError):

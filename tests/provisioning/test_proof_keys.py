@@ -1,4 +1,4 @@
-"""Coordinators' BLS keys in rosters, contact cards and updates."""
+"""Endpoints' BLS keys in rosters, contact cards and updates."""
 
 from copy import copy
 from pathlib import Path
@@ -33,8 +33,8 @@ def create_key(short_address):
 
 
 def create_roster(member_count, key_count=0):
-    """The last member is a handheld, and all others are coordinators."""
-    roles = [Role.COORDINATOR] * (member_count - 1) + [Role.HANDHELD]
+    """The last member is a relay, and all others are coordinators."""
+    roles = [Role.COORDINATOR] * (member_count - 1) + [Role.RELAY]
     members = [
         create_member(index, index.to_bytes(64), role, str(index)) for index, role in enumerate(roles, 1)
     ]
@@ -48,9 +48,10 @@ def has_listed_key(directory):
     return key in node.membership.roster.list_proof_keys()
 
 
-def test_provisioned_added_and_joining_coordinators_have_listed_keys(nodes_directory):
-    Path("roster.csv").write_text(ROSTER + "Desk,coordinator,\n")
-    Path("card.txt").write_text(run_line("card own.key Air --role coordinator"))
+@pytest.mark.parametrize("role", ["coordinator", "handheld"])
+def test_provisioned_added_and_joining_endpoints_have_listed_keys(nodes_directory, role):
+    Path("roster.csv").write_text(ROSTER + f"Desk,{role},\n")
+    Path("card.txt").write_text(run_line(f"card own.key Air --role {role}"))
     output = run_line("district add d roster.csv --card card.txt")
     run_line(f"join own.key d/district.update air --hub 127.0.0.1:4242 --district {output.split()[-1]}")
     assert all(map(has_listed_key, ["d/nodes/base", "d/nodes/desk", "air"]))
@@ -76,7 +77,7 @@ def test_card_of_an_existing_coordinator_upgrades_a_roster_of_format_1():
         encode_proof_key(create_key(2))[:-1],
     ],
 )
-def test_only_a_coordinator_without_a_key_gets_one(change):
+def test_only_an_endpoint_without_a_key_gets_one(change):
     with pytest.raises(MalformedPacketError):
         create_roster(3, key_count=1).sign_change(AUTHORITY, change)
 
@@ -84,7 +85,15 @@ def test_only_a_coordinator_without_a_key_gets_one(change):
 def test_signer_ids_fit_one_byte():
     roster = create_roster(300, key_count=299)
     assert (roster.find_signer_id(256), roster.find_signer_id(257)) == (255, None)
-    assert not roster.can_add_proof_key(257)
+    assert roster.get_proof_key(255) == create_key(256) and roster.get_proof_key(256) is None
+
+
+def test_handhelds_keys_take_no_signer_ids():
+    roster = create_roster(3, key_count=1)
+    for change in create_addition(Role.HANDHELD, "Alpha"), *(encode_proof_key(create_key(n)) for n in (4, 2)):
+        roster.sign_change(AUTHORITY, change)
+    assert list(map(roster.find_signer_id, (1, 2, 4))) == [0, 1, None]
+    assert (roster.get_proof_key(1), roster.find_proof_key(4)) == (create_key(2), create_key(4))
 
 
 def test_merge_keeps_the_keys_of_both_histories():

@@ -13,6 +13,7 @@ from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from copy import copy
 from enum import IntEnum
+from itertools import islice
 from mmap import mmap
 from typing import NamedTuple
 
@@ -30,7 +31,7 @@ from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
 FORMAT_VERSION = 1
 # A roster with any abandonment or proof key has both lists after its index, each preceded by its count.
 EXTENDED_FORMAT_VERSION = 2
-PROOF_KEY_COUNT_MAX = 256  # A key's index in the list is its signer id, which has one byte on the radio.
+SIGNER_COUNT_MAX = 256  # A signer id, the index among the coordinators' proof keys, has one byte.
 # Short addresses have 13 bits. 0 and the values above this, such as 0x1FFF for `command`, are reserved.
 MEMBER_COUNT_MAX = 8000
 ROSTER_NUMBER_MAX = 0xFFFF
@@ -90,7 +91,7 @@ class Member(NamedTuple):
 
 
 class ProofKey(NamedTuple):
-    """The BLS public key with which a coordinator signs shares of aggregate proofs."""
+    """The BLS public key with which a handheld or coordinator signs proofs."""
 
     short_address: int
     public_key: bytes
@@ -161,7 +162,7 @@ def sign_roster(
     if len(members) > MEMBER_COUNT_MAX:
         raise InputError(f"roster has {len(members)} members, exceeding {MEMBER_COUNT_MAX}")
     assert all(member.short_address == index for index, member in enumerate(members, 1))
-    version, lists = _encode_lists([], proof_keys[:PROOF_KEY_COUNT_MAX])
+    version, lists = _encode_lists([], proof_keys)
     parts = [_HEADER.pack(_MAGIC, version, number, 0, len(members))]
     parts += map(_encode_record, members)
     parts += sorted(_INDEX_ENTRY.pack(m.address, m.short_address) for m in members)
@@ -268,21 +269,23 @@ class Roster:
         return [match.end() for match in re.finditer(bytes([role]), roles) if self.get_role(match.end())]
 
     def get_proof_key(self, signer_id: int) -> ProofKey | None:
-        """Return the key with the index `signer_id`, even if its coordinator is revoked."""
-        return self._read_proof_key(signer_id) if signer_id < self.proof_key_count else None
+        """Return the key of the coordinator with `signer_id`, even if it is revoked."""
+        return next(islice(self._generate_signer_keys(), signer_id, None), None)
+
+    def find_signer_id(self, short_address: int) -> int | None:
+        keys = enumerate(self._generate_signer_keys())
+        return next((signer_id for signer_id, key in keys if key.short_address == short_address), None)
+
+    def find_proof_key(self, short_address: int) -> ProofKey | None:
+        indexes = (index for index, owner in self._enumerate_key_owners() if owner == short_address)
+        return next(map(self._read_proof_key, indexes), None)
 
     def list_proof_keys(self) -> list[ProofKey]:
         return list(map(self._read_proof_key, range(self.proof_key_count)))
 
-    def find_signer_id(self, short_address: int) -> int | None:
-        addresses = [key.short_address for key in self.list_proof_keys()]
-        return addresses.index(short_address) if short_address in addresses else None
-
     def can_add_proof_key(self, short_address: int) -> bool:
-        return (
-            self.get_role(short_address) is Role.COORDINATOR
-            and self.proof_key_count < PROOF_KEY_COUNT_MAX
-            and self.find_signer_id(short_address) is None
+        return self.get_role(short_address) in MEMBER_ENDPOINT_ROLES and not self.find_proof_key(
+            short_address
         )
 
     def get_update(self, number: int) -> bytes | None:
@@ -423,8 +426,22 @@ class Roster:
         body[self._index_end : self._log_offset] = lists
         return version
 
-    def _read_proof_key(self, signer_id: int) -> ProofKey:
-        offset = self._proof_key_offset + signer_id * _PROOF_KEY.size
+    def _enumerate_key_owners(self) -> Iterator[tuple[int, int]]:
+        """Yield the index of each proof key, and its member's short address."""
+        start, step = self._proof_key_offset, _PROOF_KEY.size
+        for index in range(self.proof_key_count):
+            yield index, _COUNT.unpack_from(self._data, start + index * step)[0]
+
+    def _generate_signer_keys(self) -> Iterator[ProofKey]:
+        keys = (
+            self._read_proof_key(index)
+            for index, owner in self._enumerate_key_owners()
+            if self._data[_get_record_offset(owner) + _ROLE_OFFSET] == Role.COORDINATOR
+        )
+        return islice(keys, SIGNER_COUNT_MAX)
+
+    def _read_proof_key(self, index: int) -> ProofKey:
+        offset = self._proof_key_offset + index * _PROOF_KEY.size
         return ProofKey._make(_PROOF_KEY.unpack_from(self._data, offset))
 
     def _read_log_entry(self, number: int) -> tuple[int, int, bytes] | None:

@@ -5,7 +5,9 @@ from enum import StrEnum
 from typing import Any, NamedTuple, NotRequired, TypedDict
 
 from ridgemesh.crypto.bls import Statement, verify_aggregate
-from ridgemesh.crypto.identity import verify_signature
+from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
+from ridgemesh.crypto.proof import get_share_signed_bytes, get_signed_bytes
+from ridgemesh.crypto.roster import Member, Roster
 
 
 class ProofScheme(StrEnum):
@@ -37,6 +39,20 @@ class StoredProof(NamedTuple):
         return verify_aggregate(
             self.signature, [Statement(self.public_key, self.signed_bytes), *self.cosigned]
         )
+
+    def is_signed_by(self, member: Member, roster: Roster) -> bool:
+        """Return whether the signature is valid, and `roster` lists `public_key` for `member`."""
+        if self.scheme is ProofScheme.ED25519:
+            has_key = self.public_key == member.public_key[KEY_BYTES:]
+        else:
+            has_key = roster.find_proof_key(member.short_address) == (member.short_address, self.public_key)
+        return has_key and self.verify_signature()
+
+    def is_bound_to(self, message_id: bytes) -> bool:
+        get_expected_bytes = (
+            get_signed_bytes if self.scheme is ProofScheme.ED25519 else get_share_signed_bytes
+        )
+        return self.signed_bytes == get_expected_bytes(message_id)
 
     def format_fields(self) -> ProofFields:
         fields = ProofFields(

@@ -13,8 +13,9 @@ from typing import NamedTuple
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.envelope import Label, decrypt_group_envelope, encrypt_group_envelope
 from ridgemesh.crypto.identity import SIGNATURE_BYTES, verify_signature
-from ridgemesh.crypto.proof import compute_message_id, create_proof
+from ridgemesh.crypto.proof import compute_message_id
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
+from ridgemesh.messaging.aggregate_proofs import ProofSigner
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice, OutboxMessage
 from ridgemesh.messaging.records import (
@@ -118,6 +119,7 @@ class BroadcastExchange:
         self._context = context
         self._send_reply = send_reply
         self._is_pending = is_pending
+        self._signer = ProofSigner(context)
         self._repetitions: dict[Broadcast, _Repetition] = {}
         self._held_proofs: list[_HeldProof] = []  # After a restart, unicast repair replaces these.
         self._is_scheduled = False
@@ -183,7 +185,7 @@ class BroadcastExchange:
         key = context.get_pairwise_keys(sender.address).receive_key
         message_id = compute_message_id(key, encode_canonical_message(record))
         if context.accept_record(message_id, sender.address, record, Label.PROMPT):
-            proof = create_proof(context.identity, message_id)
+            proof = self._signer.create_first_proof(sender, message_id)
             packet = Packet(PacketKind.PROOF, context.short_address, source, proof)
             due_s = now_s + _compute_delay_s(message_id, window_s, _PROOF_RANGE)
             delay_s = _compute_delay_s(message_id, parse_poll_window_s(payload), _UNPOLLED_PROOF_RANGE)

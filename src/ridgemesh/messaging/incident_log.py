@@ -8,10 +8,8 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from ridgemesh.crypto.identity import KEY_BYTES
-from ridgemesh.crypto.proof import get_signed_bytes
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
+from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.messaging.conversations import dismiss_urgent_message
 from ridgemesh.messaging.inbox_order import (
     PROMPT_AGE_S_MAX,
@@ -207,18 +205,13 @@ class IncidentLog:
             store.execute_statement("UPDATE outbox SET status = ? WHERE message_id = ?", status, message_id)
 
     def _verify_proof(self, message: OutboxMessage, proof: StoredProof) -> bool:
-        """A coordinator's messages get only Ed25519 proofs."""
-        signer = self._roster.find_record(proof.signer) if self._roster and proof.signer else None
-        if signer is None:
+        roster = self._roster
+        signer = roster.find_record(proof.signer) if roster and proof.signer else None
+        if roster is None or signer is None:
             return False
         is_for_command = message.recipient == COMMAND_RECIPIENT and signer.role is Role.COORDINATOR
-        return (
-            (is_for_command or message.recipient == signer.address)
-            and proof.scheme is ProofScheme.ED25519
-            and proof.public_key == signer.public_key[KEY_BYTES:]
-            and proof.signed_bytes == get_signed_bytes(message.message_id)
-            and proof.verify_signature()
-        )
+        is_recipient = is_for_command or message.recipient == signer.address
+        return is_recipient and proof.is_signed_by(signer, roster) and proof.is_bound_to(message.message_id)
 
 
 def _limit_time(entry: MessageEntry, utc_s: float) -> MessageEntry:

@@ -4,11 +4,12 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.crypto.bls import BLS_SIGNATURE_BYTES
 from ridgemesh.crypto.envelope import Label, MessageKey
 from ridgemesh.crypto.proof import compute_message_id, create_proof, get_proof_subject
-from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
 from ridgemesh.crypto.wrapped_keys import WRAPPED_KEYS_MARKER
-from ridgemesh.messaging.aggregate_proofs import AggregateMatcher, ShareSigner
+from ridgemesh.messaging.aggregate_proofs import AggregateMatcher, ProofSigner
 from ridgemesh.messaging.command import CommandKeys
 from ridgemesh.messaging.context import MessagingContext, list_recipient_addresses
 from ridgemesh.messaging.fragments import AttemptPlanner, ReassemblyTable
@@ -82,7 +83,7 @@ class MemberExchange:
         self._reassemblies = ReassemblyTable(context.profile.reassembly_count_max)
         self._proofs = ProofMatcher(context, outbox)
         self._aggregates = AggregateMatcher(context, outbox)
-        self._share_signer = ShareSigner(context)
+        self._proof_signer = ProofSigner(context)
         self.command_keys = CommandKeys(context, self._send_record)
 
     def assign_message_ids(
@@ -138,7 +139,7 @@ class MemberExchange:
         label = Label.PROMPT if self.records.is_prompt(message) else Label.DELAYED
         if message.key_generation is None:
             label = Label.UNSALTED
-        self._aggregates.record_attempt(message, destination)
+        self._aggregates.record_attempt(message)
         envelopes = (key.encrypt_envelope(record, label) for record in records)
         return [
             Packet(
@@ -170,6 +171,8 @@ class MemberExchange:
     def receive_proof(self, packet: Packet, now_s: float) -> None:
         if aggregate := parse_aggregate_proof(packet):
             self._aggregates.receive_proof(aggregate, now_s)
+        elif len(packet.payload) == BLS_SIGNATURE_BYTES:
+            self._aggregates.receive_signature(packet, now_s)
         else:
             self._proofs.receive_proof(packet, now_s)
 
@@ -310,11 +313,8 @@ class MemberExchange:
     ) -> Packet:
         _, sender, key, label, _ = reception
         # A share reveals its id prefix, which would confirm a guess at the content if it were unsalted.
-        can_aggregate = (
-            is_new and not is_emergency and sender.role is Role.HANDHELD and label is not Label.UNSALTED
-        )
-        if can_aggregate and (share := self._share_signer.create_share(message_id)):
-            proof = share.encode()
+        if is_new and not is_emergency and label is not Label.UNSALTED:
+            proof = self._proof_signer.create_first_proof(sender, message_id)
         else:
             proof = create_proof(self._context.identity, get_proof_subject(key, message_id, label), variant)
         return Packet(

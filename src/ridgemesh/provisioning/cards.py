@@ -1,6 +1,6 @@
 """Contact cards: a public key, call sign, role and team, signed by that key.
 
-A coordinator's card has format 2, which starts with its BLS public key.
+The card of a handheld or coordinator has format 2, which starts with its BLS public key.
 """
 
 import re
@@ -9,7 +9,7 @@ from base64 import b32decode, b32encode
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES, BlsKey, is_valid_public_key
 from ridgemesh.crypto.identity import SIGNATURE_BYTES, Identity, verify_signature
-from ridgemesh.crypto.roster import Role, create_member, encode_addition, parse_addition
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, create_member, encode_addition, parse_addition
 from ridgemesh.provisioning.district import Applicant
 from ridgemesh.provisioning.spreadsheet import RosterRow, create_row
 
@@ -20,7 +20,7 @@ _CARD_PATTERN = re.compile(rf"({CARD_PREFIX}([12]):)([A-Z2-7]+)\.")
 
 
 def create_card(identity: Identity, row: RosterRow) -> str:
-    proof_key = BlsKey(identity).public_key if row.role is Role.COORDINATOR else b""
+    proof_key = BlsKey(identity).public_key if row.role in MEMBER_ENDPOINT_ROLES else b""
     header = f"{CARD_PREFIX}{2 if proof_key else 1}:"
     body = proof_key + encode_addition(
         create_member(0, identity.public_key, row.role, row.call_sign, row.team)

@@ -17,6 +17,7 @@ from ridgemesh.crypto.identity import Identity, generate_identity
 from ridgemesh.crypto.key_chain import derive_district_key, derive_group_secret
 from ridgemesh.crypto.roster import (
     KEY_REPLACEMENT,
+    MEMBER_ENDPOINT_ROLES,
     Member,
     ProofKey,
     Role,
@@ -72,17 +73,17 @@ class Applicant(NamedTuple):
 
     row: RosterRow
     public_key: bytes | None = None
-    proof_key: bytes = b""  # The BLS public key on a coordinator's card.
+    proof_key: bytes = b""  # The BLS public key on the card of a handheld or coordinator.
 
 
 def _collect_proof_keys(
     members: Sequence[Member], applicants: Sequence[Applicant], identities: dict[Member, Identity]
 ) -> list[ProofKey]:
-    """Return the proof keys of the coordinators in `members` that have a card or a new identity."""
+    """Return the proof keys of the endpoints in `members` that have a card or a new identity."""
     keys = {applicant.public_key: applicant.proof_key for applicant in applicants if applicant.proof_key}
-    coordinators = [member for member in members if member.role is Role.COORDINATOR]
-    keys |= {m.public_key: BlsKey(identities[m]).public_key for m in coordinators if m in identities}
-    return [ProofKey(m.short_address, keys[m.public_key]) for m in coordinators if m.public_key in keys]
+    endpoints = [member for member in members if member.role in MEMBER_ENDPOINT_ROLES]
+    keys |= {m.public_key: BlsKey(identities[m]).public_key for m in endpoints if m in identities}
+    return [ProofKey(m.short_address, keys[m.public_key]) for m in endpoints if m.public_key in keys]
 
 
 class District:

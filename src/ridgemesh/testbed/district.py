@@ -33,7 +33,8 @@ class District:
     def is_signed_by(self, name: str, proof: StoredProof) -> bool:
         """Return whether `proof` is valid, and its public key is that of the node `name`."""
         if proof.scheme is ProofScheme.BLS12381:
-            has_key = (self.short_addresses.get(name), proof.public_key) in self.roster.list_proof_keys()
+            key = self.roster.find_proof_key(self.short_addresses.get(name, 0))
+            has_key = key is not None and key.public_key == proof.public_key
         else:
             has_key = proof.public_key == self.identities[name].public_key[KEY_BYTES:]
         return has_key and proof.verify_signature()
@@ -74,7 +75,7 @@ def create_district(scenario: Scenario) -> District:
     proof_keys = [
         ProofKey(short_address, BlsKey(identities[name]).public_key)
         for name, short_address in short_addresses.items()
-        if scenario.roles[name] is Role.COORDINATOR
+        if scenario.roles[name] in ENDPOINT_ROLES
     ]
     roster_bytes = sign_roster(authority, 1, members, proof_keys)
     roster = Roster(roster_bytes, authority.public_key)

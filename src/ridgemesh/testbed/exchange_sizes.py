@@ -49,7 +49,7 @@ class ExchangeSizer:
         sender, recipient = self._addresses[event.sender], self._addresses[event.recipient]
         if Role.OUTSIDER not in (self._roles[event.sender], self._roles[event.recipient]):
             record = encode_record(MessageRecord(int(SIMULATED_UTC_ORIGIN_S), 0, False, content))
-            proof_bytes = PROOF_BYTES
+            proof_bytes = PROOF_BYTES if event.is_emergency else BLS_SIGNATURE_BYTES
             if self._roles[event.recipient] is Role.COORDINATOR and not event.is_emergency:
                 proof = AggregateProof(bytes(BLS_SIGNATURE_BYTES), [ProofShare(sender, 0, b"")])
                 proof_bytes = len(encode_aggregate_proof(proof))

@@ -7,9 +7,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from ridgemesh.crypto.proof import get_share_signed_bytes, get_signed_bytes
 from ridgemesh.crypto.roster import Role
-from ridgemesh.crypto.stored_proof import ProofScheme, parse_proof_fields
+from ridgemesh.crypto.stored_proof import parse_proof_fields
 from ridgemesh.testbed.power_loss.settings import DISTRICT, SCENARIO, SHORT_EXPIRY_S
 
 CLOCK_TOLERANCE_S = 1
@@ -46,11 +45,7 @@ def _evaluate_proof(event: _Event, shown: _Event | None) -> _Conditions:
     yield "P1: proven message is in the inbox", shown
     yield "P1: recipient signed the proof", DISTRICT.is_signed_by(recipient, proof)
     if Role.OUTSIDER not in (SCENARIO.roles[recipient], SCENARIO.roles[event["node"]]):
-        get_expected_bytes = (
-            get_signed_bytes if proof.scheme is ProofScheme.ED25519 else get_share_signed_bytes
-        )
-        expected_bytes = get_expected_bytes(bytes.fromhex(event["message_id"]))
-        yield "P1: proof names the message", proof.signed_bytes == expected_bytes
+        yield "P1: proof names the message", proof.is_bound_to(bytes.fromhex(event["message_id"]))
 
 
 def _evaluate_event(
