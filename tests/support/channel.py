@@ -3,7 +3,8 @@
 from random import Random
 
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.testbed.medium import Link, Medium
+from ridgemesh.testbed.medium import Link, Medium, Modem
+from ridgemesh.testbed.modems import MODEM_CLASSES, describe_modem
 from ridgemesh.testbed.scheduler import VirtualScheduler
 
 FRAME = bytes(105)  # One second of airtime.
@@ -27,15 +28,16 @@ class RecordingHost:
 class Channel:
     """Modems that transmit as soon as the channel is clear. The one named h is a handheld's."""
 
-    def __init__(self, *links, names="abc", is_plain_tnc=False, fading=None, **parameters):
+    def __init__(self, *links, names="abc", is_plain_tnc=False, fading=None, modem=None, **parameters):
         self.scheduler = VirtualScheduler()
         self.start_times_s = {name: [] for name in names}
         self.medium = Medium(
-            RadioParameters(**parameters),
+            describe_modem(modem, RadioParameters(**parameters)),
             names,
             [Link(*link) for link in links],
             self.scheduler,
             Random(1),
+            modem_class=MODEM_CLASSES.get(modem, Modem),
             is_plain_tnc=is_plain_tnc,
             fading=fading,
             handheld_names=["h"],

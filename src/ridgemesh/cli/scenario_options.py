@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from ridgemesh.testbed.generator import GeneratorOptions
+from ridgemesh.testbed.modems import MODEM_CLASSES
 
 _Callback = Callable[..., None]
 
@@ -37,6 +38,11 @@ page_option = click.option(
     "page_file",
     type=click.File("w", "utf-8", lazy=False),
     help="Write a self-contained HTML page.",
+)
+modem_option = click.option(
+    "--modem",
+    type=click.Choice(list(MODEM_CLASSES), case_sensitive=False),
+    help="Model this modem's airtime, channel access, queue, latency and reports.",
 )
 _REPLAY_PARAMETERS = (
     scenario_argument,

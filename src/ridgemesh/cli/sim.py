@@ -7,13 +7,14 @@ from typing import TextIO
 import click
 
 from ridgemesh.cli.report_output import print_report
-from ridgemesh.cli.scenario_options import add_replay_options, page_option
+from ridgemesh.cli.scenario_options import add_replay_options, modem_option, page_option
 from ridgemesh.testbed.pages.run_page import render_run_page
 from ridgemesh.testbed.scenario import load_scenario
 
 
 @click.command("sim")
 @add_replay_options
+@modem_option
 @page_option
 @click.option(
     "--duty-cycle",
@@ -25,6 +26,7 @@ def command(
     as_json: bool,
     trace_file: TextIO | None,
     is_plain_tnc: bool,
+    modem: str | None,
     page_file: TextIO | None,
     duty_cycle: float | None,
 ) -> None:
@@ -34,7 +36,7 @@ def command(
     """
     from ridgemesh.testbed.simulator import Simulator
 
-    scenario = load_scenario(scenario_path)
+    scenario = load_scenario(scenario_path, modem)
     if duty_cycle is not None:
         scenario = replace(scenario, radio=replace(scenario.radio, duty_cycle_percent=duty_cycle))
     report = Simulator(scenario, trace_file, is_plain_tnc).run_scenario()

@@ -3,27 +3,83 @@
 A port never calls back into the node from inside one of these methods.
 """
 
+import math
+from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from typing import Protocol
 
+from ridgemesh.core.lora import LoraSettings
+
 FLASH_SIZE_BYTES = 1_000_000
+LORA_PACKET_BYTES_MAX = 255
+
+# An RNode's CSMA waits for `CSMA_IDLE_SLOT_COUNT` slots and a random number of further ones. That range
+# moves up for each threshold that its own share of the airtime in the last `CSMA_AIRTIME_WINDOW_S` exceeds.
+CSMA_AIRTIME_WINDOW_S = 15
+CSMA_IDLE_SLOT_COUNT = 2
+_CSMA_AIRTIME_THRESHOLDS = 0.07, 0.39, 0.78
+_CSMA_RANDOM_SLOT_COUNT_MAX = 13
+_CSMA_BAND_SLOT_COUNT = 15
+
+
+def get_csma_slot_range(airtime_share: float) -> tuple[int, int]:
+    """Return the fewest and the most idle slots for which an RNode waits, at its own `airtime_share`."""
+    band = bisect_left(_CSMA_AIRTIME_THRESHOLDS, airtime_share)
+    count_min = CSMA_IDLE_SLOT_COUNT + band * _CSMA_BAND_SLOT_COUNT
+    return count_min, count_min + _CSMA_RANDOM_SLOT_COUNT_MAX
 
 
 @dataclass(frozen=True, slots=True)
 class RadioParameters:
-    """Physical properties of the channel and the modem."""
+    """Physical properties of the channel and the modem. The defaults are those of the testbed's modem."""
 
     bitrate_bps: float = 1000
     mtu_bytes: int = 500
     preamble_s: float = 0.16
-    latency_s: float = 0.2
+    latency_s: float = 0.2  # A frame reaches the host this long after its end, plus up to `jitter_s`.
     jitter_s: float = 0.1
     capture_db: float = 6
     sense_delay_s: float = 0.03
     duty_cycle_percent: float = 100
+    # A LoRa modem's driver states the rest. They are no settings.
+    lora: LoraSettings | None = None
+    lora_header_bytes: int = 0  # Added by the firmware to each LoRa packet.
+    csma_slot_s: float = 0  # The slot of the firmware's own CSMA, or 0 if the host controls access.
+
+    @property
+    def is_persistence_honored(self) -> bool:
+        """Whether `ModemPort.configure_access` has any effect."""
+        return not self.csma_slot_s
+
+    @property
+    def access_delay_s(self) -> float:
+        """The mean wait that the modem itself adds on a clear channel, if it has not transmitted lately."""
+        return sum(self.get_access_delay_range_s(0)) / 2
+
+    def get_access_delay_range_s(self, airtime_share: float) -> tuple[float, float]:
+        """Return the limits of that wait at its own `airtime_share` of the last `CSMA_AIRTIME_WINDOW_S`."""
+        count_min, count_max = get_csma_slot_range(airtime_share)
+        return count_min * self.csma_slot_s, count_max * self.csma_slot_s
+
+    def count_packets(self, size_bytes: float) -> int:
+        """Return the number of LoRa packets into which the firmware splits a frame of `size_bytes`."""
+        return math.ceil(size_bytes / (LORA_PACKET_BYTES_MAX - self.lora_header_bytes)) or 1
 
     def get_airtime_s(self, size_bytes: float) -> float:
-        return self.preamble_s + 8 * size_bytes / self.bitrate_bps
+        if self.lora is None:
+            return self.preamble_s + 8 * size_bytes / self.bitrate_bps
+        packet_count = self.count_packets(size_bytes)
+        last_bytes = (
+            size_bytes + packet_count * self.lora_header_bytes - (packet_count - 1) * LORA_PACKET_BYTES_MAX
+        )
+        airtime_s = packet_count * self.preamble_s + self.lora.compute_payload_s(last_bytes)
+        if packet_count > 1:
+            airtime_s += (packet_count - 1) * self.lora.compute_payload_s(LORA_PACKET_BYTES_MAX)
+        return airtime_s
+
+    def find_frame_bytes(self, airtime_s: float) -> int:
+        """Return the size of the longest frame, up to `mtu_bytes`, that lasts at most `airtime_s`, or 0."""
+        return bisect_right(range(1, self.mtu_bytes + 1), airtime_s, key=self.get_airtime_s)
 
 
 class ModemPort(Protocol):

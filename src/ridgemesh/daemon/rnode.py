@@ -1,7 +1,6 @@
 """The RNode LoRa modem: KISS framing with its own commands."""
 
 import asyncio
-from dataclasses import replace
 from enum import IntEnum
 
 from ridgemesh.core.ports import RadioParameters
@@ -9,7 +8,7 @@ from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.kiss import SIGNAL_UNITS_PER_DB, KissCommand, KissDecoder, encode_kiss_frame
 from ridgemesh.daemon.modem import READ_SIZE_BYTES, KissModem
 from ridgemesh.node.config import ModemAddress
-from ridgemesh.node.modem_settings import RNODE_MTU_BYTES
+from ridgemesh.node.modem_settings import RNODE_MTU_BYTES, describe_lora_modem
 
 BOOT_DELAY_S = 2.0  # Opening the port resets many boards.
 RESPONSE_TIMEOUT_S = 3.0
@@ -75,11 +74,7 @@ class RNodeModem(KissModem):
         super().__init__(address, parameters, driver)
         assert self.settings.lora is not None
         self._lora = self.settings.lora
-        self.parameters = replace(
-            parameters,
-            bitrate_bps=self._lora.bitrate_bps,
-            mtu_bytes=min(parameters.mtu_bytes, RNODE_MTU_BYTES),
-        )
+        self.parameters = describe_lora_modem(address.scheme, self._lora, parameters)
 
     def configure_access(self, persistence: int, slot_s: float, full_duplex: bool) -> None:
         """Do nothing: the firmware controls channel access, and reads these commands as LoRa settings."""

@@ -5,7 +5,7 @@ import re
 import tomllib
 import unicodedata
 from collections.abc import Callable, Collection, Iterator
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field, fields, replace
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
@@ -13,7 +13,7 @@ from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
-from ridgemesh.node.modem_settings import OPTIONS_BY_SCHEME, parse_modem_settings
+from ridgemesh.node.modem_settings import OPTIONS_BY_SCHEME, TNC_PARAMETERS, parse_modem_settings
 
 FORMAT_VERSION = 1
 
@@ -47,7 +47,7 @@ class ModemAddress(NamedTuple):
 class NodeConfig:
     role: Role
     modem: ModemAddress | None = None
-    radio: RadioParameters = field(default_factory=RadioParameters)
+    radio: RadioParameters = TNC_PARAMETERS
     hubs: tuple[TcpAddress, ...] = ()
     api_port: int = 0
     listen: TcpAddress | None = None
@@ -300,7 +300,7 @@ def _create_config(document: dict[str, Any]) -> NodeConfig:
             raise InputError(f"{key} requires {prerequisite_key}")
     if role is Role.HANDHELD and "gpsd" in values:
         values.setdefault("report_to", "command")
-    radio = RadioParameters(**{name: values.pop(name) for name in _RADIO_FIELD_NAMES & values.keys()})
+    radio = replace(TNC_PARAMETERS, **{name: values.pop(name) for name in _RADIO_FIELD_NAMES & values.keys()})
     return NodeConfig(radio=radio, **values)
 
 

@@ -1,33 +1,22 @@
-"""The device and options in a modem URL, such as `kiss+serial:///dev/ttyUSB0?baud=9600`."""
+"""The device and options in a modem URL, such as `kiss+serial:///dev/ttyUSB0?baud=9600`, and its timing."""
 
+import math
 import re
-from dataclasses import dataclass
-from typing import Any, NamedTuple
+from dataclasses import dataclass, replace
+from typing import Any
 from urllib.parse import parse_qsl
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.core.lora import LoraSettings
+from ridgemesh.core.ports import LORA_PACKET_BYTES_MAX, RadioParameters
 
 RNODE_MTU_BYTES = 508
+# What a node assumes of a KISS TNC unless its configuration says otherwise.
+TNC_PARAMETERS = RadioParameters(latency_s=0.015, jitter_s=0.01)
 
-
-class LoraSettings(NamedTuple):
-    frequency_hz: int
-    bandwidth_hz: int
-    power_dbm: int
-    spreading_factor: int
-    coding_rate: int  # The denominator of 4/5 to 4/8.
-
-    @property
-    def bitrate_bps(self) -> float:
-        symbol_s: float = 2**self.spreading_factor / self.bandwidth_hz
-        # Low data rate optimization takes two bits from each symbol longer than 16 ms.
-        symbol_bits = self.spreading_factor - (2 if symbol_s > 0.016 else 0)
-        return symbol_bits * 4 / self.coding_rate / symbol_s
-
-    @property
-    def snr_min_db(self) -> float:
-        """The lowest signal-to-noise ratio that can be demodulated."""
-        return 10 - 2.5 * self.spreading_factor
+_RNODE_SLOT_SYMBOL_COUNT = 12
+_RNODE_PREAMBLE_SYMBOL_COUNT_MIN = 18
+_RNODE_PREAMBLE_S_MIN = 0.024  # An allowance for the longer preamble of fast settings.
 
 
 @dataclass(frozen=True, slots=True)
@@ -91,3 +80,24 @@ def parse_modem_settings(scheme: str, target: str) -> ModemSettings:
     if missing_names := [name for name in LoraSettings._fields if name not in options]:
         raise InputError(f"an RNode also requires the options {', '.join(missing_names)}")
     return ModemSettings(device, lora=LoraSettings(**options))
+
+
+def describe_lora_modem(scheme: str, lora: LoraSettings, configured: RadioParameters) -> RadioParameters:
+    """Return `configured` with the airtime, frame limit, latency and access of the firmware of `scheme`."""
+    if scheme == "rnode":
+        symbol_count = max(_RNODE_PREAMBLE_SYMBOL_COUNT_MIN, math.ceil(_RNODE_PREAMBLE_S_MIN / lora.symbol_s))
+        mtu_bytes, header_bytes, slot_s = RNODE_MTU_BYTES, 1, _RNODE_SLOT_SYMBOL_COUNT * lora.symbol_s
+    else:
+        symbol_count = 32 if lora.spreading_factor <= 8 else 16
+        mtu_bytes, header_bytes, slot_s = LORA_PACKET_BYTES_MAX, 0, 0
+    return replace(
+        configured,
+        bitrate_bps=lora.bitrate_bps,
+        mtu_bytes=min(configured.mtu_bytes, mtu_bytes),
+        preamble_s=lora.compute_preamble_s(symbol_count),
+        latency_s=TNC_PARAMETERS.latency_s,
+        jitter_s=TNC_PARAMETERS.jitter_s,
+        lora=lora,
+        lora_header_bytes=header_bytes,
+        csma_slot_s=slot_s,
+    )

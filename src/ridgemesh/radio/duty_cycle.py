@@ -60,8 +60,7 @@ class DutyCycleLimiter:
             self._deferral_count += not was_blocked
             return 0
         credit_s, _ = self._compute_balances_s(now_s)
-        credit_bytes = int((credit_s - self._parameters.preamble_s) * self._parameters.bitrate_bps / 8)
-        return max(credit_bytes, self._limit_bytes_min)
+        return max(self._parameters.find_frame_bytes(credit_s), self._limit_bytes_min)
 
     def charge_frame(self, size_bytes: int, now_s: float) -> None:
         """Charge a frame that `request_frame_bytes` allowed. Its emergency is no longer due by now."""

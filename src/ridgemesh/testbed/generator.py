@@ -12,6 +12,7 @@ from typing import Any
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.testbed.fading import FIELD_FADING
+from ridgemesh.testbed.modems import MODEM_CLASSES
 from ridgemesh.testbed.scenario import FORMAT_VERSION, Scenario, parse_scenario
 from ridgemesh.testbed.shapes import TeamMovement, load_prose
 from ridgemesh.testbed.terrain import (
@@ -81,6 +82,7 @@ class GeneratorOptions:
     )
     field: bool = _define_option(False, "Both --moves and --fading.")
     duty_cycle: float = _define_option(100.0, "Each radio's airtime limit, in percent of any hour.")
+    modem: str = _define_option("", f"Replace the radio model's modem with {' or '.join(MODEM_CLASSES)}.")
     chain_length: int = _define_option(0, "Put relays in valleys, this many in a row behind a gateway.", 0)
     team_size: int = _define_option(6, "Handhelds per team.", 1)
     moving_teams: int = _define_option(0, "Number of teams that walk at 4 km/h.", 0)
@@ -97,6 +99,8 @@ class GeneratorOptions:
                 raise InputError(f"{option.name}={value} is below the minimum of {minimum}")
         if not 0.1 <= self.duty_cycle <= 100:
             raise InputError(f"duty_cycle={self.duty_cycle} is not from 0.1 to 100 percent")
+        if self.modem and self.modem not in MODEM_CLASSES:
+            raise InputError(f"modem={self.modem!r} is not one of {', '.join(MODEM_CLASSES)}")
         if self.gateways > self.relays:
             raise InputError(f"gateways={self.gateways} exceeds relays={self.relays}, which includes them")
         if self.faults and not self.gateways:
@@ -314,6 +318,8 @@ def generate_scenario(options: GeneratorOptions) -> JsonObject:
     state_budget_bytes = settings.pop("state_budget_bytes")
     if options.duty_cycle != 100:
         settings["radio"]["duty_cycle_percent"] = options.duty_cycle
+    if options.modem:
+        settings["modem"] = options.modem
     document = {
         "format": FORMAT_VERSION,
         "seed": options.seed,

@@ -11,14 +11,13 @@ from functools import partial
 from random import Random
 from typing import NamedTuple, Protocol
 
+from ridgemesh.core.lora import MARGIN_DB_MAX
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.testbed.fading import FadingParameters, Shadowing, compute_loss
 from ridgemesh.testbed.scheduler import Scheduler
 
-QUEUE_FRAMES_MAX = 8
 DEFAULT_PERSISTENCE = 63
 DEFAULT_SLOT_S = 0.1
-REPORTED_MARGIN_DB_MAX = 31
 
 # Margins are decimal fractions, so a difference of exactly `capture_db` is subject to rounding.
 _MARGIN_TOLERANCE_DB = 1e-9
@@ -57,7 +56,7 @@ _Path = tuple[float, float, Shadowing | None]  # The margin, loss and slow offse
 
 
 @dataclass(slots=True, eq=False)
-class _Signal:
+class Signal:
     """One transmission as it arrives at one linked modem."""
 
     sensed_at_s: float
@@ -69,11 +68,11 @@ class _Signal:
 
 
 @dataclass(slots=True, eq=False)
-class _Transmission:
+class Transmission:
     frame: bytes
     start_s: float
     end_s: float
-    signals: dict["Modem", _Signal] = field(default_factory=dict)
+    signals: dict["Modem", Signal] = field(default_factory=dict)
 
 
 class Modem:
@@ -84,6 +83,8 @@ class Modem:
     """
 
     is_connected = True
+    queue_frames_max = 8
+    sends_ready = True
 
     def __init__(self, medium: "Medium", name: str) -> None:
         self.name = name
@@ -97,8 +98,8 @@ class Modem:
         self._parameters = medium.parameters
         self._host: ModemHost | None = None
         self._queue: deque[bytes] = deque()  # Includes the frame on the air.
-        self._transmission: _Transmission | None = None
-        self._signals: list[_Signal] = []
+        self._transmission: Transmission | None = None
+        self._signals: list[Signal] = []
         self._is_deferring = False
         self._last_delivery_s = 0.0
         self._power_cycle_count = 0  # Invalidates callbacks scheduled before a power loss.
@@ -133,7 +134,7 @@ class Modem:
             return
         if len(frame) > self._parameters.mtu_bytes:
             self.counters["oversized"] += 1
-        elif len(self._queue) >= QUEUE_FRAMES_MAX:
+        elif len(self._queue) >= self.queue_frames_max:
             self.counters["queue_full"] += 1
         else:
             self._queue.append(bytes(frame))
@@ -143,9 +144,12 @@ class Modem:
                     self._medium.random.random() * fading.transmit_jitter_s if fading else 0
                 )
 
+    def _is_channel_busy(self, now_s: float) -> bool:
+        return any(signal.sensed_at_s <= now_s < signal.end_s for signal in self._signals)
+
     def _schedule_access(self, delay_s: float) -> None:
         self._scheduler.call_at(
-            self._scheduler.now_s + delay_s, self._attempt_access, self._power_cycle_count
+            self._scheduler.now_s + delay_s, self._handle_access_timer, self._power_cycle_count
         )
 
     def _resume_access(self) -> None:
@@ -153,11 +157,12 @@ class Modem:
             self._is_deferring = False
             self._schedule_access(0)
 
-    def _attempt_access(self, power_cycle_count: int) -> None:
-        if power_cycle_count != self._power_cycle_count:
-            return
-        now_s = self._scheduler.now_s
-        if not self.full_duplex and any(s.sensed_at_s <= now_s < s.end_s for s in self._signals):
+    def _handle_access_timer(self, power_cycle_count: int) -> None:
+        if power_cycle_count == self._power_cycle_count:
+            self._attempt_access(self._scheduler.now_s)
+
+    def _attempt_access(self, now_s: float) -> None:
+        if not self.full_duplex and self._is_channel_busy(now_s):
             self._is_deferring = True
         elif self._medium.random.random() * 256 < self.persistence + 1:
             self._start_transmission(now_s)
@@ -166,7 +171,7 @@ class Modem:
 
     def _start_transmission(self, now_s: float) -> None:
         frame = self._queue[0]
-        transmission = _Transmission(frame, now_s, now_s + self._parameters.get_airtime_s(len(frame)))
+        transmission = Transmission(frame, now_s, now_s + self._parameters.get_airtime_s(len(frame)))
         self._transmission = transmission
         for signal in self._signals:
             if signal.end_s > now_s:
@@ -176,7 +181,7 @@ class Modem:
         self._scheduler.call_at(transmission.end_s, self._end_transmission, transmission)
         self._medium.record_transmission(self.name, frame)
 
-    def _add_signals(self, transmission: _Transmission, previous_signals: dict["Modem", _Signal]) -> None:
+    def _add_signals(self, transmission: Transmission, previous_signals: dict["Modem", Signal]) -> None:
         """Add the frame's signal at each neighbor. Those in `previous_signals` keep their frame offset."""
         now_s, start_s, end_s = self._scheduler.now_s, transmission.start_s, transmission.end_s
         sensed_at_s = start_s + self._parameters.sense_delay_s
@@ -195,7 +200,7 @@ class Modem:
                 if receiver in previous_signals
                 else draw_frame_offset_db()
             )
-            signal = _Signal(sensed_at_s, end_s, margin_db + offset_db, offset_db, loss, failure)
+            signal = Signal(sensed_at_s, end_s, margin_db + offset_db, offset_db, loss, failure)
             transmission.signals[receiver] = signal
             receiver._signals.append(signal)
             if len(receiver._signals) > 1:
@@ -229,7 +234,7 @@ class Modem:
             previous = previous_signals.get(receiver)
             signal.failure = signal.failure or (previous.failure if previous else "link_loss")
 
-    def _end_transmission(self, transmission: _Transmission) -> None:
+    def _end_transmission(self, transmission: Transmission) -> None:
         if transmission is not self._transmission:
             return
         self._transmission = None
@@ -246,10 +251,10 @@ class Modem:
         self._queue.popleft()
         if self._queue:
             self._schedule_access(0)
-        if not self._medium.is_plain_tnc:
+        if self.sends_ready and not self._medium.is_plain_tnc:
             self._host.handle_ready()
 
-    def _finish_reception(self, frame: bytes, signal: _Signal, margins_db: dict[str, float]) -> str:
+    def _finish_reception(self, frame: bytes, signal: Signal, margins_db: dict[str, float]) -> str:
         """Return the outcome. If `frame` is decoded, schedule its delivery and add to `margins_db`."""
         self._signals.remove(signal)
         if self._is_deferring:
@@ -260,7 +265,7 @@ class Modem:
             self.counters[outcome] += 1
             return outcome
         self.counters["received"] += 1
-        margins_db[self.name] = reported_db = _quantize_margin_db(signal.level_db, self._medium.fading)
+        margins_db[self.name] = reported_db = self._quantize_margin_db(signal.level_db)
         margin_db = None if self._medium.is_plain_tnc else reported_db
         delivery_s = signal.end_s + self._parameters.latency_s + random.random() * self._parameters.jitter_s
         if delivery_s <= self._last_delivery_s:  # A serial line does not reorder frames.
@@ -274,11 +279,10 @@ class Modem:
             self._medium.record_reception(self.name, frame)
             self._host.receive_frame(frame, margin_db)
 
-
-def _quantize_margin_db(level_db: float, fading: FadingParameters | None) -> float:
-    if level_db < 0 and fading:
-        return 0.0
-    return int(level_db * 4) / 4 if level_db < REPORTED_MARGIN_DB_MAX else float(REPORTED_MARGIN_DB_MAX)
+    def _quantize_margin_db(self, level_db: float) -> float:
+        if level_db < 0 and self._medium.fading:
+            return 0.0
+        return int(level_db * 4) / 4 if level_db < MARGIN_DB_MAX else float(MARGIN_DB_MAX)
 
 
 def _ignore_frame(name: str, frame: bytes, *details: object) -> None:
@@ -304,6 +308,7 @@ class Medium:
         scheduler: Scheduler,
         random: Random,
         *,
+        modem_class: type[Modem] = Modem,
         is_plain_tnc: bool = False,
         fading: FadingParameters | None = None,
         handheld_names: Collection[str] = (),
@@ -326,7 +331,7 @@ class Medium:
         )
         self._handheld_names = frozenset(handheld_names)
         self._shadowing_seed = random.getrandbits(64) if fading else 0
-        self.modems = {name: Modem(self, name) for name in names}
+        self.modems = {name: modem_class(self, name) for name in names}
         self._add_links(links)
 
     def set_links(self, name: str, links: Iterable[Link]) -> None:

@@ -5,7 +5,7 @@ import json
 import math
 import zlib
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, cast, get_args
 
@@ -16,6 +16,7 @@ from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, ROUTER_ROLES, UPL
 from ridgemesh.testbed.fading import FadingParameters
 from ridgemesh.testbed.json_reader import ObjectReader
 from ridgemesh.testbed.medium import Link
+from ridgemesh.testbed.modems import MODEM_CLASSES, describe_modem
 
 FORMAT_VERSION = 1
 FILE_BYTES_MAX = 256 * 2**20
@@ -115,6 +116,7 @@ class Scenario:
     coordinates: dict[str, tuple[float, float]] = field(default_factory=dict)  # `lat`, `lon`; for display.
     fading: FadingParameters | None = None
     extra_preamble_s: float = 0  # Added to the airtime of every frame. Nodes are configured without it.
+    modem: str | None = None  # A key of `MODEM_CLASSES`, which `radio` then describes.
 
     @property
     def end_s(self) -> float:
@@ -238,8 +240,8 @@ def _parse_coordinates(reader: ObjectReader) -> dict[str, tuple[float, float]]:
 
 
 def _parse_radio(reader: ObjectReader) -> RadioParameters:
-    required_names = [item.name for item in fields(RadioParameters) if item.name != "duty_cycle_percent"]
-    values: dict[str, Any] = {name: reader.read_number(name) for name in required_names}
+    names = "bitrate_bps", "mtu_bytes", "preamble_s", "latency_s", "jitter_s", "capture_db", "sense_delay_s"
+    values: dict[str, Any] = {name: reader.read_number(name) for name in names}
     if reader.has_value("duty_cycle_percent"):
         values["duty_cycle_percent"] = reader.read_number("duty_cycle_percent", 0.1, 100)
     values["bitrate_bps"] = reader.read_number("bitrate_bps", 1)
@@ -257,21 +259,26 @@ def _parse_fading(reader: ObjectReader) -> FadingParameters:
     )
 
 
-def parse_scenario(document: object) -> Scenario:
-    """Validate a decoded scenario file. An `InputError` names the first invalid field."""
+def parse_scenario(document: object, modem: str | None = None) -> Scenario:
+    """Validate a decoded scenario file. An `InputError` names the first invalid field.
+
+    `modem` overrides the file's.
+    """
     reader = ObjectReader(document, "scenario")
     if reader.values.get("format") != FORMAT_VERSION:
         raise reader.create_error("format", str(FORMAT_VERSION))
     roles = _parse_roles(reader)
     expiry_s = reader.read_number("expiry_s")
     backbone = reader.read_object("backbone")
+    if modem is None and reader.has_value("modem"):
+        modem = reader.read_choice("modem", tuple(MODEM_CLASSES))
     return Scenario(
         seed=reader.read_integer("seed", -math.inf, math.inf),
         warmup_s=reader.read_number("warmup_s"),
         duration_s=reader.read_number("duration_s"),
         drain_s=reader.read_number("drain_s"),
         expiry_s=expiry_s,
-        radio=_parse_radio(reader.read_object("radio")),
+        radio=describe_modem(modem, _parse_radio(reader.read_object("radio"))),
         backbone=BackboneParameters(
             backbone.read_integer("destinations", 0, DESTINATION_COUNT_MAX),
             backbone.read_number("announces_per_s", 0, PACKET_RATE_MAX),
@@ -289,17 +296,18 @@ def parse_scenario(document: object) -> Scenario:
         extra_preamble_s=reader.read_number("extra_preamble_s")
         if reader.has_value("extra_preamble_s")
         else 0,
+        modem=modem,
     )
 
 
-def load_scenario(path: Path) -> Scenario:
+def load_scenario(path: Path, modem: str | None = None) -> Scenario:
     """Read a `.json` or `.json.gz` scenario file."""
     try:
         with gzip.open(path) if path.suffix.lower() == ".gz" else path.open("rb") as file:
             data = file.read(FILE_BYTES_MAX + 1)
         if len(data) > FILE_BYTES_MAX:
             raise InputError(f"scenario exceeds {FILE_BYTES_MAX} bytes")
-        return parse_scenario(json.loads(data))
+        return parse_scenario(json.loads(data), modem)
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
     except (ValueError, RecursionError) as error:
