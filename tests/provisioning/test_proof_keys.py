@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 import pytest
 from support.commands import ROSTER, run_directory, run_hub, run_line
-from support.membership import assert_text_is_delivered, create_addition, create_district
+from support.membership import assert_text_is_delivered, create_addition, create_district, omit_command_key
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.bls import BlsKey
@@ -36,7 +36,8 @@ def create_roster(member_count, key_count=0):
     """The last member is a relay, and all others are coordinators."""
     roles = [Role.COORDINATOR] * (member_count - 1) + [Role.RELAY]
     members = [
-        create_member(index, index.to_bytes(64), role, str(index)) for index, role in enumerate(roles, 1)
+        create_member(index, generate_identity(Random(-index)).public_key, role, str(index))
+        for index, role in enumerate(roles, 1)
     ]
     keys = list(map(create_key, range(1, key_count + 1)))
     return Roster(sign_roster(AUTHORITY, 1, members, keys), AUTHORITY.public_key)
@@ -59,7 +60,10 @@ def test_provisioned_added_and_joining_endpoints_have_listed_keys(nodes_director
 
 def test_card_of_an_existing_coordinator_upgrades_a_roster_of_format_1():
     with run_hub() as hub_address:
-        with patch("ridgemesh.provisioning.district._collect_proof_keys", return_value=[]):
+        with (
+            patch("ridgemesh.provisioning.district._collect_proof_keys", return_value=[]),
+            omit_command_key(),
+        ):
             run_line(f"provision roster.csv d --hub {hub_address}")
         assert Path("d/roster.bin").read_bytes()[16] == 1 and not has_listed_key("d/nodes/base")
         card = run_line("card d/nodes/base/identity.key Base --role coordinator").splitlines()[0]

@@ -3,6 +3,7 @@
 from copy import copy
 from dataclasses import replace
 from random import Random
+from unittest.mock import patch
 
 from support.simulation import create_chain, create_simulation
 
@@ -21,6 +22,11 @@ LINKS = [
 
 def create_district(seed=1, links=LINKS, **options):
     return create_simulation(seed, links=links, backbone={"announces_per_s": 0.1}, **options)
+
+
+def omit_command_key():
+    """Return a context in which rosters are signed as by the releases before 0.2.0."""
+    return patch("ridgemesh.crypto.roster.create_command_key_records", return_value=[])
 
 
 def revoke_node(simulation, node, publisher=None):

@@ -109,6 +109,15 @@ def replace_key(directory: Path) -> None:
     _print_publish_step(district)
 
 
+@command.command("upgrade")
+@_directory_argument
+def upgrade_roster(directory: Path) -> None:
+    """Add the key of `command` to the roster of an earlier release. Upgrade every node first."""
+    with open_district(directory) as district:
+        district.upgrade_roster()
+    _print_publish_step(district)
+
+
 @command.command("install")
 @_directory_argument
 @_call_signs_argument

@@ -10,15 +10,21 @@ an abandonment of each roster of the other, which lets the holder return to the 
 import re
 import struct
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from copy import copy
 from enum import IntEnum
 from itertools import islice
 from mmap import mmap
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES
+from ridgemesh.crypto.command_key import (
+    COMMAND_KEY_RECORD_BYTES,
+    CommandKeyRecord,
+    create_command_key_records,
+    parse_command_key_record,
+)
 from ridgemesh.crypto.identity import (
     ADDRESS_BYTES,
     SIGNATURE_BYTES,
@@ -31,6 +37,7 @@ from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
 FORMAT_VERSION = 1
 # A roster with any abandonment or proof key has both lists after its index, each preceded by its count.
 EXTENDED_FORMAT_VERSION = 2
+COMMAND_FORMAT_VERSION = 3  # The records of the command key follow as a third list.
 SIGNER_COUNT_MAX = 256  # A signer id, the index among the coordinators' proof keys, has one byte.
 # Short addresses have 13 bits. 0 and the values above this, such as 0x1FFF for `command`, are reserved.
 MEMBER_COUNT_MAX = 8000
@@ -44,7 +51,7 @@ _RECORD = struct.Struct(f">16s64sB?{NAME_BYTES_MAX}s{NAME_BYTES_MAX}s")
 _ROLE_OFFSET = 80
 _CALL_SIGN_FIELD = struct.Struct(f"{_ROLE_OFFSET + 2}x{NAME_BYTES_MAX}s{NAME_BYTES_MAX}x")
 _INDEX_ENTRY = struct.Struct(">16sH")  # address, short address; sorted
-# change type, 1-based index of the member, abandonment or proof key or else 0, preceding signature
+# change type, 1-based index of the member or of the list item or else 0, preceding signature
 _LOG_ENTRY = struct.Struct(">BH64s")
 _COUNT = struct.Struct(">H")
 _ABANDONMENT = struct.Struct(">HH64s")  # abandoned roster's number, last common number, signature
@@ -61,6 +68,7 @@ class ChangeType(IntEnum):
     KEY_REPLACEMENT = 3
     ABANDONMENT = 4
     PROOF_KEY = 5
+    COMMAND_KEY = 6
 
 
 KEY_REPLACEMENT = bytes([ChangeType.KEY_REPLACEMENT])
@@ -138,12 +146,32 @@ def encode_proof_key(key: ProofKey) -> bytes:
     return bytes([ChangeType.PROOF_KEY]) + _PROOF_KEY.pack(*key)
 
 
-def _encode_lists(abandonments: Sequence[bytes], proof_keys: Sequence[ProofKey]) -> tuple[int, bytes]:
-    """Return the format version, and the bytes between the index and the log."""
-    if not abandonments and not proof_keys:
-        return FORMAT_VERSION, b""
-    parts = [_COUNT.pack(len(abandonments)), *abandonments, _COUNT.pack(len(proof_keys))]
-    return EXTENDED_FORMAT_VERSION, b"".join(parts + [_PROOF_KEY.pack(*key) for key in proof_keys])
+def encode_command_key(record: bytes) -> bytes:
+    """Omit the padding of `record`, because the change crosses the radio."""
+    return bytes([ChangeType.COMMAND_KEY]) + record.rstrip(b"\0")
+
+
+class _Lists(NamedTuple):
+    """What lies between the index and the log."""
+
+    abandonments: Sequence[bytes]
+    proof_keys: Sequence[ProofKey]
+    command_keys: Sequence[bytes]
+
+    def encode(self) -> tuple[int, bytes]:
+        """Return the lowest format version that holds the lists, and their bytes."""
+        if not any(self):
+            return FORMAT_VERSION, b""
+        lists = [self.abandonments, [_PROOF_KEY.pack(*key) for key in self.proof_keys]]
+        lists += [self.command_keys] if self.command_keys else []
+        version = COMMAND_FORMAT_VERSION if self.command_keys else EXTENDED_FORMAT_VERSION
+        return version, b"".join(_COUNT.pack(len(items)) + b"".join(items) for items in lists)
+
+
+def _grant_command_key(authority: Identity, generation: int, members: Iterable[Member]) -> list[bytes]:
+    coordinators = (m for m in members if m.role is Role.COORDINATOR and not m.is_revoked)
+    keys = [(coordinator.short_address, coordinator.public_key) for coordinator in coordinators]
+    return create_command_key_records(authority, generation, keys)
 
 
 def _encode_record(member: Member) -> bytes:
@@ -162,7 +190,7 @@ def sign_roster(
     if len(members) > MEMBER_COUNT_MAX:
         raise InputError(f"roster has {len(members)} members, exceeding {MEMBER_COUNT_MAX}")
     assert all(member.short_address == index for index, member in enumerate(members, 1))
-    version, lists = _encode_lists([], proof_keys)
+    version, lists = _Lists([], proof_keys, _grant_command_key(authority, 0, members)).encode()
     parts = [_HEADER.pack(_MAGIC, version, number, 0, len(members))]
     parts += map(_encode_record, members)
     parts += sorted(_INDEX_ENTRY.pack(m.address, m.short_address) for m in members)
@@ -177,9 +205,9 @@ class Roster:
         if len(data) < _HEADER.size + SIGNATURE_BYTES or data[: len(_MAGIC)] != _MAGIC:
             raise InputError("roster is truncated or is not a roster file")
         _, version, _, _, member_count = _HEADER.unpack_from(data)
-        if version not in (FORMAT_VERSION, EXTENDED_FORMAT_VERSION):
+        if not FORMAT_VERSION <= version <= COMMAND_FORMAT_VERSION:
             raise InputError(
-                f"roster has format version {version}, expected {FORMAT_VERSION} or {EXTENDED_FORMAT_VERSION}"
+                f"roster has format version {version}, expected {FORMAT_VERSION} to {COMMAND_FORMAT_VERSION}"
             )
         if not verify_signature(authority_public_key, data[-SIGNATURE_BYTES:], data[:-SIGNATURE_BYTES]):
             raise InputError("roster is corrupt or was not signed by this district's authority")
@@ -196,13 +224,16 @@ class Roster:
         self._member_count: int = member_count
         self._index_offset = _get_record_offset(member_count + 1)
         self._index_end: int = self._index_offset + member_count * _INDEX_ENTRY.size
-        self._abandonment_count = self.proof_key_count = 0
+        self._abandonment_count = self.proof_key_count = self._command_key_count = 0
         self._proof_key_offset = self._log_offset = self._index_end
-        if version == EXTENDED_FORMAT_VERSION:
+        if version >= EXTENDED_FORMAT_VERSION:
             (self._abandonment_count,) = _COUNT.unpack_from(data, self._index_end)
             self._proof_key_offset += 2 * _COUNT.size + self._abandonment_count * _ABANDONMENT.size
             (self.proof_key_count,) = _COUNT.unpack_from(data, self._proof_key_offset - _COUNT.size)
             self._log_offset = self._proof_key_offset + self.proof_key_count * _PROOF_KEY.size
+        if version >= COMMAND_FORMAT_VERSION:
+            (self._command_key_count,) = _COUNT.unpack_from(data, self._log_offset)
+            self._log_offset += _COUNT.size + self._command_key_count * COMMAND_KEY_RECORD_BYTES
         self._data = data
 
     def __bytes__(self) -> bytes:
@@ -288,6 +319,30 @@ class Roster:
             short_address
         )
 
+    def get_command_key(self) -> CommandKeyRecord | None:
+        """Return the newest record. There is none until a release that knows them has signed a change."""
+        count = self._command_key_count
+        return parse_command_key_record(self._read_command_key(count)) if count else None
+
+    def list_command_keys(self) -> list[CommandKeyRecord]:
+        return list(map(parse_command_key_record, self._read_lists().command_keys))
+
+    def sign_command_key(self, authority: Identity, generation_min: int = 0) -> None:
+        """Sign the changes after which each coordinator holds the command key, and no revoked one does."""
+        newest = self.get_command_key()
+        generation = max(newest.generation if newest else 0, generation_min)
+        holders = {
+            holder
+            for record in self.list_command_keys()
+            if record.generation == generation
+            for holder in record.grants
+        }
+        if not all(map(self.get_role, holders)):
+            generation, holders = generation + 1, set()
+        members = (member for member in self if member.short_address not in holders)
+        for record in _grant_command_key(authority, generation, members):
+            self.sign_change(authority, encode_command_key(record))
+
     def get_update(self, number: int) -> bytes | None:
         """Return the update that leads to roster `number`, or None if this roster's log lacks it."""
         entry = self._read_log_entry(number)
@@ -300,6 +355,8 @@ class Roster:
             return encode_abandonment(self._read_abandonment(index)) + signature
         if change_type == ChangeType.PROOF_KEY:
             return encode_proof_key(self._read_proof_key(index - 1)) + signature
+        if change_type == ChangeType.COMMAND_KEY:
+            return encode_command_key(self._read_command_key(index)) + signature
         return (encode_revocation(index) if index else KEY_REPLACEMENT) + signature
 
     def get_signature(self, number: int) -> bytes:
@@ -365,9 +422,11 @@ class Roster:
                 del body[offset : offset + _INDEX_ENTRY.size]
                 del body[_get_record_offset(index) : self._index_offset]
             case ChangeType.ABANDONMENT:
-                version = self._replace_lists(body, self.list_abandonments()[:-1], self.list_proof_keys())
+                version = self._replace_lists(body, abandonments=self.list_abandonments()[:-1])
             case ChangeType.PROOF_KEY:
-                version = self._replace_lists(body, self.list_abandonments(), self.list_proof_keys()[:-1])
+                version = self._replace_lists(body, proof_keys=self.list_proof_keys()[:-1])
+            case ChangeType.COMMAND_KEY:
+                version = self._replace_lists(body, command_keys=self._read_lists().command_keys[:-1])
         _HEADER.pack_into(body, 0, _MAGIC, version, number - 1, key_epoch, member_count)
         self.replace_data(bytes(body) + signature)
 
@@ -405,11 +464,14 @@ class Roster:
             body[self._index_offset : self._index_offset] = _encode_record(member)
         elif len(change) == 1 + _ABANDONMENT.size and change[0] == ChangeType.ABANDONMENT:
             index = self._abandonment_count + 1
-            abandonments = [*self.list_abandonments(), change[1:]]
-            version = self._replace_lists(body, abandonments, self.list_proof_keys())
+            version = self._replace_lists(body, abandonments=[*self.list_abandonments(), change[1:]])
         elif change == encode_proof_key(key := ProofKey(index, change[3:])) and self.can_add_proof_key(index):
             index = self.proof_key_count + 1
-            version = self._replace_lists(body, self.list_abandonments(), [*self.list_proof_keys(), key])
+            version = self._replace_lists(body, proof_keys=[*self.list_proof_keys(), key])
+        elif change.startswith(bytes([ChangeType.COMMAND_KEY])):
+            index = self._command_key_count + 1
+            record = change[1:].ljust(COMMAND_KEY_RECORD_BYTES, b"\0")
+            version = self._replace_lists(body, command_keys=[*self._read_lists().command_keys, record])
         else:
             raise MalformedPacketError(f"change {change[:3].hex()} does not apply to roster {self.number}")
         if key_epoch > KEY_EPOCH_MAX or member_count > MEMBER_COUNT_MAX:
@@ -420,9 +482,17 @@ class Roster:
         _HEADER.pack_into(body, 0, _MAGIC, version, number + 1, key_epoch, member_count)
         return bytes(body) + _LOG_ENTRY.pack(change[0], index, self._data[-SIGNATURE_BYTES:])
 
-    def _replace_lists(self, body: bytearray, abandonments: list[bytes], proof_keys: list[ProofKey]) -> int:
-        """Write both lists into `body`, a copy of this roster, and return its new format version."""
-        version, lists = _encode_lists(abandonments, proof_keys)
+    def _read_lists(self) -> _Lists:
+        command_keys = list(map(self._read_command_key, range(1, self._command_key_count + 1)))
+        return _Lists(self.list_abandonments(), self.list_proof_keys(), command_keys)
+
+    def _read_command_key(self, index: int) -> bytes:
+        end = self._log_offset - (self._command_key_count - index) * COMMAND_KEY_RECORD_BYTES
+        return self._data[end - COMMAND_KEY_RECORD_BYTES : end]
+
+    def _replace_lists(self, body: bytearray, **changed_lists: Sequence[Any]) -> int:
+        """Write the lists into `body`, a copy of this roster, and return its new format version."""
+        version, lists = self._read_lists()._replace(**changed_lists).encode()
         body[self._index_end : self._log_offset] = lists
         return version
 

@@ -104,7 +104,9 @@ class District:
         if len(self.roster):
             roster = self._sign_changes(list(map(encode_addition, members)), proof_keys)
         else:
-            roster = Roster(sign_roster(self._authority, 1, members, proof_keys), self._authority.public_key)
+            with _convert_malformed_errors():
+                data = sign_roster(self._authority, 1, members, proof_keys)
+            roster = Roster(data, self._authority.public_key)
         roles = sorted({member.role for member in identities})
         configs = {role: self._read_config(role, roster) for role in roles}
         self._commit_roster(roster)
@@ -120,6 +122,10 @@ class District:
         changes = [encode_revocation(member.short_address) for member in members]
         self._commit_roster(self._sign_changes([*changes, KEY_REPLACEMENT] if members or not matches else []))
         return members
+
+    def upgrade_roster(self) -> None:
+        """Add the command key, which a roster of an earlier release lacks. Any other change does so too."""
+        self._commit_roster(self._sign_changes([]))
 
     def merge_roster(self, path: Path) -> MergeResult:
         """Take in the changes of a node's roster file that this directory lacks."""
@@ -183,6 +189,7 @@ class District:
             for key in proof_keys:
                 if roster.can_add_proof_key(key.short_address):
                     roster.sign_change(self._authority, encode_proof_key(key))
+            roster.sign_command_key(self._authority)
         return roster
 
     def _commit_roster(self, roster: Roster) -> None:

@@ -64,9 +64,11 @@ def merge_rosters(authority: Identity, own: Roster, other: Roster) -> MergeResul
         owner = roster.find_member(abandoned.read_record(key.short_address).address)
         if owner and roster.can_add_proof_key(owner.short_address):
             roster.sign_change(authority, encode_proof_key(key._replace(short_address=owner.short_address)))
-    # Both histories share one key chain, so each has given its keys to devices that the other revoked.
+    # Both histories share the key chains, so each has given its keys to devices that the other revoked.
     while roster.key_epoch <= max(own.key_epoch, other.key_epoch):
         roster.sign_change(authority, KEY_REPLACEMENT)
+    generations = [key.generation for key in (own.get_command_key(), other.get_command_key()) if key]
+    roster.sign_command_key(authority, max(generations, default=-1) + 1)
     for abandonment in _list_new_abandonments(authority, continued, abandoned):
         roster.sign_change(authority, encode_abandonment(abandonment))
     return result

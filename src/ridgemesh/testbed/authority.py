@@ -14,7 +14,9 @@ def publish_changes(district: District, host: SimulatedHost, *changes: bytes) ->
     roster = copy(updater.membership.roster)
     for change in changes:
         roster.sign_change(district.authority, change)
-        updater.apply_update(roster.get_update(roster.number) or b"", host.now_s)
+    roster.sign_command_key(district.authority)
+    for number in range(updater.membership.roster.number + 1, roster.number + 1):
+        updater.apply_update(roster.get_update(number) or b"", host.now_s)
     update_file = parse_update_file(encode_update_file(district.authority, roster))
     updater.apply_authority_grant(update_file.get_wrapped_grant(updater.membership.short_address), host.now_s)
     host.schedule_timer()
