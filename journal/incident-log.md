@@ -39,6 +39,27 @@ suppression by an equal announcement as in Trickle, the best case is 19.
   most assignments from the next shift. The default follows the handheld's newest message.
 - Equal feed URLs do not mean one server: `127.0.0.1:8087` is a different map on each laptop. Such addresses are scoped by the boot id.
 
+## Slow uplinks, conflicts and order
+
+With 0.7 s of latency on each connection, a round trip between coordinators takes 2.8 s. The fixed 2 s timeout discarded the
+response to every first attempt, and at 2 s of latency every response. The state was `current` meanwhile, because any datagram
+counted as confirmation and only a transfer at its largest batch size counted as a backlog.
+
+| Option | Result |
+| --- | --- |
+| A longer fixed timeout | Not built. A dead source would delay every catch-up, and 43,200 entries would still take 200 round trips. |
+| Accepting the response to an abandoned request | Not built. It saves one timeout, but needs a table of requests. |
+| The clock as the request id | Chosen. A late response measures the round trip with no state, and extends the current request. |
+| A window that grows until a loss | Not built. The loss would be a full socket buffer, which drops proofs too. |
+| A window that grows while it takes less than a round trip | Chosen. It is at most twice what the path holds, and stays at one batch on loopback. |
+
+One entry that violated a constraint rolled back its whole batch, and so did every retry. Dropping such an entry would leave the
+digests different for good. It is now kept, and its effects are rolled back to a savepoint.
+
+Sent messages were listed by row id, which is their order of arrival. The first fix sorted by the steady clock, and was wrong:
+that clock stops overnight, so an entry that a peer wrote at 03:00 came before one of the evening. The wall clock fails when
+it is set back. The record's order key has neither fault, and the recipient sorts by it too.
+
 ## Cost in the simulator
 
 Districts of 150 handhelds and 20 coordinators, 1,000 messages an hour, 35 minutes, run alternately on a busy machine.

@@ -64,6 +64,18 @@ def test_logs_converge_after_a_kill_a_pause_and_old_empty_and_damaged_disks(tmp_
         assert (message["text"], message["sent_by"]) == ("Search segment 4", "coordinator0")
 
 
+@pytest.mark.parametrize("latency_s", [0.7, 2])
+def test_log_behind_a_slow_uplink_catches_up_and_is_not_current_before(tmp_path, resources, latency_s):
+    (source, absent), senders = provision_coordinators(tmp_path, resources, 2, 10, latency_s)
+    utc_s = int(time.time())
+    source.add_entries(create_position_entries(senders, range(utc_s - 6000, utc_s, 60)))
+    source.start_node()
+    wait_until(lambda: source.client.get_status()["uplink"]["state"] == "ready")
+    absent.start_node()
+    status = wait_until(lambda: (status := absent.get_log_status())["state"] == "current" and status)
+    assert status["entry_count"] == 1000
+
+
 def test_one_coordinator_feeds_a_shared_server_and_another_takes_over(tmp_path, resources):
     server = resources.enter_context(bind_socket())
     server.listen()

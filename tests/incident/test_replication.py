@@ -16,14 +16,15 @@ from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.proof import get_signed_bytes
 from ridgemesh.crypto.stored_proof import StoredProof
-from ridgemesh.incident.messages import Announcement, BatchRequest, encode_message
+from ridgemesh.incident.messages import BatchRequest, encode_message
 from ridgemesh.messaging.conversations import list_conversation_messages
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.groups import GroupService
-from ridgemesh.messaging.log_entries import OutcomeEntry
+from ridgemesh.messaging.log_entries import MessageEntry, OutcomeEntry
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.notices import get_notice, resend_message
 from ridgemesh.messaging.positions import list_newest_positions, list_track
+from ridgemesh.messaging.records import MessageRecord, encode_record
 from ridgemesh.messaging.sos import SosService
 from ridgemesh.messaging.teams import list_last_contacts
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
@@ -269,9 +270,6 @@ def test_only_coordinators_in_the_roster_can_read_the_log(monkeypatch):
         b"\xc1",
         pack_value([1, 1, 2**63, [], 4]),
         pack_value([0, ["digest"], [], False]),
-        encode_message(
-            Announcement([1], [pack_value([0, bytes(16), [[b"id", b""]], b"\xff", 1.0, 0, True])], False)
-        ),
     ],
 )
 def test_malformed_datagram_is_reported_and_changes_nothing(datagram):
@@ -284,6 +282,83 @@ def test_malformed_datagram_is_reported_and_changes_nothing(datagram):
     )
     status = base.get_node_status()["incident_log"]
     assert status["entry_count"] == 0 and status["last_error"]
+
+
+@pytest.mark.parametrize("fault", ["conflict", "record", "kind", "expiry", "time"])
+def test_entry_that_cannot_be_applied_is_counted_and_blocks_no_other(fault):
+    simulation = create_district(coordinator_count=2)
+    (first, second), handheld = simulation.coordinators, simulation.handhelds[0]
+    private_id = send_message(first, "private", second.address).message_id
+    simulation.advance_time(10)
+    simulation.crash_node(second)
+    plaintext = encode_record(MessageRecord(1, 1, False, "invalid"))
+    entry = MessageEntry(handheld.address, [(bytes(32), COMMAND_RECIPIENT)], plaintext, 1.0)
+    entries = {
+        "conflict": entry._replace(copies=[(private_id, COMMAND_RECIPIENT)]),
+        "record": entry._replace(plaintext=b"\xff"),
+        "kind": Mock(compute_key=lambda: bytes(range(16)), encode=lambda: pack_value([99, "later release"])),
+        "expiry": entry._replace(expiry_s=2**64 - 1),
+        "time": entry._replace(saved_at_s=-1e300),
+    }
+    get_log(first).append_entry(entries[fault])
+    send_message(handheld, "Glove found")
+    simulation.advance_time(60)
+    simulation.restart_node(second)
+    simulation.advance_time(30)
+
+    assert second.list_inbox_contents() == ["private", "Glove found"]
+    status = second.get_node_status()["incident_log"]
+    assert (status["state"], status["entry_count"], status["rejected_entry_count"]) == ("current", 2, 1)
+
+
+def test_late_merge_keeps_the_written_order_of_orders_and_callouts():
+    simulation = create_district(coordinator_count=2)
+    (day, night), handheld = simulation.coordinators, simulation.handhelds[0]
+    texts = ["climb to the summit", "do NOT climb"]
+    for author, absent, text in (day, night, texts[0]), (night, day, texts[1]):
+        simulation.crash_node(absent)
+        if author is night:
+            simulation.restart_node(night)
+        send_message(author, text, handheld.address, is_private=False)
+        call_node(author, GroupService(author.node.messenger).send_group_message, None, text)
+        simulation.advance_time(120)
+    simulation.restart_node(day)
+    simulation.advance_time(60)
+
+    for node in day, night:
+        assert [text for text in list_conversation_contents(node, handheld) if text in texts] == texts
+        groups = GroupService(node.node.messenger).list_group_messages()
+        assert [get_notice(group.message).text for group in groups] == texts[::-1]
+        pages, cursor = [], {}
+        while page := list_conversation_messages(node.store, handheld.address, limit=1, **cursor):
+            pages, cursor = pages + page, {"before_outbox_row_id": page[0].row_id}
+        assert pages == list_conversation_messages(node.store, handheld.address)
+
+
+def start_slow_catch_up(latency_s):
+    backbone = {"announces_per_s": 0.1, "latency_s": latency_s}
+    simulation = create_simulation(coordinator_count=2, handheld_count=1, backbone=backbone)
+    source, absent = simulation.coordinators
+    simulation.crash_node(absent)
+    add_history(source, [simulation.handhelds[0].address], 1001 * 60)
+    simulation.advance_time(30)
+    simulation.restart_node(absent)
+    return simulation, source, absent
+
+
+@pytest.mark.parametrize("latency_s", [0.7, 2])
+def test_log_behind_a_slow_uplink_catches_up_and_is_not_current_before(latency_s):
+    simulation, _, absent = start_slow_catch_up(latency_s)
+    simulation.wait_until(lambda: get_state(absent) == "current", timeout_s=10 + 40 * latency_s)
+    assert get_log(absent).read_head().row_id == 1000
+
+
+def test_log_is_not_current_if_its_only_source_stops_during_the_transfer():
+    simulation, source, absent = start_slow_catch_up(0.3)
+    simulation.wait_until(lambda: get_log(absent).read_head().row_id)
+    simulation.crash_node(source)
+    simulation.wait_until(lambda: get_state(absent) != "catching_up")
+    assert get_state(absent) == "alone" and get_log(absent).read_head().row_id < 1000
 
 
 @pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 41))])

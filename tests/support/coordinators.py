@@ -6,6 +6,7 @@ import time
 from contextlib import closing
 from random import Random
 
+from support.delay_proxy import run_delay_proxy
 from support.processes import create_identity, start_command, wait_until
 
 from ridgemesh.crypto.roster import Role, create_member, sign_roster
@@ -56,10 +57,12 @@ class CoordinatorProcess:
             IncidentLog(MessageStore(database), b"").merge_entries(bodies, time.time(), 0)
 
 
-def provision_coordinators(directory, resources, coordinator_count, handheld_count, **settings):
+def provision_coordinators(directory, resources, coordinator_count, handheld_count, latency_s=0, **settings):
     """Start a hub that ends with `resources`. Return stopped coordinators and the handhelds' addresses."""
     hub = resources.enter_context(start_command("hub", "--listen", "127.0.0.1:0", stderr=subprocess.PIPE))
     hub_address = TcpAddress("127.0.0.1", int(re.search(r"127\.0\.0\.1:(\d+)", hub.stderr.readline())[1]))
+    if latency_s:
+        hub_address = resources.enter_context(run_delay_proxy(hub_address, latency_s))
     roles = {f"coordinator{index}": Role.COORDINATOR for index in range(coordinator_count)}
     roles |= {f"handheld{index}": Role.HANDHELD for index in range(handheld_count)}
     members = [

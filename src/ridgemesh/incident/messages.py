@@ -24,15 +24,15 @@ class BatchRequest(NamedTuple):
     request_id: int
     target_digest: int
     held_digests: list[int]
-    fragment_count_max: int
+    window_size: int  # The response ends with the batch that reaches this number of fragments.
 
 
 class BatchFragment(NamedTuple):
     """Part of an encoded `LogBatch`."""
 
     request_id: int
-    fragment_index: int
-    fragment_count: int
+    fragment_index: int  # In the whole response.
+    is_batch_end: bool
     data: bytes
 
 

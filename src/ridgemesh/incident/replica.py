@@ -32,13 +32,14 @@ from ridgemesh.messaging.command import CommandKeys
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import EventKind, MessageEvent
 
-REPLY_TIMEOUT_S = 2.5  # A first exchange between two coordinators takes three round trips through the hub.
+REPLY_TIMEOUT_S = 2.5  # Proofs wait this long for a first reply. A later reply resumes the join.
 HEARTBEAT_INTERVAL_S = 30.0
 PEER_TIMEOUT_S = 3 * HEARTBEAT_INTERVAL_S
 
 _UPLINK_TIMEOUT_S = 5.0  # After a start.
 _JOIN_TIMEOUT_S = 120.0  # Proofs must resume even if the transfers never end.
 _CHANGE_DELAY_RANGE_S = (0.05, 1.0)
+_LAG_S_MAX = 2.0  # A current log stays so while it fetches the latest change.
 
 
 class ReplicaState(StrEnum):
@@ -65,7 +66,7 @@ class Replica:
         self._send_datagram = send_datagram
         self._key_copier = KeyCopier(command_keys, self._send_message)
         self._server = BatchServer(self._log, self._send_message)
-        self._fetcher = BatchFetcher(self._log, context.random, self._send_message, self._merge_entries)
+        self._fetcher = BatchFetcher(self._log, self._send_message, self._merge_entries)
         self._announced = self._log.read_head()  # The last head that any coordinator announced.
         self._change_count = self._log.change_count
         self._log_checked_at_s = now_s
@@ -77,7 +78,8 @@ class Replica:
     def _start_join(self, reply_timeout_s: float, now_s: float) -> None:
         self._awaited_peers = set(self._list_peers())
         self._is_joining = bool(self._awaited_peers)
-        self._heard_at_s = -math.inf
+        # The last message about a peer's log, and the last one after which nothing was left to fetch.
+        self._heard_at_s = self._confirmed_at_s = -math.inf
         self._reply_deadline_s, self._join_deadline_s = now_s + reply_timeout_s, now_s + _JOIN_TIMEOUT_S
 
     @property
@@ -90,7 +92,7 @@ class Replica:
         return self._is_joining
 
     def handle_uplink_ready(self, now_s: float) -> None:
-        self._start_join(REPLY_TIMEOUT_S, now_s)
+        self._start_join(REPLY_TIMEOUT_S + min(self._fetcher.round_trips_s.values(), default=0), now_s)
         self._key_copier.reset_sources()
         self._announce_at_s = min(self._announce_at_s, now_s + self._draw_heartbeat_delay_s())
         with self._record_errors():
@@ -99,7 +101,7 @@ class Replica:
     def receive_datagram(self, sender: Member, content: bytes, now_s: float) -> None:
         if sender.role is not Role.COORDINATOR:
             return
-        peer, self._heard_at_s = sender.short_address, now_s
+        peer = sender.short_address
         with self._record_errors():
             match message := parse_message(content):
                 case Announcement(digests=[_, *_]):
@@ -113,10 +115,12 @@ class Replica:
                     self._server.answer_request(peer, message, now_s)
                 case BatchFragment():
                     self._fetcher.receive_fragment(peer, message, now_s)
+                    self._heard_at_s = now_s
                     if self._log.read_head().digest == self._awaited_digest:
                         self._omit_announcement(now_s)
                 case FeedClaim():
                     self.feed_leases.receive_claim(peer, message, now_s)
+        self._update_state(now_s)
 
     def get_timer(self) -> float:
         if self._change_count != self._log.change_count:
@@ -125,7 +129,8 @@ class Replica:
         return min(announce_at_s, self._reply_deadline_s, self._fetcher.timer_s, self._server.timer_s)
 
     def handle_timer(self, now_s: float) -> None:
-        self._server.handle_timer(now_s)
+        with self._record_errors():
+            self._server.handle_timer(now_s)
         self._log_checked_at_s = now_s
         if self._change_count != self._log.change_count:
             self._change_count = self._log.change_count
@@ -135,8 +140,7 @@ class Replica:
             self._reply_deadline_s = math.inf
         with self._record_errors():
             self._fetcher.handle_timer(now_s)
-        if (self._fetcher.is_idle and not self._awaited_peers) or now_s >= self._join_deadline_s:
-            self._is_joining = False
+        self._update_state(now_s)
         # Half of a backlog is a log that no peer knows, so each of them would fetch it.
         if now_s >= self._announce_at_s and not self._fetcher.has_backlog:
             # This is later than the peers' heartbeats, so that each coordinator also hears one.
@@ -145,25 +149,42 @@ class Replica:
                 self._announce_log(now_s)
 
     def get_status(self, has_uplink: bool, now_s: float) -> dict[str, Any]:
-        is_confirmed = (
-            has_uplink and now_s - self._heard_at_s < PEER_TIMEOUT_S and not self._fetcher.has_failed
-        )
-        state = ReplicaState.CURRENT if is_confirmed or not self._list_peers() else ReplicaState.ALONE
-        head = self._announced
+        head, rejected_count = self._announced, 0
         with self._record_errors():
-            head = self._log.read_head()
+            head, rejected_count = self._log.read_head(), self._log.count_rejected_entries()
         return {
-            "state": (ReplicaState.CATCHING_UP if self.is_catching_up else state).value,
+            "state": self._get_state(has_uplink, now_s).value,
             "entry_count": head.row_id,
             "digest": f"{head.digest:016x}",
+            "rejected_entry_count": rejected_count,
             "last_error": self._last_error,
         }
 
+    def _get_state(self, has_uplink: bool, now_s: float) -> ReplicaState:
+        is_confirmed = has_uplink and now_s - self._confirmed_at_s < PEER_TIMEOUT_S
+        is_fetching = not self._fetcher.is_idle
+        is_lagging = is_fetching and (not is_confirmed or self._fetcher.measure_lag_s(now_s) > _LAG_S_MAX)
+        if self.is_catching_up or is_lagging:
+            return ReplicaState.CATCHING_UP
+        return ReplicaState.CURRENT if is_confirmed or not self._list_peers() else ReplicaState.ALONE
+
+    def _update_state(self, now_s: float) -> None:
+        if self._fetcher.has_failed:
+            self._confirmed_at_s = -math.inf
+        elif self._fetcher.is_idle and not self._awaited_peers:
+            self._confirmed_at_s = self._heard_at_s
+        is_first_fetch = not self._fetcher.is_idle and self._confirmed_at_s == -math.inf
+        self._is_joining = now_s < self._join_deadline_s and (is_first_fetch or bool(self._awaited_peers))
+        if not self._is_joining and self._confirmed_at_s > -math.inf:
+            self._join_deadline_s = -math.inf
+
     def _receive_announcement(self, peer: int, announcement: Announcement, now_s: float) -> None:
         if announcement.bodies:
-            self._merge_entries(announcement.bodies)
+            with self._record_errors():  # On a full disk, the log must still be known to lack them.
+                self._merge_entries(announcement.bodies)
         head = self._log.read_head()
         self._fetcher.add_target(peer, announcement.digests, now_s)
+        self._heard_at_s = now_s
         if announcement.requests_reply:
             for claim in self.feed_leases.list_own_claims(now_s):
                 self._send_message(peer, claim, now_s)

@@ -1,10 +1,9 @@
-"""The transfer of log entries in batches. The side that lacks them requests each batch."""
+"""The transfer of log entries. The side that lacks them requests one window of batches at a time."""
 
 import math
-from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from random import Random
+from itertools import count
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.incident.messages import (
@@ -19,89 +18,111 @@ from ridgemesh.messaging.incident_log import IncidentLog, LogBatch
 
 # The prefixes that a coordinator names, in rows before its head. Logs usually differ in the last few rows.
 DIGEST_DISTANCES = (*range(12), *(2**exponent for exponent in range(4, 27)))
-REQUEST_TIMEOUT_S = 2.0
 
+_TIMEOUT_MIN_S = 2.0
+_ROUND_TRIP_S_MAX = 10.0  # The member channel cannot open a session over a slower path.
 _ATTEMPT_COUNT_MAX = 3
 _CURSOR_COUNT_MAX = 4  # In one request.
-_FRAGMENT_COUNT_MIN = 4
-_FRAGMENT_COUNT_MAX = 48  # For all requesters together. It leaves room in the uplink's socket buffer.
-_FRAGMENT_INTERVAL_S = 0.002  # The mean. A burst has at most `_FRAGMENT_COUNT_MAX` fragments.
-_QUEUED_FRAGMENT_COUNT_MAX = 1024
+# In fragments. A burst leaves room in the uplink's socket buffer, and is also the size of a batch.
+_BURST_SIZE = 48
+_WINDOW_SIZE_MIN = 4
+_FRAGMENT_INTERVAL_S = 0.002  # The mean, for all requesters together.
+# A request's id is its sender's clock, so even the response to an abandoned request gives a round-trip time.
+_ID_TICKS_PER_S = 1_000_000
+_ID_COUNT = 2**32
 
 SendMessage = Callable[[int, IncidentMessage, float], None]
 
 
 class BatchServer:
+    """Paces its fragments, because a full socket buffer would drop proofs too."""
+
     def __init__(self, log: IncidentLog, send_message: SendMessage) -> None:
         self._log = log
         self._send_message = send_message
-        self.timer_s = math.inf
-        self._queue: deque[tuple[int, BatchFragment]] = deque(maxlen=_QUEUED_FRAGMENT_COUNT_MAX)
+        self._responses: dict[int, Iterator[BatchFragment]] = {}  # By peer, in order of service.
         self._next_burst_s = -math.inf
-        self._request_times_s: dict[int, float] = {}
+
+    @property
+    def timer_s(self) -> float:
+        return self._next_burst_s if self._responses else math.inf
 
     def answer_request(self, peer: int, request: BatchRequest, now_s: float) -> None:
-        log = self._log
-        self._request_times_s[peer] = now_s
-        requester_count = sum(now_s - time_s < REQUEST_TIMEOUT_S for time_s in self._request_times_s.values())
-        fragment_count = min(request.fragment_count_max, _FRAGMENT_COUNT_MAX // requester_count)
+        self._responses[peer] = self._generate_fragments(request)
+        self._next_burst_s = max(now_s, self._next_burst_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s < self.timer_s:
+            return
+        self._next_burst_s = now_s
+        for _ in range(_BURST_SIZE):
+            if not self._responses:
+                return
+            peer = next(iter(self._responses))
+            response = self._responses.pop(peer)
+            if fragment := next(response, None):
+                self._send_message(peer, fragment, now_s)
+                self._responses[peer] = response
+                self._next_burst_s += _FRAGMENT_INTERVAL_S
+
+    def _generate_fragments(self, request: BatchRequest) -> Iterator[BatchFragment]:
+        """Yield whole batches until one is the last, or `request.window_size` fragments have been sent."""
+        log, indexes = self._log, count()
         end = log.find_longest_prefix([request.target_digest])
         if end.digest != request.target_digest:  # It was announced before this node lost its disk.
             end = log.read_head()
-        start = log.find_longest_prefix(request.held_digests)
-        data = encode_message(log.read_batch(start, end, fragment_count * DATA_BYTES_MAX))
-        parts = [data[offset : offset + DATA_BYTES_MAX] for offset in range(0, len(data), DATA_BYTES_MAX)]
-        for index, part in enumerate(parts):
-            self._queue.append((peer, BatchFragment(request.request_id, index, len(parts), part)))
-        self.timer_s = max(now_s, self._next_burst_s)
-
-    def handle_timer(self, now_s: float) -> None:
-        """Pace the fragments, because a full socket buffer would drop proofs too."""
-        if now_s < self.timer_s:
-            return
-        fragment_count = min(len(self._queue), _FRAGMENT_COUNT_MAX)
-        for _ in range(fragment_count):
-            self._send_message(*self._queue.popleft(), now_s)
-        self._next_burst_s = now_s + fragment_count * _FRAGMENT_INTERVAL_S
-        self.timer_s = self._next_burst_s if self._queue else math.inf
+        digests = request.held_digests
+        while True:
+            size_bytes_max = min(request.window_size, _BURST_SIZE) * DATA_BYTES_MAX
+            batch = log.read_batch(log.find_longest_prefix(digests), end, size_bytes_max)
+            data, digests = encode_message(batch), [batch.digest]
+            while data:
+                index, part, data = next(indexes), data[:DATA_BYTES_MAX], data[DATA_BYTES_MAX:]
+                yield BatchFragment(request.request_id, index, not data, part)
+            if batch.is_last or index + 1 >= request.window_size:
+                return
 
 
 @dataclass(slots=True)
 class _Target:
-    digest: int
-    common_digest: int  # Of the longest announced prefix that this log has too.
+    announced_at_s: float  # The first announcement that this log has not caught up with.
+    digest: int = 0
+    common_digest: int = 0  # Of the longest announced prefix that this log has too.
     timeout_count: int = 0
+    window_size: int = _BURST_SIZE
+    fragment_count: int = 0  # In merged batches.
 
 
 @dataclass(slots=True)
 class _Request:
     peer: int
-    request_id: int
-    target_digest: int
-    fragments: dict[int, bytes] = field(default_factory=dict)
+    message: BatchRequest
+    sent_at_s: float
+    next_index: int = 0
+    parts: list[bytes] = field(default_factory=list)  # Of the incomplete batch.
+    has_failed: bool = False
 
 
 class BatchFetcher:
-    """Fetches from one peer at a time, because the first usually has all that the others announced."""
+    """Fetches from one peer at a time, because the first usually has all that the others announced.
+
+    The window doubles while receiving it takes less than a round trip, and halves after a loss.
+    """
 
     def __init__(
-        self,
-        log: IncidentLog,
-        random: Random,
-        send_message: SendMessage,
-        merge_entries: Callable[[list[bytes]], None],
+        self, log: IncidentLog, send_message: SendMessage, merge_entries: Callable[[list[bytes]], None]
     ) -> None:
         self.timer_s = math.inf
         self.has_failed = False  # The last target was abandoned.
+        self.round_trips_s: dict[int, float] = {}  # The latest measurement, by peer.
         self._log = log
-        self._random = random
         self._send_message = send_message
         self._merge_entries = merge_entries
         self._targets: dict[int, _Target] = {}  # By peer, in order of service.
         # By peer, newest last: the digest of a prefix of its log whose entries are all in this log.
         self._cursors: dict[int, int] = {}
         self._request: _Request | None = None
-        self._fragment_count = _FRAGMENT_COUNT_MIN
+        self._request_ticks = 0
 
     @property
     def is_idle(self) -> bool:
@@ -109,62 +130,92 @@ class BatchFetcher:
 
     @property
     def has_backlog(self) -> bool:
-        """Whether the current transfer has already taken several batches."""
-        return self._fragment_count == _FRAGMENT_COUNT_MAX
+        """Whether an unfinished transfer has already taken a full batch."""
+        return any(target.fragment_count >= _BURST_SIZE for target in self._targets.values())
+
+    def measure_lag_s(self, now_s: float) -> float:
+        """Return for how long this log has lacked announced entries."""
+        return max((now_s - target.announced_at_s for target in self._targets.values()), default=0.0)
 
     def add_target(self, peer: int, digests: list[int], now_s: float) -> None:
         """Fetch the log that `peer` announced with `digests`, unless this log contains it."""
-        if not self._is_held(digests[0]):
-            timeout_count = self._targets[peer].timeout_count if peer in self._targets else 0
-            common_digest = self._log.find_longest_prefix(digests).digest
-            self._targets[peer] = _Target(digests[0], common_digest, timeout_count)
-            if self._request is None:
-                self.timer_s = now_s
-        else:
+        if self._is_held(digests[0]):
             self.has_failed = False
+            return
+        common_digest = self._log.find_longest_prefix(digests).digest
+        target = self._targets.setdefault(peer, _Target(now_s))
+        target.digest, target.common_digest = digests[0], common_digest
+        if self._request is None:
+            self.timer_s = now_s
 
     def receive_fragment(self, peer: int, fragment: BatchFragment, now_s: float) -> None:
         """If this raises an exception, the request times out."""
+        if fragment.fragment_index == 0:
+            age_s = (_convert_to_ticks(now_s) - fragment.request_id) % _ID_COUNT / _ID_TICKS_PER_S
+            self.round_trips_s[peer] = min(age_s, _ROUND_TRIP_S_MAX)
         request = self._request
-        if request is None or (peer, fragment.request_id) != (request.peer, request.request_id):
+        if request is None or request.peer != peer or request.has_failed:
             return
-        request.fragments[fragment.fragment_index] = fragment.data
-        self.timer_s = max(self.timer_s, now_s + REQUEST_TIMEOUT_S)
-        if len(request.fragments) < fragment.fragment_count:
+        self.timer_s = max(self.timer_s, now_s + self._get_timeout_s(peer))
+        if fragment.request_id != request.message.request_id or fragment.fragment_index < request.next_index:
             return
-        batch = parse_message(b"".join(data for _, data in sorted(request.fragments.items())))
-        if not isinstance(batch, LogBatch):
-            raise MalformedPacketError(f"fragments form a {type(batch).__name__}, expected a LogBatch")
-        self._merge_entries(batch.bodies)
-        self._cursors.pop(peer, None)
-        self._cursors[peer] = batch.digest
-        self._request, self.timer_s, self.has_failed = None, now_s, False
-        self._targets[peer].timeout_count = 0
-        self._fragment_count = min(2 * self._fragment_count, _FRAGMENT_COUNT_MAX)
-        if batch.is_last:
-            self._end_turn(peer, is_finished=self._targets[peer].digest == request.target_digest)
+        if fragment.fragment_index > request.next_index:  # Both connections keep the order.
+            self._handle_loss(peer, now_s)
+            return
+        request.next_index += 1
+        request.parts.append(fragment.data)
+        if fragment.is_batch_end:
+            self._receive_batch(request, now_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
-        self.timer_s = now_s + REQUEST_TIMEOUT_S  # In case a read fails.
         if request := self._request:
-            self._request, target = None, self._targets[request.peer]
+            target = self._targets[request.peer]
             target.timeout_count += 1
-            self.has_failed = target.timeout_count >= _ATTEMPT_COUNT_MAX
-            self._end_turn(request.peer, is_finished=self.has_failed)
+            self._handle_loss(request.peer, now_s)
+            if target.timeout_count >= _ATTEMPT_COUNT_MAX:
+                self.has_failed = True
+                del self._targets[request.peer]
+        self.timer_s = now_s + _TIMEOUT_MIN_S  # In case a read fails.
         for peer, target in list(self._targets.items()):
             if not self._is_held(target.digest):
                 self._send_request(peer, target, now_s)
                 return
-            self._end_turn(peer, is_finished=True)
+            del self._targets[peer]
         self.timer_s = math.inf
 
-    def _end_turn(self, peer: int, is_finished: bool) -> None:
-        target = self._targets.pop(peer)
-        if not is_finished:
-            self._targets[peer] = target
-        self._fragment_count = _FRAGMENT_COUNT_MIN
+    def _receive_batch(self, request: _Request, now_s: float) -> None:
+        peer, target = request.peer, self._targets[request.peer]
+        request.has_failed = True  # A later batch must not move the cursor past one that was not merged.
+        batch = parse_message(b"".join(request.parts))
+        if not isinstance(batch, LogBatch):
+            raise MalformedPacketError(f"fragments form a {type(batch).__name__}, expected a LogBatch")
+        self._merge_entries(batch.bodies)
+        request.has_failed = self.has_failed = False
+        self._cursors.pop(peer, None)
+        self._cursors[peer] = batch.digest
+        target.timeout_count = 0
+        target.fragment_count += len(request.parts)
+        request.parts.clear()
+        if not batch.is_last and request.next_index < request.message.window_size:
+            return
+        self._request, self.timer_s = None, now_s
+        if batch.is_last:
+            del self._targets[peer]
+            if target.digest != request.message.target_digest:
+                self._targets[peer] = _Target(request.sent_at_s, target.digest, target.common_digest)
+        elif target.window_size < _BURST_SIZE or now_s - request.sent_at_s < 2 * self.round_trips_s[peer]:
+            target.window_size *= 2
+
+    def _handle_loss(self, peer: int, now_s: float) -> None:
+        """End the request, and serve the other targets first."""
+        target = self._targets[peer] = self._targets.pop(peer)
+        target.window_size = max(target.window_size // 2, _WINDOW_SIZE_MIN)
+        self._request, self.timer_s = None, now_s
+
+    def _get_timeout_s(self, peer: int) -> float:
+        return _TIMEOUT_MIN_S + 2 * self.round_trips_s.get(peer, 0)
 
     def _is_held(self, digest: int) -> bool:
         return digest in self._cursors.values() or self._log.has_prefix(digest)
@@ -176,9 +227,12 @@ class BatchFetcher:
             *list(self._cursors.values())[-_CURSOR_COUNT_MAX:],
             *self._log.list_digests(DIGEST_DISTANCES),
         ]
-        request_id = self._random.getrandbits(32)
-        self._request = _Request(peer, request_id, target.digest)
-        self.timer_s = now_s + REQUEST_TIMEOUT_S * (1 + target.timeout_count)
-        self._send_message(
-            peer, BatchRequest(request_id, target.digest, digests, self._fragment_count), now_s
-        )
+        self._request_ticks = max(self._request_ticks + 1, _convert_to_ticks(now_s))
+        message = BatchRequest(self._request_ticks % _ID_COUNT, target.digest, digests, target.window_size)
+        self._request = _Request(peer, message, now_s)
+        self.timer_s = now_s + self._get_timeout_s(peer) * (1 + target.timeout_count)
+        self._send_message(peer, message, now_s)
+
+
+def _convert_to_ticks(now_s: float) -> int:
+    return int(now_s * _ID_TICKS_PER_S)

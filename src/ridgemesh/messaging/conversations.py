@@ -2,13 +2,15 @@
 
 import heapq
 from collections.abc import Sequence
-from itertools import islice
+from itertools import chain, islice
 from typing import NamedTuple
 
 from ridgemesh.messaging.model import InboxMessage, OutboxMessage
 from ridgemesh.messaging.store import PAGE_SIZE_DEFAULT, MessageStore
 
 ROW_ID_MAX = 2**63 - 1
+# The incident log adds rows out of order, so row ids only break ties. LXMF and schema 2 have no order keys.
+OUTBOX_ORDER = "coalesce(order_key, 0)"
 
 
 class Conversation(NamedTuple):
@@ -19,8 +21,11 @@ class Conversation(NamedTuple):
 
 def get_steady_time_s(message: InboxMessage | OutboxMessage) -> float:
     """Return when this node saved `message`, by its steady clock."""
-    utc_s = message.received_at_s if isinstance(message, InboxMessage) else message.created_at_s
-    return utc_s - message.clock_offset_s
+    return _get_utc_s(message) - message.clock_offset_s
+
+
+def _get_utc_s(message: InboxMessage | OutboxMessage) -> float:
+    return message.received_at_s if isinstance(message, InboxMessage) else message.created_at_s
 
 
 def list_conversations(
@@ -70,13 +75,21 @@ def list_conversation_messages(
             limit,
         ),
         store.select_outbox(
-            "WHERE recipient = ? AND NOT is_report AND row_id < ? ORDER BY row_id DESC LIMIT ?",
+            f"WHERE recipient = ?1 AND NOT is_report AND coalesce(({OUTBOX_ORDER}, row_id) <"
+            f" (SELECT {OUTBOX_ORDER}, row_id FROM outbox WHERE row_id = ?2), row_id < ?2)"
+            f" ORDER BY {OUTBOX_ORDER} DESC, row_id DESC LIMIT ?3",
             peer,
             before_outbox_row_id,
             limit,
         ),
     ]
-    return list(islice(heapq.merge(*directions, key=get_steady_time_s, reverse=True), limit))
+    # The steady clock stops without power, so it cannot order what other coordinators logged meanwhile.
+    get_time_s = _get_utc_s if any(map(_is_replicated, chain(*directions))) else get_steady_time_s
+    return list(islice(heapq.merge(*directions, key=get_time_s, reverse=True), limit))
+
+
+def _is_replicated(message: InboxMessage | OutboxMessage) -> bool:
+    return message.is_to_command if isinstance(message, InboxMessage) else message.author is not None
 
 
 def mark_read(store: MessageStore, peer: bytes, row_id: int) -> None:

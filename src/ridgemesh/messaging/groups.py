@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES
+from ridgemesh.messaging.conversations import OUTBOX_ORDER
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import DEFAULT_EXPIRY_S, MessageStatus, Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_notice, submit_notice
@@ -85,8 +86,8 @@ class GroupService:
         self, limit: int = GROUP_PAGE_SIZE_DEFAULT, offset: int = 0
     ) -> list[GroupMessage]:
         """Return one page of the group messages sent here or in the incident log, newest first."""
-        page = f"{_GROUP_ROWS} ORDER BY first_row_id DESC LIMIT ? OFFSET ?"
-        messages = self._store.select_outbox(f"WHERE row_id IN ({page}) ORDER BY row_id DESC", limit, offset)
+        clause = f"WHERE row_id IN ({_GROUP_ROWS}) ORDER BY {OUTBOX_ORDER} DESC, row_id DESC LIMIT ? OFFSET ?"
+        messages = self._store.select_outbox(clause, limit, offset)
         return list(map(self._count_proofs, messages))
 
     def _count_proofs(self, message: OutboxMessage) -> GroupMessage:

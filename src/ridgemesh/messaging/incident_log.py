@@ -8,6 +8,7 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.messaging.conversations import dismiss_urgent_message
@@ -20,18 +21,26 @@ from ridgemesh.messaging.inbox_order import (
 from ridgemesh.messaging.log_entries import (
     LogEntry,
     MessageEntry,
+    OpaqueEntry,
     OutcomeEntry,
     list_outcome_keys,
     parse_entry,
 )
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, MessageStatus, OutboxMessage
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    InboxMessage,
+    MessageStatus,
+    OutboxMessage,
+    is_position_report,
+)
 from ridgemesh.messaging.records import MessageRecord, parse_message_record
-from ridgemesh.messaging.store import EncodedMessage, MessageStore
+from ridgemesh.messaging.store import ConstraintError, EncodedMessage, MessageStore
 
 EMPTY_DIGEST = 0
 ALARM_AGE_S_MAX = 72 * 3600  # An older emergency message is history, and is only unread.
 
 _DIGEST_MODULUS = 2**63
+_REJECTION_COUNTER = "rejected_log_entries"
 _COPY_COUNT_MAX = 16  # In one entry, which then fills about three packets.
 _READ_ROW_COUNT_MAX = 250
 
@@ -59,7 +68,7 @@ class IncidentLog:
         self._roster = roster
         self._own_address = own_address
 
-    def append_entry(self, entry: LogEntry) -> bool:
+    def append_entry(self, entry: LogEntry | OpaqueEntry) -> bool:
         """Return False if the log already has `entry`."""
         key, head = entry.compute_key(), self.read_head()
         digest = (head.digest + int.from_bytes(key)) % _DIGEST_MODULUS
@@ -89,19 +98,24 @@ class IncidentLog:
     ) -> list[InboxMessage]:
         """Save another log's encoded entries in one commit, and return the new inbox messages.
 
-        `utc_s` is the current Unix time, or infinity if it is unknown.
+        `utc_s` is the current Unix time, or infinity if it is unknown. An entry that is malformed, or that
+        conflicts with a saved message, enters the log and changes nothing else.
         """
         messages = []
         with self._store.open_transaction():
-            for entry in filter(self.append_entry, map(parse_entry, bodies)):
-                if isinstance(entry, OutcomeEntry):
-                    self._apply_outcome(entry)
-                else:
-                    messages += self._apply_message(_limit_time(entry, utc_s), clock_offset_s)
+            for entry in filter(self.append_entry, map(_parse_any_entry, bodies)):
+                try:
+                    with self._store.open_transaction():
+                        messages += self._apply_entry(entry, utc_s, clock_offset_s)
+                except (MalformedPacketError, ConstraintError):
+                    self._store.advance_counter(_REJECTION_COUNTER, 1)
             for message in messages:
                 if message.is_emergency and ALARM_AGE_S_MAX < utc_s - message.received_at_s < math.inf:
                     dismiss_urgent_message(self._store, message.message_id)
         return messages
+
+    def count_rejected_entries(self) -> int:
+        return self._store.get_counter(_REJECTION_COUNTER)
 
     def read_head(self) -> LogPosition:
         query = "SELECT row_id, digest FROM incident_log ORDER BY row_id DESC LIMIT 1"
@@ -139,6 +153,18 @@ class IncidentLog:
         query = f"SELECT row_id, digest FROM incident_log WHERE {column} IN ({placeholders})"
         return sorted(map(LogPosition._make, self._store.execute_statement(query, *values)), reverse=True)
 
+    def _apply_entry(
+        self, entry: LogEntry | OpaqueEntry, utc_s: float, clock_offset_s: float
+    ) -> list[InboxMessage]:
+        match entry:
+            case MessageEntry():
+                return self._apply_message(_limit_time(entry, utc_s), clock_offset_s)
+            case OutcomeEntry():
+                self._apply_outcome(entry)
+            case OpaqueEntry():
+                raise MalformedPacketError(f"log entry of {len(entry.body)} bytes has an unknown layout")
+        return []
+
     def _apply_message(self, entry: MessageEntry, clock_offset_s: float) -> list[InboxMessage]:
         record, time_s = parse_message_record(entry.plaintext), entry.saved_at_s
         messages = []
@@ -155,6 +181,7 @@ class IncidentLog:
                     is_point=record.is_point,
                     written_at_s=record.created_at_s,
                     clock_offset_s=clock_offset_s,
+                    order_key=None if is_position_report(record) else record.get_order_key(),
                     is_shared=True,
                     author=entry.author,
                 )
@@ -212,6 +239,13 @@ class IncidentLog:
         is_for_command = message.recipient == COMMAND_RECIPIENT and signer.role is Role.COORDINATOR
         is_recipient = is_for_command or message.recipient == signer.address
         return is_recipient and proof.is_signed_by(signer, roster) and proof.is_bound_to(message.message_id)
+
+
+def _parse_any_entry(body: bytes) -> LogEntry | OpaqueEntry:
+    try:
+        return parse_entry(body)
+    except MalformedPacketError:
+        return OpaqueEntry(body)
 
 
 def _limit_time(entry: MessageEntry, utc_s: float) -> MessageEntry:

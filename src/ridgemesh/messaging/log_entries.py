@@ -1,6 +1,5 @@
 """The entries of the incident log. The stored form is also the wire form: a MessagePack array."""
 
-import math
 from hashlib import sha256
 from typing import NamedTuple
 
@@ -13,6 +12,7 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
 _MESSAGE_TYPE, _OUTCOME_TYPE = range(2)
 _KEY_BYTES = 16
+_TIME_S_MAX = 2**33
 
 
 class MessageEntry(NamedTuple):
@@ -49,6 +49,18 @@ class OutcomeEntry(NamedTuple):
         return pack_value([_OUTCOME_TYPE, *self._replace(proven_at_s=float(self.proven_at_s))])
 
 
+class OpaqueEntry(NamedTuple):
+    """An entry that this release cannot parse. It is kept so that the logs converge."""
+
+    body: bytes
+
+    def compute_key(self) -> bytes:
+        return sha256(b"opaque entry" + self.body).digest()[:_KEY_BYTES]
+
+    def encode(self) -> bytes:
+        return self.body
+
+
 LogEntry = MessageEntry | OutcomeEntry
 
 
@@ -61,13 +73,17 @@ def parse_entry(data: bytes) -> LogEntry:
     """Decode `data`, or raise `MalformedPacketError`."""
     match unpack_value(data):
         case [code, bytes(author), [_, *_] as pairs, bytes(text), float(time_s), int(expiry_s), bool(prompt)]:
-            if code == _MESSAGE_TYPE and len(author) == ADDRESS_BYTES and math.isfinite(time_s):
+            if code == _MESSAGE_TYPE and len(author) == ADDRESS_BYTES and _is_time(time_s + expiry_s, time_s):
                 copies = [(key, address or COMMAND_RECIPIENT) for key, address in map(_parse_pair, pairs)]
                 return MessageEntry(author, copies, text, time_s, expiry_s, prompt)
         case [code, bytes(message_id), bool(is_failed), float(time_s), proof]:
-            if code == _OUTCOME_TYPE and math.isfinite(time_s) and (is_failed or proof):
+            if code == _OUTCOME_TYPE and _is_time(time_s) and (is_failed or proof):
                 return OutcomeEntry(message_id, is_failed, time_s, _parse_proof(proof) if proof else None)
     raise MalformedPacketError(f"log entry of {len(data)} bytes has an unknown layout")
+
+
+def _is_time(*times_s: float) -> bool:
+    return all(0 <= time_s <= _TIME_S_MAX for time_s in times_s)
 
 
 def _parse_proof(value: object) -> StoredProof:

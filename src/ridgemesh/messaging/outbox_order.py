@@ -23,6 +23,8 @@ class RecordFactory:
         """Return a new text, notice or point of interest."""
         created_at_s = _round_time_s(self._context.get_utc_s())
         record = MessageRecord(created_at_s, 0, is_emergency, content, is_point=isinstance(content, Location))
+        if self._context.incident_log:  # The record also follows those of other coordinators.
+            self._last_key = max(self._last_key, self._read_last_key("order_key"))
         key = self._draw_key(max(created_at_s, self._last_key // SEQUENCE_COUNT + 1))
         # The first key is always random, so that a sender that was restored from a backup repeats no id.
         if self._has_drawn_key and key // SEQUENCE_COUNT > created_at_s:

@@ -85,6 +85,10 @@ class LxmfAttempt(NamedTuple):
     remaining_part_count: int  # Parts of a long text that follow this one.
 
 
+class ConstraintError(StorageError):
+    """A row conflicts with the saved ones, so repeating the write cannot succeed."""
+
+
 class MessageStore:
     """Queries on a connection from `open_database`. Any SQLite failure raises `StorageError`."""
 
@@ -134,16 +138,16 @@ class MessageStore:
     @contextmanager
     def open_transaction(self) -> Iterator[None]:
         """Commit the enclosed writes together on exit, or none of them after an exception. It can nest."""
-        if self._database.in_transaction:
-            yield
-            return
-        self.execute_statement("BEGIN IMMEDIATE")
+        is_nested = self._database.in_transaction
+        self.execute_statement("SAVEPOINT nested" if is_nested else "BEGIN IMMEDIATE")
         try:
             yield
-            self.execute_statement("COMMIT")
-        finally:
-            if self._database.in_transaction:
-                self.execute_statement("ROLLBACK")
+            self.execute_statement("RELEASE nested" if is_nested else "COMMIT")
+        except BaseException:
+            if self._database.in_transaction:  # SQLite ends it by itself after some errors.
+                for statement in ("ROLLBACK TO nested", "RELEASE nested") if is_nested else ("ROLLBACK",):
+                    self.execute_statement(statement)
+            raise
 
     def get_outbox_message(self, message_id: bytes) -> OutboxMessage | None:
         rows = self.execute_statement("SELECT * FROM outbox WHERE message_id = ?", message_id)
@@ -341,6 +345,8 @@ class MessageStore:
             cursor = self._database.cursor()
             cursor.row_factory = sqlite3.Row
             return cursor.execute(statement, parameters).fetchall()
+        except (sqlite3.IntegrityError, OverflowError) as error:
+            raise ConstraintError(f"message database failed: {error}") from error
         except sqlite3.Error as error:
             remedy = "; restart the node to recover it" if is_corruption(error) else ""
             raise StorageError(f"message database failed: {error}{remedy}") from error
