@@ -2,7 +2,7 @@
 
 import pytest
 from playwright.sync_api import expect
-from support.browser import PHONE, click_button, click_link, send_text
+from support.browser import PHONE, click_button, click_link, drop_responses, send_text
 from support.processes import reserve_port
 
 from ridgemesh.node.config import TcpAddress
@@ -12,10 +12,7 @@ pytestmark = pytest.mark.browser
 
 def lose_response(page, path, button_name):
     """Press the button, and drop the response after the node has executed the request."""
-    page.route(
-        f"**/api/v1/{path}",
-        lambda route: route.fetch() and route.abort() if route.request.method == "POST" else route.fallback(),
-    )
+    drop_responses(page, path)
     click_button(page, button_name)
     expect(page.get_by_role("dialog")).to_contain_text("No connection")
     page.unroute_all(behavior="wait")
@@ -100,9 +97,13 @@ def test_lost_response_of_a_cancelled_sos_does_not_suppress_the_next(start_node,
     _, client = start_node("Team 1")
     page = open_console(client, PHONE)
     click_link(page, "SOS")
-    lose_response(page, "sos", "Send SOS")
+    drop_responses(page, "sos")
+    click_button(page, "Send SOS")
+    expect(page.locator("#alerts")).to_contain_text("has not reached this node")
     client.cancel_sos(client.list_sos_alerts()[0]["notice_id"])
+    page.unroute_all(behavior="wait")
     page.reload()
+    expect(page.locator("#alerts")).to_have_text("Your SOS cancellation has not reached command yet.")
     expect(page.locator("article")).to_have_count(1)
     click_button(page, "Send SOS")
     expect(page.locator("article")).to_have_count(2)

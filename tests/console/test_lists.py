@@ -4,10 +4,12 @@ import time
 
 import pytest
 from playwright.sync_api import expect
-from support.browser import click_button, click_link
+from support.browser import PHONE, click_button, click_link
 from support.commands import run_line
 from support.inboxes import add_inbox_messages
 from support.processes import reserve_port, wait_until
+
+from ridgemesh.messaging.model import Notice, NoticeKind
 
 pytestmark = pytest.mark.browser
 
@@ -31,6 +33,7 @@ def test_text_that_arrives_off_screen_stays_unread(start_node, open_console, dev
     add_inbox_messages(tmp_path / "Base", [("Team 1", time.time(), f"Report {index}") for index in range(30)])
     page = open_console(client, device)
     click_link(page, "Team 1")
+    click_button(page, "Mark read")
     expect(page.locator("#unread-count")).to_be_hidden()
     page.locator(".message").last.scroll_into_view_if_needed()
     add_inbox_messages(tmp_path / "Base", [("Team 1", time.time(), "Found her")])
@@ -40,6 +43,59 @@ def test_text_that_arrives_off_screen_stays_unread(start_node, open_console, dev
     assert client.list_conversations()[0]["unread_count"] == 1
     page.locator(".message", has_text="Found her").scroll_into_view_if_needed()
     expect(page.locator("#unread-count")).to_be_hidden()
+
+
+@pytest.mark.parametrize("earlier_count", [30, 70], ids=["first page", "second page"])
+def test_late_text_above_the_visible_area_stays_unread(
+    start_node, open_console, device, tmp_path, earlier_count, save_screenshot
+):
+    _, client = start_node("Base")
+    add_inbox_messages(
+        tmp_path / "Base", [("Team 1", time.time(), f"Report {index}") for index in range(earlier_count)]
+    )
+    client.mark_read(client.list_inbox()[-1])
+    add_inbox_messages(
+        tmp_path / "Base", [("Team 1", time.time() - 600, "Found her"), ("Team 1", time.time(), "Returning")]
+    )
+    page = open_console(client, device)
+    click_link(page, "Team 1")
+    expect(page.locator(".message").first).to_contain_text("Returning")
+    for _ in range(2):
+        with page.expect_response("**/conversations/*?limit=*"):
+            pass
+    assert client.list_conversations()[0]["unread_count"] > 0
+    expect(page.locator(".unread p")).to_have_text("1 unread")
+    save_screenshot(page, f"unread-{page.viewport_size['width']}")
+    click_button(page, "Show")
+    expect(page.get_by_text("Found her")).to_be_in_viewport()
+    expect(page.locator("#unread-count")).to_be_hidden()
+
+
+def test_received_callout_is_listed(start_node, open_console, device, tmp_path):
+    _, client = start_node("Team 1")
+    add_inbox_messages(
+        tmp_path / "Team 1", [("Base", time.time(), Notice(NoticeKind.CALLOUT, text="Muster"))]
+    )
+    page = open_console(client, device)
+    click_link(page, "Call-outs")
+    expect(page.locator("a.row")).to_contain_text(["From Base"], timeout=15_000)
+    click_link(page, "Call-out to everyone")
+    expect(page.locator(".detail .text")).to_have_text("Muster")
+
+
+def test_cut_banner_text_can_be_expanded(start_node, open_console, tmp_path, save_screenshot):
+    _, client = start_node("Team 1")
+    callout = Notice(
+        NoticeKind.CALLOUT, text="Missing hiker.\nMuster at 14:00.\nBring rope.\nAvoid the bridge."
+    )
+    add_inbox_messages(tmp_path / "Team 1", [("Base", time.time(), callout)])
+    page = open_console(client, PHONE)
+    text = page.locator("#alerts .text")
+    expect(text).to_be_visible()
+    expect(page.get_by_role("button", name="Show all")).to_be_visible(timeout=5000)
+    save_screenshot(page, "phone-long-callout")
+    click_button(page, "Show all")
+    assert text.evaluate("element => element.scrollHeight <= element.clientHeight + 1")
 
 
 def test_older_callouts_can_be_opened(start_node, open_console, device):

@@ -37,3 +37,11 @@ def click_button(page, name):
 def send_text(page, text):
     page.get_by_label("Message", exact=True).fill(text)
     click_button(page, "Send")
+
+
+def drop_responses(page, path):
+    """Drop the response to each POST to `path` after the node has executed it, until `page.unroute_all`."""
+    page.route(
+        f"**/api/v1/{path}",
+        lambda route: route.fetch() and route.abort() if route.request.method == "POST" else route.fallback(),
+    )

@@ -6,7 +6,7 @@ from contextlib import closing
 from support.processes import create_identity
 
 from ridgemesh.messaging.database import open_database
-from ridgemesh.messaging.model import InboxMessage, Notice
+from ridgemesh.messaging.model import InboxMessage, Notice, NoticeKind
 from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.layout import NodeLayout
 
@@ -19,7 +19,8 @@ def add_inbox_messages(directory, messages):
         store = MessageStore(database)
         with store.open_transaction():
             for call_sign, time_s, content in messages:
-                sender, is_emergency = create_identity(call_sign).address, isinstance(content, Notice)
+                sender = create_identity(call_sign).address
+                is_emergency = isinstance(content, Notice) and content.kind is NoticeKind.SOS
                 store.add_inbox_message(
                     InboxMessage(0, os.urandom(32), sender, content, time_s, time_s, is_emergency)
                 )

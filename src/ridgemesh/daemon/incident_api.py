@@ -131,8 +131,12 @@ class IncidentApi:
             before_inbox_row_id=INTEGER_RANGE,
             before_outbox_row_id=INTEGER_RANGE,
         )
-        messages = conversations.list_conversation_messages(self._store, self._resolve_peer(peer), **page)
-        return {"messages": list(map(self._mailbox.format_message, messages))}
+        address = self._resolve_peer(peer)
+        messages = conversations.list_conversation_messages(self._store, address, **page)
+        return {
+            "messages": list(map(self._mailbox.format_message, messages)),
+            "unread_row_ids": conversations.list_unread_row_ids(self._store, address),
+        }
 
     async def _mark_read(self, request: Request, peer: str) -> dict[str, Any]:
         row_id = parse_body(request, row_id=float).get("row_id")
@@ -208,10 +212,15 @@ class IncidentApi:
 
     async def _send_alert(self, request: Request) -> SosRecord:
         context = self._context
-        values = parse_body(request, to=list, text=str, location=dict, expiry_s=float, idempotency_key=str)
+        values = parse_body(
+            request, to=list, text=str, location=dict, fix_time_s=float, expiry_s=float, idempotency_key=str
+        )
         recipients = [resolve_address(str(name), context.roster) for name in values.pop("to", ())]
+        if "fix_time_s" in values and "location" not in values:
+            raise InputError("fix_time_s requires a location")
+        fix_time_s = values.pop("fix_time_s", context.get_utc_s())
         position = (
-            Position(context.identity.address, parse_location(values.pop("location")), context.get_utc_s())
+            Position(context.identity.address, parse_location(values.pop("location")), fix_time_s)
             if "location" in values
             else self._find_own_position()
         )
@@ -262,7 +271,7 @@ class IncidentApi:
             **peer,
             "message_id": delivery.message_id.hex(),
             "status": delivery.status,
-            "pending_reason": self._mailbox.messenger.get_pending_reason(delivery.message_id),
+            "pending_reason": self._mailbox.get_pending_reason(delivery.message_id),
             "proven_at_s": delivery.proven_at_s,
             "proven_by": None if delivery.proven_at_s is None else signer["call_sign"],
         }

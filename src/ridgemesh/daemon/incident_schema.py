@@ -69,6 +69,7 @@ class SosRequest(TypedDict, total=False):
     to: list[str]
     text: str
     location: dict[str, float]
+    fix_time_s: float
     expiry_s: float
     idempotency_key: str
 

@@ -6,6 +6,7 @@ from dataclasses import fields
 from typing import TYPE_CHECKING, Any
 
 from ridgemesh.core.errors import InputError, NotFoundError
+from ridgemesh.core.ports import ModemPort
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.schema import (
@@ -24,6 +25,7 @@ from ridgemesh.messaging.model import (
     MessageStatus,
     Notice,
     OutboxMessage,
+    PendingReason,
 )
 from ridgemesh.node.names import format_call_sign, resolve_address
 
@@ -108,11 +110,14 @@ def create_outbox_record(
 
 
 class Mailbox:
-    def __init__(self, node: "EndpointNode", driver: NodeDriver, roster: Roster | None) -> None:
+    def __init__(
+        self, node: "EndpointNode", driver: NodeDriver, roster: Roster | None, modem: ModemPort | None
+    ) -> None:
         self.store = node.messenger.store
         self.messenger = node.messenger
         self._driver = driver
         self._roster = roster
+        self._modem = modem
 
     def send_message(self, request: Mapping[str, Any]) -> OutboxRecord:
         """Commit a `SendRequest`, whose field types have been checked, to the outbox."""
@@ -141,6 +146,11 @@ class Mailbox:
             raise NotFoundError(f"outbox has no message {message_id:.80}")
         return message
 
+    def get_pending_reason(self, message_id: bytes) -> PendingReason | None:
+        """Without a modem, routes and the radio queue persist for a while, but nothing is transmitted."""
+        reason = self.messenger.get_pending_reason(message_id)
+        return PendingReason.NO_RADIO if reason and self._modem and not self._modem.is_connected else reason
+
     def format_inbox_message(self, message: InboxMessage) -> InboxRecord:
         record = create_inbox_record(message, format_call_sign(message.sender, self._roster))
         if (peer := self.store.get_peer(message.sender)) and peer.display_name:
@@ -148,7 +158,7 @@ class Mailbox:
         return record
 
     def format_outbox_message(self, message: OutboxMessage) -> OutboxRecord:
-        pending_reason = self.messenger.get_pending_reason(message.message_id)
+        pending_reason = self.get_pending_reason(message.message_id)
         is_resent = (
             message.status is MessageStatus.FAILED and self.store.find_replacement(message) is not None
         )

@@ -178,7 +178,7 @@ class NodeService:
         if context.endpoint is None:
             return None
         roster = context.membership.roster if context.membership else None
-        return Mailbox(cast("EndpointNode", self._driver.node), self._driver, roster)
+        return Mailbox(cast("EndpointNode", self._driver.node), self._driver, roster, context.modem)
 
     def _create_integrations(self, mailbox: Mailbox) -> None:
         config = self._provisioned.config
@@ -202,9 +202,11 @@ class NodeService:
 
     def _register_incident_routes(self, server: HttpServer, mailbox: Mailbox) -> None:
         from ridgemesh.daemon.console import Console
+        from ridgemesh.daemon.field_api import FieldApi
         from ridgemesh.daemon.incident_api import IncidentApi
 
         Console(server, self._provisioned.config, self._provisioned.layout.directory)
+        FieldApi(server, mailbox)
         tracker = cast("PositionTracker | None", self._integrations.get("gpsd"))
         IncidentApi(
             server,

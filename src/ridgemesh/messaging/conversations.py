@@ -103,6 +103,15 @@ def mark_read(store: MessageStore, peer: bytes, row_id: int) -> None:
     )
 
 
+def list_unread_row_ids(store: MessageStore, peer: bytes) -> list[int]:
+    """Return the inbox rows of the unread messages from `peer`, in order of arrival."""
+    query = (
+        "SELECT row_id FROM contacts CROSS JOIN inbox ON sender = address WHERE address = ?"
+        " AND unread_count > 0 AND NOT is_report AND +row_id > read_row_id ORDER BY +row_id"
+    )
+    return [row_id for (row_id,) in store.execute_statement(query, peer)]
+
+
 def count_unread_messages(store: MessageStore) -> int:
     return int(store.execute_statement("SELECT total(unread_count) FROM contacts")[0][0])
 

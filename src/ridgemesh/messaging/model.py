@@ -95,6 +95,7 @@ class PendingReason(StrEnum):
     """Why a message is still pending."""
 
     QUEUED = "queued"  # Behind other messages in the outbox.
+    NO_RADIO = "no_radio"  # The modem is not connected.
     NO_ROUTE = "no_route"  # Not attached to the mesh, or no uplink.
     AWAITING_KEY = "awaiting_key"  # The recipient's public key is being looked up.
     STAMP_COST_EXCEEDED = "stamp_cost_exceeded"  # The recipient requires more than `STAMP_COST_MAX`.

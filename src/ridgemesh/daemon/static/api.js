@@ -6,6 +6,9 @@ const RECONNECT_DELAY_MS = 2_000;
 
 export class AuthenticationError extends Error {}
 
+/** The node refused a request, and would refuse it again. */
+export class RefusalError extends Error {}
+
 export function saveToken(token) {
   localStorage.setItem("token", token.trim());
 }
@@ -21,7 +24,7 @@ export async function sendRequest(path, options = {}) {
     throw new Error("No connection to the node.", { cause });
   });
   if (response.status === 401) throw new AuthenticationError("The token is not valid.");
-  if (!response.ok) throw new Error((await response.json()).error);
+  if (!response.ok) throw new (response.status < 500 ? RefusalError : Error)((await response.json()).error);
   return response;
 }
 

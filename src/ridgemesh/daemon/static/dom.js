@@ -71,13 +71,25 @@ async function runAction(button, action) {
   }
 }
 
+const DOUBLE_CLICK_INTERVAL_MS = 800;
+const DOUBLE_CLICK_RADIUS_PX = 32;
+let previousClick = null;
+
+/** The first click of a double click can remove its button, and another record's then takes that position. */
+function isClickDisplaced({ currentTarget: button, timeStamp: timeMs, clientX: x, clientY: y }) {
+  const previous = previousClick;
+  previousClick = { button, timeMs, x, y };
+  return (
+    previous?.button.isConnected === false &&
+    timeMs - previous.timeMs < DOUBLE_CLICK_INTERVAL_MS &&
+    Math.hypot(x - previous.x, y - previous.y) < DOUBLE_CLICK_RADIUS_PX
+  );
+}
+
 /** Return a button that is disabled while `action` runs, and shows its error. */
 export function createButton(selector, label, action) {
-  return createElement(
-    selector,
-    { type: "button", click: (event) => runAction(event.currentTarget, action) },
-    label,
-  );
+  const click = (event) => isClickDisplaced(event) || runAction(event.currentTarget, action);
+  return createElement(selector, { type: "button", click }, label);
 }
 
 /** Return a form whose button behaves like that of `createButton`. */

@@ -3,7 +3,15 @@
 import { postJson } from "./api.js";
 
 const getProperty = (control) => (control.type === "checkbox" ? "checked" : "value");
-const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+export const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
+export function saveItem(storageKey, value) {
+  try {
+    localStorage.setItem(storageKey, JSON.stringify(value));
+  } catch {
+    // Full browser storage must not prevent sending.
+  }
+}
 
 /**
  * `controls` maps names to form controls, whose present values are the defaults; one is named `text`.
@@ -27,15 +35,19 @@ export class Draft {
 
   /** Post `body`, and on success reset the controls. */
   async submit(path, body) {
-    const { text } = this.#controls;
-    const submittedText = text.value;
+    const submittedText = this.#controls.text.value;
     this.#saveValues();
     const result = await postJson(path, { ...body, idempotency_key: this.#idempotencyKey });
-    // Keep what was typed during the request.
+    this.reset(submittedText);
+    return result;
+  }
+
+  /** Restore the defaults, but keep what was typed in addition to `submittedText`. */
+  reset(submittedText) {
+    const { text } = this.#controls;
     this.#writeValues({ ...this.#defaults, text: text.value.replace(submittedText, "") });
     this.#renewKey();
     if (!text.value) localStorage.removeItem(this.#storageKey);
-    return result;
   }
 
   #renewKey() {
@@ -44,12 +56,7 @@ export class Draft {
   }
 
   #saveValues() {
-    const saved = { values: this.#readValues(), idempotencyKey: this.#idempotencyKey };
-    try {
-      localStorage.setItem(this.#storageKey, JSON.stringify(saved));
-    } catch {
-      // Full browser storage must not prevent sending.
-    }
+    saveItem(this.#storageKey, { values: this.#readValues(), idempotencyKey: this.#idempotencyKey });
   }
 
   #readValues() {

@@ -7,8 +7,12 @@ export function setNodeTime(timeS) {
   clockOffsetS = timeS - Date.now() / 1000;
 }
 
+export function getNodeTimeS() {
+  return Date.now() / 1000 + clockOffsetS;
+}
+
 export function getAgeS(timeS) {
-  return Date.now() / 1000 + clockOffsetS - timeS;
+  return getNodeTimeS() - timeS;
 }
 
 export function formatAge(timeS) {

@@ -1,4 +1,4 @@
-// The Call-outs view: one message to a team or to everyone, and the members whose proof is missing.
+// The Call-outs view: sent and received messages to a team or to everyone, and the members whose proof is missing.
 
 import { getJson, postJson, requestRefresh } from "./api.js";
 import { createDeliveryRow } from "./delivery.js";
@@ -15,9 +15,10 @@ import {
   renderTruncatedList,
 } from "./dom.js";
 import { Draft } from "./drafts.js";
-import { compareNames, formatGroupTitle, formatName, formatTime, matchesQuery } from "./format.js";
+import { compareNames, formatGroupTitle, formatLabel, formatName, formatTime, matchesQuery } from "./format.js";
 
 const PAGE_SIZE = 20;
+const RECEIVED_PREFIX = "received_";
 const CATEGORY_TITLES = { missing: "Missing", deferred: "Confirmation not due yet", reached: "Reached" };
 
 function getCategory(delivery) {
@@ -125,37 +126,75 @@ function createProgress(noticeId, state) {
   };
 }
 
-function createGroupRow(group, selectedId) {
+function createReceivedDetail(noticeId) {
+  const page = createElement("div.page.stack");
+  const createCard = (message) =>
+    createElement(
+      "div.card.stack",
+      {},
+      createLine(
+        createElement("h2", {}, `${formatLabel(message)} from ${formatName(message)}`),
+        createElement("small", {}, formatTime(message.created_at_s)),
+      ),
+      createElement("p.text", {}, message.text),
+      createElement("a.button", { href: `#messages/${message.sender}` }, "Reply"),
+    );
+  return {
+    elements: [createDetailToolbar("#groups", "Received"), createElement("div.scroll", {}, page)],
+    async refreshView() {
+      renderList(page, [await getJson(`/received-groups/${noticeId}`)], createCard);
+    },
+  };
+}
+
+function describeGroup(group) {
+  if (group.notice) return [formatLabel(group), createChip("info", `From ${formatName(group)}`)];
   const missingCount = group.member_count - group.proven_count;
+  return [
+    formatGroupTitle(group.is_callout, group.team),
+    missingCount ? createChip("warning", `${missingCount} unconfirmed`) : createChip("success", "All reached"),
+  ];
+}
+
+function createGroupRow(group, selection) {
+  const key = group.notice ? RECEIVED_PREFIX + group.notice.notice_id : group.notice_id;
+  const [title, chip] = describeGroup(group);
   return createElement(
     "a.row",
-    { href: `#groups/${group.notice_id}`, "aria-current": group.notice_id === selectedId },
-    createLine(
-      createElement("strong", {}, formatGroupTitle(group.is_callout, group.team)),
-      createElement("small", {}, createAge(group.created_at_s)),
-    ),
-    createLine(
-      createElement("p.preview", {}, group.text),
-      missingCount ? createChip("warning", `${missingCount} unconfirmed`) : createChip("success", "All reached"),
-    ),
+    { href: `#groups/${key}`, "aria-current": key === selection },
+    createLine(createElement("strong", {}, title), createElement("small", {}, createAge(group.created_at_s))),
+    createLine(createElement("p.preview", {}, group.text), chip),
   );
 }
 
 let pageCount = 1; // Outlives a view, so that selecting an old message keeps it in the list.
 
-async function fetchGroups() {
-  const groups = [];
-  for (let index = 0; index < pageCount && groups.length === index * PAGE_SIZE; index++) {
-    groups.push(...(await getJson(`/groups?limit=${PAGE_SIZE}&offset=${groups.length}`)).groups);
+async function fetchPages(path, fieldName) {
+  const items = [];
+  for (let index = 0; index < pageCount && items.length === index * PAGE_SIZE; index++) {
+    items.push(...(await getJson(`${path}?limit=${PAGE_SIZE}&offset=${items.length}`))[fieldName]);
   }
-  return groups;
+  return items;
+}
+
+/** Return sent and received messages, newest first. A coordinator can have another one's in both lists. */
+async function fetchGroups() {
+  const [sent, received] = await Promise.all([fetchPages("/groups", "groups"), fetchPages("/received-groups", "messages")]);
+  const sentIds = new Set(sent.map((group) => group.notice_id));
+  return [...sent, ...received.filter(({ notice }) => !sentIds.has(notice.notice_id))]
+    .sort((left, right) => right.created_at_s - left.created_at_s)
+    .slice(0, pageCount * PAGE_SIZE);
+}
+
+function createDetail(selection, state) {
+  if (selection.startsWith(RECEIVED_PREFIX)) return createReceivedDetail(selection.slice(RECEIVED_PREFIX.length));
+  return selection && selection !== "new" ? createProgress(selection, state) : createComposer(state.members);
 }
 
 export function createView(selection, state) {
-  const list = createElement("div", { "data-empty": "Nothing sent yet." });
+  const list = createElement("div", { "data-empty": "Nothing sent or received yet." });
   const newLink = createElement("a.button.primary", { href: "#groups/new" }, "New call-out or team message");
-  const detail =
-    selection && selection !== "new" ? createProgress(selection, state) : createComposer(state.members);
+  const detail = createDetail(selection, state);
   const olderButton = createButton("button.more", "Show older", () => {
     pageCount++;
     requestRefresh();

@@ -4,8 +4,9 @@
 // optionally `changeSelection(selection)` and `closeView()`. Only the loop calls `refreshView`, one call at
 // a time, so an older response never overwrites a newer one.
 
-import { renderAlerts, startAlarm } from "./alerts.js";
+import { startAlarm } from "./alarm.js";
 import { AuthenticationError, getJson, requestRefresh, saveToken, waitForDelay, watchEvents } from "./api.js";
+import { renderBanners } from "./banners.js";
 import { createChip, createElement, createForm, updateAges } from "./dom.js";
 import { countNewFailures, fetchFailures } from "./failures.js";
 import { compareNames, formatName, setNodeTime } from "./format.js";
@@ -14,6 +15,7 @@ import * as map from "./map.js";
 import * as messages from "./messages.js";
 import * as network from "./network.js";
 import * as sos from "./sos.js";
+import { retryUnsavedAlerts } from "./sos_queue.js";
 import * as teams from "./teams.js";
 import { renderWarnings } from "./warnings.js";
 
@@ -110,14 +112,21 @@ function describeLink({ daemon, radio, membership }) {
   return radio.has_uplink ? ["success", "Connected"] : ["danger", "No gateway"];
 }
 
+const hasOpenAlert = () => state.alerts.some((alert) => !alert.is_own && alert.state === "open");
+
+function isAlarmActive() {
+  if (!state.status) return false;
+  return hasOpenAlert() || state.urgentMessages.length > 0 || state.status.messages.unreadable_emergencies.length > 0;
+}
+
 function renderHeader() {
   const { status, unreadCount } = state;
   // Teams report to coordinators, so their silence means nothing to a handheld.
   const overdueCount =
     status.role === "coordinator" && state.teams.filter((team) => team.state === "overdue").length;
-  const openAlertCount = renderAlerts(state);
+  renderBanners(state);
   renderWarnings(status);
-  document.title = `${openAlertCount ? "SOS! " : ""}${unreadCount ? `(${unreadCount}) ` : ""}${formatName(status)} · ridgemesh`;
+  document.title = `${hasOpenAlert() ? "SOS! " : ""}${unreadCount ? `(${unreadCount}) ` : ""}${formatName(status)} · ridgemesh`;
   document.querySelector("#call-sign").textContent = formatName(status);
   document.querySelector("#failed-count").textContent = countNewFailures(state.failures) || "";
   document.querySelector("#unread-count").textContent = unreadCount > 99 ? "99+" : unreadCount || "";
@@ -163,6 +172,7 @@ async function runRefreshLoop() {
       if (error instanceof AuthenticationError) return showSignIn();
       errorBanner.textContent = `This page is not up to date. ${error.message}`;
     }
+    renderBanners(state);
     updateAges();
     // An equal idle time keeps a burst of events from saturating the node.
     await waitForDelay(Math.min(performance.now() - startMs, POLL_INTERVAL_MS));
@@ -176,6 +186,7 @@ addEventListener("hashchange", () => {
   if (state.status) applyRoute();
   requestRefresh();
 });
-startAlarm();
+startAlarm(isAlarmActive);
+retryUnsavedAlerts();
 runRefreshLoop();
 watchEvents();

@@ -17,10 +17,10 @@ import {
 } from "./dom.js";
 import { countNewFailures, markFailuresListed } from "./failures.js";
 import { compareNames, formatLabel, formatName, formatTime, matchesQuery } from "./format.js";
+import { ReadMarker } from "./unread.js";
 
 const PAGE_SIZE = 50;
 const DELAY_NOTE_MIN_S = 120;
-const READABLE_HEIGHT_MIN_PX = 32;
 
 function describeAudience(message) {
   if (message.sent_by) return `Sent by ${message.sent_by}`;
@@ -55,76 +55,51 @@ function createMessage(message, heading) {
   return element;
 }
 
-/** Return the newest `pageCount` pages of a conversation, newest first. */
+/** Return the newest `pageCount` pages of a conversation, newest first, and the row ids of all unread messages. */
 async function fetchConversation(address, pageCount) {
   const messages = [];
+  let unreadRowIds = null;
   const parameters = new URLSearchParams({ limit: PAGE_SIZE });
   for (let index = 0; index < pageCount && messages.length === index * PAGE_SIZE; index++) {
-    for (const message of (await getJson(`/conversations/${address}?${parameters}`)).messages) {
+    const page = await getJson(`/conversations/${address}?${parameters}`);
+    unreadRowIds ??= page.unread_row_ids;
+    for (const message of page.messages) {
       parameters.set("sender" in message ? "before_inbox_row_id" : "before_outbox_row_id", message.row_id);
       messages.push(message);
     }
   }
-  return messages;
-}
-
-/**
- * Return a function that marks messages as read: those present when the conversation was opened, and each
- * later one once it and all that arrived before it have been visible in `scroller`.
- */
-function createReadMarker(address, scroller) {
-  let readRowId = null;
-  const displayedElements = new WeakSet();
-  const getRowId = (element) => Number(element.dataset.rowId);
-  const listUnreadElements = () =>
-    [...scroller.querySelectorAll("[data-row-id]")]
-      .filter((element) => getRowId(element) > readRowId)
-      .sort((left, right) => getRowId(left) - getRowId(right));
-  const recordDisplayedElements = () => {
-    const viewport = scroller.getBoundingClientRect();
-    for (const element of listUnreadElements()) {
-      const { top, bottom } = element.getBoundingClientRect();
-      const visibleHeightPx = Math.min(bottom, viewport.bottom) - Math.max(top, viewport.top);
-      if (readRowId === null || visibleHeightPx >= READABLE_HEIGHT_MIN_PX) displayedElements.add(element);
-    }
-  };
-  scroller.addEventListener("scroll", recordDisplayedElements);
-  return async () => {
-    if (!scroller.isConnected || document.hidden) return;
-    recordDisplayedElements();
-    let rowId = (readRowId ??= 0);
-    for (const element of listUnreadElements()) {
-      if (!displayedElements.has(element)) break;
-      rowId = getRowId(element);
-    }
-    if (rowId > readRowId) await postJson(`/conversations/${address}/read`, { row_id: rowId });
-    readRowId = rowId;
-  };
+  return { messages, unreadRowIds };
 }
 
 function createConversation(address, state) {
   const peer = listContacts(state, address)[0] ?? { address };
   let pageCount = 1;
   const thread = createElement("div.thread");
-  const olderButton = createButton("button", "Show older messages", () => {
+  /** Return whether there are any. */
+  const loadOlderMessages = () => {
+    if (olderButton.hidden) return false;
     pageCount++;
     requestRefresh();
-  });
+    return true;
+  };
+  const olderButton = createButton("button", "Show older messages", loadOlderMessages);
   olderButton.hidden = true;
   const scroller = createElement("div.scroll.thread", {}, thread, olderButton);
   const canBePrivate =
     state.status.role === "coordinator" &&
     state.members.some((member) => member.address === address && member.role === "handheld");
   const { form, options, optionsButton } = createComposer(address, canBePrivate, () => scroller.scrollTo(0, 0));
-  const markRead = createReadMarker(address, scroller);
+  const readMarker = new ReadMarker(address, scroller, loadOlderMessages);
+  const toolbar = createDetailToolbar("#messages", formatName(peer), optionsButton);
   return {
-    elements: [createDetailToolbar("#messages", formatName(peer), optionsButton), scroller, options, form],
+    elements: [toolbar, readMarker.element, scroller, options, form],
     async refreshView() {
-      const messages = await fetchConversation(address, pageCount);
+      const expectedCount = pageCount * PAGE_SIZE;
+      const { messages, unreadRowIds } = await fetchConversation(address, pageCount);
       thread.dataset.empty = "No messages yet.";
       renderList(thread, messages, createMessage);
-      olderButton.hidden = messages.length < pageCount * PAGE_SIZE;
-      await markRead();
+      olderButton.hidden = messages.length < expectedCount;
+      await readMarker.updateMark(unreadRowIds);
     },
   };
 }

@@ -6,11 +6,11 @@ import { formatCoordinates } from "./coordinates.js";
 import { createDeliveryRow } from "./delivery.js";
 import { createAge, createButton, createChip, createElement, createLine, renderList } from "./dom.js";
 import { Draft } from "./drafts.js";
-import { formatName, formatTime, getAgeS } from "./format.js";
+import { formatName, formatTime, getAgeS, getNodeTimeS } from "./format.js";
+import { getLastAlert, listUnsavedAlerts, submitAlert } from "./sos_queue.js";
 
 const FRESH_FIX_AGE_MAX_S = 60;
 const REPEAT_INTERVAL_MIN_S = 60;
-const RETRY_AGE_MAX_S = 600;
 const BROWSER_ACCURACY_MAX_M = 500;
 const DEFAULT_HINT = "One tap alerts the coordinators on duty.";
 const STATE_CHIPS = {
@@ -60,7 +60,6 @@ function createAlertCard(alert) {
 }
 
 export function createView(selection, state) {
-  let sentAlert = null; // `state.alerts` has it only after the next refresh.
   let nodePosition = null;
   let browserFix = null;
   let watchId = null;
@@ -94,25 +93,25 @@ export function createView(selection, state) {
     return [`Position: ${formatCoordinates(nodePosition.location)}, `, createAge(nodePosition.fixed_at_s)];
   }
 
-  async function submitAlert() {
-    const isRecent = (alert, ageMaxS) =>
-      alert.is_own && alert.state !== "cancelled" && Math.abs(getAgeS(alert.created_at_s)) < ageMaxS;
-    const previousAlert =
-      state.alerts.find((alert) => alert.is_own && (!sentAlert || alert.notice_id === sentAlert.notice_id)) ??
-      sentAlert;
-    if (previousAlert && isRecent(previousAlert, REPEAT_INTERVAL_MIN_S) && !text.value.trim()) {
+  function isRepeatedTap() {
+    const lastAlert = getLastAlert(); // `state.alerts` has it only after the next refresh.
+    const alert =
+      state.alerts.find(({ is_own: isOwn, notice_id: id }) => isOwn && (!lastAlert || id === lastAlert.notice_id)) ??
+      lastAlert;
+    const isRecent = alert && Math.abs(getAgeS(alert.created_at_s)) < REPEAT_INTERVAL_MIN_S;
+    return listUnsavedAlerts().length > 0 || (isRecent && alert.state !== "cancelled");
+  }
+
+  async function sendAlert() {
+    if (isRepeatedTap() && !text.value.trim()) {
       hint.textContent = "Your SOS is already active. To send another now, add a text.";
       return;
     }
-    const sendAlert = () => draft.submit("/sos", { text: text.value, location: getBrowserLocation() });
-    const submittedText = text.value;
-    sentAlert = await sendAlert();
-    if (!isRecent(sentAlert, RETRY_AGE_MAX_S)) {
-      // The draft's key belonged to an earlier emergency, whose response was lost.
-      text.value = submittedText;
-      sentAlert = await sendAlert();
-    }
+    const location = getBrowserLocation();
+    const submission = submitAlert({ text: text.value, location, fix_time_s: location && getNodeTimeS() });
+    draft.reset(text.value);
     hint.textContent = DEFAULT_HINT;
+    await submission;
   }
 
   const label = "What happened? (optional)";
@@ -121,7 +120,7 @@ export function createView(selection, state) {
   const hint = createElement("p", {}, DEFAULT_HINT);
   const position = createElement("small", { id: "sos-position" });
   const list = createElement("div.stack");
-  const sendButton = createButton("button.sos-button", "Send SOS", submitAlert);
+  const sendButton = createButton("button.sos-button", "Send SOS", sendAlert);
   const composer = createElement(
     "div.card.stack",
     {},

@@ -1,0 +1,110 @@
+// The area above every view. It has a limited height, so it shows the most urgent banner first and counts the rest.
+
+import { createAlertActions, createAlertPosition, describeOwnAlert, describeUndeliveredUpdate, isAlertCurrent, isAlertRecent } from "./alerts.js";
+import { postJson } from "./api.js";
+import { getCoordinateFormat } from "./coordinates.js";
+import { createAge, createButton, createElement, renderList } from "./dom.js";
+import { formatLabel, formatName } from "./format.js";
+import { discardUnsavedAlert, listUnsavedAlerts } from "./sos_queue.js";
+
+const HEADING_HEIGHT_PX = 32;
+
+const area = document.querySelector("#banners");
+const moreButton = document.querySelector("#more-banners");
+let previousBanners = new Set();
+
+/** A long text is cut, with an ellipsis and a button that `updateOverflow` shows. */
+function createBannerText(text) {
+  const paragraph = createElement("p.text", {}, text);
+  const toggleText = () => {
+    button.textContent = paragraph.classList.toggle("expanded") ? "Show less" : "Show all";
+    updateOverflow();
+  };
+  const button = createButton("button.link", "Show all", toggleText);
+  return createElement("div", {}, paragraph, button);
+}
+
+function createBanner(className, heading, content, ...actions) {
+  const body = createElement("div", {}, createElement("h2", {}, heading), ...content);
+  return createElement(`div.banner.${className}`, {}, body, ...actions);
+}
+
+function createAlarmBanner(alert) {
+  const content = [createBannerText(alert.text), createAlertPosition(alert)];
+  return createBanner("alarm", `SOS from ${formatName(alert)}`, content, ...createAlertActions(alert));
+}
+
+function createUnsavedBanner(entry) {
+  const discardAlert = () => confirm("Stop trying to send this SOS?") && discardUnsavedAlert(entry);
+  const content = [createElement("p", {}, `${entry.error} Keep this page open; it keeps trying.`)];
+  const button = createButton("button", "Discard", discardAlert);
+  return createBanner("danger", "Your SOS has not reached this node yet", content, button);
+}
+
+function createStatusBanner([tone, text]) {
+  return createElement(`a.banner.${tone}`, { href: "#sos" }, createElement("h2", {}, text));
+}
+
+function createUrgentBanner(message) {
+  const openMessage = async () => {
+    await postJson(`/urgent/${message.message_id}/dismiss`);
+    const viewName = "text" in message || message.is_point_of_interest ? "messages" : "map";
+    location.hash = `${viewName}/${message.sender}`;
+  };
+  return createBanner(
+    message.is_emergency ? "danger" : "warning",
+    `${formatLabel(message)} from ${formatName(message)}`,
+    [createBannerText(message.text), createAge(message.created_at_s)],
+    createButton("button", "Read", openMessage),
+  );
+}
+
+/** Return [function that creates a banner, its argument] pairs, most urgent first. */
+function listBanners({ alerts = [], urgentMessages = [] }) {
+  // Oldest first, so that a new SOS never takes the position of the button that a person is about to press.
+  const openAlerts = alerts.filter((alert) => !alert.is_own && alert.state === "open").reverse();
+  const ownAlert = alerts.find((alert) => alert.is_own && isAlertCurrent(alert));
+  const statuses = [
+    ownAlert && describeOwnAlert(ownAlert),
+    ...alerts.filter(isAlertRecent).map(describeUndeliveredUpdate),
+  ].filter(Boolean);
+  return [
+    [createUnsavedBanner, listUnsavedAlerts().filter(({ error }) => error)],
+    [createAlarmBanner, openAlerts],
+    [createUrgentBanner, urgentMessages.filter((message) => message.is_emergency)],
+    [createStatusBanner, statuses.filter(([tone]) => tone === "danger")],
+    [createUrgentBanner, urgentMessages.filter((message) => !message.is_emergency)],
+    [createStatusBanner, statuses.filter(([tone]) => tone !== "danger")],
+  ].flatMap(([create, items]) => items.map((item) => ({ create, item, format: getCoordinateFormat() })));
+}
+
+function updateOverflow() {
+  for (const text of area.querySelectorAll(".text:not(.expanded)"))
+    text.nextSibling.hidden = text.scrollHeight <= text.clientHeight + 1;
+  const viewport = area.getBoundingClientRect();
+  const hiddenCount = [...area.querySelectorAll(".banner:not(:empty)")].filter((banner) => {
+    const { top } = banner.getBoundingClientRect();
+    return top + HEADING_HEIGHT_PX > viewport.bottom || top + HEADING_HEIGHT_PX < viewport.top;
+  }).length;
+  const isCut = area.scrollHeight > area.clientHeight + 1;
+  const isExpanded = area.classList.contains("expanded");
+  if (!area.clientHeight) area.classList.remove("expanded");
+  moreButton.hidden = !area.clientHeight || !(isCut || isExpanded);
+  moreButton.textContent = isExpanded ? "▴ Less" : `▾ ${hiddenCount ? `${hiddenCount} more` : "More"}`;
+}
+
+/** `state` may be empty or old, while the node does not respond. */
+export function renderBanners(state) {
+  renderList(document.querySelector("#alerts"), listBanners(state), ({ create, item }) => create(item));
+  const banners = [...area.querySelectorAll("#alerts > :is(.alarm, .danger)")];
+  if (banners.some((banner) => !previousBanners.has(banner))) area.scrollTo(0, 0);
+  previousBanners = new Set(banners);
+  updateOverflow();
+}
+
+area.addEventListener("scroll", updateOverflow);
+addEventListener("resize", updateOverflow);
+moreButton.addEventListener("click", () => {
+  area.classList.toggle("expanded");
+  updateOverflow();
+});

@@ -1,0 +1,93 @@
+"""An emergency is neither hidden, acknowledged by accident nor lost before the node has it."""
+
+import time
+
+import pytest
+from playwright.sync_api import expect
+from support.browser import PHONE, click_button, click_link, drop_responses
+from support.inboxes import add_inbox_messages
+from support.processes import wait_until
+
+from ridgemesh.messaging.model import Notice, NoticeKind
+
+pytestmark = pytest.mark.browser
+
+SMALL_PHONE = PHONE | {"viewport": {"width": 360, "height": 440}}
+
+
+def test_double_click_acknowledges_one_sos(start_node, open_console, device, tmp_path):
+    _, client = start_node("Base")
+    add_inbox_messages(
+        tmp_path / "Base",
+        [(name, time.time(), Notice(NoticeKind.SOS, name.encode()[:6])) for name in ("Team 1", "Air Desk")],
+    )
+    page = open_console(client, device)
+    box = page.get_by_role("button", name="Acknowledge").first.bounding_box()
+    session, start_s = page.context.new_cdp_session(page), time.time()
+
+    def click_first_button(delay_s):
+        """The event's timestamp is explicit, so that the interval does not depend on this machine's load."""
+        event = {"x": box["x"] + 20, "y": box["y"] + 20, "button": "left", "timestamp": start_s + delay_s}
+        for event_type in "mousePressed", "mouseReleased":
+            session.send("Input.dispatchMouseEvent", {"type": event_type, "clickCount": 1, **event})
+
+    click_first_button(0)
+    expect(page.locator(".alarm")).to_have_count(1)
+    click_first_button(0.3)
+    with page.expect_response("**/api/v1/sos"):
+        pass
+    assert sorted(alert["state"] for alert in client.list_sos_alerts()) == ["acknowledged", "open"]
+    click_first_button(2)
+    expect(page.locator(".alarm")).to_have_count(0)
+
+
+def test_emergency_precedes_other_banners_and_hidden_ones_are_counted(
+    start_node, hub_port, open_console, save_screenshot
+):
+    _, client = start_node("Base", hub_port)
+    _, sender = start_node("Air Desk", hub_port)
+    client.send_sos({})
+    sender.wait_for_outcome(sender.send_message({"to": "Base", "text": "Avalanche", "is_emergency": True}))
+    for index in range(3):
+        sender.send_group_message({"is_to_everyone": True, "is_callout": True, "text": f"Muster {index}"})
+    page = open_console(client, SMALL_PHONE)
+    expect(page.locator("#alerts > *")).to_have_count(5)
+    expect(page.locator("#alerts").get_by_text("Avalanche")).to_be_in_viewport(ratio=1, timeout=5000)
+    expect(page.locator("#more-banners")).to_contain_text("more")
+    save_screenshot(page, "phone-banners")
+
+    page.locator("#alerts > *").last.scroll_into_view_if_needed()
+    sender.send_sos({})
+    expect(page.get_by_role("heading", name="SOS from Air Desk")).to_be_in_viewport(ratio=1)
+
+
+def test_sos_tapped_while_the_node_restarts_is_sent_once(start_node, open_console, device, save_screenshot):
+    process, client = start_node("Team 1")
+    page = open_console(client, device)
+    click_link(page, "SOS")
+    page.get_by_label("What happened?").fill("Rockfall")
+    process.kill()
+    process.wait()
+    with page.expect_event("requestfailed", lambda request: request.method == "POST"):
+        click_button(page, "Send SOS")
+    save_screenshot(page, f"unsaved-sos-{page.viewport_size['width']}")
+    start_node("Team 1")
+    wait_until(client.list_sos_alerts, timeout_s=30)
+    expect(page.locator("#alerts")).to_contain_text("Sending your SOS")
+    assert [alert["text"] for alert in client.list_sos_alerts()] == ["Rockfall"]
+
+
+def test_unsaved_sos_is_shown_in_every_view_and_survives_a_reload(start_node, open_console):
+    _, client = start_node("Team 1")
+    fix = {"latitude": 46.55832, "longitude": 7.83521, "accuracy": 5}
+    page = open_console(client, PHONE, geolocation=fix, permissions=["geolocation"])
+    drop_responses(page, "sos")
+    click_link(page, "SOS")
+    expect(page.locator("#sos-position")).to_contain_text("32T MS")
+    click_button(page, "Send SOS")
+    click_link(page, "Messages")
+    page.reload()
+    expect(page.locator("#alerts")).to_contain_text("has not reached this node yet")
+    page.unroute_all(behavior="wait")
+    expect(page.locator("#alerts")).not_to_contain_text("has not reached this node yet")
+    assert [alert["location"]["lat"] for alert in client.list_sos_alerts()] == [46.55832]
