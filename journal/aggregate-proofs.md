@@ -31,7 +31,7 @@ verified and raised an exception in the gateway. The key is now a hash of the pa
 
 ## Handhelds' proofs
 
-A handheld's proof is the bare signature: 48 bytes instead of 65, for the 29% of the generator's messages that a member sends to
+A handheld's proof is the bare signature: 48 bytes instead of 65, for the 26% of the generator's messages that a member sends to
 a handheld, and for each answer to a call-out. It needs no signer id, because the candidate message names its recipient.
 
 | question | chosen | rejected |

@@ -33,6 +33,30 @@ The sizes are calculated. Only the first row was built.
 | also send only 16 bits of time | 19 to 20 | a late message gets the wrong time and id |
 | also code the position from a district origin | 19 to 20 | nodes that disagree on the origin show a wrong position |
 
+## Abbreviations
+
+Both drawbacks above go away if the tag covers the digits that are not sent: a wrong completion then fails authentication.
+No origin has to be provisioned either, because the sender's previous position is a better one. Stored records and ids are unchanged.
+
+These are mean envelope bytes from the production encoders, for the measured hour of `--field` seeds 901-903 at 4,000/h, if every
+earlier position was proven. Each row adds one change.
+
+| change | position (52% of messages) | text between members (44%) |
+| --- | --- | --- |
+| before: tag 8; position 13, or text header 6 and 14.2 of text | 21 | 28.2 |
+| time modulo 2,048, accuracy below 67 m, 2 bits of type | 18 | 25.3 |
+| position relative to the last proven one | 14.5: 88% take 14, and a handheld's first takes 18 | |
+
+The 48 bits of the shortest position are 21.5 for latitude and longitude, 9 for altitude, 6.1 for accuracy, 11 for time and 0.4 for the
+type. A text's header is 2 bits of type, 11 of time and 11 of sequence. The sequence stays, because it separates two sends of one text.
+
+| option | result |
+| --- | --- |
+| A fourth tag comparison for the abbreviation | It would raise the forgery probability from 3 to 4 in 2^64. A marker byte on the rare unsalted records keeps it at 3. |
+| Let the recipient search for omitted bits | Each bit found by search is one bit less of the tag. |
+| Send the retry whole, with no answer from the recipient | Built first. A wrong clock cost a timeout, and 7 tests failed. The rejection costs one round trip, and retries stay identical. |
+| Abbreviate during a backlog | After a rejection the old positions arrived before the newest, and a recipient with a slow clock lost their intervals. |
+
 ## Text
 
 Raw deflate took the generator's texts from 45.6 to 44.8 bytes, and smaz to 31.0.

@@ -20,11 +20,11 @@ LONGEST_TEXT = "".join(chr(0x700 + index % 2 * 128 + index % 127) for index in r
 LOCATION = Location(46.85231, -121.76032, 2950, 8)
 
 
-def test_location_takes_21_bytes_and_ends_with_the_recipients_signature(network, sender, recipient):
+def test_location_takes_18_bytes_and_ends_with_the_recipients_signature(network, sender, recipient):
     message = sender.send_message(recipient, LOCATION)
     network.advance_time(600)
 
-    assert [len(packet.payload) for _, packet in network.transmissions] == [21, 65]
+    assert [len(packet.payload) for _, packet in network.transmissions] == [18, 65]
     (shown,), (delivered,) = recipient.store.list_inbox(), sender.store.list_outbox()
     assert (shown.message_id, shown.content, shown.created_at_s) == (
         message.message_id,

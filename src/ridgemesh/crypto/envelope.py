@@ -6,7 +6,7 @@ tag is fixed at 16 bytes.
 """
 
 import hmac
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
 from enum import Enum
 from typing import NamedTuple
 
@@ -23,6 +23,8 @@ _KEY_DOMAIN = b"ridgemesh envelope 1"
 _MESSAGE_KEY_DOMAIN = b"ridgemesh envelope 2"
 _GROUP_KEY_DOMAIN = b"ridgemesh group envelope 1"
 _BLOCK_BYTES = 16
+_ABBREVIATION_LABEL = b"\3"
+_UNSALTED_MARKER = b"\xbf"  # No abbreviation starts with it.
 
 
 class Label(Enum):
@@ -44,16 +46,41 @@ class MessageKey:
 
     def encrypt_envelope(self, plaintext: bytes, label: Label) -> bytes:
         tag = _compute_tag(self._key, label.value + plaintext)
-        return tag + _apply_keystream(self._key, tag, plaintext)
+        marker = _UNSALTED_MARKER if label is Label.UNSALTED else b""
+        return tag + _apply_keystream(self._key, tag, marker + plaintext)
 
-    def decrypt_envelope(self, envelope: bytes) -> tuple[bytes, Label] | None:
-        """Return None if `envelope` fails authentication."""
+    def encrypt_abbreviation(self, plaintext: bytes, abbreviation: bytes) -> bytes:
+        """Authenticate `plaintext` with `Label.PROMPT`, but transmit only its `abbreviation`."""
+        tag = _compute_tag(self._key, _encode_abbreviation(plaintext, abbreviation))
+        return tag + _apply_keystream(self._key, tag, abbreviation)
+
+    def decrypt_envelope(
+        self, envelope: bytes, expand_abbreviation: Callable[[bytes], bytes | None] = lambda body: None
+    ) -> tuple[bytes, Label] | None:
+        """Return None if `envelope` fails authentication. It is compared with at most three tags."""
         tag = envelope[:TAG_BYTES]
-        plaintext = _apply_keystream(self._key, tag, envelope[TAG_BYTES:])
-        for label in Label:
-            if hmac.compare_digest(tag, _compute_tag(self._key, label.value + plaintext)):
+        body = _apply_keystream(self._key, tag, envelope[TAG_BYTES:])
+        for plaintext, label, data in _generate_candidates(body, expand_abbreviation):
+            if hmac.compare_digest(tag, _compute_tag(self._key, data)):
                 return plaintext, label
         return None
+
+
+def _encode_abbreviation(plaintext: bytes, abbreviation: bytes) -> bytes:
+    """The tag covers both, so that two forms of one `plaintext` never share a keystream."""
+    return _ABBREVIATION_LABEL + len(abbreviation).to_bytes(4) + abbreviation + plaintext
+
+
+def _generate_candidates(
+    body: bytes, expand_abbreviation: Callable[[bytes], bytes | None]
+) -> Iterator[tuple[bytes, Label, bytes]]:
+    """Yield each plaintext and label that the decrypted `body` can stand for, and the input of its tag."""
+    for label in Label.PROMPT, Label.DELAYED:
+        yield body, label, label.value + body
+    if body.startswith(_UNSALTED_MARKER):
+        yield body[1:], Label.UNSALTED, Label.UNSALTED.value + body[1:]
+    elif plaintext := expand_abbreviation(body):
+        yield plaintext, Label.PROMPT, _encode_abbreviation(plaintext, body)
 
 
 class PairwiseKeys(NamedTuple):

@@ -1,6 +1,7 @@
 """The exchange of envelopes and proofs between roster members."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
@@ -9,6 +10,7 @@ from ridgemesh.crypto.envelope import Label, MessageKey
 from ridgemesh.crypto.proof import compute_message_id, create_proof, get_proof_subject
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
 from ridgemesh.crypto.wrapped_keys import WRAPPED_KEYS_MARKER
+from ridgemesh.messaging.abbreviations import REJECTION, Abbreviator
 from ridgemesh.messaging.aggregate_proofs import AggregateMatcher, ProofSigner
 from ridgemesh.messaging.command import CommandKeys
 from ridgemesh.messaging.context import MessagingContext, list_recipient_addresses
@@ -68,7 +70,7 @@ class MemberTransfer:
         packets = self._exchange.create_key_packets(self._message, self.is_unanswered)
         self.is_unanswered = True
         return packets + self._exchange.create_packets(
-            self._message, self.destination, self.planner.create_records()
+            self._message, self.destination, self.planner.create_records(), now_s
         )
 
 
@@ -77,6 +79,7 @@ class MemberExchange:
         self, context: MessagingContext, outbox: Outbox, send_reply: Callable[[Packet, float], None]
     ) -> None:
         self.records = RecordFactory(context)
+        self._abbreviator = Abbreviator(context)
         self._context = context
         self._outbox = outbox
         self._send_reply = send_reply
@@ -133,14 +136,19 @@ class MemberExchange:
         member = self._context.find_member(recipient)
         return member.short_address if member else None
 
-    def create_packets(self, message: OutboxMessage, destination: int, records: list[bytes]) -> list[Packet]:
+    def create_packets(
+        self, message: OutboxMessage, destination: int, records: list[bytes], now_s: float
+    ) -> list[Packet]:
         """Encrypt the `records` of one attempt for `message`."""
         key = self._get_send_key(message.recipient, message.key_generation or 0)
         label = Label.PROMPT if self.records.is_prompt(message) else Label.DELAYED
         if message.key_generation is None:
             label = Label.UNSALTED
         self._aggregates.record_attempt(message)
-        envelopes = (key.encrypt_envelope(record, label) for record in records)
+        envelopes = [key.encrypt_envelope(record, label) for record in records]
+        form = self._abbreviator.abbreviate_record(message, records[0], now_s)
+        if form and label is Label.PROMPT:
+            envelopes = [key.encrypt_abbreviation(records[0], form)]
         return [
             Packet(
                 PacketKind.MESSAGE, self._context.short_address, destination, envelope, message.is_emergency
@@ -202,10 +210,14 @@ class MemberExchange:
             if is_to_command
             else [context.get_pairwise_keys(sender.address).receive_key]
         ):
-            if result := key.decrypt_envelope(packet.payload):
+            if result := key.decrypt_envelope(
+                packet.payload, partial(self._abbreviator.expand_record, sender.address)
+            ):
                 plaintext, label = result
                 return _Reception(packet, sender, key, label, parse_record(plaintext))
         if not is_to_command:
+            if self._abbreviator.acquire_rejection(sender.address, now_s):
+                self._send_record(sender, REJECTION, False, now_s)
             raise MalformedPacketError("envelope failed authentication")
         if packet.payload.startswith(WRAPPED_KEYS_MARKER):
             for held_packet in self.command_keys.receive_wrapped_keys(sender, packet.payload, now_s):
@@ -237,6 +249,9 @@ class MemberExchange:
         return None
 
     def _receive_report(self, sender: Member, report: ReportRecord, now_s: float) -> None:
+        for address in list_recipient_addresses(sender) if report == REJECTION else ():
+            if self._abbreviator.suspend_abbreviations(address, now_s):
+                self._outbox.restart_attempts(address, now_s)
         for message, transfer in self._outbox.find_transfers((report.id_prefix,)):
             if (
                 message.recipient in list_recipient_addresses(sender)

@@ -38,6 +38,7 @@ _ORDER_KEY_BYTES = 6
 _EXTENSION_BYTES_MAX = 1 + 2 * _ORDER_KEY_BYTES
 _MESSAGE_BYTES_MAX = _EXTENSION_BYTES_MAX + _MESSAGE_HEADER.size + _NOTICE_OVERHEAD_BYTES_MAX + TEXT_BYTES_MAX
 
+MESSAGE_HEADER_BYTES = _MESSAGE_HEADER.size
 FRAGMENT_DATA_BYTES = ENVELOPE_BYTES_MAX - TAG_BYTES - _CONTROL_HEADER.size - 2
 FRAGMENT_COUNT_MAX = -(-_MESSAGE_BYTES_MAX // FRAGMENT_DATA_BYTES)
 
@@ -206,6 +207,12 @@ def parse_message_record(plaintext: bytes) -> MessageRecord:
     return record
 
 
+def encode_compressed_text(created_at_s: int, sequence: int, compressed: bytes) -> bytes:
+    """Return the record of a routine text."""
+    message = MessageRecord(created_at_s, sequence, False, "")
+    return _encode_message_header(_RecordType.COMPRESSED_TEXT, message) + compressed
+
+
 def _encode_shortest_message(message: MessageRecord) -> bytes:
     match message.content:
         case str(text) if compressed := compress_text(text):
@@ -322,7 +329,7 @@ def _parse_control_record(record_type: _RecordType, plaintext: bytes) -> Record:
 
 
 def encode_short_location(message: MessageRecord, location: Location) -> bytes | None:
-    values = *_quantize_location(location), message.created_at_s, message.sequence
+    values = *quantize_location(location), message.created_at_s, message.sequence
     number = _pack_digits(values, _SHORT_LOCATION_RANGES)
     if number is None:
         return None
@@ -333,27 +340,27 @@ def encode_short_location(message: MessageRecord, location: Location) -> bytes |
 def _parse_short_location(plaintext: bytes) -> MessageRecord:
     flags, number = divmod(int.from_bytes(plaintext), 1 << _SHORT_LOCATION_BITS)
     *values, created_at_s, sequence = _unpack_digits(number, _SHORT_LOCATION_RANGES)
-    return MessageRecord(created_at_s, sequence, bool(flags & 2), _create_location(values), flags & 1)
+    return MessageRecord(created_at_s, sequence, bool(flags & 2), create_location(values), flags & 1)
 
 
 def _encode_location(location: Location) -> bytes:
-    values = _quantize_location(location)
+    values = quantize_location(location)
     number = _pack_digits(values, _COMPACT_LOCATION_RANGES)
     return _WIDE_LOCATION.pack(*values) if number is None else number.to_bytes(_COMPACT_LOCATION_BYTES)
 
 
 def _parse_location(body: bytes) -> Location:
     if len(body) == _COMPACT_LOCATION_BYTES:
-        return _create_location(_unpack_digits(int.from_bytes(body), _COMPACT_LOCATION_RANGES))
-    return _create_location(_WIDE_LOCATION.unpack(body))
+        return create_location(_unpack_digits(int.from_bytes(body), _COMPACT_LOCATION_RANGES))
+    return create_location(_WIDE_LOCATION.unpack(body))
 
 
-def _quantize_location(location: Location) -> tuple[int, ...]:
+def quantize_location(location: Location) -> tuple[int, ...]:
     lat, lon = location.lat * _UNITS_PER_DEGREE, location.lon * _UNITS_PER_DEGREE
     return round(lat), round(lon), round(location.altitude_m), round(location.accuracy_m)
 
 
-def _create_location(values: Sequence[int]) -> Location:
+def create_location(values: Sequence[int]) -> Location:
     lat, lon, altitude_m, accuracy_m = values
     return Location(lat / _UNITS_PER_DEGREE, lon / _UNITS_PER_DEGREE, altitude_m, accuracy_m)
 
