@@ -69,12 +69,19 @@ class DistrictCodec:
         """Return the stamp and the ciphertext, or None unless `body` has a valid tag for `destination`."""
         if not body.startswith(_FORMAT) or len(body) < _CIPHERTEXT_OFFSET:
             return None
-        tag, ciphertext = body[len(_FORMAT) : _STAMP_OFFSET], body[_CIPHERTEXT_OFFSET:]
         for key in self._keys:
-            header = _apply_mask(key, tag, body[_STAMP_OFFSET:_CIPHERTEXT_OFFSET])
-            if hmac.compare_digest(tag, _compute_tag(key, destination + header + ciphertext)):
-                return Stamp._make(_STAMP.unpack(header)), ciphertext
+            if decoded := _decode_body(key, destination, body):
+                return decoded
         return None
+
+
+@cache_in_simulation(1024)
+def _decode_body(key: bytes, destination: bytes, body: bytes) -> tuple[Stamp, bytes] | None:
+    tag, ciphertext = body[len(_FORMAT) : _STAMP_OFFSET], body[_CIPHERTEXT_OFFSET:]
+    header = _apply_mask(key, tag, body[_STAMP_OFFSET:_CIPHERTEXT_OFFSET])
+    if not hmac.compare_digest(tag, _compute_tag(key, destination + header + ciphertext)):
+        return None
+    return Stamp._make(_STAMP.unpack(header)), ciphertext
 
 
 @cache_in_simulation(65_536)
@@ -87,6 +94,7 @@ def encrypt_message(pairwise_key: bytes, destination: bytes, stamp: Stamp, plain
     return _create_cipher(pairwise_key).encrypt(plaintext, [destination + _STAMP.pack(*stamp)])
 
 
+@cache_in_simulation(1024)
 def decrypt_message(pairwise_key: bytes, destination: bytes, stamp: Stamp, ciphertext: bytes) -> bytes:
     """Return the plaintext, which is empty only if `ciphertext` is not authentic."""
     try:
@@ -99,6 +107,7 @@ def convert_to_ticks(time_s: float) -> int:
     return int(time_s * CLOCK_TICKS_PER_S) % UINT32_RANGE
 
 
+@cache_in_simulation(16_384)
 def _create_cipher(pairwise_key: bytes) -> AESSIV:
     return AESSIV(sha256(pairwise_key).digest())
 

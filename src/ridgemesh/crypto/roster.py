@@ -18,6 +18,7 @@ from mmap import mmap
 from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES
 from ridgemesh.crypto.command_key import (
     COMMAND_KEY_RECORD_BYTES,
@@ -198,6 +199,11 @@ def sign_roster(
     return body + authority.sign(body)
 
 
+@cache_in_simulation(64)
+def _select_short_addresses(roles: bytes, revocations: bytes, role: Role) -> tuple[int, ...]:
+    return tuple(match.end() for match in re.finditer(bytes([role]), roles) if not revocations[match.start()])
+
+
 class Roster:
     """A verified roster. Lookups read `data` and cache nothing, so a relay's copy stays on disk."""
 
@@ -297,7 +303,8 @@ class Roster:
     def list_short_addresses(self, role: Role) -> list[int]:
         """Return the members of `role` that are not revoked, in ascending order."""
         roles = self._data[_HEADER.size + _ROLE_OFFSET : self._index_offset : _RECORD.size]
-        return [match.end() for match in re.finditer(bytes([role]), roles) if self.get_role(match.end())]
+        revocations = self._data[_HEADER.size + _ROLE_OFFSET + 1 : self._index_offset : _RECORD.size]
+        return list(_select_short_addresses(roles, revocations, role))
 
     def get_proof_key(self, signer_id: int) -> ProofKey | None:
         """Return the key of the coordinator with `signer_id`, even if it is revoked."""

@@ -1,8 +1,9 @@
 """One simulated computer: its clock, disk and ports, and the node that runs on it."""
 
 import math
+import sqlite3
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 from ridgemesh.crypto.roster import Role
@@ -28,6 +29,18 @@ WATCHDOG_TIMER_COUNT = 10_000
 WATCHDOG_RESTART_DELAY_S = 1.0
 
 
+@cache
+def _get_database_template() -> sqlite3.Connection:
+    return open_database(":memory:")
+
+
+def _create_database() -> sqlite3.Connection:
+    """Return an empty message database. A copy is many times quicker than running the migrations."""
+    database = open_database(":memory:", schema_version=0)
+    _get_database_template().backup(database)
+    return database
+
+
 class SimulatedHost:
     """Drives `node`, which is None while the power is off. It is the node's `UplinkPort`."""
 
@@ -47,7 +60,7 @@ class SimulatedHost:
         self.flash = SimulatedFlash() if self.role is Role.GATEWAY else None
         # A node changes this in place, at the point where the daemon would have stored the change.
         self.membership = district.get_membership(name)
-        self.database = open_database(":memory:") if self.role in ENDPOINT_ROLES else None
+        self.database = _create_database() if self.role in ENDPOINT_ROLES else None
         self._random = create_random(scenario.seed, f"host/{name}")
         self.utc_error_s = self._random.uniform(-UTC_ERROR_S_MAX, UTC_ERROR_S_MAX)
         self._scenario = scenario
