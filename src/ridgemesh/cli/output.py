@@ -16,6 +16,7 @@ _UNSAFE_CHARACTERS = re.compile("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]"
 _NOTICE_LABELS = {
     "group": "[to {team}]",
     "callout": "[CALL-OUT to {team}]",
+    "team": "[TEAM {team}]",
     "sos": "[SOS]",
     "sos_ack": "[SOS acknowledged]",
     "sos_cancel": "[SOS cancelled]",
@@ -64,7 +65,10 @@ def format_location(location: dict[str, float]) -> str:
 def format_content(message: MessageRecord) -> str:
     parts = []
     if notice := message.get("notice"):
-        parts.append(_NOTICE_LABELS[notice["kind"]].format(team=notice["team"] or "everyone"))
+        team = notice["team"] or ("ended" if notice["kind"] == "team" else "everyone")
+        parts.append(_NOTICE_LABELS[notice["kind"]].format(team=team))
+    if label := message.get("marker_kind") or ("answer" in message and "call-out answer"):
+        parts.append(f"[{label}]")
     if text := message.get("text"):
         parts.append(text)
     if message.get("is_point_of_interest"):

@@ -10,6 +10,7 @@ from ridgemesh.core.ports import ModemPort
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.schema import (
+    AnswerFields,
     EventRecord,
     InboxRecord,
     MessageRecord,
@@ -19,8 +20,10 @@ from ridgemesh.daemon.schema import (
 )
 from ridgemesh.daemon.validation import parse_hexadecimal
 from ridgemesh.messaging.model import (
+    Answer,
     InboxMessage,
     Location,
+    Marker,
     MessageEvent,
     MessageStatus,
     Notice,
@@ -48,6 +51,12 @@ def parse_location(values: dict[str, Any]) -> Location:
     return Location(**values)
 
 
+def format_answer(answered_at_s: float, arrival_delay_s: int | None) -> AnswerFields:
+    if arrival_delay_s is None:
+        return AnswerFields(is_coming=False, arrives_at_s=None)
+    return AnswerFields(is_coming=True, arrives_at_s=answered_at_s + arrival_delay_s)
+
+
 def _format_proof(message: OutboxMessage, call_sign: str | None) -> ProofRecord | None:
     if message.proven_at_s is None or (proof := message.proof) is None:
         return None
@@ -68,6 +77,14 @@ def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None
         case Location():
             record["location"] = format_location(message.content)
             record["is_point_of_interest"] = message.is_point
+        case Marker(marker_kind, point, text):
+            record.update({"marker_kind": marker_kind, "location": format_location(point), "text": text})
+        case Answer(_, delay_s):
+            record["text"] = "Not available" if delay_s is None else f"Coming in {delay_s // 60} min"
+            written_at_s = (
+                message.written_at_s if isinstance(message, OutboxMessage) else message.created_at_s
+            )
+            record["answer"] = format_answer(written_at_s, delay_s)
         case Notice(kind, notice_id, text, location, fix_age_s, team):
             record["text"] = text
             record["notice"] = NoticeRecord(

@@ -31,6 +31,11 @@ class NoticeRecord(TypedDict):
     fix_age_s: int
 
 
+class AnswerFields(TypedDict):
+    is_coming: bool
+    arrives_at_s: float | None
+
+
 class MessageRecord(TypedDict):
     row_id: int
     message_id: str
@@ -40,6 +45,8 @@ class MessageRecord(TypedDict):
     location: NotRequired[dict[str, float]]
     is_point_of_interest: NotRequired[bool]  # Present if the message is only a location.
     notice: NotRequired[NoticeRecord]
+    marker_kind: NotRequired[str]
+    answer: NotRequired[AnswerFields]
     created_at_s: float
     is_emergency: bool
 

@@ -236,6 +236,13 @@ _MIGRATIONS = (
             ON CONFLICT DO UPDATE SET is_contacted = 1;
     END;
     """,
+    # Call-out answers and teams of the day.
+    """
+    ALTER TABLE inbox ADD arrival_delay_s INTEGER;
+    ALTER TABLE outbox ADD arrival_delay_s INTEGER;
+    ALTER TABLE inbox ADD members BLOB NOT NULL DEFAULT x'';
+    ALTER TABLE outbox ADD members BLOB NOT NULL DEFAULT x'';
+    """,
 )
 SCHEMA_VERSION = len(_MIGRATIONS)
 

@@ -7,7 +7,14 @@ rises when the sender has lost its database and its keys restart from a lower va
 
 from typing import Any, NamedTuple
 
-from ridgemesh.messaging.model import EXPIRY_S_MAX, InboxMessage, Location, Notice, is_position_report
+from ridgemesh.messaging.model import (
+    EXPIRY_S_MAX,
+    Answer,
+    InboxMessage,
+    Location,
+    Notice,
+    is_position_report,
+)
 from ridgemesh.messaging.records import ORDER_KEY_COUNT, SEQUENCE_COUNT
 from ridgemesh.messaging.store import MessageStore
 
@@ -50,14 +57,18 @@ def _has_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOr
     if isinstance(content, Notice):
         clause = "WHERE notice_kind = ? AND notice_id = ? AND +sender = ? AND text = ?"
         return bool(store.select_inbox(clause, content.kind, content.notice_id, message.sender, content.text))
-    if not (isinstance(content, str) and order.is_key_unique):
+    if isinstance(content, Location) or not order.is_key_unique:
         return False
+    key = _add_epoch(store, message.sender, "order_key", order.key, False)
+    if isinstance(content, Answer):
+        clause = "WHERE notice_kind = 'answer' AND notice_id = ? AND +sender = ? AND order_key = ?"
+        return bool(store.select_inbox(clause, content.callout_prefix, message.sender, key))
     clause = (
         f"WHERE sender = ?1 AND NOT is_report AND order_key BETWEEN ?2 - {_UNASSIGNED_KEY_ERROR} AND ?2"
-        " AND coalesce(assigned_order_key, ?2) = ?2 AND created_at_s = ?3 AND text = ?4"
+        " AND coalesce(assigned_order_key, ?2) = ?2 AND created_at_s = ?3"
     )
-    key = _add_epoch(store, message.sender, "order_key", order.key, False)
-    return bool(store.select_inbox(clause, message.sender, key, message.created_at_s, content))
+    copies = store.select_inbox(clause, message.sender, key, message.created_at_s)
+    return any(copy.content == content for copy in copies)
 
 
 def compute_order_columns(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> dict[str, Any]:

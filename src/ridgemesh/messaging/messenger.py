@@ -18,7 +18,9 @@ from ridgemesh.messaging.model import (
     DEFAULT_EXPIRY_S,
     EXPIRY_S_MAX,
     TEXT_BYTES_MAX,
+    Answer,
     Location,
+    Marker,
     Notice,
     OutboxMessage,
     PendingReason,
@@ -69,7 +71,7 @@ class Messenger:
     def send_message(
         self,
         recipient: bytes,
-        content: str | Location,
+        content: str | Location | Marker | Answer,
         now_s: float,
         *,
         expiry_s: float = DEFAULT_EXPIRY_S,
@@ -94,8 +96,10 @@ class Messenger:
         Raises `InputError` for an invalid argument, and `StorageError` if the message was not saved.
         """
         is_lxmf = self._validate_recipient(recipient)
-        if not isinstance(content, Location):
-            _validate_text("text", content, TEXT_BYTES_MAX)
+        if is_lxmf and isinstance(content, Marker):
+            content = _describe_point(content.location, content.kind.capitalize(), content.text)
+        if isinstance(content, str | Marker):
+            _validate_text("text", content if isinstance(content, str) else content.text, TEXT_BYTES_MAX)
         _validate_options(expiry_s, idempotency_key)
         if fix_time_s is not None and not (
             isinstance(content, Location) and 0 < fix_time_s < CREATED_AT_S_MAX
@@ -292,10 +296,10 @@ class Messenger:
             self._last_storage_error = str(error)
 
 
-def _describe_point(point: Location) -> str:
+def _describe_point(point: Location, label: str = "Point of interest", note: str = "") -> str:
     details = {"altitude": point.altitude_m, "accuracy": point.accuracy_m}
     suffix = "".join(f", {name} {value:.0f} m" for name, value in details.items() if value)
-    return f"Point of interest: {point.lat:.5f}, {point.lon:.5f}{suffix}"
+    return f"{label}: {point.lat:.5f}, {point.lon:.5f}{suffix}\n{note}".rstrip()
 
 
 def _validate_options(expiry_s: float, idempotency_key: str | None) -> None:

@@ -16,6 +16,8 @@ ALTITUDE_M_MAX = 1_000_000
 ACCURACY_M_MAX = 1_000_000
 NOTICE_ID_BYTES = 6
 FIX_AGE_S_MAX = 2**24 - 1
+CALLOUT_PREFIX_BYTES = 4
+ARRIVAL_DELAY_S_MAX = 48 * 3600
 # The address of all coordinators, of which any one proves a message. No key pair has it.
 COMMAND_RECIPIENT = sha256(b"ridgemesh command").digest()[:16]
 
@@ -49,6 +51,7 @@ class NoticeKind(StrEnum):
     SOS = "sos"
     SOS_ACK = "sos_ack"
     SOS_CANCEL = "sos_cancel"
+    TEAM = "team"  # The recipient's team of the day and its assignment. Without a `team`, it has left one.
 
 
 GROUP_NOTICE_KINDS = (NoticeKind.GROUP, NoticeKind.CALLOUT)
@@ -64,9 +67,33 @@ class Notice:
     location: Location | None = None
     fix_age_s: int = 0  # The age of `location` when the message was created.
     team: str = ""  # The addressed team of a group message; empty for everyone.
+    members: bytes = b""  # The two-byte short addresses of a `TEAM` notice's members.
 
 
-Content = str | Location | Notice
+class MarkerKind(StrEnum):
+    CLUE = "clue"
+    HAZARD = "hazard"
+    WAYPOINT = "waypoint"
+
+
+@dataclass(frozen=True, slots=True)
+class Marker:
+    """A point with a note, which is nobody's position. Only latitude and longitude are sent."""
+
+    kind: MarkerKind
+    location: Location
+    text: str = ""
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    """An answer to the call-out whose `notice_id` starts with `callout_prefix`."""
+
+    callout_prefix: bytes
+    arrival_delay_s: int | None  # From the message's creation, in whole minutes. None means not available.
+
+
+Content = str | Location | Notice | Marker | Answer
 
 
 class _Message(Protocol):

@@ -13,7 +13,22 @@ from ridgemesh.crypto.envelope import TAG_BYTES
 from ridgemesh.crypto.identity import KEY_BYTES
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, NAME_BYTES_MAX
 from ridgemesh.messaging.compression import compress_text, decompress_text
-from ridgemesh.messaging.model import NOTICE_ID_BYTES, TEXT_BYTES_MAX, Content, Location, Notice, NoticeKind
+from ridgemesh.messaging.field_records import (
+    FIELD_CODE_MIN,
+    encode_answer,
+    encode_marker,
+    parse_field_content,
+)
+from ridgemesh.messaging.model import (
+    NOTICE_ID_BYTES,
+    TEXT_BYTES_MAX,
+    Answer,
+    Content,
+    Location,
+    Marker,
+    Notice,
+    NoticeKind,
+)
 
 ENVELOPE_BYTES_MAX = 120  # The radio carries a payload of this size without fragmenting it.
 SEQUENCE_COUNT = 1 << 11
@@ -158,6 +173,10 @@ def _encode_plain_message(message: MessageRecord) -> bytes:
         return _encode_message_header(_RecordType.LOCATION, message) + _encode_location(message.content)
     if isinstance(message.content, Notice):
         return _encode_message_header(_RecordType.NOTICE, message) + _encode_notice(message.content, None)
+    if isinstance(message.content, Marker):
+        return _encode_message_header(_RecordType.NOTICE, message) + encode_marker(message.content, None)
+    if isinstance(message.content, Answer):
+        return _encode_message_header(_RecordType.NOTICE, message) + encode_answer(message.content)
     return _encode_message_header(_RecordType.TEXT, message) + message.content.encode()
 
 
@@ -219,6 +238,8 @@ def _encode_shortest_message(message: MessageRecord) -> bytes:
             return _encode_message_header(_RecordType.COMPRESSED_TEXT, message) + compressed
         case Notice() as notice if compressed := compress_text(notice.text):
             return _encode_message_header(_RecordType.NOTICE, message) + _encode_notice(notice, compressed)
+        case Marker() as marker if compressed := compress_text(marker.text):
+            return _encode_message_header(_RecordType.NOTICE, message) + encode_marker(marker, compressed)
         case Location() as location if encoded := encode_short_location(message, location):
             return encoded
     return _encode_plain_message(message)
@@ -272,7 +293,9 @@ def _parse_message(record_type: _RecordType, plaintext: bytes) -> MessageRecord:
     if record_type is _RecordType.LOCATION:
         content = _parse_location(body)
     elif record_type is _RecordType.NOTICE:
-        content = _parse_notice(body)
+        content = (
+            _parse_notice(body) if body[0] >> 4 < FIELD_CODE_MIN else parse_field_content(body, _parse_text)
+        )
     else:
         content = _parse_text(body, record_type is _RecordType.COMPRESSED_TEXT)
     return MessageRecord(
@@ -295,6 +318,8 @@ def _encode_notice(notice: Notice, compressed_text: bytes | None) -> bytes:
         body += notice.fix_age_s.to_bytes(_FIX_AGE_BYTES)
     if team := notice.team.encode():
         body += bytes([len(team)]) + team
+    if notice.kind is NoticeKind.TEAM:
+        body += bytes([len(notice.members)]) + notice.members
     return _NOTICE_HEADER.pack(flags, notice.notice_id) + body + (compressed_text or notice.text.encode())
 
 
@@ -309,10 +334,12 @@ def _parse_notice(body: bytes) -> Notice:
     if flags & 4:
         (team,) = struct.unpack_from(f"x{body[offset]}s", body, offset)
         offset += 1 + len(team)
+    kind, members = _NOTICE_KINDS[flags >> 4], b""
+    if kind is NoticeKind.TEAM:
+        (members,) = struct.unpack_from(f"x{body[offset]}s", body, offset)
+        offset += 1 + len(members)
     text = _parse_text(body[offset:], bool(flags & 8))
-    return Notice(
-        _NOTICE_KINDS[flags >> 4], notice_id, text, location, int.from_bytes(fix_age), team.decode()
-    )
+    return Notice(kind, notice_id, text, location, int.from_bytes(fix_age), team.decode(), members)
 
 
 def _parse_control_record(record_type: _RecordType, plaintext: bytes) -> Record:

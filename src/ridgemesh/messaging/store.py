@@ -12,9 +12,12 @@ from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES, Statement
 from ridgemesh.crypto.proof import SHARE_ID_BYTES, get_share_signed_bytes
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.messaging.model import (
+    Answer,
     Content,
     InboxMessage,
     Location,
+    Marker,
+    MarkerKind,
     MessageStatus,
     Notice,
     NoticeKind,
@@ -37,7 +40,7 @@ _INBOX_COLUMNS = (
     "is_to_command",
 )
 _COPIED_COLUMNS = (
-    "text, lat, lon, altitude_m, accuracy_m, notice_kind, notice_id, fix_age_s, team,"
+    "text, lat, lon, altitude_m, accuracy_m, notice_kind, notice_id, fix_age_s, team, members,"
     " created_at_s, expires_at_s, is_emergency, is_lxmf, plaintext,"
     " written_at_s, clock_offset_s, order_key, fix_order_key, key_generation"
 )
@@ -370,7 +373,19 @@ def _encode_content(content: Content) -> dict[str, Any]:
         return {"text": content}
     if isinstance(content, Location):
         return dict(zip(_LOCATION_COLUMNS, astuple(content), strict=True))
-    values = {name: getattr(content, name) for name in ("notice_id", "text", "fix_age_s", "team")}
+    if isinstance(content, Marker):
+        return _encode_content(content.location) | {
+            "notice_kind": content.kind,
+            "text": content.text,
+            "is_point": True,
+        }
+    if isinstance(content, Answer):  # Without a text it stays out of conversations, like a position report.
+        return {
+            "notice_kind": "answer",
+            "notice_id": content.callout_prefix,
+            "arrival_delay_s": content.arrival_delay_s,
+        }
+    values = {name: getattr(content, name) for name in ("notice_id", "text", "fix_age_s", "team", "members")}
     location_values = _encode_content(content.location) if content.location else {}
     return values | location_values | {"notice_kind": content.kind}
 
@@ -380,8 +395,18 @@ def _parse_content(row: sqlite3.Row) -> Content:
     text: str = row["text"]
     if row["notice_kind"] is None:
         return location or text
+    if row["notice_kind"] == "answer":
+        return Answer(row["notice_id"], row["arrival_delay_s"])
+    if location and row["is_point"]:
+        return Marker(MarkerKind(row["notice_kind"]), location, text)
     return Notice(
-        NoticeKind(row["notice_kind"]), row["notice_id"], text, location, row["fix_age_s"], row["team"]
+        NoticeKind(row["notice_kind"]),
+        row["notice_id"],
+        text,
+        location,
+        row["fix_age_s"],
+        row["team"],
+        row["members"],
     )
 
 
