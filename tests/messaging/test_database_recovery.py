@@ -1,12 +1,15 @@
-"""The start-up check of a database with a damaged page."""
+"""The start-up check of a damaged database."""
 
 from contextlib import closing
+from random import Random
 
 import pytest
 
-from ridgemesh.core.errors import StorageError
+from ridgemesh.core.errors import InputError
 from ridgemesh.messaging import conversations
 from ridgemesh.messaging.database import open_database
+from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.recovery import prepare_database
 from ridgemesh.messaging.store import RECOVERY_COUNTER, MessageStore
 
@@ -15,6 +18,7 @@ MESSAGE_COUNT = 60
 PAGE_ROW_COUNT_MAX = 14
 
 
+@pytest.mark.slow
 def test_any_zeroed_page_leaves_a_working_database_and_the_damaged_file(tmp_path, network, sender, recipient):
     for index in range(MESSAGE_COUNT):
         sender.send_message(recipient, f"{index} {'segment clear ' * 16}", is_emergency=index < 2)
@@ -30,27 +34,102 @@ def test_any_zeroed_page_leaves_a_working_database_and_the_damaged_file(tmp_path
         path, root_name = tmp_path / str(page_number), root_pages.get(page_number)
         damaged_data = data[:offset] + bytes(PAGE_BYTES) + data[offset + PAGE_BYTES :]
         path.write_bytes(damaged_data)
-        try:
-            damaged_path = prepare_database(path)
-        except StorageError as error:
-            assert page_number == 1 or b"CREATE" in data[offset : offset + PAGE_BYTES]
-            assert "restore a backup" in str(error) and path.read_bytes() == damaged_data
-            continue
+        damaged_path = prepare_database(path)
         assert (damaged_path or path).read_bytes() == damaged_data  # A free page needs no recovery.
         with closing(open_database(path)) as database:
             store = MessageStore(database)
             assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
             assert store.get_counter(RECOVERY_COUNTER) == bool(damaged_path)
+            if page_number == 1 or b"CREATE" in data[offset : offset + PAGE_BYTES]:
+                continue  # Without the schema, no row can be found.
             missing = set(expected_messages) - set(store.list_inbox())
             assert len(missing) <= {"inbox": MESSAGE_COUNT, None: PAGE_ROW_COUNT_MAX}.get(root_name, 0)
             assert len(store.list_outbox()) == (root_name != "outbox")
+            assert store.get_counter("lost_outbox_messages") == (root_name == "outbox")
             assert root_name == "contacts" or conversations.count_unread_messages(store) == 0
             assert root_name == "urgent_messages" or len(conversations.list_urgent_messages(store)) <= 1
 
 
-def test_file_that_is_no_database_is_refused_and_unchanged(tmp_path):
+def test_file_that_is_no_database_is_kept_and_replaced(tmp_path):
     path = tmp_path / "messages"
     path.write_bytes(b"corrupt" * 1000)
-    with pytest.raises(StorageError, match="not a database; restore a backup"):
-        prepare_database(path)
-    assert [file.read_bytes() for file in tmp_path.iterdir()] == [b"corrupt" * 1000]
+    assert prepare_database(path).read_bytes() == b"corrupt" * 1000
+    with closing(open_database(path)) as database:
+        assert MessageStore(database).get_counter(RECOVERY_COUNTER) == 1
+
+
+@pytest.fixture
+def data(network, sender, recipient):
+    """The recipient's database, with 10 received messages, a delivered one and three pending ones."""
+    for index in range(5):
+        sender.send_message(recipient, f"received {index}")
+        sender.send_message(recipient, Location(46, 7 + index))
+    recipient.send_message(sender, "delivered")
+    network.advance_time(300)
+    recipient.has_route = False
+    recipient.send_message(sender, "unsent")
+    recipient.send_message(sender, Location(46, 7))
+    recipient.messenger.send_message(bytes(16), "to an outsider", network.now_s)
+    return recipient.database.serialize()
+
+
+def restart_from_file(endpoint, path, data):
+    path.write_bytes(data)
+    prepare_database(path)
+    endpoint.database = open_database(path)
+    endpoint.restart_messenger()
+
+
+@pytest.mark.parametrize(
+    ("original", "altered"),
+    [
+        (b"received 4", b"\xf2eceived 4"),
+        (b"unsent", b"\xf5nsent"),
+        (b"received_at_s REAL NOT", b"received_at_r REAL NOT"),
+        (b"CREATE TABLE outbox", b"CREATE TABLD outbox"),
+    ],
+)
+def test_flipped_bit_in_a_text_or_the_schema_loses_no_message(
+    tmp_path, network, sender, recipient, data, original, altered
+):
+    restart_from_file(recipient, tmp_path / "messages", data.replace(original, altered))
+    recipient.has_route = True
+    network.advance_time(60)
+    assert len(recipient.store.list_inbox()) == 10 and len(recipient.store.list_outbox()) == 4
+    assert "unsent" in sender.list_event_contents("shown")
+    assert recipient.messenger.get_status(network.now_s)[RECOVERY_COUNTER] == 1
+
+
+def test_lost_outbox_rows_are_counted_and_pending_texts_fail(tmp_path, network, recipient, data):
+    outsider_text, _, text, _ = recipient.store.list_outbox()
+    offset = data.index(b"unsent") // PAGE_BYTES * PAGE_BYTES
+    damaged_data = data[:offset] + bytes(PAGE_BYTES) + data[offset + PAGE_BYTES :]
+    restart_from_file(recipient, tmp_path / "messages", damaged_data)
+
+    failures = recipient.store.list_outbox(status="failed")
+    assert [(message.message_id, message.recipient) for message in failures] == [
+        (message.message_id, message.recipient) for message in (outsider_text, text)
+    ]
+    assert recipient.messenger.get_status(network.now_s)["lost_outbox_messages"] == 4
+    with pytest.raises(InputError, match="write it again"):
+        resend_message(recipient.messenger, failures[0], network.now_s)
+
+
+@pytest.mark.parametrize("flip_count", [15, pytest.param(1000, marks=pytest.mark.slow)])
+def test_node_works_after_any_flipped_bit(tmp_path, network, sender, recipient, data, flip_count):
+    """The file's header is left out: an altered version reads as that of a later release."""
+    random, path = Random(flip_count), tmp_path / "messages"
+    for offset in random.sample(
+        [index for index, byte in enumerate(data) if byte and index > 100], flip_count
+    ):
+        damaged_data = bytearray(data)
+        damaged_data[offset] ^= 1 << random.randrange(8)
+        restart_from_file(recipient, path, damaged_data)
+        message = recipient.send_message(sender, "new")
+        assert message in recipient.store.list_outbox(), f"{offset=}"
+        conversations.list_conversations(recipient.store)
+        recipient.store.list_inbox()
+        recipient.database.close()
+        assert prepare_database(path) is None, f"{offset=}"
+        for file in tmp_path.iterdir():
+            file.unlink()

@@ -8,6 +8,7 @@ from os import PathLike
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.messaging.model import EXPIRY_S_MAX
 
+_SHARED_INDEX_ERRORS = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE)
 _MESSAGE_COLUMNS = """
     row_id INTEGER PRIMARY KEY,
     message_id BLOB NOT NULL UNIQUE,
@@ -247,19 +248,36 @@ _MIGRATIONS = (
 SCHEMA_VERSION = len(_MIGRATIONS)
 
 
-def sync_log(path: str | PathLike[str]) -> None:
+def _sync_log(path: str | PathLike[str]) -> None:
     """A killed process can leave a commit that is readable but unsynced. Its duplicate would get a proof."""
     with suppress(FileNotFoundError), open(f"{path}-wal", "rb") as log_file:
         os.fsync(log_file.fileno())
 
 
+def connect_database(path: str | PathLike[str]) -> sqlite3.Connection:
+    """Connect without an upgrade. On a disk too full for the shared WAL index, lock out other processes."""
+    _sync_log(path)
+    database = sqlite3.connect(path, isolation_level=None)
+    try:
+        database.execute("PRAGMA user_version")
+    except sqlite3.Error as error:  # Any other error recurs with the caller's first statement.
+        if error.sqlite_errorcode in _SHARED_INDEX_ERRORS:
+            database.close()
+            database = sqlite3.connect(path, isolation_level=None)
+            database.execute("PRAGMA locking_mode=EXCLUSIVE")
+    return database
+
+
 def open_database(path: str | PathLike[str], schema_version: int = SCHEMA_VERSION) -> sqlite3.Connection:
     """Open or create the message database at `path` (or ":memory:") and upgrade it to `schema_version`."""
     try:
-        sync_log(path)
-        database = sqlite3.connect(path, isolation_level=None)
+        database = connect_database(path)
         try:
-            _upgrade_schema(database, path, schema_version)
+            check_schema_version(database, path)
+            database.executescript(
+                "PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; PRAGMA cache_size=-512;"
+            )
+            upgrade_schema(database, schema_version)
         except BaseException:
             database.close()
             raise
@@ -268,10 +286,16 @@ def open_database(path: str | PathLike[str], schema_version: int = SCHEMA_VERSIO
     return database
 
 
-def _upgrade_schema(database: sqlite3.Connection, path: str | PathLike[str], schema_version: int) -> None:
-    (version,) = database.execute("PRAGMA user_version").fetchone()
-    if version > SCHEMA_VERSION:
+def read_schema_version(database: sqlite3.Connection) -> int:
+    return int(database.execute("PRAGMA user_version").fetchone()[0])
+
+
+def check_schema_version(database: sqlite3.Connection, path: str | PathLike[str]) -> None:
+    if (version := read_schema_version(database)) > SCHEMA_VERSION:
         raise InputError(f"{path} has schema version {version}; this release reads up to {SCHEMA_VERSION}")
-    database.executescript("PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; PRAGMA cache_size=-512;")
+
+
+def upgrade_schema(database: sqlite3.Connection, schema_version: int = SCHEMA_VERSION) -> None:
+    version = read_schema_version(database)
     for next_version, script in enumerate(_MIGRATIONS[version:schema_version], version + 1):
         database.executescript(f"BEGIN IMMEDIATE; {script} PRAGMA user_version={next_version}; COMMIT;")

@@ -33,7 +33,7 @@ from ridgemesh.messaging.model import (
     OutboxMessage,
     is_position_report,
 )
-from ridgemesh.messaging.records import MessageRecord, parse_message_record
+from ridgemesh.messaging.records import ORDER_KEY_COUNT, MessageRecord, parse_message_record
 from ridgemesh.messaging.store import ConstraintError, EncodedMessage, MessageStore
 
 EMPTY_DIGEST = 0
@@ -114,6 +114,10 @@ class IncidentLog:
                     dismiss_urgent_message(self._store, message.message_id)
         return messages
 
+    @staticmethod
+    def compute_key(body: bytes) -> bytes:
+        return _parse_any_entry(body).compute_key()
+
     def count_rejected_entries(self) -> int:
         return self._store.get_counter(_REJECTION_COUNTER)
 
@@ -167,6 +171,7 @@ class IncidentLog:
 
     def _apply_message(self, entry: MessageEntry, clock_offset_s: float) -> list[InboxMessage]:
         record, time_s = parse_message_record(entry.plaintext), entry.saved_at_s
+        order_key = min(record.get_order_key(), ORDER_KEY_COUNT // 2)  # This node's next key must exceed it.
         messages = []
         for message_id, recipient in entry.copies:
             if recipient == COMMAND_RECIPIENT and entry.author != self._own_address:
@@ -181,7 +186,7 @@ class IncidentLog:
                     is_point=record.is_point,
                     written_at_s=record.created_at_s,
                     clock_offset_s=clock_offset_s,
-                    order_key=None if is_position_report(record) else record.get_order_key(),
+                    order_key=None if is_position_report(record) else order_key,
                     is_shared=True,
                     author=entry.author,
                 )

@@ -31,7 +31,7 @@ from ridgemesh.messaging.outsiders import OutsiderExchange
 from ridgemesh.messaging.quota import QuotaError
 from ridgemesh.messaging.records import CREATED_AT_S_MAX
 from ridgemesh.messaging.sharing import is_message_shared
-from ridgemesh.messaging.store import RECOVERY_COUNTER
+from ridgemesh.messaging.store import LOST_MESSAGE_COUNTER, RECOVERY_COUNTER
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.payloads import Payload
 
@@ -57,7 +57,9 @@ class Messenger:
         self._reply_timer_s = math.inf
         self._clock = context.clock
         self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S if context.host else math.inf
-        self._recovery_count = self.store.get_counter(RECOVERY_COUNTER)
+        self._damage_counts = {
+            name: self.store.get_counter(name) for name in (RECOVERY_COUNTER, LOST_MESSAGE_COUNTER)
+        }
         self._rejected_count = 0
         self._refused_count = 0
         self._storage_error_count = 0
@@ -248,7 +250,7 @@ class Messenger:
             "unreadable_emergencies": self.command_keys.list_unreadable_emergencies(),
             "rejected_packets": self._rejected_count,
             "refused_outsider_messages": self._refused_count,
-            "database_recoveries": self._recovery_count,
+            **self._damage_counts,
             "storage_errors": self._storage_error_count,
             "last_storage_error": self._last_storage_error,
         }

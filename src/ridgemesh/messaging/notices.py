@@ -17,7 +17,7 @@ from ridgemesh.messaging.model import (
     Notice,
     OutboxMessage,
 )
-from ridgemesh.messaging.store import MessageStore, get_resend_key
+from ridgemesh.messaging.store import LOST_MESSAGE_TEXT, MessageStore, get_resend_key
 
 
 class Delivery(NamedTuple):
@@ -85,6 +85,8 @@ def resend_message(messenger: Messenger, message: OutboxMessage, now_s: float) -
     _check_authorship(message)
     if isinstance(message.content, Location):
         raise InputError("a location report cannot be resent; send the current location")
+    if message.content == LOST_MESSAGE_TEXT:
+        raise InputError("the text of this message was lost to database damage; write it again")
     if replacement := messenger.store.find_replacement(message):
         return replacement
     if isinstance(message.content, Notice):

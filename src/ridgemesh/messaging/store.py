@@ -26,6 +26,8 @@ from ridgemesh.messaging.model import (
 
 PAGE_SIZE_DEFAULT = 100
 RECOVERY_COUNTER = "database_recoveries"
+LOST_MESSAGE_COUNTER = "lost_outbox_messages"
+LOST_MESSAGE_TEXT = "[This message was lost to database damage, and may not have arrived. Write it again.]"
 UNUSED_PEER_COUNT_MAX = 512
 
 _LOCATION_COLUMNS = ("lat", "lon", "altitude_m", "accuracy_m")

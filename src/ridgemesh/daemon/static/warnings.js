@@ -23,7 +23,11 @@ function listWarnings({ membership, messages, daemon, incident_log: log }) {
       occurrence: `alone:${daemon.process_id}`,
     },
     messages.database_recoveries && {
-      text: "This node's message database was damaged and has been rebuilt. Earlier messages may be missing.",
+      text:
+        "This node's message database was damaged and has been rebuilt. Earlier messages may be missing." +
+        (messages.lost_outbox_messages
+          ? ` Sent messages that were lost: ${messages.lost_outbox_messages}. Check "Not delivered".`
+          : ""),
       occurrence: `recovery:${messages.database_recoveries}`,
     },
     messages.refused_outsider_messages && {

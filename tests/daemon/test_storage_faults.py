@@ -1,0 +1,95 @@
+"""Real processes that start on a damaged database or a full disk."""
+
+import gzip
+import resource
+import shlex
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from support.inboxes import add_inbox_messages
+from support.processes import RIDGEMESH, provision_member, start_command, start_process, wait_until
+
+from ridgemesh.daemon.client import NodeClient
+from ridgemesh.node.layout import NodeLayout
+
+pytestmark = pytest.mark.slow
+
+PAGE_BYTES = 4096
+MESSAGE_COUNT = 800
+SCHEMA_2_PATH = Path(__file__).parents[1] / "messaging" / "data" / "schema2_recipient.sqlite.gz"
+
+
+@pytest.fixture
+def layout(tmp_path):
+    directory = provision_member(tmp_path / "node", "Base", 1)
+    add_inbox_messages(directory, [("Team 1", time.time(), f"marker{i:04}") for i in range(MESSAGE_COUNT)])
+    return NodeLayout(directory)
+
+
+def erase_page(data, text):
+    offset = data.index(text) // PAGE_BYTES * PAGE_BYTES
+    return data[:offset] + bytes(PAGE_BYTES) + data[offset + PAGE_BYTES :]
+
+
+def wait_for_start(directory, process):
+    client = NodeClient(directory)
+    wait_until(lambda: client.is_running() or process.poll() is not None)
+    assert process.poll() is None, "the node has exited"
+    return client
+
+
+@pytest.mark.parametrize(
+    ("damage_file", "message_count_min"),
+    [
+        (lambda data: data[:-PAGE_BYTES], MESSAGE_COUNT - 50),
+        (lambda data: data.replace(b"marker0799", b"\xedarker0799"), MESSAGE_COUNT),
+        (lambda _: gzip.decompress(SCHEMA_2_PATH.read_bytes())[:-PAGE_BYTES] + bytes(PAGE_BYTES), 8),
+    ],
+    ids=["truncated", "flipped bit", "schema 2"],
+)
+def test_node_starts_on_a_damaged_database(layout, damage_file, message_count_min):
+    layout.database.write_bytes(damage_file(layout.database.read_bytes()))
+    with start_command("run", layout.directory) as process:
+        client = wait_for_start(layout.directory, process)
+        assert len(client.list_inbox(limit=1000)) >= message_count_min
+        assert client.get_status()["messages"]["database_recoveries"] == 1
+        assert client.send_message({"to": "Air Desk", "text": "Radio check"})["status"] == "pending"
+
+
+def test_node_starts_on_a_full_disk_and_sends_once_there_is_space(layout):
+    def limit_file_size():
+        resource.setrlimit(resource.RLIMIT_FSIZE, (16, resource.RLIM_INFINITY))
+
+    with start_command(
+        "run", layout.directory, preexec_fn=limit_file_size, stderr=subprocess.PIPE
+    ) as process:
+        client = wait_for_start(layout.directory, process)
+        assert len(client.list_inbox(limit=1000)) == MESSAGE_COUNT
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+        assert client.send_message({"to": "Air Desk", "text": "Radio check"})["status"] == "pending"
+
+
+@pytest.mark.parametrize("free_share", [0.5, 1.25, 1.5, 1.75, 2, 2.25])
+def test_recovery_on_a_nearly_full_disk_loses_nothing_more(tmp_path, layout, free_share):
+    """The first start is on a small file system of its own. The second is on a copy of what that left."""
+    mount_command = ["unshare", "--map-root-user", "--mount"]
+    if not shutil.which("unshare") or subprocess.run([*mount_command, "true"]).returncode:
+        pytest.skip("this system has no private mounts")
+    data = erase_page(layout.database.read_bytes(), b"marker0400")
+    (tmp_path / "damaged").write_bytes(data)
+    state, size_bytes = shlex.quote(str(layout.state_directory)), int(len(data) * (1 + free_share))
+    script = (
+        f"mount -t tmpfs -o size={size_bytes} none {state} && cp damaged {state}/messages.sqlite || exit;"
+        f" timeout 8 {shlex.join([*RIDGEMESH, 'run', str(layout.directory)])}; cp -r {state} result"
+    )
+    with start_process([*mount_command, "sh", "-c", script], cwd=tmp_path) as process:
+        assert process.wait() == 0
+    shutil.rmtree(layout.state_directory)
+    (tmp_path / "result").rename(layout.state_directory)
+    with start_command("run", layout.directory) as process:
+        client = wait_for_start(layout.directory, process)
+        assert len(client.list_inbox(limit=1000)) >= MESSAGE_COUNT - 50
+        assert client.get_status()["messages"]["database_recoveries"] == 1
