@@ -81,6 +81,24 @@ def test_report_for_an_unknown_recipient_goes_to_command(tmp_path, create_listen
 def test_fix_for_an_sos_is_comparable_with_the_system_clock(monkeypatch, clock_offset_s, expected_age_s):
     monkeypatch.setattr(time, "time", lambda: REPORT_TIME_S + clock_offset_s)
     monkeypatch.setattr(time, "monotonic", lambda: 50)
-    tracker = PositionTracker(TcpAddress("127.0.0.1", 1), None, 600, [].append)
+    tracker = PositionTracker(TcpAddress("127.0.0.1", 1), None, 600, [].append, lambda: 0, 1800)
     tracker._handle_fix(parse_fix(encode_report()), 50)
     assert time.time() - tracker.get_fix().time_s == expected_age_s
+
+
+@pytest.mark.parametrize(
+    ("interval_s", "get_level", "expected_times_s"),
+    [
+        (600, lambda now_s: 1, [0, 600, 1200, 1800, 2400, 3000]),
+        (600, lambda now_s: 2, [0, 1200, 2400]),
+        (600, lambda now_s: 7, [0, 1500, 3000]),
+        (600, lambda now_s: 7 * (now_s < 700), [0, 1500, 2100, 2700]),
+        (2000, lambda now_s: 7, [0, 2000]),
+    ],
+)
+def test_congestion_slows_reports_but_makes_nobody_overdue(interval_s, get_level, expected_times_s):
+    requests, address = [], TcpAddress("127.0.0.1", 1)
+    tracker = PositionTracker(address, "base", interval_s, requests.append, lambda: get_level(now_s), 1800)
+    for now_s in range(3001):
+        tracker._handle_fix(Fix(Location(46.5, 7.25), now_s), now_s)
+    assert [request["fix_time_s"] for request in requests] == expected_times_s

@@ -186,7 +186,12 @@ class NodeService:
             from ridgemesh.daemon.tracker import PositionTracker
 
             self._integrations["gpsd"] = PositionTracker(
-                config.gpsd, config.report_to, config.report_interval_s, mailbox.send_message
+                config.gpsd,
+                config.report_to,
+                config.report_interval_s,
+                mailbox.send_message,
+                self._get_congestion_level,
+                config.overdue_after_s,
             )
         if not (config.cot or config.caltopo_url):
             return
@@ -214,6 +219,10 @@ class NodeService:
             self._provisioned.config.overdue_after_s,
             lambda: tracker.get_fix() if tracker else None,
         )
+
+    def _get_congestion_level(self) -> float:
+        status = self._driver.node.get_status(self._driver.get_time_s())
+        return float(status.get("radio", {}).get("congestion_level", 0))
 
     def _collect_status(self) -> dict[str, Any]:
         now_s = self._driver.get_time_s()

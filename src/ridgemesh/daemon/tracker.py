@@ -21,6 +21,8 @@ _WATCH_COMMAND = b'?WATCH={"enable":true,"json":true};\n'
 _CLOCK_ERROR_S_MIN = 86_400  # gpsd does not report a fix that is this old.
 _MODE_2D = 2
 _MODE_3D = 3
+_IDLE_LEVEL = 1.0
+_OVERDUE_SHARE_MAX = 5 / 6  # The rest is for the report's delivery.
 
 _logger = logging.getLogger(__name__)
 
@@ -46,7 +48,10 @@ def parse_fix(line: bytes) -> Fix | None:
 
 
 class PositionTracker:
-    """Keeps the latest `fix`, and sends a new one to `recipient` at most once every `interval_s`."""
+    """Keeps the latest `fix`, and sends a new one to `recipient` at most once every `interval_s`.
+
+    Each congestion level above `_IDLE_LEVEL` doubles the interval, up to a share of `overdue_after_s`.
+    """
 
     def __init__(
         self,
@@ -54,14 +59,18 @@ class PositionTracker:
         recipient: str | None,
         interval_s: float,
         send_message: Callable[[Mapping[str, object]], object],
+        get_congestion_level: Callable[[], float],
+        overdue_after_s: float,
     ) -> None:
         self.fix: Fix | None = None
         self._address = address
         self._interval_s = interval_s
+        self._interval_max_s = max(interval_s, _OVERDUE_SHARE_MAX * overdue_after_s)
+        self._get_congestion_level = get_congestion_level
         self._recipient = recipient
         self._send_message = send_message
         self._connection = Reconnector(f"gpsd {address}")
-        self._fix_received_s = self._report_due_s = -math.inf
+        self._fix_received_s = self._reported_s = self._report_due_s = -math.inf
         self._report_count = 0
         self._report_error: str | None = None
 
@@ -78,6 +87,7 @@ class PositionTracker:
     def get_status(self) -> dict[str, object]:
         return self._connection.get_status() | {
             "fix_age_s": round(time.monotonic() - self._fix_received_s, 1) if self.fix else None,
+            "report_interval_s": round(self._compute_interval_s()),
             "report_count": self._report_count,
             "report_error": self._report_error,
         }
@@ -102,7 +112,17 @@ class PositionTracker:
         self._fix_received_s = now_s
         if self._recipient is None or now_s < self._report_due_s:
             return
-        self._report_due_s = now_s + self._interval_s
+        # The level is not read again before the new due time, so the end of congestion causes no burst.
+        self._report_due_s = self._reported_s + self._compute_interval_s()
+        if now_s >= self._report_due_s:
+            self._reported_s, self._report_due_s = now_s, now_s + self._interval_s
+            self._send_report(fix)
+
+    def _compute_interval_s(self) -> float:
+        factor = math.exp2(max(0, self._get_congestion_level() - _IDLE_LEVEL))
+        return min(factor * self._interval_s, self._interval_max_s)
+
+    def _send_report(self, fix: Fix) -> None:
         self._report_error = None
         request = {"location": asdict(fix.location), "fix_time_s": fix.time_s, "is_fix_current": True}
         # If the configured recipient is unknown or revoked, the position still has to reach someone.
