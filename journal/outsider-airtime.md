@@ -22,12 +22,36 @@ only because LXMF puts the signature before the content. Backbone endpoints keep
 **Reverted.** The [independent check](independent-check.md) removed the identity key and the 2-byte IV as leaks, and
 the IV mark described below. Outgoing exchanges now take 395 bytes with a lookup and 325 without.
 
+## Every byte
+
+In one simulated run (seed 901, `--field`, 2,000/h, 20 measured minutes, on the schedule), outsiders had 3.1% of the messages and
+20% of the transmitted payload bytes. No outgoing message was repeated. Sizes are for a 50-byte text.
+
+| packet | fields | bytes |
+| --- | --- | --- |
+| path request | type 1, address 16 | 17 |
+| path response | type 1, two public keys 64, both needed to check the address | 65 |
+| outgoing message | type 1, address prefix 4, ephemeral key 32, ciphertext 160, MAC 32 | 229, was 245 |
+| its proof | hash prefix 4, signature 64 | 68 |
+| incoming message | ephemeral key 32, IV 16, ciphertext 160, MAC 8 | 216 |
+| its proof | packet hash 16, signature 64 | 80 |
+| the ciphertext of both | source 16, signature 64, timestamp 9, other MessagePack 6, text 50, padding 15 | 160 |
+| announce, once for each boot | type 1, time 4, signature 64 | 69 |
+
+| change | gain |
+| --- | --- |
+| The IV is an HMAC of the ephemeral key under the authority's public key. A hub lacks that key, so the IV is no mark. The key never changes, so a key replacement loses no packet. | 16 bytes of each outgoing packet |
+| A proof renews the address prefix, as a lookup does. | 12 bytes, in a conversation of over 25 minutes |
+| A backbone endpoint adds 4 s for each announced hop to its timeout, as a stock client does with 6 s. | An outsider's first retry to a handheld comes after about 125 s instead of 55 s. Each avoided one saves 216 bytes, and its proof 80. |
+
 ## Not built
 
 | Option | Gain | Reason |
 | --- | --- | --- |
 | Give the gateway the MAC key | 0 with AES-256 | The key is as long as the MAC. |
 | Omit the incoming IV and try each known sender's address as the first block | 16 | A stranger's message could not be decrypted. |
+| An ephemeral key that is the handheld's key times a hash of a 4-byte nonce, so that the gateway can compute its public half | 28 | The hub could still not link packets, but the handheld's key would decrypt its recorded outgoing messages. |
+| Omit the incoming MAC, since the message is signed | 8 | A changed IV would change the source, and the handheld's lookup would then reveal who wrote. |
 | Hash prefix in the outgoing proof | 12 | Needs a table that backbone packets fill; the arena had 16 free bytes. |
 | Integer timestamp | 4 on average | The fraction is what separates two sends of one text. |
 | Ratchet without the announce's signature | 74 a lookup | A gateway could substitute its own ratchet and read the message. |

@@ -14,6 +14,7 @@ from ridgemesh.backbone.packet import (
     compute_link_id,
     create_path_request,
 )
+from ridgemesh.crypto.token import restore_iv
 from ridgemesh.gateway.entries import EntryKind
 from ridgemesh.gateway.paths import IDLE_HOLDOFF_S, REQUEST_INTERVAL_S
 from ridgemesh.radio import payloads
@@ -251,15 +252,16 @@ def test_outsider_exchange_continues_through_a_different_gateway_for_each_packet
     _, second, third = rig.gateways
     client = rig.coordinator
 
-    def exchange_payload(gateway, payload):
+    def exchange_payload(gateway, payload, expected_body=None):
         gateway.deliver_payload(handheld, payload)
         rig.advance_time(2)
-        assert payload[-1] in [packet.body for packet in client.received_packets]
+        assert (expected_body or payload[-1]) in [packet.body for packet in client.received_packets]
 
     proof = send_data(second, handheld, client.identity)
     link_id = open_link(second, handheld, client.identity).destination
     rig.advance_time(2)
-    exchange_payload(third, payloads.PrefixedData(client.identity.address[:4], b"d" * 96))
+    data = payloads.PrefixedData(client.identity.address[:4], b"d" * 80)
+    exchange_payload(third, data, restore_iv(rig.roster.authority_public_key, data.body))
     second.inject_packet(proof)
     exchange_payload(third, payloads.LinkData(link_id[:4], Context.NONE, b"token"))
     assert len(third.list_payloads(payloads.InboundProof)) == 1

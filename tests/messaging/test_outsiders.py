@@ -9,7 +9,7 @@ from support.simulation import create_simulation
 from ridgemesh.backbone.announce import create_announce, encode_app_data
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.token import decrypt_with_identity
+from ridgemesh.crypto.token import decrypt_with_identity, restore_iv
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.translation import create_path_announce
@@ -83,7 +83,7 @@ def test_unknown_prefix_is_refused_and_repeated_with_the_whole_address(simulatio
     handheld.node.messenger.handle_timer(handheld.host.now_s)
     # The response cancels the queued path request, so the gateway never learns the address.
     handheld.node.messenger.receive_payload(payloads.PathResponse(stranger.public_key), handheld.host.now_s)
-    simulation.wait_until(lambda: isinstance(sent_payloads[-1], payloads.OutboundData))
+    simulation.wait_until(lambda: isinstance(sent_payloads[-1], payloads.CompactData))
     assert simulation.gateways[0].get_node_status()["outbound"]["refused"] == 1
     assert handheld.get_node_status()["messages"]["timeouts"] == 0
 
@@ -104,7 +104,28 @@ def test_only_a_signed_announce_sets_the_ratchet_and_stamp_cost(simulation, stam
         assert messenger.get_pending_reason(message_id) == "stamp_cost_exceeded"
         assert set(map(type, sent_payloads)) == {payloads.PathRequest}
         return
-    body = sent_payloads[-1].body
+    body = restore_iv(simulation.district.authority.public_key, sent_payloads[-1].body)
     assert b"text" in decrypt_with_identity(stranger, body, [ratchet.exchange_key])[0]
     with pytest.raises(MalformedPacketError):
         decrypt_with_identity(stranger, body)
+
+
+def test_conversation_keeps_the_address_prefix_until_it_pauses(simulation):
+    (handheld,), (outsider,) = simulation.handhelds, simulation.outsiders
+    sent_payloads = record_payloads(handheld)
+    for pause_s in 1000, 1000, 1600, 0:
+        wait_for_proof(simulation, handheld, handheld.send_text(outsider.address, "x" * 50))
+        simulation.advance_time(pause_s)
+    data = [item for item in sent_payloads if hasattr(item, "body")]
+    assert [(len(item[0]), len(item.body)) for item in data] == [(4, 224)] * 3 + [(16, 224)]
+    simulation.assert_promises_kept()
+
+
+def test_outsider_leaves_a_slow_radio_time_before_it_retries(simulation):
+    (handheld,), (outsider,) = simulation.handhelds, simulation.outsiders
+    handheld.node.messenger.receive_payload = lambda payload, now_s: None
+    outsider.send_text(handheld.address, "Status?")
+    simulation.wait_until(lambda: outsider.get_node_status()["messages"]["attempts"])
+    for duration_s, attempt_count in (110, 1), (40, 2):
+        simulation.advance_time(duration_s)
+        assert outsider.get_node_status()["messages"]["attempts"] == attempt_count

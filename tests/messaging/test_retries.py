@@ -11,7 +11,7 @@ from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.payloads import (
-    OutboundData,
+    CompactData,
     PathRequest,
     PathResponse,
     PrefixedData,
@@ -203,5 +203,5 @@ def test_refusal_delays_the_lookup_and_the_key_is_fetched_once(network, sender):
     network.advance_time(600)
     assert {type(parse_payload(packet)) for packet in network.list_packets(sender)} == {
         PrefixedData,
-        OutboundData,
+        CompactData,
     }

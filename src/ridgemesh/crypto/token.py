@@ -18,6 +18,7 @@ BLOCK_BYTES = 16
 MAC_BYTES = 32
 
 _TRUNCATED_MAC_BYTES = 8
+_IV_DOMAIN = b"ridgemesh iv 1"
 
 
 class TokenMode(IntEnum):
@@ -33,7 +34,10 @@ def derive_token_key(secret: bytes, salt: bytes, mode: TokenMode) -> bytes:
 
 
 def encrypt_token(key: bytes, plaintext: bytes, random: Random) -> bytes:
-    initialization_vector = random.randbytes(BLOCK_BYTES)
+    return _encrypt_token(key, plaintext, random.randbytes(BLOCK_BYTES))
+
+
+def _encrypt_token(key: bytes, plaintext: bytes, initialization_vector: bytes) -> bytes:
     padder = PKCS7(8 * BLOCK_BYTES).padder()
     encryptor = _create_cipher(key, initialization_vector).encryptor()
     ciphertext = encryptor.update(padder.update(plaintext) + padder.finalize()) + encryptor.finalize()
@@ -54,13 +58,36 @@ def decrypt_token(key: bytes, token: bytes) -> bytes:
 
 
 def encrypt_to_identity(
-    public_key: bytes, plaintext: bytes, mode: TokenMode, random: Random, ratchet: bytes | None = None
+    public_key: bytes,
+    plaintext: bytes,
+    mode: TokenMode,
+    random: Random,
+    ratchet: bytes | None = None,
+    iv_key: bytes | None = None,
 ) -> bytes:
-    """Return the body of a single DATA packet for the 64-byte `public_key` or its announced `ratchet`."""
+    """Return the body of a single DATA packet for the 64-byte `public_key` or its announced `ratchet`.
+
+    With an `iv_key`, its holders can undo `omit_iv`. To all others, the IV is random.
+    """
     ephemeral_key = X25519PrivateKey.from_private_bytes(random.randbytes(KEY_BYTES))
     secret = exchange_keys(ephemeral_key, ratchet or public_key)
     key = derive_token_key(secret, compute_identity_hash(public_key), mode)
-    return ephemeral_key.public_key().public_bytes_raw() + encrypt_token(key, plaintext, random)
+    ephemeral_public_key = ephemeral_key.public_key().public_bytes_raw()
+    iv = _derive_iv(iv_key, ephemeral_public_key) if iv_key else random.randbytes(BLOCK_BYTES)
+    return ephemeral_public_key + _encrypt_token(key, plaintext, iv)
+
+
+def omit_iv(body: bytes) -> bytes:
+    return body[:KEY_BYTES] + body[KEY_BYTES + BLOCK_BYTES :]
+
+
+def restore_iv(iv_key: bytes, body: bytes) -> bytes:
+    return body[:KEY_BYTES] + _derive_iv(iv_key, body[:KEY_BYTES]) + body[KEY_BYTES:]
+
+
+def _derive_iv(iv_key: bytes, ephemeral_public_key: bytes) -> bytes:
+    """Each ephemeral key encrypts one token, so the IV need not be secret or independent of it."""
+    return hmac.digest(iv_key, _IV_DOMAIN + ephemeral_public_key, "sha256")[:BLOCK_BYTES]
 
 
 def truncate_mac(body: bytes) -> bytes:

@@ -14,6 +14,7 @@ from ridgemesh.backbone.packet import (
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
+from ridgemesh.crypto.token import restore_iv
 from ridgemesh.gateway.attachments import Attachments
 from ridgemesh.gateway.entries import REPLY_LIFETIME_TICKS, EntryKind, LocalEntry, ReplyEntry
 from ridgemesh.gateway.hold_queue import HoldQueue
@@ -204,12 +205,15 @@ class OutboundForwarder:
         return [address for address, _ in rows if address.startswith(prefix)]
 
     def _expand_payload(self, payload: payloads.Payload) -> payloads.Payload:
-        """Restore the address of a `PrefixedData`."""
+        """Restore the address and the IV that a handheld has omitted from an `OutboundData`."""
         if isinstance(payload, payloads.PrefixedData):
             addresses = self._list_addresses(payload.prefix)
             if len(addresses) != 1:
                 raise MentionRefusedError(payloads.RefusalReason.UNKNOWN_PREFIX, 0, payload.prefix)
-            return payloads.OutboundData(addresses[0], payload.body)
+            payload = payloads.CompactData(addresses[0], payload.body)
+        if isinstance(payload, payloads.CompactData):
+            body = restore_iv(self._channel.roster.authority_public_key, payload.body)
+            return payloads.OutboundData(payload.address, body)
         return payload
 
     def _list_mentions(self, packet: Packet, payload: payloads.Payload | None) -> list[Mention]:

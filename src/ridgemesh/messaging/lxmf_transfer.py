@@ -4,7 +4,7 @@ from ridgemesh.backbone.link import Link, LinkState
 from ridgemesh.backbone.lxmf import STAMP_COST_MAX, LxmfMessage, generate_stamp, parse_message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.backbone.serialization import pack_value, unpack_value
-from ridgemesh.crypto.token import TokenMode, encrypt_to_identity
+from ridgemesh.crypto.token import TokenMode, encrypt_to_identity, omit_iv
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.lxmf_links import LinkTable
 from ridgemesh.messaging.model import OutboxMessage, PendingReason
@@ -17,7 +17,7 @@ from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet
 _RATCHET_LIFETIME_S = 10 * 86_400
 _ANNOUNCE_REFRESH_S = 1800
 _RADIO_ANNOUNCE_REFRESH_S = 86_400
-_PREFIX_LIFETIME_S = 1500  # A gateway holds the address of a path request for at least 1,800 s.
+_PREFIX_LIFETIME_S = 1500  # A gateway holds a mentioned address for at least 1,800 s.
 _CONFIRMED_MODE_ATTEMPT_COUNT = 3
 _LAST_PART_ATTEMPT_COUNT = 4
 # A copy takes 2-4 s of airtime per hop, and the recipient may have to fetch the sender's key.
@@ -25,6 +25,9 @@ _TIMEOUT_PER_BYTE_S = 0.06
 # With the backoff, later attempts stay within the 2% of a 1 kbit/s channel that a gateway allows.
 _LATE_TIMEOUT_PER_BYTE_S = 0.2
 _LATE_ATTEMPT_COUNT = 3
+# A gateway announces its handhelds with a hop count that covers the radio's round trip and repairs.
+_TIMEOUT_PER_HOP_S = 4.0
+_HOP_COUNT_MAX = 24
 
 
 def encode_transfer(parts: list[LxmfMessage], is_direct: bool) -> bytes:
@@ -83,6 +86,9 @@ class OutsiderTransfer:
         is_late = self._attempt_count >= _LATE_ATTEMPT_COUNT and not self._message.is_emergency
         size_bytes = sum(len(packet.payload) for packet in packets)
         self.timeout_extension_s = size_bytes * (_LATE_TIMEOUT_PER_BYTE_S if is_late else _TIMEOUT_PER_BYTE_S)
+        if not self._message.is_emergency:
+            hop_count = min(self._keys.get_hop_count(peer.address), _HOP_COUNT_MAX)
+            self.timeout_extension_s += hop_count * _TIMEOUT_PER_HOP_S
         return packets
 
     # Each `handle_` method returns whether the next attempt can start without a timeout.
@@ -135,21 +141,19 @@ class OutsiderTransfer:
     def _create_packet(self, peer: Peer) -> Packet:
         context = self._context
         plaintext, token_mode = self._stamp_part(peer).encode_opportunistic(), self._select_token_mode(peer)
-        age_s = context.get_utc_s() - peer.fetched_at_s
-        ratchet = peer.ratchet if age_s < _RATCHET_LIFETIME_S else None
-        body = encrypt_to_identity(peer.public_key, plaintext, token_mode, context.random, ratchet)
-        self._is_prefixed = (
-            context.profile.is_radio
-            and age_s < _PREFIX_LIFETIME_S
-            and not (self._is_prefix_refused or self._attempt_count)
-        )
-        payload = (
-            payloads.PrefixedData(peer.address[: payloads.PREFIX_BYTES], body)
-            if self._is_prefixed
-            else payloads.OutboundData(peer.address, body)
-        )
+        ratchet = peer.ratchet if context.get_utc_s() - peer.fetched_at_s < _RATCHET_LIFETIME_S else None
+        iv_key = context.roster.authority_public_key if context.roster and context.profile.is_radio else None
+        body = encrypt_to_identity(peer.public_key, plaintext, token_mode, context.random, ratchet, iv_key)
+        payload = self._shorten_data(peer, body) if iv_key else payloads.OutboundData(peer.address, body)
         self._record_attempt(BackbonePacket(PacketType.DATA, peer.address, body).compute_hash(), token_mode)
         return payloads.create_outbound_packet(context.short_address, payload, self._message.is_emergency)
+
+    def _shorten_data(self, peer: Peer, body: bytes) -> payloads.Payload:
+        is_whitelisted = self._keys.get_mention_age_s(peer) < _PREFIX_LIFETIME_S
+        self._is_prefixed = is_whitelisted and not (self._is_prefix_refused or self._attempt_count)
+        if self._is_prefixed:
+            return payloads.PrefixedData(peer.address[: payloads.PREFIX_BYTES], omit_iv(body))
+        return payloads.CompactData(peer.address, omit_iv(body))
 
     def _record_attempt(self, packet_hash: bytes, token_mode: TokenMode | None) -> None:
         attempt = LxmfAttempt(packet_hash, self._message.message_id, token_mode, self._remaining_part_count)

@@ -214,6 +214,9 @@ class Messenger:
         """Retry the messages to `address` at once, because a new path to it is known."""
         self._outbox.restart_attempts(address, now_s)
 
+    def record_hop_count(self, address: bytes, hop_count: int) -> None:
+        self._outsiders.keys.record_hop_count(address, hop_count)
+
     def is_key_requested(self, address: bytes) -> bool:
         return self._outsiders.keys.is_requested(address)
 

@@ -192,6 +192,7 @@ class OutsiderExchange:
         if not (attempt and peer and verify_signature(peer.public_key, signature, attempt.packet_hash)):
             return
         if self._context.profile.is_radio:
+            self.keys.record_proof(peer.address)
             self._reply_links.record_contact(peer.public_key, now_s)
         if attempt.remaining_part_count:
             self._continue_transfers(

@@ -1,8 +1,10 @@
 """Public keys of LXMF correspondents: fetched once by path request, then read from the store."""
 
+from collections import OrderedDict
 from dataclasses import dataclass
 
 from ridgemesh.backbone.announce import Announce, parse_app_data
+from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.crypto.identity import compute_address, exchange_keys
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.network import POLL_INTERVAL_S
@@ -13,6 +15,7 @@ from ridgemesh.radio.payloads import PathRequest, create_outbound_packet
 _LOOKUP_LIFETIME_S = 600.0  # Since the last call of `request_key`.
 _LOOKUP_BACKOFF_FACTOR_MAX = 5
 _LOOKUP_IMMEDIATE_RETRY_COUNT = 2
+_PEER_COUNT_MAX = 4096
 
 
 @dataclass(slots=True)
@@ -27,6 +30,8 @@ class PeerKeys:
     def __init__(self, context: MessagingContext) -> None:
         self._context = context
         self._lookups: dict[bytes, _Lookup] = {}
+        self._hop_counts: OrderedDict[bytes, int] = OrderedDict()
+        self._proof_times_s: OrderedDict[bytes, float] = OrderedDict()  # Unix times.
 
     def get_peer(self, address: bytes) -> Peer | None:
         if peer := self._context.store.get_peer(address):
@@ -36,6 +41,20 @@ class PeerKeys:
 
     def is_requested(self, address: bytes) -> bool:
         return address in self._lookups
+
+    def record_hop_count(self, address: bytes, hop_count: int) -> None:
+        insert_bounded(self._hop_counts, address, hop_count, _PEER_COUNT_MAX)
+
+    def get_hop_count(self, address: bytes) -> int:
+        """Return that of the announce which this process last received from a hub, or 0."""
+        return self._hop_counts.get(address, 0)
+
+    def record_proof(self, address: bytes) -> None:
+        insert_bounded(self._proof_times_s, address, self._context.get_utc_s(), _PEER_COUNT_MAX)
+
+    def get_mention_age_s(self, peer: Peer) -> float:
+        """Return the time since an answer last showed that a gateway has whitelisted `peer`."""
+        return self._context.get_utc_s() - max(peer.fetched_at_s, self._proof_times_s.get(peer.address, 0))
 
     def request_key(self, address: bytes, is_emergency: bool, now_s: float) -> None:
         """Send a path request if one is due. Call this repeatedly while the key is required."""

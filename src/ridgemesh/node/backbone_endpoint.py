@@ -250,6 +250,7 @@ class BackboneEndpointNode(EndpointNode):
         if packet.destination == self._address:
             self._session.receive_own_announce(packet, now_s)
         elif self.messenger.is_key_requested(packet.destination):
+            self.messenger.record_hop_count(packet.destination, packet.hop_count)
             self.messenger.receive_payload(create_path_announce(packet), now_s)
 
     def _receive_data(self, body: bytes, now_s: float) -> None:

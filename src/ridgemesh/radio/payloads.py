@@ -73,8 +73,15 @@ class OutboundData(NamedTuple):
     body: bytes
 
 
+class CompactData(NamedTuple):
+    """From a handheld: an `OutboundData` after `omit_iv`. The IV's key is the authority's public key."""
+
+    address: bytes
+    body: bytes
+
+
 class PrefixedData(NamedTuple):
-    """From a handheld: an `OutboundData` for the only whitelisted remote address with `prefix`."""
+    """From a handheld: a `CompactData` for the only whitelisted remote address with `prefix`."""
 
     prefix: bytes
     body: bytes
@@ -144,6 +151,7 @@ Payload = (
     | PathAnnounce
     | Refusal
     | OutboundData
+    | CompactData
     | PrefixedData
     | InboundData
     | OutboundProof
@@ -181,6 +189,7 @@ _LAYOUTS: dict[type[Payload], _Layout] = {
     ),
     OutboundData: _Layout(PacketKind.OUTSIDER_DATA, True, b"\0", (_ADDRESS, _BODY)),
     PrefixedData: _Layout(PacketKind.OUTSIDER_DATA, True, b"\1", (_PREFIX, _BODY)),
+    CompactData: _Layout(PacketKind.OUTSIDER_DATA, True, b"\2", (_ADDRESS, _BODY)),
     InboundData: _Layout(PacketKind.OUTSIDER_DATA, False, b"", (_BODY,)),
     OutboundProof: _Layout(PacketKind.OUTSIDER_PROOF, True, b"", (_ADDRESS, _SIGNATURE)),
     InboundProof: _Layout(PacketKind.OUTSIDER_PROOF, False, b"", (_PREFIX, _SIGNATURE)),

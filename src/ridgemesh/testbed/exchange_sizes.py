@@ -8,7 +8,7 @@ from ridgemesh.crypto.envelope import TAG_BYTES
 from ridgemesh.crypto.identity import ADDRESS_BYTES, SIGNATURE_BYTES, generate_identity
 from ridgemesh.crypto.proof import PROOF_BYTES
 from ridgemesh.crypto.roster import Role
-from ridgemesh.crypto.token import TokenMode, encrypt_to_identity, truncate_mac
+from ridgemesh.crypto.token import TokenMode, encrypt_to_identity, omit_iv, truncate_mac
 from ridgemesh.messaging.lxmf_content import create_lxmf_messages
 from ridgemesh.messaging.model import Content, Location
 from ridgemesh.messaging.records import ENVELOPE_BYTES_MAX, MessageRecord, encode_record
@@ -73,7 +73,7 @@ class ExchangeSizer:
                     ),
                 )
             else:
-                body = encrypt_to_identity(identity.public_key, plaintext, mode, random)
+                body = omit_iv(encrypt_to_identity(identity.public_key, plaintext, mode, random))
                 yield (
                     payloads.create_outbound_packet(sender, payloads.PrefixedData(prefix, body)),
                     payloads.create_inbound_packet(sender, payloads.InboundProof(prefix, signature)),

@@ -42,7 +42,7 @@ class BoundaryChecker:
         self._context = context
         self._channel = MemberChannelDecoder(context.district)
         self._replies = ReplyChecker(context)
-        self._mentions = MentionDecoder()
+        self._mentions = MentionDecoder(context.district.authority.public_key)
         self._shares = ShareIndex()
         self._reply_addresses: ReplyAddresses = defaultdict(set)
         self._gateways = {

@@ -9,6 +9,7 @@ from ridgemesh.backbone.packet import (
     compute_link_id,
 )
 from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.crypto.token import restore_iv
 from ridgemesh.radio import payloads
 from ridgemesh.radio.fragments import fragment_packet, split_fragment
 from ridgemesh.radio.packet import Packet, PacketKind
@@ -75,7 +76,8 @@ def compute_reply_address(packet: BackbonePacket) -> bytes:
 class MentionDecoder:
     """Decodes one gateway's received packets. A prefix refers to an address in an earlier one."""
 
-    def __init__(self) -> None:
+    def __init__(self, iv_key: bytes) -> None:
+        self._iv_key = iv_key
         self._addresses: defaultdict[bytes, set[bytes]] = defaultdict(set)  # By prefix.
 
     def list_reply_addresses(self, packet: Packet) -> list[bytes]:
@@ -90,8 +92,10 @@ class MentionDecoder:
                 return [compute_reply_address(BackbonePacket(PacketType.LINK_REQUEST, address, body))]
             case payloads.OutboundData(address, body):
                 addresses = [address]
+            case payloads.CompactData(address, body):
+                addresses, body = [address], restore_iv(self._iv_key, body)
             case payloads.PrefixedData(prefix, body):
-                addresses = sorted(self._addresses[prefix])
+                addresses, body = sorted(self._addresses[prefix]), restore_iv(self._iv_key, body)
             case _:
                 return []
         return [
