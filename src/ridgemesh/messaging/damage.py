@@ -8,12 +8,14 @@ from functools import cache
 from ridgemesh.backbone.lxmf import parse_message
 from ridgemesh.backbone.serialization import unpack_value
 from ridgemesh.core.errors import StorageError
+from ridgemesh.messaging.conversations import list_conversations
 from ridgemesh.messaging.database import SCHEMA_VERSION, open_database, read_schema_version
 from ridgemesh.messaging.records import ORDER_KEY_COUNT
 from ridgemesh.messaging.store import MessageStore, is_corruption
 
 # A larger file gets the check that omits comparing indexes with tables, which takes linear time.
 _FULL_CHECK_PAGE_COUNT_MAX = 4096
+_CONVERSATION_COUNT_MAX = 1000
 _IS_VALID_POSITION = (
     "text IS NULL AND notice_kind IS NULL AND abs(lat) <= 90 AND abs(lon) <= 180"
     " AND abs(altitude_m) <= 1e6 AND accuracy_m BETWEEN 0 AND 1e6"
@@ -91,7 +93,12 @@ def has_invalid_rows(database: sqlite3.Connection) -> bool:
     try:
         clauses = list_mistyped_row_clauses(database)
         has_mistyped_row = any(database.execute(f"SELECT 1 {clause}").fetchall() for clause in clauses)
-        return has_mistyped_row or any(generate_invalid_messages(database))
+        if has_mistyped_row or any(generate_invalid_messages(database)):
+            return True
+        list_conversations(MessageStore(database), limit=_CONVERSATION_COUNT_MAX)
+        return False
+    except IndexError:  # A summary names a conversation that has no message.
+        return True
     except sqlite3.Error as error:
         if not is_damage(error):
             raise

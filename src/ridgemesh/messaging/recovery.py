@@ -61,7 +61,7 @@ def _write_recovered_file(salvager: Salvager, path: Path) -> None:
             # Only the current schema can be parsed, so invalid rows are found after the copy.
             new_invalid_rows = set(generate_invalid_messages(target)) - invalid_rows
             if not new_invalid_rows:
-                salvager.restore_derived_state(target)
+                salvager.restore_derived_state(target, path.stat().st_mtime)
                 return
         invalid_rows |= new_invalid_rows
 

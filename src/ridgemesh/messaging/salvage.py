@@ -2,7 +2,6 @@
 
 import math
 import sqlite3
-import time
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -62,14 +61,15 @@ class Salvager:
                     self._copy_table(store, table, invalid_rows)
         upgrade_schema(target)
 
-    def restore_derived_state(self, target: sqlite3.Connection) -> None:
+    def restore_derived_state(self, target: sqlite3.Connection, saved_at_s: float) -> None:
+        """`saved_at_s` is the Unix time that substitutes for lost messages get."""
         store = MessageStore(target)
         with store.open_transaction():
             for clause in list_mistyped_row_clauses(target):
                 store.execute_statement(f"DELETE {clause}")
             self._copy_read_state(store)
             self._replay_incident_log(store)
-            self._report_lost_messages(store)
+            self._report_lost_messages(store, saved_at_s)
             store.advance_counter(RECOVERY_COUNTER, 1)
 
     def _repair_schema(self) -> None:
@@ -113,7 +113,7 @@ class Salvager:
             if isinstance(body, bytes) and log.compute_key(body) == key:
                 log.merge_entries([body], math.inf, offsets[0][0] if offsets else 0.0)
 
-    def _report_lost_messages(self, store: MessageStore) -> None:
+    def _report_lost_messages(self, store: MessageStore, saved_at_s: float) -> None:
         """Count the outbox rows that only an index still names. A pending text gets a failed substitute."""
         message_ids = self._read_outbox_index("sqlite_autoindex_outbox_1", "message_id")
         statuses = self._read_outbox_index("outbox_by_status", "status")
@@ -127,7 +127,7 @@ class Salvager:
             is_identified = isinstance(message_id, bytes) and isinstance(recipient, bytes)
             if is_identified and statuses.get(row_id) not in ("delivered", "received"):
                 assert message_id is not None and recipient is not None
-                encoded = EncodedMessage(message_id, LOST_MESSAGE_TEXT, time.time(), False, b"")
+                encoded = EncodedMessage(message_id, LOST_MESSAGE_TEXT, saved_at_s, False, b"")
                 store.add_outbox_message(encoded, recipient, encoded.created_at_s, False, None)
                 store.mark_failed(message_id)
 
