@@ -44,7 +44,7 @@ def test_location_is_sent_to_an_address(directories):
     assert "-43.59503, 170.14180, altitude 3724 m" in invoke_command(directories["Base"], "inbox").stdout
 
 
-@pytest.mark.parametrize("text", ["46,5,7,8", "46,5 7,8", "46.5", "46.5N 7.8E", "nan,0"])
+@pytest.mark.parametrize("text", ["46,5,7,8", "46,5 7,8", "46.5", "46.5N 7.8N", "nan,0"])
 def test_ambiguous_location_is_refused(text):
     with pytest.raises(InputError, match="location"):
         parse_location(text)

@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 from support.coordinators import create_position_entries
 from support.membership import revoke_node
-from support.simulation import create_simulation
+from support.simulation import call_node, create_simulation
 
 from ridgemesh.backbone.packet import MTU_BYTES
 from ridgemesh.backbone.serialization import pack_value
@@ -33,12 +33,6 @@ from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 def create_district(seed=1, coordinator_count=3):
     backbone = {"announces_per_s": 0.1}
     return create_simulation(seed, coordinator_count=coordinator_count, backbone=backbone)
-
-
-def call_node(node, method, *arguments, **options):
-    result = method(*arguments, node.host.now_s, **options)
-    node.host.schedule_timer()
-    return result
 
 
 def send_message(node, content, recipient=COMMAND_RECIPIENT, **options):

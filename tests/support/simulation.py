@@ -171,3 +171,9 @@ class Simulation(Simulator):
     def assert_promises_kept(self):
         violations = self.create_report()["violations"]
         assert not violations, violations
+
+
+def call_node(node, method, *arguments, **options):
+    result = method(*arguments, node.host.now_s, **options)
+    node.host.schedule_timer()
+    return result

@@ -99,7 +99,13 @@ def command(
     with closing(open_database(node.layout.database)) as database:
         is_source = partial(is_position_source, MessageStore(database), roster)
         query = TrackQuery(
-            database, partial(format_call_sign, roster=roster), is_source, senders, since_s, until_s
+            database,
+            partial(format_call_sign, roster=roster),
+            is_source,
+            senders,
+            since_s,
+            until_s,
+            node.identity.address,
         )
         parts = _GENERATORS[format_name](query)
         try:

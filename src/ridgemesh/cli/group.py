@@ -5,33 +5,61 @@ from pathlib import Path
 import click
 
 from ridgemesh.cli.node_options import expiry_option, json_option, node_option
-from ridgemesh.cli.output import escape_text, format_delivery, format_time, print_record, print_records
+from ridgemesh.cli.output import (
+    escape_text,
+    format_delivery,
+    format_inbox_message,
+    format_peer,
+    format_time,
+    print_record,
+    print_records,
+)
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.field_schema import ReceivedGroupRecord
 from ridgemesh.daemon.incident_schema import GroupRecord, GroupRequest, GroupSummaryRecord
+from ridgemesh.daemon.schema import AnswerFields
 from ridgemesh.node.names import match_team
 
 
 def _format_summary(group: GroupSummaryRecord) -> str:
     kind = "call-out" if group["is_callout"] else "group message"
     author = f"by {escape_text(group['sent_by'])} " if group["sent_by"] else ""
+    tally = (
+        f", {group['coming_count']} coming, {group['unavailable_count']} not available" * group["is_callout"]
+    )
     return (
         f"{format_time(group['created_at_s'])}  {kind} {group['notice_id']} {author}"
         f"to {escape_text(group['team'] or 'everyone')}  "
-        f"{group['proven_count']} of {group['member_count']} proven\n  {escape_text(group['text'])}"
+        f"{group['proven_count']} of {group['member_count']} proven{tally}\n  {escape_text(group['text'])}"
     )
 
 
 def _format_group(group: GroupRecord) -> str:
+    answers = sorted(f"{format_peer(answer)}: {_format_answer(answer)}" for answer in group["answers"])
     missing = sorted(
-        format_delivery(delivery) for delivery in group["deliveries"] if delivery["proven_at_s"] is None
+        f"missing {format_delivery(delivery)}"
+        for delivery in group["deliveries"]
+        if delivery["proven_at_s"] is None
     )
-    return "\n  missing ".join([_format_summary(group), *missing])
+    return "\n  ".join([_format_summary(group), *answers, *missing])
+
+
+def _format_answer(answer: AnswerFields) -> str:
+    arrives_at_s = answer["arrives_at_s"]
+    return "not available" if arrives_at_s is None else f"coming, arrives {format_time(arrives_at_s)}"
+
+
+def _format_received_group(message: ReceivedGroupRecord) -> str:
+    lines = [format_inbox_message(message), f"id {message['notice']['notice_id']}"]
+    if answer := message["own_answer"]:
+        lines.append(f"your answer ({answer['status']}): {_format_answer(answer['answer'])}")
+    return "\n  ".join(lines)
 
 
 @click.group("group")
 def command() -> None:
-    """Send a group message or call-out, and see who is missing."""
+    """Send or answer a group message or call-out, and see who is missing."""
 
 
 @command.command("send")
@@ -82,7 +110,7 @@ def list_group_messages(directory: Path, as_json: bool) -> None:
 @node_option
 @json_option
 def show_group_message(notice_id: str, directory: Path, as_json: bool) -> None:
-    """List the members whose proof is missing."""
+    """List the answers, and the members whose proof is missing."""
     print_record(NodeClient(directory).get_group_message(notice_id), _format_group, as_json)
 
 
@@ -93,3 +121,29 @@ def show_group_message(notice_id: str, directory: Path, as_json: bool) -> None:
 def resend_group_message(notice_id: str, directory: Path, as_json: bool) -> None:
     """Send the message again to the members for whom it failed."""
     print_record(NodeClient(directory).resend_group_message(notice_id), _format_group, as_json)
+
+
+@command.command("received")
+@node_option
+@json_option
+def list_received_group_messages(directory: Path, as_json: bool) -> None:
+    """List the newest received group messages, with this node's answers."""
+    print_records(NodeClient(directory).list_received_group_messages(), _format_received_group, as_json)
+
+
+@command.command("answer")
+@click.argument("notice_id", metavar="ID")
+@node_option
+@click.option(
+    "--coming", "delay_min", type=click.FloatRange(min=0), metavar="MINUTES", help="Arriving in this time."
+)
+@click.option("--unavailable", "is_unavailable", is_flag=True, help="Not available.")
+@json_option
+def answer_callout(
+    notice_id: str, directory: Path, delay_min: float | None, is_unavailable: bool, as_json: bool
+) -> None:
+    """Answer a call-out. A later answer replaces an earlier one."""
+    if is_unavailable == (delay_min is not None):
+        raise InputError("give either --coming MINUTES or --unavailable")
+    message = NodeClient(directory).answer_callout(notice_id, None if delay_min is None else 60 * delay_min)
+    print_record(message, _format_received_group, as_json)

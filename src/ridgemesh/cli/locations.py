@@ -3,13 +3,17 @@
 import re
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.incident.coordinates import parse_coordinates
 
 _LOCATION_FIELDS = ("lat", "lon", "altitude_m", "accuracy_m")
 _NUMBER_PATTERN = re.compile(r"[-+]?\d+(\.\d+)?")
 
 
 def parse_location(text: str) -> dict[str, float]:
-    """Parse two to four numbers separated by commas, semicolons or spaces."""
+    """Parse two to four numbers separated by commas, semicolons or spaces, or else other coordinates."""
+    if re.search("[A-Za-z°]", text):
+        location = parse_coordinates(text)
+        return {"lat": location.lat, "lon": location.lon}
     numbers = re.split(r"\s*[,;]\s*|\s+", text.strip())
     if not 2 <= len(numbers) <= len(_LOCATION_FIELDS) or not all(map(_NUMBER_PATTERN.fullmatch, numbers)):
         raise InputError(

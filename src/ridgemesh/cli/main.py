@@ -24,6 +24,8 @@ SUBCOMMAND_NAMES = (
     "outbox",
     "conversations",
     "positions",
+    "marker",
+    "team",
     "group",
     "sos",
     "status",

@@ -12,6 +12,7 @@ from typing import Any, Literal, cast
 from urllib.parse import quote, urlencode
 
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.daemon.field_schema import MarkerRecord, MarkerRequest, ReceivedGroupRecord, TeamRequest
 from ridgemesh.daemon.incident_schema import (
     ConversationRecord,
     GroupRecord,
@@ -151,6 +152,20 @@ class NodeClient:
     def list_teams(self) -> list[TeamRecord]:
         return self._get_list("/teams", "teams")
 
+    def save_team(self, request: TeamRequest) -> TeamRecord:
+        """Form or change a team of the day."""
+        return cast(TeamRecord, self._post_json("/teams", request))
+
+    def disband_team(self, name: str) -> None:
+        self._post_json("/teams/disband", {"name": name})
+
+    def send_marker(self, request: MarkerRequest) -> OutboxRecord:
+        return cast(OutboxRecord, self._post_json("/markers", request))
+
+    def list_markers(self, since_s: int | None = None) -> list[MarkerRecord]:
+        """Return the markers from Unix time `since_s` on, or those of the last 72 hours, newest first."""
+        return self._get_list("/markers", "markers", since_s=since_s)
+
     def list_conversations(self, limit: int | None = None, offset: int = 0) -> list[ConversationRecord]:
         """Return one page: unread conversations first, then the most recently active."""
         return self._get_list("/conversations", "conversations", limit=limit, offset=offset)
@@ -189,6 +204,18 @@ class NodeClient:
 
     def list_group_messages(self, limit: int | None = None, offset: int = 0) -> list[GroupSummaryRecord]:
         return self._get_list("/groups", "groups", limit=limit, offset=offset)
+
+    def list_received_group_messages(
+        self, limit: int | None = None, offset: int = 0
+    ) -> list[ReceivedGroupRecord]:
+        return self._get_list("/received-groups", "messages", limit=limit, offset=offset)
+
+    def answer_callout(self, notice_id: str, arrival_delay_s: float | None) -> ReceivedGroupRecord:
+        """Answer that this member arrives in `arrival_delay_s`, or with None that it is not available."""
+        request = {"is_coming": arrival_delay_s is not None, "arrival_delay_s": arrival_delay_s}
+        return cast(
+            ReceivedGroupRecord, self._post_json(_join_path("received-groups", notice_id, "answer"), request)
+        )
 
     def send_sos(self, request: SosRequest) -> SosRecord:
         return cast(SosRecord, self._post_json("/sos", request))

@@ -17,7 +17,8 @@ from urllib.parse import quote, urlencode, urlsplit
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector, open_tcp_streams
 from ridgemesh.daemon.tasks import wait_for_first
-from ridgemesh.feeds.cot import STALE_AFTER_S, encode_alert, encode_position
+from ridgemesh.feeds.cot import STALE_AFTER_S, encode_alert, encode_marker, encode_position
+from ridgemesh.incident.markers import MARKER_LIFETIME_S, list_markers
 from ridgemesh.incident.replica import Replica
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
@@ -190,7 +191,20 @@ class CotFeed:
         for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded):
             if utc_s < position.fixed_at_s + STALE_AFTER_S:
                 events[position] = partial(encode_position, member, position)
-        return events
+        return events | self._list_marker_events(utc_s)
+
+    def _list_marker_events(self, utc_s: float) -> dict[Hashable, Callable[[], bytes]]:
+        context = self._context
+        reports = list_markers(context.store, context.identity.address, utc_s - MARKER_LIFETIME_S)
+        return {
+            marker_id: partial(encode_marker, author, marker_id, marker, created_at_s, utc_s)
+            for marker_id, address, marker, created_at_s, message in reports
+            if (author := context.find_member(address))
+            and (
+                self._is_log_forwarded
+                or not (message.is_to_command if isinstance(message, InboxMessage) else message.is_shared)
+            )
+        }
 
 
 class CalTopoFeed:

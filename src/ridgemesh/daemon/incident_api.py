@@ -1,4 +1,4 @@
-"""The API's routes for members, conversations, positions, group messages and SOS alerts."""
+"""The API's routes for conversations, positions, group messages and SOS alerts."""
 
 import asyncio
 from collections.abc import Callable
@@ -8,19 +8,16 @@ from urllib.parse import unquote
 from microdot import Request
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES
 from ridgemesh.daemon.http_server import HttpServer
 from ridgemesh.daemon.incident_schema import (
     ConversationRecord,
     DeliveryRecord,
     GroupRecord,
     GroupSummaryRecord,
-    MemberRecord,
-    PeerRecord,
     PositionRecord,
     SosRecord,
 )
-from ridgemesh.daemon.mailbox import Mailbox, format_location, parse_location
+from ridgemesh.daemon.mailbox import Mailbox, format_answer, format_location, parse_location
 from ridgemesh.daemon.schema import API_PREFIX, OutboxRecord
 from ridgemesh.daemon.validation import (
     INTEGER_RANGE,
@@ -29,14 +26,15 @@ from ridgemesh.daemon.validation import (
     parse_hexadecimal,
     parse_query,
 )
+from ridgemesh.incident.callouts import list_answers
 from ridgemesh.messaging import conversations, positions
+from ridgemesh.messaging.assignments import list_assigned_members
 from ridgemesh.messaging.groups import GroupMessage, GroupService
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, NoticeKind, OutboxMessage
+from ridgemesh.messaging.model import Location, NoticeKind, OutboxMessage
 from ridgemesh.messaging.notices import Delivery, get_notice, list_deliveries, resend_message
 from ridgemesh.messaging.positions import Position
 from ridgemesh.messaging.sos import SosAlert, SosService
-from ridgemesh.messaging.teams import list_last_contacts, list_team_statuses
-from ridgemesh.node.names import format_call_sign, resolve_address, resolve_team
+from ridgemesh.node.names import match_team, resolve_address
 
 _BATCH_GAP_S = 0.005  # Another request takes several turns of the event loop.
 
@@ -48,20 +46,17 @@ class IncidentApi:
         self,
         server: HttpServer,
         mailbox: Mailbox,
-        overdue_after_s: float,
         get_fix: Callable[[], tuple[Location, float] | None],
     ) -> None:
         self._mailbox = mailbox
         self._store = mailbox.store
         self._context = mailbox.messenger.context
-        self._overdue_after_s = overdue_after_s
+        self._format_peer = mailbox.format_peer
         self._get_fix = get_fix
         self._groups = GroupService(mailbox.messenger)
         self._sos = SosService(mailbox.messenger)
         for method, path, handler in (
             ("POST", "/outbox/<message_id>/resend", self._resend_message),
-            ("GET", "/members", self._list_members),
-            ("GET", "/teams", self._list_teams),
             ("GET", "/conversations", self._list_conversations),
             ("GET", "/conversations/<peer>", self._list_conversation_messages),
             ("POST", "/conversations/<peer>/read", self._mark_read),
@@ -86,31 +81,6 @@ class IncidentApi:
         message = mailbox.get_outbox_message(message_id)
         with mailbox.open_submission() as now_s:
             return mailbox.format_outbox_message(resend_message(mailbox.messenger, message, now_s))
-
-    async def _list_members(self, request: Request) -> dict[str, Any]:
-        contacts = list_last_contacts(self._context)
-        records = [
-            MemberRecord(
-                address=member.address.hex(),
-                call_sign=member.call_sign,
-                role=member.role.name.lower(),
-                team=member.team,
-                heard_at_s=contacts[member.address].heard_at_s if member.address in contacts else None,
-            )
-            for member in self._context.list_other_members()
-            if member.role in MEMBER_ENDPOINT_ROLES
-        ]
-        command = self._format_peer(COMMAND_RECIPIENT) if self._context.list_other_coordinators() else None
-        return {"members": records, "command": command}
-
-    async def _list_teams(self, request: Request) -> dict[str, Any]:
-        statuses = list_team_statuses(
-            self._context.list_other_members(),
-            list_last_contacts(self._context),
-            self._context.get_utc_s(),
-            self._overdue_after_s,
-        )
-        return {"teams": [status._asdict() for status in statuses]}
 
     async def _list_conversations(self, request: Request) -> dict[str, Any]:
         page = parse_query(request, limit=PAGE_SIZE_RANGE, offset=INTEGER_RANGE)
@@ -151,7 +121,7 @@ class IncidentApi:
             for position in positions.list_newest_positions(self._store)
             if self._is_position_source(position.address)
         ]
-        if own_position := self._find_own_position():
+        if own_position := self.find_own_position():
             newest_positions.append(own_position)
         return {"positions": self._format_positions(newest_positions)}
 
@@ -189,7 +159,8 @@ class IncidentApi:
         )
         if "text" not in values or ("team" in values) == values.pop("is_to_everyone", False):
             raise InputError("a group message requires 'text' and either 'team' or 'is_to_everyone': true")
-        team = resolve_team(values.pop("team"), self._context.roster) if "team" in values else None
+        teams = (member.team for member in list_assigned_members(self._context))
+        team = match_team(values.pop("team"), teams) if "team" in values else None
         with self._mailbox.open_submission() as now_s:
             group_message = self._groups.start_group_message(team, values.pop("text"), now_s, **values)
         while True:
@@ -222,7 +193,7 @@ class IncidentApi:
         position = (
             Position(context.identity.address, parse_location(values.pop("location")), fix_time_s)
             if "location" in values
-            else self._find_own_position()
+            else self.find_own_position()
         )
         with self._mailbox.open_submission() as now_s:
             return self._format_alert(self._sos.send_alert(position, now_s, recipients=recipients, **values))
@@ -244,7 +215,7 @@ class IncidentApi:
     def _is_position_source(self, address: bytes) -> bool:
         return positions.is_position_source(self._store, self._context.roster, address)
 
-    def _find_own_position(self) -> Position | None:
+    def find_own_position(self) -> Position | None:
         """Return the newer of the GPS fix and the last fix of itself that this node sent."""
         address, fix = self._context.identity.address, self._get_fix()
         candidates = (
@@ -252,9 +223,6 @@ class IncidentApi:
             Position(address, *fix) if fix else None,
         )
         return max(filter(None, candidates), key=lambda position: position.fixed_at_s, default=None)
-
-    def _format_peer(self, address: bytes) -> PeerRecord:
-        return PeerRecord(address=address.hex(), call_sign=format_call_sign(address, self._context.roster))
 
     def _format_positions(self, track: list[Position]) -> list[PositionRecord]:
         peers = {address: self._format_peer(address) for address in {position.address for position in track}}
@@ -278,6 +246,7 @@ class IncidentApi:
 
     def _format_group_summary(self, group_message: GroupMessage) -> GroupSummaryRecord:
         notice = get_notice(group_message.message)
+        delays_s = [answer.arrival_delay_s for answer in list_answers(self._context, notice.notice_id)]
         return GroupSummaryRecord(
             notice_id=notice.notice_id.hex(),
             text=notice.text,
@@ -286,14 +255,21 @@ class IncidentApi:
             created_at_s=group_message.message.created_at_s,
             member_count=group_message.member_count,
             proven_count=group_message.proven_count,
+            coming_count=len(delays_s) - delays_s.count(None),
+            unavailable_count=delays_s.count(None),
             sent_by=self._mailbox.format_author(group_message.message),
         )
 
     def _format_group(self, group_message: GroupMessage) -> GroupRecord:
-        deliveries = list_deliveries(self._store, get_notice(group_message.message))
+        notice = get_notice(group_message.message)
+        deliveries = list_deliveries(self._store, notice)
         return {
             **self._format_group_summary(group_message),
             "deliveries": list(map(self._format_delivery, deliveries)),
+            "answers": [
+                {**self._format_peer(address), **format_answer(time_s, delay_s), "answered_at_s": time_s}
+                for address, time_s, delay_s in list_answers(self._context, notice.notice_id)
+            ],
         }
 
     def _format_alert(self, alert: SosAlert) -> SosRecord:

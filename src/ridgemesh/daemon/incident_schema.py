@@ -2,6 +2,8 @@
 
 from typing import Any, NotRequired, TypedDict
 
+from ridgemesh.daemon.schema import AnswerFields
+
 
 class PeerRecord(TypedDict):
     address: str
@@ -12,6 +14,9 @@ class MemberRecord(PeerRecord):
     role: str
     team: str
     heard_at_s: float | None
+    state: str | None  # None for a coordinator.
+    has_sos: bool
+    assignment_status: str | None
 
 
 class TeamRecord(TypedDict):
@@ -19,6 +24,9 @@ class TeamRecord(TypedDict):
     member_count: int
     heard_at_s: float | None
     state: str
+    overdue_member_count: int
+    assignment: str | None  # None unless it is a team of the day.
+    assigned_at_s: float | None
 
 
 class PositionRecord(PeerRecord):
@@ -58,11 +66,18 @@ class GroupSummaryRecord(TypedDict):
     created_at_s: float
     member_count: int
     proven_count: int
+    coming_count: int
+    unavailable_count: int
     sent_by: str | None
+
+
+class AnswerRecord(PeerRecord, AnswerFields):
+    answered_at_s: float
 
 
 class GroupRecord(GroupSummaryRecord):
     deliveries: list[DeliveryRecord]
+    answers: list[AnswerRecord]
 
 
 class SosRequest(TypedDict, total=False):

@@ -9,6 +9,7 @@ from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.core.ports import ModemPort
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.daemon.driver import NodeDriver
+from ridgemesh.daemon.incident_schema import PeerRecord
 from ridgemesh.daemon.schema import (
     AnswerFields,
     EventRecord,
@@ -167,6 +168,9 @@ class Mailbox:
         """Without a modem, routes and the radio queue persist for a while, but nothing is transmitted."""
         reason = self.messenger.get_pending_reason(message_id)
         return PendingReason.NO_RADIO if reason and self._modem and not self._modem.is_connected else reason
+
+    def format_peer(self, address: bytes) -> PeerRecord:
+        return PeerRecord(address=address.hex(), call_sign=format_call_sign(address, self._roster))
 
     def format_inbox_message(self, message: InboxMessage) -> InboxRecord:
         record = create_inbox_record(message, format_call_sign(message.sender, self._roster))

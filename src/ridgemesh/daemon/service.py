@@ -209,16 +209,13 @@ class NodeService:
         from ridgemesh.daemon.console import Console
         from ridgemesh.daemon.field_api import FieldApi
         from ridgemesh.daemon.incident_api import IncidentApi
+        from ridgemesh.daemon.team_api import TeamApi
 
         Console(server, self._provisioned.config, self._provisioned.layout.directory)
-        FieldApi(server, mailbox)
         tracker = cast("PositionTracker | None", self._integrations.get("gpsd"))
-        IncidentApi(
-            server,
-            mailbox,
-            self._provisioned.config.overdue_after_s,
-            lambda: tracker.get_fix() if tracker else None,
-        )
+        incident_api = IncidentApi(server, mailbox, lambda: tracker.get_fix() if tracker else None)
+        FieldApi(server, mailbox, incident_api.find_own_position)
+        TeamApi(server, mailbox, self._provisioned.config.overdue_after_s)
 
     def _get_congestion_level(self) -> float:
         status = self._driver.node.get_status(self._driver.get_time_s())

@@ -4,7 +4,7 @@ from xml.etree.ElementTree import Element, SubElement, tostring
 
 from ridgemesh.crypto.roster import Member
 from ridgemesh.feeds.text import format_utc, replace_invalid_characters
-from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.model import Location, Marker, MarkerKind
 from ridgemesh.messaging.positions import Position
 
 STALE_AFTER_S = 1800
@@ -12,6 +12,8 @@ STALE_AFTER_S = 1800
 _POSITION_TYPE = "a-f-G-U-C"
 _ALERT_TYPE = "b-a-o-tbl"
 _CANCELLATION_TYPE = "b-a-o-can"
+_MARKER_TYPE = "b-m-p-s-m"
+_WAYPOINT_TYPE = "b-m-p-w"
 _UNKNOWN_VALUE = "9999999.0"
 _UNKNOWN_LOCATION = Location(0, 0)  # An event requires a point.
 
@@ -55,6 +57,19 @@ def encode_position(member: Member, position: Position) -> bytes:
     detail = Element("detail")
     SubElement(detail, "contact", callsign=member.call_sign)
     return _encode_event(_get_uid(member), _POSITION_TYPE, position, position.fixed_at_s, detail)
+
+
+def encode_marker(
+    author: Member, marker_id: bytes, marker: Marker, created_at_s: float, utc_s: float
+) -> bytes:
+    detail = Element("detail")
+    SubElement(detail, "link", uid=_get_uid(author), type=_POSITION_TYPE, relation="p-p")
+    SubElement(detail, "contact", callsign=f"{marker.kind.capitalize()} ({author.call_sign})")
+    event_type = _WAYPOINT_TYPE if marker.kind is MarkerKind.WAYPOINT else _MARKER_TYPE
+    position = Position(author.address, marker.location, created_at_s)
+    return _encode_event(
+        f"ridgemesh-marker-{marker_id.hex()}", event_type, position, utc_s, detail, marker.text
+    )
 
 
 def encode_alert(

@@ -6,6 +6,9 @@ from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from ridgemesh.incident.markers import list_markers
+from ridgemesh.messaging.store import MessageStore
+
 _POINT_COLUMNS = "fixed_at_s, lat, lon, altitude_m, accuracy_m"
 _POSITIONS = "FROM inbox WHERE lat IS NOT NULL AND fixed_at_s >= ? AND fixed_at_s < ?"
 
@@ -21,7 +24,7 @@ class Point(NamedTuple):
 
 
 class Waypoint(NamedTuple):
-    kind: str  # "newest", "sos", "emergency" or "point".
+    kind: str  # "newest", "sos", "emergency", "point" or a `MarkerKind`.
     name: str
     address: bytes
     point: Point
@@ -44,19 +47,27 @@ class TrackQuery:
     senders: Collection[bytes] = ()
     since_s: float = -math.inf
     until_s: float = math.inf
+    own_address: bytes = b""  # The author of the markers that this node sent.
 
     def generate_waypoints(self) -> Iterator[Waypoint]:
-        """Yield each sender's newest position, then every emergency position and point of interest."""
+        """Yield each sender's newest position, then every emergency position, point and marker."""
         for sender, point in self._find_newest_points():
             yield Waypoint("newest", self._get_name(sender), sender, point, "")
         rows = self._select_rows(
             f"sender, coalesce(notice_kind, iif(is_emergency, 'emergency', 'point')), text, {_POINT_COLUMNS}",
-            "AND (is_emergency OR is_point) ORDER BY row_id",
+            "AND (is_emergency OR is_point AND notice_kind IS NULL) ORDER BY row_id",
         )
         for sender, kind, text, *values in rows:
             if self._is_selected(sender):
                 name = f"{kind.upper()} {self._get_name(sender)}"
                 yield Waypoint(kind, name, sender, Point(*values), text or "")
+        for _, author, marker, time_s, _ in list_markers(MessageStore(self.database), self.own_address, 0)[
+            ::-1
+        ]:
+            if self.since_s <= time_s < self.until_s and self._is_selected(author):
+                point = Point(time_s, marker.location.lat, marker.location.lon, 0, 0)
+                name = f"{marker.kind.upper()} {self._get_name(author)}"
+                yield Waypoint(marker.kind, name, author, point, marker.text)
 
     def generate_tracks(self) -> Iterator[Track]:
         """Yield a track, in order of fix time, for each sender with at least one position."""

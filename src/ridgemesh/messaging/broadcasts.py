@@ -136,6 +136,9 @@ class BroadcastExchange:
         if group_key is None or len(handhelds) < HANDHELD_COUNT_MIN or expiry_s < _EXPIRY_MIN_S:
             return None
         assert isinstance(record.content, Notice)
+        roster_team = (m for m in context.list_other_members() if m.team == record.content.team)
+        if record.content.team and handhelds != [m for m in roster_team if m.role is Role.HANDHELD]:
+            return None  # Relays know only the roster's teams, not those of the day.
         group = handhelds[0].short_address if record.content.team else GROUP_EVERYONE
         body = _HEADER.pack(context.short_address, window_s) + encode_record(record)
         signature = context.identity.sign(_SIGNATURE_DOMAIN + body)

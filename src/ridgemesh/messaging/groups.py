@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES
+from ridgemesh.messaging.assignments import list_other_assigned_members
 from ridgemesh.messaging.conversations import OUTBOX_ORDER
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import DEFAULT_EXPIRY_S, MessageStatus, Notice, NoticeKind, OutboxMessage
@@ -50,7 +51,7 @@ class GroupService:
         context = self._messenger.context
         members = [
             member
-            for member in context.list_other_members()
+            for member in list_other_assigned_members(context)
             if member.role in MEMBER_ENDPOINT_ROLES and team in (None, member.team)
         ]
         if not members:

@@ -44,7 +44,7 @@ def share_notice(
     assert isinstance(notice, Notice)
     if log is None:
         return list(messages)
-    is_for_field = notice.kind is NoticeKind.CALLOUT or (
+    is_for_field = notice.kind in (NoticeKind.CALLOUT, NoticeKind.TEAM) or (
         notice.kind in GROUP_NOTICE_KINDS and any(_is_handheld(context, copy.recipient) for copy in messages)
     )
     messages = [

@@ -51,13 +51,8 @@ def resolve_address(name: str, roster: Roster | None) -> bytes:
     return matches[0].address
 
 
-def resolve_team(name: str, roster: Roster | None) -> str:
-    """Return the roster's spelling of the team `name`, which is matched like a call sign."""
-    return match_team(name, (member.team for member in roster or () if not member.is_revoked))
-
-
 def match_team(name: str, member_teams: Iterable[str]) -> str:
-    """Return the spelling of the team `name` in `member_teams`."""
+    """Return the spelling of the team `name` in `member_teams`. It is matched like a call sign."""
     teams = sorted(set(filter(None, member_teams)))
     normalized = normalize_name(name)
     matches = [name] if name in teams else [team for team in teams if normalize_name(team) == normalized]

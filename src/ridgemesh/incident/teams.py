@@ -1,0 +1,122 @@
+"""How a coordinator forms, changes and disbands a team of the day. Each change is a notice to its members."""
+
+from collections.abc import Collection, Mapping
+from dataclasses import replace
+
+from ridgemesh.core.errors import InputError, NotFoundError
+from ridgemesh.crypto.roster import Member, Role, check_name_size
+from ridgemesh.messaging.assignments import (
+    Assignment,
+    encode_members,
+    list_assigned_members,
+    read_assignments,
+)
+from ridgemesh.messaging.messenger import Messenger
+from ridgemesh.messaging.model import NOTICE_ID_BYTES, MessageStatus, Notice, NoticeKind, OutboxMessage
+
+TEAM_SIZE_MAX = 50
+ASSIGNMENT_BYTES_MAX = 1000
+TEAM_EXPIRY_S = 12 * 3600
+
+_VERSION_BYTES = 4
+
+
+def find_newest_assignment(assignments: Mapping[bytes, Assignment], team: str) -> Assignment | None:
+    """After concurrent changes at two coordinators, members of one team can hold different versions."""
+    candidates = (assignment for assignment in assignments.values() if assignment.notice.team == team)
+    return max(candidates, key=lambda assignment: assignment.notice.notice_id, default=None)
+
+
+def get_assignment_status(assignments: Mapping[bytes, Assignment], member: Member) -> str | None:
+    """Return the state of the notice to `member`, or "outdated" if its team has a newer text."""
+    notice, message = assignments.get(member.address, (None, None))
+    if notice is None or not isinstance(message, OutboxMessage):
+        return None
+    newest = find_newest_assignment(assignments, notice.team)
+    if newest and newest.notice.text != notice.text:
+        return "outdated"
+    return MessageStatus.DELIVERED if message.proof else message.status
+
+
+class TeamService:
+    def __init__(self, messenger: Messenger) -> None:
+        self._messenger = messenger
+        self._context = messenger.context
+
+    def save_team(
+        self, name: str, addresses: Collection[bytes] | None, text: str | None, now_s: float
+    ) -> None:
+        """Give the team `name` the members `addresses` and the assignment `text`. None keeps the present one.
+
+        Only members whose last notice differs or has failed get a new one, so a repeated call sends nothing.
+        """
+        self._check_role()
+        check_name_size("team", name)
+        if not (name and name.isprintable()):
+            raise InputError(f"team name {name!r} is blank or has a control character")
+        if text is not None and len(text.encode()) > ASSIGNMENT_BYTES_MAX:
+            raise InputError(f"assignment has {len(text.encode())} bytes, exceeding {ASSIGNMENT_BYTES_MAX}")
+        previous_members = self._list_members(name)
+        members = previous_members if addresses is None else list(map(self._get_handheld, set(addresses)))
+        if not 0 < len(members) <= TEAM_SIZE_MAX:
+            raise InputError(
+                f"team {name!r} would have {len(members)} members, expected 1 to {TEAM_SIZE_MAX}"
+            )
+        assignments = read_assignments(self._context)
+        self._notify_members(name, members, text, now_s)
+        kept_addresses = {member.address for member in members}
+        self._notify_departure([m for m in previous_members if m.address not in kept_addresses], now_s)
+        source_teams = {assignments[address].notice.team for address in kept_addresses & assignments.keys()}
+        for team in sorted(source_teams - {name}):
+            if find_newest_assignment(read_assignments(self._context), team):
+                self._notify_members(team, self._list_members(team), None, now_s)
+
+    def disband_team(self, name: str, now_s: float) -> None:
+        """Return the members of the team of the day `name` to their teams in the roster."""
+        self._check_role()
+        if find_newest_assignment(read_assignments(self._context), name) is None:
+            raise NotFoundError(f"{name!r:.80} is not a team of the day")
+        self._notify_departure(self._list_members(name), now_s)
+
+    def _check_role(self) -> None:
+        if self._context.incident_log is None:
+            raise InputError("only a coordinator can change teams")
+
+    def _list_members(self, team: str) -> list[Member]:
+        members = list_assigned_members(self._context)
+        return [member for member in members if member.team == team and member.role is Role.HANDHELD]
+
+    def _get_handheld(self, address: bytes) -> Member:
+        member = self._context.find_member(address)
+        if member is None or member.role is not Role.HANDHELD:
+            name = repr(member.call_sign) if member else address.hex()
+            raise InputError(f"team member {name} is not a handheld in the roster, or is revoked")
+        return member
+
+    def _notify_members(self, team: str, members: list[Member], text: str | None, now_s: float) -> None:
+        assignments = read_assignments(self._context)
+        if text is None:
+            newest = find_newest_assignment(assignments, team)
+            text = newest.notice.text if newest else ""
+        notice = Notice(NoticeKind.TEAM, self._draw_id(), text, team=team, members=encode_members(members))
+        recipients = [
+            member.address
+            for member in members
+            if get_assignment_status(assignments, member) in (None, MessageStatus.FAILED)
+            or replace(assignments[member.address].notice, notice_id=notice.notice_id) != notice
+        ]
+        self._messenger.send_notice(recipients, notice, now_s, TEAM_EXPIRY_S, False)
+
+    def _notify_departure(self, members: list[Member], now_s: float) -> None:
+        notice = Notice(NoticeKind.TEAM, self._draw_id())
+        self._messenger.send_notice(
+            [member.address for member in members], notice, now_s, TEAM_EXPIRY_S, False
+        )
+
+    def _draw_id(self) -> bytes:
+        """The version is the Unix time, unless a known notice has a later one, as after a clock error."""
+        query = "SELECT coalesce(max(notice_id), x'') FROM outbox WHERE notice_kind = 'team'"
+        ((newest_id,),) = self._context.store.execute_statement(query)
+        version = max(int(self._context.get_utc_s()), int.from_bytes(newest_id[:_VERSION_BYTES]) + 1)
+        suffix = self._context.random.randbytes(NOTICE_ID_BYTES - _VERSION_BYTES)
+        return min(version, 256**_VERSION_BYTES - 1).to_bytes(_VERSION_BYTES) + suffix

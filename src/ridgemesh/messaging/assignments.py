@@ -1,0 +1,88 @@
+"""Teams of the day, as they follow from the saved `TEAM` notices.
+
+A handheld belongs to the team of the newest notice that was addressed to it. A notice's id starts with a
+version, so the result is the same for any order of arrival.
+"""
+
+import struct
+from typing import NamedTuple
+
+from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, OutboxMessage
+
+_SHORT_ADDRESS = struct.Struct(">H")
+
+
+class Assignment(NamedTuple):
+    """`message` is the member's outbox entry at a coordinator, and the received message at a handheld."""
+
+    notice: Notice
+    message: InboxMessage | OutboxMessage
+
+
+def encode_members(members: list[Member]) -> bytes:
+    return b"".join(map(_SHORT_ADDRESS.pack, sorted(member.short_address for member in members)))
+
+
+def read_assignments(context: MessagingContext) -> dict[bytes, Assignment]:
+    """Return the assignment of each member of a team of the day. A handheld knows only its own team."""
+    return _read_sent_assignments(context) if context.incident_log else _read_own_assignment(context)
+
+
+def list_assigned_members(context: MessagingContext) -> list[Member]:
+    """Return the members that are not revoked, this endpoint included, with their present `team`.
+
+    A team of the day replaces the roster's team of the same name.
+    """
+    teams = {address: notice.team for address, (notice, _) in read_assignments(context).items()}
+    replaced_teams = set(teams.values())
+
+    def assign_team(member: Member) -> Member:
+        if member.role is Role.HANDHELD and (member.address in teams or member.team in replaced_teams):
+            return member._replace(team=teams.get(member.address, ""))
+        return member
+
+    return [assign_team(member) for member in context.roster or () if not member.is_revoked]
+
+
+def list_other_assigned_members(context: MessagingContext) -> list[Member]:
+    members = list_assigned_members(context)
+    return [member for member in members if member.short_address != context.short_address]
+
+
+def list_teammates(context: MessagingContext) -> list[Member]:
+    """Return the other members of this endpoint's present team."""
+    members = {member.short_address: member for member in list_assigned_members(context)}
+    own_member = members.pop(context.short_address, None)
+    if own_member is None or not own_member.team:
+        return []
+    return [member for member in members.values() if member.team == own_member.team]
+
+
+def _read_sent_assignments(context: MessagingContext) -> dict[bytes, Assignment]:
+    """Among a member's copies of one notice, a proven one prevails, and then the last resend."""
+    messages = context.store.select_outbox(
+        "WHERE row_id IN (SELECT row_id FROM (SELECT row_id, row_number() OVER ("
+        " PARTITION BY recipient ORDER BY notice_id DESC, proven_at_s IS NULL, row_id DESC"
+        ") AS rank FROM outbox WHERE notice_kind = 'team') WHERE rank = 1) AND team != ''"
+    )
+    return {
+        message.recipient: Assignment(message.content, message)
+        for message in messages
+        if isinstance(message.content, Notice) and context.find_member(message.recipient)
+    }
+
+
+def _read_own_assignment(context: MessagingContext) -> dict[bytes, Assignment]:
+    for message in context.store.select_inbox("WHERE notice_kind = 'team' ORDER BY notice_id DESC"):
+        sender, notice = context.find_member(message.sender), message.content
+        if message.sender != COMMAND_RECIPIENT and not (sender and sender.role is Role.COORDINATOR):
+            continue
+        if not (isinstance(notice, Notice) and notice.team):
+            break
+        data = notice.members[: len(notice.members) // 2 * 2]
+        members = (context.get_member(address) for (address,) in _SHORT_ADDRESS.iter_unpack(data))
+        addresses = [context.identity.address, *(member.address for member in members if member)]
+        return dict.fromkeys(addresses, Assignment(notice, message))
+    return {}

@@ -1,0 +1,124 @@
+"""The routes and commands for markers, answers and teams, against two coordinators as real processes."""
+
+import json
+import socket
+import time
+from xml.etree.ElementTree import fromstring
+
+import gpxpy
+import pytest
+from support.api import invoke_command, send_request
+from support.inboxes import add_inbox_messages
+from support.processes import TIMEOUT_S, provision_member, reserve_port, start_command, wait_until
+
+from ridgemesh.daemon.client import NodeClient
+from ridgemesh.messaging.model import Location, Marker, MarkerKind
+
+SUMMIT = {"lat": 46.55832, "lon": 7.83521}
+
+
+@pytest.mark.slow
+def test_marker_reaches_the_list_the_conversation_and_the_export_of_both_ends(directories):
+    base, air_desk = directories["Base"], directories["Air Desk"]
+    assert "no fix from the last 60 s" in invoke_command(air_desk, "marker", "send", "clue").output
+    invoke_command(
+        air_desk, "marker", "send", "HAZARD", "Loose", "<cornice>", "--location", "32T MS 10719 56742"
+    )
+    (marker,) = wait_until(NodeClient(base).list_markers)
+    assert (
+        f"hazard {marker['marker_id']} from Air Desk  46.5583"
+        in invoke_command(air_desk, "marker", "list").stdout
+    )
+    assert "[hazard]  Loose <cornice>" in invoke_command(base, "conversations", "Air Desk").stdout
+    for directory in base, air_desk:
+        assert NodeClient(directory).list_positions() == []
+        (waypoint,) = gpxpy.parse(invoke_command(directory, "export").stdout).waypoints
+        assert (waypoint.name, waypoint.type, waypoint.description) == (
+            "HAZARD Air Desk",
+            "hazard",
+            "Loose <cornice>",
+        )
+
+
+def test_repeated_marker_at_the_own_position_stays_where_it_was(directories):
+    client, messages = NodeClient(directories["Air Desk"]), []
+    for lat in 46.5, 46.6:
+        client.send_message({"to": "Base", "location": {"lat": lat, "lon": 7}, "fix_time_s": time.time()})
+        messages.append(client.send_marker({"kind": "clue", "idempotency_key": "glove"}))
+    assert len({message["message_id"] for message in messages}) == 1
+    assert messages[1]["location"]["lat"] == 46.5
+
+
+def test_outsider_gets_a_marker_as_a_text(directories):
+    request = {"to": "ab" * 16, "kind": "waypoint", "location": SUMMIT, "text": "Landing site"}
+    message = NodeClient(directories["Base"]).send_marker(request)
+    assert message["text"] == "Waypoint: 46.55832, 7.83521\nLanding site"
+
+
+@pytest.mark.slow
+def test_callout_is_answered_and_tallied_by_commands(directories):
+    base, air_desk = directories["Base"], directories["Air Desk"]
+    request = {"is_to_everyone": True, "is_callout": True, "text": "Muster"}
+    notice_id = NodeClient(base).send_group_message(request)["notice_id"]
+    wait_until(lambda: notice_id in invoke_command(air_desk, "group", "received").stdout)
+    for option, expected_text in (
+        (["--coming", "30"], "1 coming, 0 not available"),
+        (["--unavailable"], "0 coming, 1 not available"),
+    ):
+        assert "your answer" in invoke_command(air_desk, "group", "answer", notice_id, *option).stdout
+        wait_until(lambda text=expected_text: text in invoke_command(base, "group", "list").stdout)
+    for directory in base, air_desk:
+        assert "Air Desk: not available" in invoke_command(directory, "group", "show", notice_id).stdout
+    assert "[call-out answer]  Coming in 30 min" in invoke_command(base, "inbox").stdout
+    assert send_request(air_desk, "GET", "/urgent")[1] == {"messages": []}
+
+
+@pytest.mark.slow
+def test_team_is_formed_changed_and_disbanded_by_commands(directories):
+    base, air_desk = directories["Base"], directories["Air Desk"]
+    output = invoke_command(base, "team", "set", " Hasty  A ", "team-1", "--assignment", "Sweep").stdout
+    assert "assignment: Sweep\n  Team 1: inactive, never heard, assignment pending" in output
+    wait_until(lambda: "Hasty A" in invoke_command(air_desk, "team", "list").stdout)
+    invoke_command(air_desk, "team", "set", "hasty-a", "--add", "Team 1", "--assignment", "Return")
+    wait_until(lambda: "Return" in invoke_command(base, "team", "list", "HASTY A").stdout)
+    assert NodeClient(base).send_group_message({"team": "hasty a", "text": "Check"})["member_count"] == 1
+    invoke_command(base, "team", "disband", "hasty a")
+    assert [(team["name"], team["assignment"]) for team in NodeClient(base).list_teams()] == [
+        ("Team 1", None)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "expected_text"),
+    [
+        ("/markers", {"kind": "cairn", "location": SUMMIT}, "expected one of clue"),
+        ("/markers", {"kind": "clue", "location": SUMMIT, "text": "x" * 5000}, "exceeding"),
+        ("/received-groups/00/answer", {"is_coming": True}, "arrival_delay_s"),
+        ("/received-groups/00/answer", {"is_coming": False}, "no received group message"),
+        ("/teams", {"name": " ", "members": ["Team 1"]}, "blank"),
+        ("/teams", {"name": "x" * 49, "members": ["Team 1"]}, "48 bytes"),
+        ("/teams", {"name": "New"}, "0 members"),
+        ("/teams", {"name": "New", "members": ["Air Desk"]}, "not a handheld"),
+        ("/teams", {"name": "New", "members": ["Team 1"], "assignment": "x" * 1001}, "exceeding 1000"),
+        ("/teams/disband", {"name": "New"}, "not a team of the day"),
+    ],
+)
+def test_invalid_request_is_refused(directories, path, body, expected_text):
+    status, response = send_request(directories["Base"], "POST", path, json.dumps(body))
+    assert status in (400, 404) and expected_text in response["error"]
+
+
+def test_cot_feed_carries_a_marker_and_no_position(tmp_path):
+    with socket.socket(type=socket.SOCK_DGRAM) as server, reserve_port() as hub_port:
+        server.bind(("127.0.0.1", 0))
+        server.settimeout(TIMEOUT_S)
+        url = f"udp://127.0.0.1:{server.getsockname()[1]}"
+        directory = provision_member(tmp_path / "base", "Base", hub_port, cot=url)
+        add_inbox_messages(
+            directory, [("Team 1", time.time(), Marker(MarkerKind.CLUE, Location(3, 4), "Glove"))]
+        )
+        with start_command("run", directory):
+            event = fromstring(server.recv(65_536))
+    assert (event.get("type"), event.find("point").get("lon")) == ("b-m-p-s-m", "4.000000")
+    assert event.find("detail/contact").get("callsign") == "Clue (Team 1)"
+    assert event.findtext("detail/remarks").startswith("Glove")
