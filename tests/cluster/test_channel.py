@@ -5,7 +5,7 @@ from contextlib import ExitStack
 
 from support.processes import TIMEOUT_S, run_command, start_command
 
-from ridgemesh.daemon.kiss import KissCommand, encode_kiss_frame
+from ridgemesh.daemon.devices.kiss import KissCommand, encode_kiss_frame
 from ridgemesh.testbed.cluster.channel_server import MODEM_COUNT
 
 

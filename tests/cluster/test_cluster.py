@@ -179,3 +179,23 @@ def test_every_event_type_keeps_the_promises(tmp_path):
     report, line_counts = replay_scenario(tmp_path, 420, sends + faults)
     assert line_counts["shown"] == line_counts["delivered"] == len(sends)
     assert report["backbone"]["dropped"] > 100_000
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("modem", ["meshcore", "rnode", "plain"])
+def test_nodes_use_the_serial_driver_of_the_modem_through_a_crash(modem):
+    events = [
+        create_send(1, "team", "base"),
+        create_fault("crash", 8, "gate", 2),
+        create_send(9, "base", "team"),
+    ]
+
+    async def run_scenario():
+        async with open_cluster(parse_scenario(create_document(999, events), modem)) as cluster:
+            await wait_for_deliveries(cluster, 2)
+            status = await cluster.call_api("gate", NodeClient.get_status)
+            return status["daemon"]["modem"], await cluster.finish_cluster()
+
+    url, report = asyncio.run(run_scenario())
+    assert url.startswith({"plain": "kiss+serial"}.get(modem, modem))
+    assert (report["messages"]["delivered"], report["violations"]) == (2, [])

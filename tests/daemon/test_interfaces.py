@@ -9,9 +9,9 @@ import pytest
 from support.processes import TIMEOUT_S, provision_member, wait_until
 
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.daemon.devices.kiss import KissCommand, encode_kiss_frame
+from ridgemesh.daemon.devices.modem import KissModem
 from ridgemesh.daemon.driver import NodeDriver
-from ridgemesh.daemon.kiss import KissCommand, encode_kiss_frame
-from ridgemesh.daemon.modem import KissModem
 from ridgemesh.daemon.uplink import READ_SIZE_BYTES, TcpUplink
 from ridgemesh.node.base import Node
 from ridgemesh.node.config import ModemAddress, TcpAddress

@@ -1,18 +1,28 @@
-"""Serial KISS and RNode drivers, against pseudo-terminals."""
+"""Serial KISS, MeshCore and RNode drivers, against pseudo-terminals."""
 
 import asyncio
+import subprocess
+from contextlib import ExitStack
 from random import Random
 from unittest.mock import Mock
 
 import pytest
-from support.processes import TIMEOUT_S, assert_text_is_delivered, provision_member, run_node, wait_until
-from support.serial_devices import RNode, SerialTnc
+from support.processes import (
+    TIMEOUT_S,
+    assert_text_is_delivered,
+    provision_member,
+    run_node,
+    start_command,
+    wait_until,
+)
+from support.serial_devices import MeshCore, RNode, SerialTnc
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.daemon import rnode
+from ridgemesh.daemon.devices import lora_modem, meshcore
+from ridgemesh.daemon.devices.encapsulation import create_encapsulation
+from ridgemesh.daemon.devices.factory import create_modem
 from ridgemesh.daemon.driver import NodeDriver
-from ridgemesh.daemon.encapsulation import create_encapsulation
 from ridgemesh.node.base import Node
 from ridgemesh.node.config import TcpAddress, parse_modem_address
 from ridgemesh.node.modem_settings import ModemSettings
@@ -21,6 +31,8 @@ LORA_OPTIONS = "frequency_hz=869525000&bandwidth_hz=125000&power_dbm=14&spreadin
 SETUP_COMMANDS = [
     (0x08, b"\x73"),
     (0x50, b"\x00"),
+    (0x06, b"\x00"),
+    (0x0C, (1000).to_bytes(2)),
     (0x01, bytes.fromhex("33d3e608")),
     (0x02, bytes.fromhex("0001e848")),
     (0x03, b"\x0e"),
@@ -31,15 +43,15 @@ SETUP_COMMANDS = [
 
 
 @pytest.fixture
-def run_with_rnode(tmp_path, monkeypatch):
+def run_with_driver(tmp_path, monkeypatch):
     """Return a function that calls `check_modem(modem, node, transmit_frame)` while a driver runs."""
-    monkeypatch.setattr(rnode, "BOOT_DELAY_S", 0)
+    monkeypatch.setattr(lora_modem, "BOOT_DELAY_S", 0)
 
-    async def run_check(check_modem):
+    async def run_check(scheme, check_modem):
         loop, driver, node = asyncio.get_running_loop(), NodeDriver(Random(1)), Mock(wraps=Node())
         driver.start_node(node)
-        address = parse_modem_address(f"rnode://{tmp_path}/tty?{LORA_OPTIONS}")
-        modem = rnode.RNodeModem(address, RadioParameters(), driver)
+        address = parse_modem_address(f"{scheme}://{tmp_path}/tty?{LORA_OPTIONS}")
+        modem = create_modem(address, RadioParameters(duty_cycle_percent=10), driver)
         task = asyncio.create_task(modem.maintain_connection())
 
         def transmit_frame(frame):
@@ -49,10 +61,10 @@ def run_with_rnode(tmp_path, monkeypatch):
         await asyncio.wait_for(asyncio.to_thread(check_modem, modem, node, transmit_frame), TIMEOUT_S)
         assert task.cancel()
 
-    return lambda check_modem: asyncio.run(run_check(check_modem))
+    return lambda *arguments: asyncio.run(run_check(*arguments))
 
 
-def test_rnode_is_configured_and_again_after_its_reset(tmp_path, run_with_rnode):
+def test_rnode_is_configured_and_again_after_its_reset(tmp_path, run_with_driver):
     def check_modem(modem, node, transmit_frame):
         assert modem.parameters.bitrate_bps == pytest.approx(976.56, abs=0.01)
         with RNode(tmp_path / "tty", {0x01: (869_524_963).to_bytes(4)}) as device:
@@ -62,11 +74,15 @@ def test_rnode_is_configured_and_again_after_its_reset(tmp_path, run_with_rnode)
             device.send_to_host(0x24, (-40).to_bytes(1, signed=True))
             device.send_to_host(0, b"in\xdb")
             assert wait_until(lambda: node.receive_radio_frame.call_args).args[:2] == (b"in\xdb", 5.0)
+            for command, payload in (0x27, b"\x01\x50"), (0x23, b"\x35"), (0x24, b"\x28"), (0, b"strong"):
+                device.send_to_host(command, payload)
+            wait_until(lambda: node.receive_radio_frame.call_args.args[:2] == (b"strong", 28))  # -104 dBm.
+            assert modem.get_status()["modem_battery_percent"] == 80
             device.send_to_host(0x55, b"\xf8")
             wait_until(lambda: device.commands[-1] == SETUP_COMMANDS[-1])
             assert device.commands == [*SETUP_COMMANDS, (0, b"out\xc0"), *SETUP_COMMANDS]
 
-    run_with_rnode(check_modem)
+    run_with_driver("rnode", check_modem)
 
 
 @pytest.mark.parametrize(
@@ -79,23 +95,114 @@ def test_rnode_is_configured_and_again_after_its_reset(tmp_path, run_with_rnode)
         ({0x08: b"\x73"}, "not an RNode"),
     ],
 )
-def test_rnode_that_refuses_a_setting_gets_no_frame(tmp_path, run_with_rnode, responses, expected_error):
+def test_rnode_that_refuses_a_setting_gets_no_frame(tmp_path, run_with_driver, responses, expected_error):
     def check_modem(modem, node, transmit_frame):
         assert expected_error in wait_until(lambda: modem.connection.error)
         wait_until(lambda: transmit_frame(b"out") or device.commands.count(SETUP_COMMANDS[0]) >= 3)
         assert (0, b"out") not in device.commands
 
     with RNode(tmp_path / "tty", responses) as device:
-        run_with_rnode(check_modem)
+        run_with_driver("rnode", check_modem)
 
 
-def test_silent_device_is_reported(tmp_path, run_with_rnode, monkeypatch):
+def test_rnode_in_tnc_mode_applies_the_settings(tmp_path, run_with_driver):
+    with RNode(tmp_path / "tty", is_tnc_mode=True) as device:
+        run_with_driver("rnode", lambda modem, *_: wait_until(lambda: modem.is_connected))
+    assert device.applied_settings[0x04] == b"\x0a"
+
+
+@pytest.mark.parametrize(
+    ("scheme", "expected_error"),
+    [("rnode", "no RNode response to detect"), ("meshcore", "no MeshCore response to get_version")],
+)
+def test_silent_device_is_reported(tmp_path, run_with_driver, monkeypatch, scheme, expected_error):
     def check_modem(modem, node, transmit_frame):
-        assert "no RNode response to detect" in wait_until(lambda: modem.connection.error)
+        assert expected_error in wait_until(lambda: modem.connection.error)
 
-    monkeypatch.setattr(rnode, "RESPONSE_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(lora_modem, "RESPONSE_TIMEOUT_S", 0.1)
     with SerialTnc(tmp_path / "tty"):
-        run_with_rnode(check_modem)
+        run_with_driver(scheme, check_modem)
+
+
+def test_meshcore_is_configured_and_reports_signals_frame_ends_and_battery(tmp_path, run_with_driver):
+    def check_modem(modem, node, transmit_frame):
+        assert wait_until(lambda: modem.get_status().get("modem_battery_voltage_v")) == 4.1
+        assert device.commands[:4] == [
+            (6, b"\x11"),
+            (6, bytes.fromhex("09 08e6d333 48e80100 0a 05")),
+            (6, b"\x0a\x0e"),
+            (1, b"\x00"),
+        ]
+        transmit_frame(b"out\xc0")
+        wait_until(lambda: (0, b"out\xc0") in device.commands)
+        assert {(2, b"\x3f"), (3, b"\x05"), (5, b"\x00")} <= set(device.commands)
+
+        device.send_frames((0, b"weak"), (6, b"\xf9\xd7\x80"), (0, b"strong"), (6, b"\xf9\x28\x98"))
+        device.send_frames(
+            (0, b"first"), (0, b"second"), (6, b"\xf1\x07"), (6, b"\xf8\x01"), (6, b"\xf8\x00")
+        )
+        wait_until(
+            lambda: node.receive_radio_frame.call_count == 4 and node.handle_modem_ready.call_count == 2
+        )
+        assert [call.args[:2] for call in node.receive_radio_frame.call_args_list] == [
+            (b"weak", 4.75),
+            (b"strong", 28),
+            (b"first", None),
+            (b"second", None),
+        ]
+        assert modem.get_status()["modem_failed_frame_count"] == 2
+
+    with MeshCore(tmp_path / "tty") as device:
+        run_with_driver("meshcore", check_modem)
+
+
+@pytest.mark.slow
+def test_meshcore_is_configured_again_after_a_silent_restart_or_stall(tmp_path, run_with_driver, monkeypatch):
+    def check_modem(modem, node, transmit_frame):
+        transmit_frame(b"")
+        wait_until(lambda: modem.is_connected)
+        device.settings[0x0B] = bytes(10)
+        wait_until(lambda: any(device.settings[0x0B]) and modem.is_connected)
+        assert device.commands.count((2, b"\x3f")) >= 2
+        device.is_responding = False
+        assert "has not responded" in wait_until(lambda: modem.connection.error)
+        device.is_responding = True
+        wait_until(lambda: modem.is_connected)
+
+    monkeypatch.setattr(meshcore, "POLL_INTERVAL_S", 0.05)
+    monkeypatch.setattr(lora_modem, "RESPONSE_TIMEOUT_S", 0.5)
+    with MeshCore(tmp_path / "tty") as device:
+        run_with_driver("meshcore", check_modem)
+
+
+@pytest.mark.parametrize(
+    ("responses", "expected_error"),
+    [
+        ({0x11: b"\x91\x01\x00"}, "protocol version is 1"),
+        ({0x09: b"\xf1\x02"}, "error 0x02: invalid parameter"),
+        ({0x0B: bytes.fromhex("8b 08e6d333 48e80100 09 05")}, "spreading_factor=9, expected 10"),
+        ({0x0C: b"\x8c\x16"}, "power_dbm=22, expected 14"),
+    ],
+)
+def test_meshcore_that_refuses_a_setting_gets_no_frame(tmp_path, run_with_driver, responses, expected_error):
+    def check_modem(modem, node, transmit_frame):
+        assert expected_error in wait_until(lambda: modem.connection.error)
+        wait_until(lambda: transmit_frame(b"out") or device.commands.count((6, b"\x11")) >= 3)
+        assert (0, b"out") not in device.commands
+
+    with MeshCore(tmp_path / "tty", responses) as device:
+        run_with_driver("meshcore", check_modem)
+
+
+def test_meshcore_without_a_battery_sensor_stays_connected(tmp_path, run_with_driver, monkeypatch):
+    def check_modem(modem, node, transmit_frame):
+        wait_until(lambda: device.commands.count((6, b"\x13")) >= 3)
+        assert device.commands.count((6, b"\x11")) == 1
+        assert "modem_battery_voltage_v" not in modem.get_status()
+
+    monkeypatch.setattr(meshcore, "POLL_INTERVAL_S", 0.05)
+    with MeshCore(tmp_path / "tty", {0x13: b"\xf1\x03"}) as device:
+        run_with_driver("meshcore", check_modem)
 
 
 def test_status_shows_an_absent_or_unplugged_modem_and_hub(tmp_path, create_listener):
@@ -128,6 +235,34 @@ def test_message_and_proof_cross_an_rnode_and_a_serial_tnc(tmp_path, hub_port, s
     ):
         device.peer, tnc.peer = tnc, device
         assert_text_is_delivered(handheld, base, "Segment 3 clear")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("modem", ["meshcore", "rnode", "plain"])
+def test_nodes_on_the_serial_channel_survive_unplugging(tmp_path, hub_port, start_node, modem):
+    def plug_modems():
+        arguments = "channel", "--modem", modem, "--directory", tmp_path / "ports", "--count", 2
+        channel = resources.enter_context(start_command(*arguments, stdout=subprocess.PIPE))
+        return channel, [channel.stdout.readline().strip() for _ in range(2)]
+
+    _, base = start_node(provision_member(tmp_path / "base", "Base", hub_port))
+    with ExitStack() as resources:
+        channel, urls = plug_modems()
+        hubs = (TcpAddress("127.0.0.1", hub_port),)
+        gateway = resources.enter_context(run_node(tmp_path / "gateway", "North", urls[0], hubs=hubs))
+        handheld = resources.enter_context(run_node(tmp_path / "handheld", "Team 1", urls[1]))
+        assert_text_is_delivered(handheld, base, "Before")
+
+        channel.terminate()
+        assert channel.wait(TIMEOUT_S) == 0 and not list((tmp_path / "ports").iterdir())
+        wait_until(lambda: all(node.get_status()["daemon"]["modem_error"] for node in (gateway, handheld)))
+        message_id = handheld.send_message({"to": "Base", "text": "Unplugged"})["message_id"]
+        plug_modems()
+        wait_until(lambda: handheld.get_outbox_message(message_id)["status"] == "delivered", 3 * TIMEOUT_S)
+        assert_text_is_delivered(base, handheld, "After")
+        assert [message["text"] for message in base.list_inbox()] == ["Before", "Unplugged"]
+        expected_voltage_v = 3.9 if modem == "meshcore" else None
+        assert handheld.get_status()["daemon"].get("modem_battery_voltage_v") == expected_voltage_v
 
 
 @pytest.mark.parametrize("options", [{"min_frame_bytes": 15}, {"ax25_source": "N0CALL-7"}])

@@ -32,7 +32,7 @@ def test_configuration_round_trips():
 @pytest.mark.parametrize(
     ("original", "replacement", "expected_message"),
     [
-        ("format = 1", "format = 2", "format is 2"),
+        ("format = 2", "format = 3", "format is 3"),
         ('"gateway"', '"router"', "role: 'router' is not one of handheld"),
         ('"gateway"', '"relay"', "backbone.hubs does not apply to role 'relay'"),
         ('role = "gateway"', "", "role is missing"),

@@ -3,8 +3,8 @@
 from random import Random
 
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.testbed.medium import Link, Medium, Modem
-from ridgemesh.testbed.modems import MODEM_CLASSES, describe_modem
+from ridgemesh.testbed.medium import Link, Medium
+from ridgemesh.testbed.modems import describe_modem, get_modem_class
 from ridgemesh.testbed.scheduler import VirtualScheduler
 
 FRAME = bytes(105)  # One second of airtime.
@@ -37,7 +37,7 @@ class Channel:
             [Link(*link) for link in links],
             self.scheduler,
             Random(1),
-            modem_class=MODEM_CLASSES.get(modem, Modem),
+            modem_class=get_modem_class(modem),
             is_plain_tnc=is_plain_tnc,
             fading=fading,
             handheld_names=["h"],

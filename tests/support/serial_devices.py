@@ -5,7 +5,7 @@ import select
 import threading
 import tty
 
-from ridgemesh.daemon.kiss import KissDecoder, encode_kiss_frame
+from ridgemesh.daemon.devices.kiss import KissDecoder, encode_kiss_frame
 
 
 class SerialTnc:
@@ -37,9 +37,12 @@ class SerialTnc:
         os.close(self._terminal)
 
     def send_to_host(self, command, payload):
+        self.send_frames((command, payload))
+
+    def send_frames(self, *frames):
         with self._lock:
             if self._is_plugged:
-                os.write(self._controller, encode_kiss_frame(command, payload))
+                os.write(self._controller, b"".join(encode_kiss_frame(*frame) for frame in frames))
 
     def handle_command(self, command, payload):
         if command == 0 and self.peer:
@@ -55,14 +58,39 @@ class SerialTnc:
 
 
 class RNode(SerialTnc):
-    """Echoes each setting, unless `responses` has another answer to its command."""
+    """Echoes each setting, unless `responses` has another answer. In TNC mode it applies none."""
 
-    def __init__(self, path, responses=()):
+    def __init__(self, path, responses=(), is_tnc_mode=False):
         super().__init__(path)
         self.responses = {0x08: b"\x46", 0x50: bytes([1, 80]), **dict(responses)}
+        self.applied_settings = {}
+        self._is_tnc_mode = is_tnc_mode
 
     def handle_command(self, command, payload):
         if command:
+            self._is_tnc_mode &= (command, payload) != (0x06, b"\x00")
+            if not self._is_tnc_mode:
+                self.applied_settings[command] = payload
             self.send_to_host(command, self.responses.get(command, payload))
         else:
             super().handle_command(command, payload)
+
+
+class MeshCore(SerialTnc):
+    """Stores settings and answers queries, unless `responses` has another answer to the subcommand."""
+
+    def __init__(self, path, responses=()):
+        super().__init__(path)
+        self.responses = dict(responses)
+        self.settings = {0x0B: bytes(10), 0x0C: b"\x00", 0x11: b"\x02\x00", 0x13: b"\x04\x10"}  # By query.
+        self.is_responding = True
+
+    def handle_command(self, command, payload):
+        if command != 0x06 or not self.is_responding:
+            return
+        subcommand = payload[0]
+        if subcommand in self.settings:
+            response = bytes([subcommand + 0x80]) + self.settings[subcommand]
+        else:
+            self.settings[subcommand + 2], response = payload[1:], b"\xf0"
+        self.send_to_host(0x06, self.responses.get(subcommand, response))

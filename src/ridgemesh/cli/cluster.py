@@ -59,6 +59,7 @@ def command(
     as_json: bool,
     trace_file: TextIO | None,
     is_plain_tnc: bool,
+    modem: str | None,
     hubs: tuple[str, ...],
     shard_count: int | None,
     shard_index: int | None,
@@ -76,7 +77,7 @@ def command(
 
     _check_shard_options(shard_index, shard_count, controller, hubs)
     hub_addresses = [parse_tcp_address(hub) for hub in hubs]
-    scenario = load_scenario(scenario_path)
+    scenario = load_scenario(scenario_path, modem)
     if controller is None or shard_count is None:
         click.echo(f"Starting {len(scenario.roles)} nodes", err=True)
         report = asyncio.run(run_cluster(scenario, trace_file, is_plain_tnc, hub_addresses, _print_progress))

@@ -39,21 +39,21 @@ page_option = click.option(
     type=click.File("w", "utf-8", lazy=False),
     help="Write a self-contained HTML page.",
 )
-modem_option = click.option(
-    "--modem",
-    type=click.Choice(list(MODEM_CLASSES), case_sensitive=False),
-    help="Model this modem's airtime, channel access, queue, latency and reports.",
-)
 _REPLAY_PARAMETERS = (
     scenario_argument,
     click.option("--json", "as_json", is_flag=True, help="Print the report as JSON."),
     click.option("--trace", "trace_file", type=click.File("w", lazy=False), help="Write a JSON Lines trace."),
     click.option("--plain-tnc", "is_plain_tnc", is_flag=True, help="Modems send no READY or signal reports."),
+    click.option(
+        "--modem",
+        type=click.Choice(list(MODEM_CLASSES), case_sensitive=False),
+        help="Model this modem's airtime, channel access, queue, latency and reports.",
+    ),
 )
 
 
 def add_replay_options(callback: _Callback) -> _Callback:
-    """Add the parameters `scenario_path`, `as_json`, `trace_file` and `is_plain_tnc`."""
+    """Add the parameters `scenario_path`, `as_json`, `trace_file`, `is_plain_tnc` and `modem`."""
     for add_parameter in reversed(_REPLAY_PARAMETERS):
         callback = add_parameter(callback)
     return callback

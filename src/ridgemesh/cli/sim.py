@@ -7,14 +7,13 @@ from typing import TextIO
 import click
 
 from ridgemesh.cli.report_output import print_report
-from ridgemesh.cli.scenario_options import add_replay_options, modem_option, page_option
+from ridgemesh.cli.scenario_options import add_replay_options, page_option
 from ridgemesh.testbed.pages.run_page import render_run_page
 from ridgemesh.testbed.scenario import load_scenario
 
 
 @click.command("sim")
 @add_replay_options
-@modem_option
 @page_option
 @click.option(
     "--duty-cycle",

@@ -17,13 +17,13 @@ from typing import TYPE_CHECKING, Any, Protocol, cast
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.api import NodeApi
+from ridgemesh.daemon.devices.factory import create_modem
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.events import EventBroker
 from ridgemesh.daemon.flash import FileFlash
 from ridgemesh.daemon.http_server import HttpServer
 from ridgemesh.daemon.mailbox import Mailbox
 from ridgemesh.daemon.membership_api import register_membership_routes
-from ridgemesh.daemon.modem import KissModem
 from ridgemesh.daemon.operations_api import register_operations_routes
 from ridgemesh.daemon.port_file import PortFile
 from ridgemesh.daemon.schema import API_HOST
@@ -73,13 +73,7 @@ class NodeService:
         self._driver = NodeDriver(SystemRandom())
         self._boot_time_s = self._driver.get_time_s()
         self._broker = EventBroker()
-        self._modem: KissModem | None = None
-        if config.modem and config.modem.scheme == "rnode":
-            from ridgemesh.daemon.rnode import RNodeModem
-
-            self._modem = RNodeModem(config.modem, config.radio, self._driver)
-        elif config.modem:
-            self._modem = KissModem(config.modem, config.radio, self._driver)
+        self._modem = create_modem(config.modem, config.radio, self._driver) if config.modem else None
         self._integrations: dict[str, Integration] = {}
         self._uplink = TcpUplink(config.hubs, self._driver) if config.hubs else None
 
@@ -230,9 +224,7 @@ class NodeService:
         if self._provisioned.config.listen is not None:
             daemon["console_address"] = str(self._provisioned.config.listen)
         if self._modem is not None:
-            daemon["modem"] = str(self._modem.address)
-            daemon["is_modem_connected"] = self._modem.connection.is_connected
-            daemon["modem_error"] = self._modem.connection.error
+            daemon |= self._modem.get_status()
         if self._uplink is not None:
             daemon["connected_hub"] = self._uplink.get_connected_hub()
             daemon["is_hub_connected"] = daemon["connected_hub"] is not None

@@ -13,9 +13,14 @@ from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
-from ridgemesh.node.modem_settings import OPTIONS_BY_SCHEME, TNC_PARAMETERS, parse_modem_settings
+from ridgemesh.node.modem_settings import (
+    OPTIONS_BY_SCHEME,
+    TNC_PARAMETERS,
+    get_default_duty_cycle_percent,
+    parse_modem_settings,
+)
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # Format 1 states `duty_cycle_percent = 100` even if the user gave no limit.
 
 _TYPOGRAPHIC = "\u00a0\u2018\u2019\u201c\u201d"
 
@@ -171,6 +176,7 @@ class _Setting(NamedTuple):
 
 
 _RADIO_FIELD_NAMES = frozenset(parameter.name for parameter in fields(RadioParameters))
+_LORA_DERIVED_NAMES = ("bitrate_bps", "preamble_s", "latency_s", "jitter_s")
 _SETTINGS = (
     _Setting("role", _parse_role, "handheld, relay, gateway, coordinator or outsider.", is_required=True),
     _Setting("api_port", _Range(0, 65535), "Port of the local API on 127.0.0.1; 0 selects a free port."),
@@ -182,7 +188,12 @@ _SETTINGS = (
     _Setting("radio.jitter_s", _Range(0.0, 60.0), "Maximum addition to latency_s.", RADIO_ROLES),
     _Setting("radio.capture_db", _Range(0.0, 1e3), "Signal advantage that survives overlap.", RADIO_ROLES),
     _Setting("radio.sense_delay_s", _Range(0.0, 60.0), "Time to detect a carrier.", RADIO_ROLES),
-    _Setting("radio.duty_cycle_percent", _Range(0.1, 100.0), "Airtime limit in any hour.", RADIO_ROLES),
+    _Setting(
+        "radio.duty_cycle_percent",
+        _Range(0.1, 100.0),
+        "Airtime limit in any hour.",
+        RADIO_ROLES,
+    ),
     _Setting("backbone.hubs", _parse_hubs, 'Hubs as "HOST:PORT", in failover order.', UPLINK_ROLES, True),
     _Setting(
         "backbone.is_call_sign_public",
@@ -271,8 +282,8 @@ def parse_shared_config(text: str, role: Role) -> NodeConfig:
 
 def _create_config(document: dict[str, Any]) -> NodeConfig:
     version = document.pop("format", None)
-    if version != FORMAT_VERSION:
-        raise InputError(f"format is {version!r}, but this release reads format = {FORMAT_VERSION}")
+    if version not in (1, FORMAT_VERSION):
+        raise InputError(f"format is {version!r}, but this release reads formats 1 and {FORMAT_VERSION}")
 
     settings = {setting.key: setting for setting in _SETTINGS}
     values = {}
@@ -300,8 +311,22 @@ def _create_config(document: dict[str, Any]) -> NodeConfig:
             raise InputError(f"{key} requires {prerequisite_key}")
     if role is Role.HANDHELD and "gpsd" in values:
         values.setdefault("report_to", "command")
+    if modem := values.get("modem"):
+        values["duty_cycle_percent"] = _select_duty_cycle(modem, values.get("duty_cycle_percent"), version)
     radio = replace(TNC_PARAMETERS, **{name: values.pop(name) for name in _RADIO_FIELD_NAMES & values.keys()})
     return NodeConfig(radio=radio, **values)
+
+
+def _select_duty_cycle(modem: ModemAddress, stated_percent: float | None, format_version: int) -> float:
+    default_percent = get_default_duty_cycle_percent(parse_modem_settings(*modem))
+    if default_percent and (stated_percent is None or (format_version, stated_percent) == (1, 100)):
+        return default_percent
+    if stated_percent is None:
+        raise InputError(
+            "radio.duty_cycle_percent is required from 863 to 870 MHz outside 869.4 to 869.65 MHz; "
+            "give the limit of your sub-band, which is usually 0.1 or 1"
+        )
+    return stated_percent
 
 
 def format_toml_value(value: object) -> str:
@@ -318,17 +343,22 @@ def format_toml_value(value: object) -> str:
 def format_config(config: NodeConfig) -> str:
     """Return commented TOML with every setting that applies to `config.role`."""
     lines = ["# ridgemesh node configuration. Restart the node after a change.", f"format = {FORMAT_VERSION}"]
+    modem = parse_modem_settings(*config.modem) if config.modem else None
     for setting in _SETTINGS:
         table, _, name = setting.key.rpartition(".")
         value = getattr(config.radio if name in _RADIO_FIELD_NAMES else config, name)
-        if config.role not in setting.roles:
+        if config.role not in setting.roles or (modem and modem.lora and name in _LORA_DERIVED_NAMES):
             continue
         if name == "report_to" and config.gpsd:
             value = value or ""  # An omitted setting would select the default.
+        # Left unset, the limit follows a later change of the modem's frequency.
+        is_unset = value is None or (
+            name == "duty_cycle_percent" and modem and value == get_default_duty_cycle_percent(modem) == 100
+        )
         if table and f"[{table}]" not in lines:
             lines += "", f"[{table}]"
         lines += (
             f"# {setting.comment}",
-            f'# {name} = ""' if value is None else f"{name} = {format_toml_value(value)}",
+            f"{'# ' if is_unset else ''}{name} = {format_toml_value('' if value is None else value)}",
         )
     return "\n".join(lines) + "\n"

@@ -14,6 +14,9 @@ RNODE_MTU_BYTES = 508
 # What a node assumes of a KISS TNC unless its configuration says otherwise.
 TNC_PARAMETERS = RadioParameters(latency_s=0.015, jitter_s=0.01)
 
+# The European band for short-range devices, and its one sub-band that allows 10%.
+_LIMITED_BAND_HZ = range(863_000_000, 870_000_001)
+_TEN_PERCENT_BAND_HZ = range(869_400_000, 869_650_001)
 _RNODE_SLOT_SYMBOL_COUNT = 12
 _RNODE_PREAMBLE_SYMBOL_COUNT_MIN = 18
 _RNODE_PREAMBLE_S_MIN = 0.024  # An allowance for the longer preamble of fast settings.
@@ -32,6 +35,7 @@ _FRAMING_OPTIONS = ("min_frame_bytes", "ax25_source")
 OPTIONS_BY_SCHEME = {
     "kiss+tcp": _FRAMING_OPTIONS,
     "kiss+serial": ("baud", *_FRAMING_OPTIONS),
+    "meshcore": LoraSettings._fields,
     "rnode": LoraSettings._fields,
 }
 _OPTION_LIMITS = {
@@ -74,12 +78,19 @@ def parse_modem_settings(scheme: str, target: str) -> ModemSettings:
         options[name] = _parse_option(name, text.strip())
     if all(name in options for name in _FRAMING_OPTIONS):
         raise InputError(f"{' and '.join(_FRAMING_OPTIONS)} are mutually exclusive")
-    if scheme != "rnode":
+    if OPTIONS_BY_SCHEME[scheme] != LoraSettings._fields:
         return ModemSettings(device, **options)
     # No default is legal in every region.
     if missing_names := [name for name in LoraSettings._fields if name not in options]:
-        raise InputError(f"an RNode also requires the options {', '.join(missing_names)}")
+        raise InputError(f"{scheme}:// also requires the options {', '.join(missing_names)}")
     return ModemSettings(device, lora=LoraSettings(**options))
+
+
+def get_default_duty_cycle_percent(settings: ModemSettings) -> float | None:
+    """Return the limit that the modem's frequency implies, or None if the user must state it."""
+    if settings.lora is None or settings.lora.frequency_hz not in _LIMITED_BAND_HZ:
+        return 100
+    return 10 if settings.lora.frequency_hz in _TEN_PERCENT_BAND_HZ else None
 
 
 def describe_lora_modem(scheme: str, lora: LoraSettings, configured: RadioParameters) -> RadioParameters:

@@ -84,7 +84,7 @@ class Modem:
 
     is_connected = True
     queue_frames_max = 8
-    sends_ready = True
+    sends_ready = sends_signal_reports = True
 
     def __init__(self, medium: "Medium", name: str) -> None:
         self.name = name
@@ -266,7 +266,7 @@ class Modem:
             return outcome
         self.counters["received"] += 1
         margins_db[self.name] = reported_db = self._quantize_margin_db(signal.level_db)
-        margin_db = None if self._medium.is_plain_tnc else reported_db
+        margin_db = reported_db if self.sends_signal_reports and not self._medium.is_plain_tnc else None
         delivery_s = signal.end_s + self._parameters.latency_s + random.random() * self._parameters.jitter_s
         if delivery_s <= self._last_delivery_s:  # A serial line does not reorder frames.
             delivery_s = self._last_delivery_s + _DELIVERY_INTERVAL_MIN_S

@@ -22,6 +22,10 @@ _MESHCORE_BUSY_TIMEOUT_FACTOR = 1.5  # Of the airtime of the longest frame.
 _TIME_TOLERANCE_S = 1e-9
 
 
+class PlainModem(Modem):
+    sends_ready = sends_signal_reports = False
+
+
 class _LoraModem(Modem):
     def _quantize_margin_db(self, level_db: float) -> float:
         return LORA_SETTINGS.compute_margin_db(*LORA_SETTINGS.compute_report(level_db))
@@ -115,7 +119,11 @@ class RNodeModem(_LoraModem):
         return super()._finish_reception(frame, signal, margins_db)
 
 
-MODEM_CLASSES: dict[str, type[Modem]] = {"plain": Modem, "meshcore": MeshCoreModem, "rnode": RNodeModem}
+MODEM_CLASSES: dict[str, type[Modem]] = {"plain": PlainModem, "meshcore": MeshCoreModem, "rnode": RNodeModem}
+
+
+def get_modem_class(modem: str | None) -> type[Modem]:
+    return MODEM_CLASSES[modem] if modem else Modem
 
 
 def describe_modem(modem: str | None, radio: RadioParameters) -> RadioParameters:

@@ -6,8 +6,8 @@ from typing import Any, TextIO
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import RADIO_ROLES
 from ridgemesh.testbed.district import District, create_random
-from ridgemesh.testbed.medium import Medium, Modem
-from ridgemesh.testbed.modems import MODEM_CLASSES
+from ridgemesh.testbed.medium import Medium
+from ridgemesh.testbed.modems import get_modem_class
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.report import create_report
 from ridgemesh.testbed.scenario import Event, FloodEvent, Scenario, SetLinksEvent
@@ -36,8 +36,8 @@ class RunMonitor:
             scenario.links,
             scheduler,
             create_random(scenario.seed, "medium"),
-            modem_class=MODEM_CLASSES[scenario.modem] if scenario.modem else Modem,
-            is_plain_tnc=is_plain_tnc or scenario.modem == "plain",
+            modem_class=get_modem_class(scenario.modem),
+            is_plain_tnc=is_plain_tnc,
             fading=scenario.fading,
             handheld_names=scenario.get_names(Role.HANDHELD),
             record_transmission=self.recorder.record_transmission,

@@ -4,12 +4,12 @@ import asyncio
 from collections.abc import Callable
 
 from ridgemesh.daemon.connection import BoundedConnection
-from ridgemesh.daemon.kiss import (
-    SIGNAL_UNITS_PER_DB,
+from ridgemesh.daemon.devices.kiss import (
     SLOT_UNIT_S,
     KissCommand,
     KissDecoder,
     encode_kiss_frame,
+    encode_signal_level,
 )
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.driver import ModemControl
@@ -25,6 +25,9 @@ class ModemServer:
         self._scheduler = scheduler
         self._connection: _HostConnection | None = None
 
+    def power_on(self) -> None:
+        self.modem.power_on(self)
+
     def create_connection(self, handle_closed: Callable[[], None] = lambda: None) -> BoundedConnection:
         return _HostConnection(self, handle_closed)
 
@@ -36,17 +39,21 @@ class ModemServer:
     def receive_frame(self, frame: bytes, margin_db: float | None) -> None:
         data = encode_kiss_frame(KissCommand.DATA, frame)
         if margin_db is not None:
-            report = round(margin_db * SIGNAL_UNITS_PER_DB).to_bytes(signed=True)
-            data = encode_kiss_frame(KissCommand.SIGNAL_REPORT, report) + data
-        if self._connection is not None:
-            self._connection.send_bytes(data)
+            data = encode_kiss_frame(KissCommand.SIGNAL_REPORT, encode_signal_level(margin_db)) + data
+        self._write_bytes(data)
 
     def handle_ready(self) -> None:
-        if self._connection is not None:
-            self._connection.send_bytes(encode_kiss_frame(KissCommand.READY, b"\x01"))
+        self._write_bytes(encode_kiss_frame(KissCommand.READY, b"\x01"))
 
     def execute_command(self, command: int, data: bytes) -> None:
         self._scheduler.advance_clock()
+        self._apply_command(command, data)
+
+    def _write_bytes(self, data: bytes) -> None:
+        if self._connection is not None:
+            self._connection.send_bytes(data)
+
+    def _apply_command(self, command: int, data: bytes) -> None:
         modem = self.modem
         if command == KissCommand.DATA:
             modem.transmit_frame(data)

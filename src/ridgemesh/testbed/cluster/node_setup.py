@@ -14,7 +14,7 @@ def provision_scenario_node(
     district: District,
     name: str,
     directory: Path,
-    modem_address: TcpAddress | None,
+    modem_address: ModemAddress | None,
     hub_addresses: Sequence[TcpAddress],
     *,
     is_durable: bool,
@@ -22,7 +22,7 @@ def provision_scenario_node(
 ) -> None:
     config = NodeConfig(
         scenario.roles[name],
-        ModemAddress("kiss+tcp", str(modem_address)) if modem_address else None,
+        modem_address,
         scenario.radio,
         tuple(hub_addresses),
         listen=listen_address,

@@ -21,7 +21,7 @@ from ridgemesh.daemon.schema import EventRecord, SendRequest
 from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
 from ridgemesh.messaging.model import EventKind
 from ridgemesh.messaging.store import MessageStore
-from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, UPLINK_ROLES, TcpAddress
+from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, UPLINK_ROLES, ModemAddress, TcpAddress
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.testbed.backbone_network import HubFactory
 from ridgemesh.testbed.cluster.backbone_server import ExternalHub, UplinkConnection, monitor_hub
@@ -31,6 +31,7 @@ from ridgemesh.testbed.cluster.node_setup import provision_scenario_node
 from ridgemesh.testbed.cluster.observer import EndpointObserver
 from ridgemesh.testbed.cluster.processes import ForkClient, SupervisedProcess
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
+from ridgemesh.testbed.cluster.serial_modems import SERIAL_SERVER_CLASSES
 from ridgemesh.testbed.cluster.tasks import TaskFactory
 from ridgemesh.testbed.district import create_district
 from ridgemesh.testbed.replayer import EventReplayer
@@ -166,7 +167,7 @@ class ProcessDriver:
 
     def start_node(self, name: str) -> None:
         if server := self._modem_servers.get(name):
-            server.modem.power_on(server)
+            server.power_on()
         self._queue_operation(name, self.processes[name].start_process)
 
     def stop_node(self, name: str) -> None:
@@ -207,10 +208,8 @@ class ProcessDriver:
 
     async def _provision_node(self, name: str, resources: ExitStack) -> None:
         role, directory = self.scenario.roles[name], self.directories[name]
-        modem, hubs = None, []
-        if role in RADIO_ROLES:
-            server = self._modem_servers[name] = ModemServer(self.runner.modems[name], self.scheduler)
-            modem = await _open_listener(server.create_connection, resources)
+        modem = await self._serve_modem(name, resources) if role in RADIO_ROLES else None
+        hubs = []
         for backbone in self.runner.backbones if role in UPLINK_ROLES else ():
             create_connection = partial(UplinkConnection, name, backbone, self.scheduler)
             hubs.append(await _open_listener(create_connection, resources))
@@ -219,6 +218,17 @@ class ProcessDriver:
         if role in ENDPOINT_ROLES:
             self._observers[name] = EndpointObserver(directory, partial(self._record_event, name))
             resources.callback(self._observers[name].stop_observing)
+
+    async def _serve_modem(self, name: str, resources: ExitStack) -> ModemAddress:
+        modem = self.runner.modems[name]
+        if self.scenario.modem is None:
+            server = self._modem_servers[name] = ModemServer(modem, self.scheduler)
+            return ModemAddress("kiss+tcp", str(await _open_listener(server.create_connection, resources)))
+        serial_server = SERIAL_SERVER_CLASSES[self.scenario.modem](modem, self.scheduler)
+        self._modem_servers[name] = serial_server
+        address = serial_server.open_port(self.directory / f"{self.directories[name].name}.tty")
+        resources.callback(serial_server.close_port)
+        return address
 
     def _queue_operation(self, name: str, operation: Callable[[], Awaitable[None] | None]) -> None:
         self._create_task(self._run_operation(self.processes[name], operation))

@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
-from ridgemesh.node.config import ROUTER_ROLES, TcpAddress
+from ridgemesh.node.config import ROUTER_ROLES, ModemAddress, TcpAddress
 from ridgemesh.node.files import write_private_file
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.testbed.cluster.node_setup import provision_scenario_node
@@ -37,7 +37,9 @@ def provision_durable_node(
         DISTRICT,
         name,
         directory,
-        TcpAddress(server_host, MODEM_PORTS[name]) if name in MODEM_PORTS else None,
+        ModemAddress("kiss+tcp", str(TcpAddress(server_host, MODEM_PORTS[name])))
+        if name in MODEM_PORTS
+        else None,
         [TcpAddress(server_host, UPLINK_PORTS[name])] if name in UPLINK_PORTS else [],
         is_durable=True,
         listen_address=TcpAddress(listen_host, API_PORTS[name]) if name in API_PORTS else None,

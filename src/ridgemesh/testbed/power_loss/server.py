@@ -61,7 +61,7 @@ class RemoteDriver:
         self.boot_counts[name] += 1
         self.runner.recorder.record_fault(name, "crash", is_active=False)
         server.modem.power_off()
-        server.modem.power_on(server)
+        server.power_on()
         return server.create_connection()
 
 

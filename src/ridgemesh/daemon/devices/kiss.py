@@ -13,9 +13,11 @@ SIGNAL_UNITS_PER_DB = 4
 
 class KissCommand(IntEnum):
     DATA = 0x00
+    TRANSMIT_DELAY = 0x01
     PERSISTENCE = 0x02
     SLOT_TIME = 0x03
     FULL_DUPLEX = 0x05
+    HARDWARE = 0x06
     READY = 0x0F
     SIGNAL_REPORT = 0x24
 
@@ -23,6 +25,10 @@ class KissCommand(IntEnum):
 def encode_kiss_frame(command: int, data: bytes) -> bytes:
     body = bytes([command]) + data
     return _FEND + body.replace(_FESC, _ESCAPED_FESC).replace(_FEND, _ESCAPED_FEND) + _FEND
+
+
+def encode_signal_level(level_db: float) -> bytes:
+    return round(level_db * SIGNAL_UNITS_PER_DB).to_bytes(signed=True)
 
 
 class KissDecoder:

@@ -6,15 +6,15 @@ import termios
 from dataclasses import replace
 
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.daemon.driver import NodeDriver
-from ridgemesh.daemon.encapsulation import create_encapsulation
-from ridgemesh.daemon.kiss import (
+from ridgemesh.daemon.devices.encapsulation import create_encapsulation
+from ridgemesh.daemon.devices.kiss import (
     SIGNAL_UNITS_PER_DB,
     SLOT_UNIT_S,
     KissCommand,
     KissDecoder,
     encode_kiss_frame,
 )
+from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector, Streams, open_tcp_streams
 from ridgemesh.node.config import ModemAddress, parse_tcp_address
 from ridgemesh.node.modem_settings import parse_modem_settings
@@ -45,10 +45,19 @@ class KissModem:
         self._writer: asyncio.StreamWriter | None = None
         self._access_commands = b""
         self._margin_db: float | None = None
+        self._readings: dict[str, float] = {}  # What the device has reported on this connection.
 
     @property
     def is_connected(self) -> bool:
         return self.connection.is_connected
+
+    def get_status(self) -> dict[str, object]:
+        return {
+            "modem": str(self.address),
+            "is_modem_connected": self.connection.is_connected,
+            "modem_error": self.connection.error,
+            **{f"modem_{name}": value for name, value in self._readings.items()},
+        }
 
     def transmit_frame(self, frame: bytes) -> None:
         self._write_bytes(encode_kiss_frame(KissCommand.DATA, self._encapsulation.wrap_frame(frame)))
@@ -93,15 +102,19 @@ class KissModem:
             await self._prepare_device(reader, writer)
             self._writer, self._margin_db = writer, None
             self.connection.mark_connected()
-            decoder = KissDecoder(self._mtu_bytes)
-            while data := await reader.read(READ_SIZE_BYTES):
-                for command, payload in decoder.decode_frames(data):
-                    self._handle_frame(command, payload)
-                if len(data) == READ_SIZE_BYTES:
-                    await asyncio.sleep(0)  # `read` does not yield to the loop while data is buffered.
+            await self._receive_frames(reader)
         finally:
             self._writer = None
+            self._readings.clear()
             writer.transport.abort()
+
+    async def _receive_frames(self, reader: asyncio.StreamReader) -> None:
+        decoder = KissDecoder(self._mtu_bytes)
+        while data := await reader.read(READ_SIZE_BYTES):
+            for command, payload in decoder.decode_frames(data):
+                self._handle_frame(command, payload)
+            if len(data) == READ_SIZE_BYTES:
+                await asyncio.sleep(0)  # `read` does not yield to the loop while data is buffered.
 
     def _handle_frame(self, command: int, payload: bytes) -> None:
         node = self._driver.node

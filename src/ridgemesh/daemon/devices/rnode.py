@@ -1,0 +1,109 @@
+"""The RNode LoRa modem: KISS framing with its own commands.
+
+Its READY only answers a poll for room in its queue, and says nothing of a frame's end, so nodes get none.
+"""
+
+import asyncio
+from enum import IntEnum
+
+from ridgemesh.core.lora import LoraSettings
+from ridgemesh.daemon.devices.kiss import KissCommand, encode_kiss_frame
+from ridgemesh.daemon.devices.lora_modem import LoraModem
+
+DETECT_REQUEST = b"\x73"
+DETECT_RESPONSE = b"\x46"
+RADIO_OFF = b"\x00"
+RADIO_ON = b"\x01"
+RSSI_OFFSET_DB = 157
+
+_FIRMWARE_VERSION_MIN = (1, 52)
+_FREQUENCY_TOLERANCE_HZ = 100
+_ERROR_NAMES = {
+    b"\x01": "the radio did not start",
+    b"\x02": "transmission failed",
+    b"\x03": "EEPROM is locked",
+    b"\x04": "queue is full",
+    b"\x05": "memory is low",
+    b"\x06": "modem timeout",
+}
+
+
+class RNodeCommand(IntEnum):
+    FREQUENCY_HZ = 0x01
+    BANDWIDTH_HZ = 0x02
+    POWER_DBM = 0x03
+    SPREADING_FACTOR = 0x04
+    CODING_RATE = 0x05
+    RADIO_STATE = 0x06
+    DETECT = 0x08
+    LONG_AIRTIME_LIMIT = 0x0C
+    RSSI = 0x23
+    BATTERY = 0x27
+    FIRMWARE_VERSION = 0x50
+    RESET = 0x55
+    ERROR = 0x90
+
+
+def encode_rnode_settings(lora: LoraSettings) -> dict[IntEnum, bytes]:
+    return {
+        RNodeCommand.FREQUENCY_HZ: lora.frequency_hz.to_bytes(4),
+        RNodeCommand.BANDWIDTH_HZ: lora.bandwidth_hz.to_bytes(4),
+        RNodeCommand.POWER_DBM: lora.power_dbm.to_bytes(1),
+        RNodeCommand.SPREADING_FACTOR: lora.spreading_factor.to_bytes(1),
+        RNodeCommand.CODING_RATE: lora.coding_rate.to_bytes(1),
+    }
+
+
+def _check_error_report(command: int, payload: bytes) -> None:
+    if command == RNodeCommand.ERROR:
+        raise OSError(f"RNode reports error 0x{payload.hex()}: {_ERROR_NAMES.get(payload, 'unknown')}")
+
+
+class RNodeModem(LoraModem):
+    firmware_name = "RNode"
+    _rssi_dbm: int | None = None  # Of the next frame, which the RSSI and then the SNR precede.
+
+    def configure_access(self, persistence: int, slot_s: float, full_duplex: bool) -> None:
+        """Do nothing: the firmware controls channel access, and reads these commands as LoRa settings."""
+
+    def _encode_request(self, command: int, data: bytes) -> bytes:
+        return encode_kiss_frame(command, data)
+
+    def _parse_response(self, command: int, payload: bytes) -> tuple[int, bytes]:
+        _check_error_report(command, payload)
+        return command, payload
+
+    async def _configure_radio(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        responses = await self._exchange_commands(
+            reader, writer, {RNodeCommand.DETECT: DETECT_REQUEST, RNodeCommand.FIRMWARE_VERSION: b"\0"}
+        )
+        if (response := responses[RNodeCommand.DETECT]) != DETECT_RESPONSE:
+            raise OSError(f"device is not an RNode: detect response is 0x{response.hex()}")
+        if (version := tuple(responses[RNodeCommand.FIRMWARE_VERSION])) < _FIRMWARE_VERSION_MIN:
+            raise OSError(f"RNode firmware version is {version}, expected at least {_FIRMWARE_VERSION_MIN}")
+
+        # While the radio is on, a device that was saved in TNC mode echoes settings without applying them.
+        await self._exchange_commands(reader, writer, {RNodeCommand.RADIO_STATE: RADIO_OFF})
+        # The node cannot see when queued frames leave, so the firmware applies the duty cycle too.
+        limit = round(self.parameters.duty_cycle_percent * 100).to_bytes(2)
+        writer.write(encode_kiss_frame(RNodeCommand.LONG_AIRTIME_LIMIT, limit))
+        requests = encode_rnode_settings(self._lora) | {RNodeCommand.RADIO_STATE: RADIO_ON}
+        responses = await self._exchange_commands(reader, writer, requests)
+        for command, request in requests.items():
+            expected, actual = int.from_bytes(request), int.from_bytes(responses[command])
+            if abs(actual - expected) > _FREQUENCY_TOLERANCE_HZ * (command is RNodeCommand.FREQUENCY_HZ):
+                raise OSError(f"RNode reports {command.name.lower()}={actual}, expected {expected}")
+
+    def _handle_frame(self, command: int, payload: bytes) -> None:
+        _check_error_report(command, payload)
+        if command == RNodeCommand.RESET or (command, payload) == (RNodeCommand.RADIO_STATE, RADIO_OFF):
+            raise ConnectionResetError("RNode restarted or switched its radio off")
+        if command == RNodeCommand.RSSI and len(payload) == 1:
+            self._rssi_dbm = payload[0] - RSSI_OFFSET_DB
+        elif command == KissCommand.SIGNAL_REPORT and len(payload) == 1:
+            self._margin_db = self._compute_margin_db(payload, self._rssi_dbm)
+        elif command == RNodeCommand.BATTERY and len(payload) == 2:
+            self._readings["battery_percent"] = min(payload[1], 100)
+        elif command == KissCommand.DATA:
+            self._rssi_dbm = None
+            super()._handle_frame(command, payload)
