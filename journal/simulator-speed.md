@@ -66,3 +66,15 @@ were identical by hash, and the testbed alone gave identical frame counts.
 The gain inside a run is small, and other runs of the unchanged testbed alone took up to 26 s. The testbed is about a
 quarter of a run, and no function of it exceeds 3%. The rest is the nodes' own work: `radio` 35 s, the filter 10 s, the
 gateways' sweep of their paths 10 s, and `get_timer` after each input 9 s (partly in `radio`).
+
+## Fourth pass: before the region
+
+A field district at 4,000 messages/h for 1,330 s, sampled by CPU time, has no large item. The medium and fading take 3%,
+the scheduler 2%, the flood's delivery 3%, its filtering 4% and signing its announces 2%. The wrong guess was again that the
+testbed matters. The three runs below ran side by side, once each, and gave the same trace.
+
+| Variant | CPU seconds |
+| --- | --- |
+| Before | 99.5 |
+| Empty databases are copied and not migrated (4% in the profile); the roster's lists of a role (5%) and decoded member packets are shared | 91.4 |
+| The same on conda-forge's Python 3.14 | 68.6 |

@@ -109,3 +109,24 @@ def test_message_is_proven_through_a_relay(modem):
     message = simulation.handhelds[0].send_text(simulation.coordinators[0].address, "Segment 3 clear")
     simulation.advance_time(300)
     assert simulation.handhelds[0].get_status(message).name == "DELIVERED"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("modem", ["plain", "meshcore", "rnode"])
+def test_overloaded_radios_keep_a_ten_percent_duty_cycle_in_every_hour(modem):
+    simulation = create_simulation(handheld_count=6, modem=modem, radio={"duty_cycle_percent": 10})
+    for index in range(1500):
+        simulation.handhelds[index % 6].send_text(
+            simulation.coordinators[0].address, f"Segment {index} clear"
+        )
+        simulation.advance_time(3.5)
+    frames = [(line["start_s"], line["at_s"], line["node"]) for line in simulation.read_trace("received")]
+    peak_s = max(
+        sum(
+            end_s - start_s
+            for start_s, end_s, name in frames
+            if name == sender and 0 <= start_s - at_s < 3600
+        )
+        for at_s, _, sender in frames
+    )
+    assert 300 < peak_s <= 360

@@ -11,6 +11,11 @@ from ridgemesh.testbed.report import format_times
 
 _PRINTED_VIOLATION_COUNT_MAX = 20
 _PRINTED_RADIO_COUNT = 3
+_ROLE_FORMAT = (
+    "transmits {transmit_s_per_hour[median]:.0f} s/h (at most {transmit_s_per_hour[max]:.0f}); "
+    "battery {battery_life_h[median]:.0f} h (at least {battery_life_h[min]:.0f}) from "
+    "{battery[capacity_mah]:g} mAh at {battery[receive_ma]:g} mA, {battery[transmit_ma]:g} mA transmitting"
+)
 
 
 def _format_counts(counts: dict[str, float]) -> str:
@@ -32,6 +37,8 @@ def format_report(report: dict[str, Any]) -> str:
     rows["proven_per_hour"] = f"{report['proven_per_hour']:,}"
     for name, times_s in list(report["radio_time_s"].items())[:_PRINTED_RADIO_COUNT]:
         rows[f"seconds at {name}"] = _format_counts(times_s)
+    for role, summary in report["roles"].items():
+        rows[f"{role} ({summary['radio_count']})"] = _ROLE_FORMAT.format_map(summary)
     rows |= {name: _format_counts(report[name]) for name in ("airtime_s", "frames", "backbone", "replies")}
     rows |= {name: str(report[name]) for name in ("max_duty_cycle", "peak_state_bytes", "watchdog_resets")}
     rows["violations"] = str(len(report["violations"]))

@@ -1,5 +1,7 @@
 """`ridgemesh sim`."""
 
+import math
+from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import TextIO
@@ -8,8 +10,18 @@ import click
 
 from ridgemesh.cli.report_output import print_report
 from ridgemesh.cli.scenario_options import add_replay_options, page_option
+from ridgemesh.crypto.roster import Role
+from ridgemesh.node.config import RADIO_ROLES
+from ridgemesh.testbed.battery import Battery
 from ridgemesh.testbed.pages.run_page import render_run_page
 from ridgemesh.testbed.scenario import load_scenario
+
+
+def _parse_batteries(values: Sequence[tuple[str, float, float, float]]) -> dict[Role, Battery]:
+    for _, *numbers in values:
+        if not all(0 < number < math.inf for number in numbers):
+            raise click.BadParameter(f"{numbers} are not three positive numbers", param_hint="--battery")
+    return {Role[role.upper()]: Battery(*numbers) for role, *numbers in values}
 
 
 @click.command("sim")
@@ -20,6 +32,20 @@ from ridgemesh.testbed.scenario import load_scenario
     type=click.FloatRange(0.1, 100),
     help="Each radio's airtime limit, in percent of any hour. Overrides the scenario's.",
 )
+@click.option(
+    "--battery",
+    "batteries",
+    type=(
+        click.Choice([role.name.lower() for role in RADIO_ROLES], case_sensitive=False),
+        float,
+        float,
+        float,
+    ),
+    multiple=True,
+    metavar="ROLE MAH RECEIVE_MA TRANSMIT_MA",
+    callback=lambda context, parameter, values: _parse_batteries(values),
+    help="A role's battery capacity and currents, for the battery life in the report. May be repeated.",
+)
 def command(
     scenario_path: Path,
     as_json: bool,
@@ -28,6 +54,7 @@ def command(
     modem: str | None,
     page_file: TextIO | None,
     duty_cycle: float | None,
+    batteries: dict[Role, Battery],
 ) -> None:
     """Replay SCENARIO (.json or .json.gz) in virtual time.
 
@@ -35,7 +62,7 @@ def command(
     """
     from ridgemesh.testbed.simulator import Simulator
 
-    scenario = load_scenario(scenario_path, modem)
+    scenario = replace(load_scenario(scenario_path, modem), batteries=batteries)
     if duty_cycle is not None:
         scenario = replace(scenario, radio=replace(scenario.radio, duty_cycle_percent=duty_cycle))
     report = Simulator(scenario, trace_file, is_plain_tnc).run_scenario()

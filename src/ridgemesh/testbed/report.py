@@ -8,6 +8,7 @@ from typing import Any
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
+from ridgemesh.testbed.battery import summarize_roles
 from ridgemesh.testbed.checker.messages import MessageRecord
 from ridgemesh.testbed.checker.topology import USABLE_LINK_LOSS_MAX
 from ridgemesh.testbed.medium import Medium, index_links
@@ -203,6 +204,7 @@ def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s:
         "radio_time_s": recorder.airtime.summarize_radios(measured_s),
         "airtime_s": {name: round(airtime_s, 3) for name, airtime_s in recorder.class_airtimes_s.items()},
         "max_duty_cycle": round(busiest_airtime_s / measured_s, 5) if measured_s > 0 else 0,
+        "roles": summarize_roles(scenario.roles, recorder.node_airtimes_s, measured_s, scenario.batteries),
         "frames": dict(sum((Counter(modem.counters) for modem in medium.modems.values()), Counter[str]())),
         "peak_state_bytes": recorder.state.peak_used_bytes,
         "allocated_state_bytes": recorder.state.peak_allocated_bytes,

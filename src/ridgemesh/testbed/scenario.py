@@ -13,6 +13,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
 from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, ROUTER_ROLES, UPLINK_ROLES
+from ridgemesh.testbed.battery import Battery
 from ridgemesh.testbed.fading import FadingParameters
 from ridgemesh.testbed.json_reader import ObjectReader
 from ridgemesh.testbed.medium import Link
@@ -117,6 +118,7 @@ class Scenario:
     fading: FadingParameters | None = None
     extra_preamble_s: float = 0  # Added to the airtime of every frame. Nodes are configured without it.
     modem: str | None = None  # A key of `MODEM_CLASSES`, which `radio` then describes.
+    batteries: dict[Role, Battery] = field(default_factory=dict)  # Those that differ from the defaults.
 
     @property
     def end_s(self) -> float:

@@ -1,0 +1,39 @@
+# Modems that users can buy
+
+No hardware was run. The firmware's rules were read from its source, and the testbed's models and the drivers both follow
+that reading, so a misreading would pass every test.
+
+## Who states the timing
+
+Users used to type `preamble_s`, and the node computed airtime as a straight line. An RNode provisioned with the default
+0.16 s used 12.8% of the hour under a 10% limit, and 16.3% at SF12.
+
+| Option | Drawback |
+| --- | --- |
+| Better example values in the manual | Wrong for every other spreading factor, and a line cannot follow LoRa's 5-byte steps or a split frame. |
+| Ask the modem (MeshCore has an airtime query) | The node needs the airtime before the modem is plugged in, and an RNode has no such query. |
+| The driver computes the LoRa formula from the URL's options | Chosen. The simulator calls the same function, so a simulated node knows exactly what a provisioned one does. |
+
+A KISS TNC's default latency fell from 0.2-0.3 s to 15-25 ms. The old figure belongs to the testbed's own modem, and
+the mesh clock takes it as a lower bound.
+
+## READY on an RNode
+
+Polling looked like a way to learn when a frame has left. It is not: the answer says that the queue has room, and the
+queue holds 200 frames. A node therefore gets the firmware's wait as a function of its own recent airtime, and estimates.
+One 100-byte frame is over 7% of 15 s, so the next frame waits 1.7-2.9 s instead of 0.2-1.5 s.
+
+The model restarts the two idle slots after each busy period and keeps the random count, as 802.11 does. The other reading,
+in which both pause, would give shorter waits.
+
+## The duty cycle's default
+
+`provision` wrote `duty_cycle_percent = 100` into every configuration, so a default for an absent setting would have
+reached no existing node, and no node whose URL was edited later. Configuration format 2 leaves the line commented out
+unless it says something. In format 1, a value of 100 counts as absent between 869.4 and 869.65 MHz. Elsewhere in the band
+it stays valid, because a relay that refuses to start after an upgrade is on a mountain.
+
+## A MeshCore modem that restarts
+
+It sends no notice and has no settings afterward. The driver reads the settings back every 5 s, with the battery voltage.
+It counts unanswered polls and not seconds, so that a paused host does not take its own pause for a dead modem.
