@@ -34,10 +34,10 @@ def test_next_shift_sees_the_shared_message_and_the_callout(
     expect(page.locator(".card", has=page.locator("progress"))).to_contain_text("Sent by Base")
 
 
-def test_unreadable_emergency_in_the_status_is_a_banner(start_node, open_console):
+def test_warning_in_the_status_is_a_banner(start_node, open_console):
     _, base = start_node("Base")
     status = base.get_status()
-    status["messages"]["unreadable_emergencies"].append("Team 1")
+    status["messages"]["warnings"].append("The roster has no key for command.")
     page = open_console(base)
     page.route("**/api/v1/status", lambda route: route.fulfill(json=status))
-    expect(page.locator("#warnings .danger")).to_contain_text("Team 1 sent an SOS or emergency message")
+    expect(page.locator("#warnings .danger")).to_contain_text("no key for command")

@@ -73,7 +73,6 @@ def test_markers_of_both_sides_have_the_same_ids_at_each_coordinator(simulation)
     ]
 
 
-@pytest.mark.xfail(reason="a call-out does not come from command yet")
 def test_last_written_answer_counts_at_every_coordinator(simulation):
     (author, other), handhelds = simulation.coordinators, simulation.handhelds[:2]
     groups = GroupService(author.node.messenger)

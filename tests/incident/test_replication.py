@@ -20,9 +20,9 @@ from ridgemesh.incident.messages import BatchRequest, encode_message
 from ridgemesh.messaging.conversations import list_conversation_messages
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.groups import GroupService
-from ridgemesh.messaging.log_entries import MessageEntry, OutcomeEntry
+from ridgemesh.messaging.log_entries import MessageEntry, OutcomeEntry, parse_entry
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
-from ridgemesh.messaging.notices import get_notice, resend_message
+from ridgemesh.messaging.notices import get_notice
 from ridgemesh.messaging.positions import list_newest_positions, list_track
 from ridgemesh.messaging.records import MessageRecord, encode_record
 from ridgemesh.messaging.sos import SosService
@@ -119,7 +119,7 @@ def test_coordinator_on_another_hub_catches_up_when_it_returns():
         assert (get_state(isolated), isolated.list_inbox_contents()) == (state, contents)
 
 
-def test_replies_and_callouts_are_shared_with_their_outcomes_and_sent_only_by_their_author():
+def test_replies_and_callouts_are_shared_with_their_outcomes():
     simulation = create_district()
     (author, online, absent), (handheld, unreachable) = simulation.coordinators, simulation.handhelds
     simulation.crash_node(absent)
@@ -140,9 +140,7 @@ def test_replies_and_callouts_are_shared_with_their_outcomes_and_sent_only_by_th
         assert list_conversation_contents(node, handheld)[0] == "Search segment 4"
         (callout,) = GroupService(node.node.messenger).list_group_messages()
         assert callout.member_count == 4 and callout.proven_count >= 2
-        assert node.store.list_outbox() == [] and node.get_node_status()["messages"]["pending"] == 0
-        with pytest.raises(InputError, match="only the node that sent"):
-            resend_message(node.node.messenger, node.store.get_outbox_message(failure.message_id), 0)
+        assert node.get_status(failure.message_id) == "failed"
 
 
 def test_private_messages_and_their_answers_stay_out_of_the_log():
@@ -150,17 +148,21 @@ def test_private_messages_and_their_answers_stay_out_of_the_log():
     (base, other, _), handheld = simulation.coordinators, simulation.handhelds[0]
     for sender, text, recipient, options in (
         (handheld, "private question", base.address, {}),
-        (base, "private answer", handheld.address, {}),
+        (base, "private answer", handheld.address, {"is_private": True}),
         (base, "shared on request", handheld.address, {"is_private": False}),
         (handheld, "question", COMMAND_RECIPIENT, {}),
         (base, "private on request", handheld.address, {"is_private": True}),
-        (base, "answer", handheld.address, {}),
+        (other, "answer", handheld.address, {}),
         (base, "between coordinators", simulation.coordinators[2].address, {}),
     ):
         send_message(sender, text, recipient, **options)
         simulation.advance_time(30)
     assert list_conversation_contents(other, handheld) == ["shared on request", "question", "answer"]
-    assert get_log(other).read_head().row_id == 5  # With two outcomes.
+    bodies = other.store.execute_statement("SELECT body FROM incident_log")
+    kinds = Counter(type(parse_entry(body)).__name__ for (body,) in bodies)
+    assert (kinds["MessageEntry"], kinds["OutcomeEntry"]) == (3, 2)
+    with pytest.raises(InputError, match="--shared"):
+        send_message(base, "confidential", handheld.address)
 
 
 def test_outcome_that_arrives_before_its_message_is_applied():

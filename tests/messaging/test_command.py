@@ -1,27 +1,35 @@
 """Messages to `command`: whichever of 20 coordinators are online."""
 
+from itertools import product
+
 import pytest
+from support.membership import omit_command_key
 from support.messaging import MemberNetwork
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import verify_signature
 from ridgemesh.crypto.roster import Role
+from ridgemesh.messaging.command import CommandKeys
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
-from ridgemesh.messaging.notices import get_notice
 from ridgemesh.messaging.sos import SosService
 from ridgemesh.node.names import format_call_sign, resolve_address
+from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 LOCATION = Location(46.5, 7.25, 2140, 5)
 LONG_TEXT = "".join(chr(0x700 + index % 2 * 128 + index % 127) for index in range(500))
 
 
-@pytest.fixture
-def network():
+def create_network():
     network = MemberNetwork(22, overrides={index: {"role": Role.COORDINATOR} for index in range(2, 22)})
     network.get_delays_s = lambda packet: [2 if min(packet.source, packet.destination) <= 2 else 0.1]
     return network
+
+
+@pytest.fixture
+def network():
+    return create_network()
 
 
 @pytest.fixture
@@ -46,52 +54,90 @@ def set_online(coordinators, online):
         coordinator.is_online = coordinator in online
 
 
-@pytest.mark.parametrize("online_count", [1, 20])
-def test_sos_and_its_updates_cross_the_radio_once_each(network, sender, coordinators, online_count):
-    online = coordinators[-online_count:]
-    set_online(coordinators, online)
-    services = [SosService(endpoint.messenger) for endpoint in (sender, *online)]
-
-    def list_states():
-        return [alert.state for service in services for alert in service.list_alerts()]
-
-    notice_id = get_notice(services[0].send_alert(None, network.now_s).message).notice_id
-    network.advance_time(10)
-    assert list_states() == ["open"] * len(services)
-    assert [delivery.status for delivery in services[0].get_alert(notice_id).deliveries] == ["delivered"]
-    network.advance_time(600)
-    # The first SOS has the key for six coordinators. If none of them is online, it costs a key exchange.
-    assert pop_radio_sizes(network) == [110, 21, *([11, 45] if online_count == 1 else []), 65]
-    for send_update, state in (
-        (services[1].acknowledge_alert, "acknowledged"),
-        (services[0].cancel_alert, "cancelled"),
-    ):
-        assert send_update(notice_id, network.now_s).update_deliveries[0].status == "pending"
-        network.advance_time(600)
-        assert (list_states(), pop_radio_sizes(network)) == ([state] * len(services), [21, 65])
+def test_message_to_command_is_as_long_as_one_to_a_named_coordinator():
+    sizes = []
+    for is_named in False, True:
+        network = create_network()
+        sender, coordinator = network.endpoints[0], network.endpoints[-1]
+        set_online(network.endpoints[2:], [coordinator])
+        recipient = coordinator.identity.address if is_named else COMMAND_RECIPIENT
+        for content in "Segment 3 clear", LOCATION, LOCATION, LONG_TEXT:
+            sender.messenger.send_message(recipient, content, network.now_s)
+            network.advance_time(30)
+        SosService(sender.messenger).send_alert(None, network.now_s, recipients=[recipient])
+        network.advance_time(30)
+        assert len(sender.store.list_outbox(status="delivered")) == 5
+        sizes.append(pop_radio_sizes(network))
+    assert sizes[0] == sizes[1]
 
 
-def test_position_takes_21_bytes_and_another_coordinator_takes_over(network, sender, coordinators):
-    signer = send_to_command(sender, "Radio check").signer
-    online = [coordinator for coordinator in coordinators if coordinator.identity.address != signer][:1]
-    set_online(coordinators, online)
-    online[0].restart_messenger()
-    sender.database = open_database(":memory:")
-    sender.restart_messenger()
-    pop_radio_sizes(network)
-    message = send_to_command(sender, LOCATION)
-    assert pop_radio_sizes(network) == [21, 65]
-    assert verify_signature(online[0].identity.public_key, message.signature, message.signed_bytes)
-    shown = online[0].store.list_inbox()[0]
-    assert (shown.message_id, shown.is_to_command) == (message.message_id, True)
+def test_order_is_as_long_as_a_private_message_and_is_from_command(network, sender, coordinators):
+    sizes = []
+    for is_private in False, True:
+        coordinators[0].send_message(sender, "Leave the slope", is_private=is_private)
+        network.advance_time(30)
+        sizes.append(pop_radio_sizes(network))
+    assert sizes[0] == sizes[1]
+    author = coordinators[0].identity.address
+    messages = sender.store.list_inbox(after_row_id=0)
+    assert [(m.sender, m.author) for m in messages] == [(COMMAND_RECIPIENT, author), (author, None)]
 
 
-def test_new_coordinator_gets_the_key_from_a_peer_or_else_from_the_sender(network, sender, coordinators):
-    for online, expected_count in (coordinators[:1], 4), (coordinators[:3], 2), (coordinators[3:], 4):
-        set_online(coordinators, online)
+def test_any_coordinator_reads_a_first_message_without_a_peer(network, sender, coordinators):
+    for coordinator in coordinators:
+        set_online(coordinators, [coordinator])
+        sender.database = open_database(":memory:")
+        sender.restart_messenger()
         message = send_to_command(sender, LOCATION)
-        assert (message.status, len(pop_radio_sizes(network))) == ("delivered", expected_count)
-        assert {endpoint.store.list_inbox()[0].message_id for endpoint in online} == {message.message_id}
+        assert len(pop_radio_sizes(network)) == 2
+        assert verify_signature(coordinator.identity.public_key, message.signature, message.signed_bytes)
+        shown = coordinator.store.list_inbox()[0]
+        assert (shown.message_id, shown.is_to_command) == (message.message_id, True)
+
+
+def test_undecryptable_packet_costs_a_bounded_number_of_keys_and_one_reply(network, sender, coordinators):
+    for revoked in coordinators[1:9]:
+        network.revoke_member(revoked)
+    keys = CommandKeys(coordinators[0].messenger.context).generate_receive_keys(network.roster.get_member(1))
+    assert len(list(keys)) == 5
+    for index in range(20):
+        payload = b"\xc7key\xff\xff" + bytes([index]) * 104
+        coordinators[0].receive_packet(Packet(PacketKind.MESSAGE, 1, COMMAND_ADDRESS, payload, True), 0)
+    assert coordinators[0].messenger.get_status(0)["rejected_packets"] == 20
+    assert len(network.list_packets(coordinators[0])) == 1 and not coordinators[0].events
+
+
+@pytest.mark.parametrize("content", [LOCATION, "Glove found", LONG_TEXT], ids=["position", "text", "long"])
+def test_roster_without_a_command_key_warns_and_still_reaches_each_shift(content):
+    with omit_command_key():
+        network = create_network()
+    sender, other, *coordinators = network.endpoints
+    for endpoint in sender, coordinators[0]:
+        (warning,) = endpoint.messenger.get_status(0)["warnings"]
+        assert "ridgemesh district upgrade" in warning
+    for coordinator in coordinators[19], coordinators[3]:
+        set_online(coordinators, [coordinator])
+        assert send_to_command(sender, content, 900).signer == coordinator.identity.address
+        pop_radio_sizes(network)
+        assert send_to_command(sender, LOCATION).status == "delivered"
+        assert len(pop_radio_sizes(network)) == 2
+    set_online(coordinators, coordinators[17:18])
+    SosService(sender.messenger).send_alert(None, network.now_s)
+    network.advance_time(180)
+    assert [alert.state for alert in SosService(coordinators[17].messenger).list_alerts()] == ["open"]
+
+    sender.has_route = False
+    message = send_to_command(sender, "pending at the upgrade")
+    network.roster.sign_command_key(network._authority)
+    sender.restart_messenger()
+    sender.has_route = True
+    network.advance_time(30)
+    assert (
+        sender.get_message_status(message) == "delivered" and not sender.messenger.get_status(0)["warnings"]
+    )
+    for _, packet in list(network.transmissions):
+        other.receive_packet(packet._replace(destination=COMMAND_ADDRESS), network.now_s)
+    assert not other.events
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -117,13 +163,13 @@ def test_handheld_and_revoked_coordinator_cannot_read_a_captured_message(network
     revoked = coordinators[0]
     network.revoke_member(revoked)
     sender.has_route = True
-    network.advance_time(30)
     network.transmissions.clear()
+    network.advance_time(30)
     assert send_to_command(sender, "after").status == "delivered"
-    (packet,) = (packet for _, packet in network.transmissions if packet.destination == COMMAND_ADDRESS)
-    for endpoint in revoked, network.endpoints[1]:
+    packets = [packet for _, packet in network.transmissions if packet.destination == COMMAND_ADDRESS]
+    assert len(packets) == 2
+    for endpoint, packet in product((revoked, network.endpoints[1]), packets):
         endpoint.receive_packet(packet, network.now_s)
-    network.advance_time(600)
     assert (revoked.list_event_contents("shown"), network.endpoints[1].events) == (["before"], [])
     assert coordinators[1].list_event_contents("shown") == ["before", "pending at the revocation", "after"]
 

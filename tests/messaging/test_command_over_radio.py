@@ -5,7 +5,6 @@ from unittest.mock import Mock
 import pytest
 from support.simulation import create_simulation
 
-from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.messaging.notices import get_notice
 from ridgemesh.messaging.sos import SosService
 
@@ -44,49 +43,20 @@ def test_every_online_coordinator_follows_an_sos_that_is_sent_once(online_count)
     wait_for_state("cancelled")
     simulation.advance_time(120)
     assert handheld.get_node_status()["messages"]["attempts"] == 2
-    key_holders = {member.address for member in messenger.context.list_other_coordinators()[:6]}
-    key_requests = [] if any(node.address in key_holders for node in online) else [11]
     # The SOS's proof, the acknowledgement and the cancellation's proof.
-    assert [len(call.args[0].payload) for call in receive_packet.call_args_list] == [
-        *key_requests,
-        65,
-        21,
-        65,
-    ]
+    assert [len(call.args[0].payload) for call in receive_packet.call_args_list] == [65, 21, 65]
 
 
 @pytest.mark.parametrize("online_index", [0, 19])
-@pytest.mark.parametrize("is_key_known", [False, True])
-def test_sos_of_a_handheld_that_receives_nothing_is_shown(online_index, is_key_known):
-    """With `is_key_known`, the only coordinator that has the key is offline."""
-    simulation = create_simulation(
-        handheld_count=1, relay_count=1, coordinator_count=20, startup_s=0, backbone={"announces_per_s": 0.1}
-    )
+def test_sos_of_a_handheld_that_receives_nothing_is_shown_after_one_attempt(online_index):
+    simulation = create_simulation(handheld_count=1, relay_count=1, coordinator_count=20, startup_s=0)
     simulation.coordinators.sort(key=lambda node: node.host.membership.short_address)
-    (handheld,), previous, online = (
-        simulation.handhelds,
-        simulation.coordinators[1],
-        simulation.coordinators[online_index],
-    )
+    (handheld,), online = simulation.handhelds, simulation.coordinators[online_index]
     for coordinator in simulation.coordinators:
-        if coordinator is not previous:
+        if coordinator is not online:
             simulation.crash_node(coordinator)
-    if is_key_known:
-        handheld.node.messenger.send_message(COMMAND_RECIPIENT, "Starting", handheld.host.now_s)
-        handheld.host.schedule_timer()
-    simulation.advance_time(180)
-    assert not handheld.get_node_status()["messages"]["pending"]
-    simulation.crash_node(previous)
-    simulation.restart_node(online)
-    simulation.advance_time(30)
-
+    simulation.advance_time(120)
     handheld.node.messenger.receive_member_packet = Mock()
     call_sos_service(handheld, SosService.send_alert, None)
-    is_retry_needed = is_key_known or online_index == 19
-    if is_retry_needed:
-        simulation.wait_until(
-            lambda: online.get_node_status()["messages"]["unreadable_emergencies"] == ["handheld0"], 10
-        )
-    simulation.wait_until(SosService(online.node.messenger).list_alerts, timeout_s=60)
-    assert handheld.get_node_status()["messages"]["timeouts"] == is_retry_needed
-    assert online.get_node_status()["messages"]["unreadable_emergencies"] == []
+    simulation.wait_until(SosService(online.node.messenger).list_alerts, timeout_s=10)
+    assert handheld.get_node_status()["messages"]["attempts"] == 1

@@ -46,7 +46,7 @@ def test_any_zeroed_page_leaves_a_working_database_and_the_damaged_file(tmp_path
             assert len(missing) <= {"inbox": MESSAGE_COUNT, None: PAGE_ROW_COUNT_MAX}.get(root_name, 0)
             assert len(store.list_outbox()) == (root_name != "outbox")
             assert store.get_counter("lost_outbox_messages") == (root_name == "outbox")
-            assert root_name == "contacts" or conversations.count_unread_messages(store) == 0
+            assert root_name == "conversations" or conversations.count_unread_messages(store) == 0
             assert root_name == "urgent_messages" or len(conversations.list_urgent_messages(store)) <= 1
 
 

@@ -9,7 +9,14 @@ from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.crypto.roster import NAME_BYTES_MAX, Role
 from ridgemesh.messaging import conversations, positions
 from ridgemesh.messaging.groups import GroupService
-from ridgemesh.messaging.model import TEXT_BYTES_MAX, InboxMessage, Location, Notice, NoticeKind
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    TEXT_BYTES_MAX,
+    InboxMessage,
+    Location,
+    Notice,
+    NoticeKind,
+)
 from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_message
 from ridgemesh.messaging.records import MessageRecord, encode_record, parse_record
 from ridgemesh.messaging.sos import SosService
@@ -74,12 +81,13 @@ def test_largest_notice_is_delivered(network, sender, recipient):
     assert recipient.list_event_contents("shown") == [notice]
 
 
-def test_acknowledgement_reaches_sender_and_other_coordinators(network, services):
-    notice_id = send_alert(network, text="Rockfall")
+def test_acknowledgement_of_a_named_recipient_reaches_sender_and_other_coordinators(network, services):
+    coordinators = [network.endpoints[index].identity.address for index in (BASE, AIR_DESK)]
+    notice_id = send_alert(network, text="Rockfall", recipients=coordinators)
     network.advance_time(10)
     assert [len(service.list_alerts()) for service in services] == [1, 0, 0, 0, 1, 1]
     alert = services[ALPHA].get_alert(notice_id)
-    assert (alert.state, [message.status for message in alert.deliveries]) == ("open", ["delivered"])
+    assert (alert.state, [message.status for message in alert.deliveries]) == ("open", ["delivered"] * 2)
     (position,) = positions.list_newest_positions(network.endpoints[BASE].store)
     assert (position.location, position.fixed_at_s) == (SUMMIT, network.get_utc_s() - 100)
 
@@ -234,7 +242,7 @@ def test_resend_keeps_its_date_and_is_shown_once(network, text, is_callout):
     network.advance_time(10)
     assert len(base.store.list_outbox(status="delivered")) == 4
     for member, is_late in zip(members, (False, True), strict=True):
-        newest, resent = conversations.list_conversation_messages(member.store, base.identity.address)
+        newest, resent = conversations.list_conversation_messages(member.store, COMMAND_RECIPIENT)
         assert (newest.content.text, resent.created_at_s, resent.is_late) == (
             "Stand down",
             written_at_s,
@@ -258,7 +266,7 @@ def test_conversation_merges_directions_and_counts_unread_texts(network, sender,
         store, peer, before_inbox_row_id=three.row_id, before_outbox_row_id=two.row_id
     )
     assert [message.content for message in (one, two, three)] == ["one", "two", "three"]
-    assert conversations.list_conversations(store) == [(peer, 2, three)]
+    assert conversations.list_conversations(store) == [(peer, False, 2, three)]
     for row_id, unread_count in (one.row_id, 1), (three.row_id, 0), (one.row_id, 0):
         conversations.mark_read(store, peer, row_id)
         assert conversations.list_conversations(store)[0].unread_count == unread_count

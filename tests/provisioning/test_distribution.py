@@ -10,6 +10,7 @@ from support.membership import (
     boot_as,
     create_addition,
     create_district,
+    ignore_revocation,
     list_frames,
     list_outdated_nodes,
     revoke_node,
@@ -44,6 +45,9 @@ def test_revoked_handheld_is_excluded_while_others_keep_delivering(publisher):
     revoke_node(simulation, lost, simulation.nodes[publisher])
     simulation.wait_until(lambda: list_outdated_nodes(simulation) == [lost], timeout_s=600)
 
+    simulation.wait_until(lambda: lost.get_node_status()["membership"]["is_revoked"], timeout_s=600)
+    assert lost.send_text(base.address, "refused") is None
+    ignore_revocation(lost)
     refused_ids = [lost.send_text(peer.address, "revoked", expiry_s=600) for peer in (base, member)]
     for _ in range(KEY_RETIREMENT_AGE_S // 300 + 1):
         assert_text_is_delivered(simulation, member, distant)
@@ -52,7 +56,6 @@ def test_revoked_handheld_is_excluded_while_others_keep_delivering(publisher):
 
     assert {lost.get_status(message_id) for message_id in refused_ids} == {MessageStatus.FAILED}
     assert "revoked" not in base.list_inbox_contents() + member.list_inbox_contents()
-    assert lost.get_node_status()["membership"]["is_revoked"]
     new_key = derive_district_key(simulation.district.authority, 1)
     assert simulation.relays[1].host.membership.list_district_keys() == [new_key]
     assert (

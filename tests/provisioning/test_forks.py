@@ -10,12 +10,14 @@ from support.membership import (
     assert_text_is_delivered,
     create_addition,
     create_district,
+    ignore_revocation,
     list_alerts,
     revoke_node,
 )
 from support.processes import assert_text_is_delivered as assert_text_reaches_client
 from support.processes import reserve_port, start_command, wait_until
 
+from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.provisioning.merge import find_abandonment, merge_rosters
@@ -61,6 +63,7 @@ def test_fork_is_reported_and_a_merge_excludes_the_revoked_device(
         lambda: {node.node.updater.version for node in nodes} == {(roster.number, 2)}, timeout_s=1200
     )
     assert {bytes(node.host.membership.roster) for node in nodes} == {bytes(roster)}
+    ignore_revocation(lost)
     message_id = lost.send_text(base.address, "revoked", expiry_s=600)
     assert_text_is_delivered(simulation, member, distant)
     simulation.advance_time(700)
@@ -110,6 +113,6 @@ def test_fork_is_reported_and_repaired_between_real_processes():
         assert len({get_membership(client)["roster_fingerprint"] for client in clients}) == 1
         assert not any(get_membership(client)["alerts"] for client in clients)
         assert_text_reaches_client(new, east, "merged")
-        wait_until(lambda: lost.get_status()["uplink"]["state"] == "ready")
-        message = lost.send_message({"to": "west", "text": "revoked", "expiry_s": 3})
-        assert lost.wait_for_outcome(message)["status"] == "failed"
+        wait_until(lambda: get_membership(lost)["is_revoked"])
+        with pytest.raises(InputError, match="is revoked"):
+            lost.send_message({"to": "west", "text": "revoked"})

@@ -36,6 +36,11 @@ def revoke_node(simulation, node, publisher=None):
     )
 
 
+def ignore_revocation(node):
+    """Let a revoked node go on sending, as one with modified software would."""
+    node.host.membership.is_revoked = False
+
+
 def create_addition(role, call_sign="Ü" * 24):
     return encode_addition(
         create_member(0, generate_identity(Random(call_sign)).public_key, role, call_sign, "t" * 48)

@@ -21,7 +21,7 @@ from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.messaging.store import MessageStore
-from ridgemesh.radio.payloads import COMMAND_ADDRESS
+from ridgemesh.radio.payloads import COMMAND_ADDRESS, NEARBY_ADDRESS
 
 UTC_ORIGIN_S = 1_800_000_000
 
@@ -129,6 +129,7 @@ class Endpoint:
         return [event.message.content for event in self.events if event.kind == kind]
 
     retry_timeout_min_s = 0
+    has_uplink = True
 
     def can_reach(self, destination, now_s):
         return self.has_route
@@ -174,6 +175,8 @@ class MemberNetwork(EventLoop):
 
     def _deliver_packet(self, packet, now_s):
         """Like a gateway, copy a packet for `command` to every coordinator, and return one of the replies."""
+        if packet.destination == NEARBY_ADDRESS:
+            return
         if packet.destination != COMMAND_ADDRESS:
             self.endpoints[packet.destination - 1].receive_packet(packet, now_s)
             return
@@ -187,6 +190,7 @@ class MemberNetwork(EventLoop):
 
     def revoke_member(self, endpoint):
         self.roster.sign_change(self._authority, encode_revocation(endpoint.short_address))
+        self.roster.sign_command_key(self._authority)
 
     def add_proof_key(self, endpoint):
         key = ProofKey(endpoint.short_address, BlsKey(endpoint.identity).public_key)

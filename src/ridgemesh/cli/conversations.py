@@ -18,7 +18,8 @@ from ridgemesh.daemon.incident_schema import ConversationRecord
 
 
 def _format_conversation(conversation: ConversationRecord) -> str:
-    heading = f"{format_peer(conversation)}  {conversation['unread_count']} unread"
+    label = "  PRIVATE" if conversation["is_private"] else ""
+    heading = f"{format_peer(conversation)}{label}  {conversation['unread_count']} unread"
     return f"{heading}\n  {format_content(conversation['last_message'])}"
 
 
@@ -29,11 +30,19 @@ def _format_message(message: Any) -> str:
 @click.command("conversations")
 @click.argument("peer", required=False, metavar="[CALL_SIGN]")
 @node_option
+@click.option(
+    "--private/--shared",
+    "is_private",
+    default=None,
+    help="On a coordinator, show only one of its two conversations with CALL_SIGN.",
+)
 @json_option
-def command(peer: str | None, directory: Path, as_json: bool) -> None:
+def command(peer: str | None, directory: Path, is_private: bool | None, as_json: bool) -> None:
     """List recent conversations, or the newest messages of one."""
     client = NodeClient(directory)
     if peer:
-        print_records(client.list_conversation_messages(peer)[::-1], _format_message, as_json)
+        print_records(
+            client.list_conversation_messages(peer, is_private=is_private)[::-1], _format_message, as_json
+        )
     else:
         print_records(client.list_conversations(), _format_conversation, as_json)

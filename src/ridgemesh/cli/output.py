@@ -20,6 +20,7 @@ _NOTICE_LABELS = {
     "sos": "[SOS]",
     "sos_ack": "[SOS acknowledged]",
     "sos_cancel": "[SOS cancelled]",
+    "sos_close": "[SOS closed]",
 }
 
 RecordT = TypeVar("RecordT")
@@ -102,6 +103,7 @@ def _format_message(message: MessageRecord, preposition: str, address: str, deta
     if display_name := message.get("display_name"):
         peer += f" (outsider {escape_text(display_name)})"
     priority = "  EMERGENCY" if message["is_emergency"] else ""
+    peer += "  PRIVATE" if message["is_private"] else ""
     heading = f"{format_time(message['created_at_s'])}  {preposition} {peer}{priority}  {detail}"
     return f"{heading}\n  {format_content(message)}"
 
@@ -110,6 +112,8 @@ def format_inbox_message(message: InboxRecord) -> str:
     detail = f"received {format_time(message['received_at_s'])}"
     if message["is_to_command"]:
         detail = f"to command  {detail}"
+    if message["sent_by"]:
+        detail = f"sent by {escape_text(message['sent_by'])}  {detail}"
     if message["is_late"]:
         detail += "  ARRIVED LATE"
     return _format_message(message, "from", message["sender"], detail)

@@ -37,7 +37,7 @@ WAIT_EXIT_CODES = {
     "is_private",
     default=None,
     help="Whether the other coordinators see a coordinator's message to a handheld. "
-    "By default they do, unless it answers a private message.",
+    "By default they do. The choice is required once that handheld has written privately.",
 )
 @expiry_option
 @click.option("--wait", "should_wait", is_flag=True, help="Wait for the proof or the expiry.")

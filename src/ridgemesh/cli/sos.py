@@ -20,16 +20,31 @@ from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.incident_schema import SosRecord, SosRequest
 
 
+def _format_state(alert: SosRecord) -> str:
+    if alert["state"] == "closed":
+        return f"closed by {escape_text(alert['closed_by'] or 'a coordinator')}"
+    if alert["state"] == "acknowledged" and alert["is_acknowledgement_delivered"] is False:
+        return "acknowledged, but its sender has NOT been told"
+    return alert["state"]
+
+
+def _print_warnings(client: NodeClient) -> None:
+    for warning in client.get_status()["messages"]["warnings"]:
+        click.echo(f"Warning: {warning}", err=True)
+
+
 def _format_alert(alert: SosRecord) -> str:
     location = alert["location"]
     fix_time = format_time(alert["created_at_s"] - alert["fix_age_s"])
     update_name = "cancellation" if alert["is_own"] else "acknowledgement"
     lines = [
         f"{format_time(alert['created_at_s'])}  SOS {alert['notice_id']} "
-        f"from {format_peer(alert)}  {alert['state']}",
+        f"from {format_peer(alert)}  {_format_state(alert)}",
         escape_text(alert["text"]),
         f"{format_location(location)}, at {fix_time}" if location else "no position",
+        f"last heard at {format_time(alert['heard_at_s'])}" if alert["heard_at_s"] else "",
         *map(format_delivery, alert["deliveries"]),
+        "also sent to the team and the handhelds in range" if alert["is_nearby_alerted"] else "",
         *(
             f"acknowledged by {format_peer(record)} at {format_time(record['acknowledged_at_s'])}"
             for record in alert["acknowledgements"]
@@ -41,7 +56,7 @@ def _format_alert(alert: SosRecord) -> str:
 
 @click.group("sos")
 def command() -> None:
-    """Send, list, acknowledge or cancel an SOS."""
+    """Send, list, acknowledge, cancel or close an SOS."""
 
 
 @command.command("send")
@@ -59,7 +74,9 @@ def send_alert(
     request = SosRequest(text=" ".join(words), to=list(recipients))
     if location is not None:
         request["location"] = parse_location(location)
-    print_record(NodeClient(directory).send_sos(request), _format_alert, as_json)
+    client = NodeClient(directory)
+    print_record(client.send_sos(request), _format_alert, as_json)
+    _print_warnings(client)
 
 
 @command.command("list")
@@ -69,10 +86,7 @@ def list_alerts(directory: Path, as_json: bool) -> None:
     """List open and recent alerts with their acknowledgements, newest first."""
     client = NodeClient(directory)
     print_records(client.list_sos_alerts(), _format_alert, as_json, "No alerts.")
-    for call_sign in client.get_status()["messages"]["unreadable_emergencies"]:
-        click.echo(
-            f"EMERGENCY from {escape_text(call_sign)} that cannot be read yet. Treat it as an SOS.", err=True
-        )
+    _print_warnings(client)
 
 
 @command.command("acknowledge")
@@ -82,6 +96,15 @@ def list_alerts(directory: Path, as_json: bool) -> None:
 def acknowledge_alert(notice_id: str, directory: Path, as_json: bool) -> None:
     """Tell the sender that a person has seen the SOS."""
     print_record(NodeClient(directory).acknowledge_sos(notice_id), _format_alert, as_json)
+
+
+@command.command("close")
+@click.argument("notice_id", metavar="ID")
+@node_option
+@json_option
+def close_alert(notice_id: str, directory: Path, as_json: bool) -> None:
+    """On a coordinator, end an SOS that its sender cannot cancel."""
+    print_record(NodeClient(directory).close_sos(notice_id), _format_alert, as_json)
 
 
 @command.command("cancel")
@@ -94,7 +117,7 @@ def cancel_alerts(notice_ids: tuple[str, ...], directory: Path, as_json: bool) -
     notice_ids = notice_ids or tuple(
         alert["notice_id"]
         for alert in client.list_sos_alerts()
-        if alert["is_own"] and alert["state"] != "cancelled"
+        if alert["is_own"] and alert["state"] in ("open", "acknowledged")
     )
     if not notice_ids:
         raise InputError("this node has no SOS to cancel")

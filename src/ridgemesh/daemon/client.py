@@ -176,14 +176,21 @@ class NodeClient:
         limit: int | None = None,
         before_inbox_row_id: int | None = None,
         before_outbox_row_id: int | None = None,
+        is_private: bool | None = None,
     ) -> list[InboxRecord | OutboxRecord]:
-        """Return one page of the texts and notices exchanged with `peer`, newest first."""
+        """Return one page of the texts and notices exchanged with `peer`, newest first.
+
+        `is_private` selects one of a coordinator's two conversations with a member.
+        """
         cursors = {"before_inbox_row_id": before_inbox_row_id, "before_outbox_row_id": before_outbox_row_id}
+        cursors["is_private"] = None if is_private is None else int(is_private)
         return self._get_list(_join_path("conversations", peer), "messages", limit=limit, **cursors)
 
     def mark_read(self, message: InboxRecord) -> None:
-        """Mark `message` and its sender's messages that arrived before it as read."""
-        self._post_json(_join_path("conversations", message["sender"], "read"), {"row_id": message["row_id"]})
+        """Mark `message` and the messages of its conversation that arrived before it as read."""
+        is_shared = message["is_to_command"] or message["author"] is not None
+        request = {"row_id": message["row_id"], "is_private": not is_shared}
+        self._post_json(_join_path("conversations", message["sender"], "read"), request)
 
     def list_positions(self) -> list[PositionRecord]:
         """Return the newest position of each correspondent and of this node."""
@@ -228,6 +235,10 @@ class NodeClient:
 
     def cancel_sos(self, notice_id: str) -> SosRecord:
         return cast(SosRecord, self._request_json("POST", _join_path("sos", notice_id, "cancel")))
+
+    def close_sos(self, notice_id: str) -> SosRecord:
+        """On a coordinator, end an SOS that its sender cannot cancel."""
+        return cast(SosRecord, self._request_json("POST", _join_path("sos", notice_id, "close")))
 
     def list_sos_alerts(self) -> list[SosRecord]:
         """Return all open alerts and the recent ones, newest first."""

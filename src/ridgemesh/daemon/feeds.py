@@ -54,8 +54,8 @@ class FeedArbiter:
             return True
         feed_id, now_s = sha256(server_name.encode()).digest(), self._get_time_s()
         if is_working:
-            return replica.feed_leases.acquire_lease(feed_id, now_s)
-        return not replica.feed_leases.is_leased_to_peer(feed_id, now_s)
+            return replica.leases.acquire_lease(feed_id, now_s)
+        return not replica.leases.is_leased_to_peer(feed_id, now_s)
 
 
 class MemberPositions:
@@ -90,10 +90,10 @@ class MemberPositions:
 
 
 def _is_alert_current(alert: SosAlert, utc_s: float) -> bool:
-    message = alert.cancellation or alert.message
+    message = alert.end or alert.message
     if not isinstance(message, InboxMessage):
         return False
-    lifetime_s = STALE_AFTER_S if alert.cancellation else ACKNOWLEDGED_ALERT_LIFETIME_S
+    lifetime_s = STALE_AFTER_S if alert.end else ACKNOWLEDGED_ALERT_LIFETIME_S
     return alert.state == "open" or utc_s < message.received_at_s + lifetime_s
 
 
@@ -183,7 +183,7 @@ class CotFeed:
             if author := self._context.find_member(self._sos.get_author(alert.message)):
                 fix = positions[author.address][1] if author.address in positions else None
                 notice = get_notice(alert.message)
-                state = author, fix, notice.notice_id, notice.text, alert.cancellation is not None
+                state = author, fix, notice.notice_id, notice.text, alert.end is not None
                 is_shared = isinstance(alert.message, InboxMessage) and alert.message.is_to_command
                 if self._is_log_forwarded or not (is_shared and author.role is Role.HANDHELD):
                     events[state] = partial(encode_alert, *state, utc_s)

@@ -34,6 +34,7 @@ from ridgemesh.messaging.model import Location, NoticeKind, OutboxMessage
 from ridgemesh.messaging.notices import Delivery, get_notice, list_deliveries, resend_message
 from ridgemesh.messaging.positions import Position
 from ridgemesh.messaging.sos import SosAlert, SosService
+from ridgemesh.messaging.sos_repeats import is_nearby_alerted
 from ridgemesh.node.names import match_team, resolve_address
 
 _BATCH_GAP_S = 0.005  # Another request takes several turns of the event loop.
@@ -73,6 +74,7 @@ class IncidentApi:
             ("GET", "/sos/<notice_id>", self._get_alert),
             ("POST", "/sos/<notice_id>/acknowledge", self._acknowledge_alert),
             ("POST", "/sos/<notice_id>/cancel", self._cancel_alert),
+            ("POST", "/sos/<notice_id>/close", self._close_alert),
         ):
             server.route(API_PREFIX + path, [method])(handler)
 
@@ -87,10 +89,14 @@ class IncidentApi:
         records: list[ConversationRecord] = [
             {
                 **self._format_peer(peer),
+                "is_private": not is_shared and self._mailbox.has_private_conversation(peer),
                 "unread_count": unread_count,
                 "last_message": self._mailbox.format_message(last_message),
             }
-            for peer, unread_count, last_message in conversations.list_conversations(self._store, **page)
+            for peer, is_shared, unread_count, last_message in conversations.list_conversations(
+                self._store, **page
+            )
+            if peer != self._context.identity.address
         ]
         return {"conversations": records, "unread_count": conversations.count_unread_messages(self._store)}
 
@@ -100,19 +106,24 @@ class IncidentApi:
             limit=PAGE_SIZE_RANGE,
             before_inbox_row_id=INTEGER_RANGE,
             before_outbox_row_id=INTEGER_RANGE,
+            is_private=range(2),
         )
         address = self._resolve_peer(peer)
-        messages = conversations.list_conversation_messages(self._store, address, **page)
+        is_shared = self._select_conversation(address, page.pop("is_private", None))
+        messages = conversations.list_conversation_messages(self._store, address, is_shared=is_shared, **page)
         return {
             "messages": list(map(self._mailbox.format_message, messages)),
-            "unread_row_ids": conversations.list_unread_row_ids(self._store, address),
+            "unread_row_ids": conversations.list_unread_row_ids(self._store, address, is_shared),
         }
 
     async def _mark_read(self, request: Request, peer: str) -> dict[str, Any]:
-        row_id = parse_body(request, row_id=float).get("row_id")
+        values = parse_body(request, row_id=float, is_private=bool)
+        row_id, address = values.get("row_id"), self._resolve_peer(peer)
         if type(row_id) is not int or row_id not in INTEGER_RANGE:
             raise InputError(f"row_id is {row_id!r:.80}, expected the row_id of an inbox message")
-        conversations.mark_read(self._store, self._resolve_peer(peer), row_id)
+        conversations.mark_read(
+            self._store, address, row_id, self._select_conversation(address, values.get("is_private"))
+        )
         return {}
 
     async def _list_positions(self, request: Request) -> dict[str, list[PositionRecord]]:
@@ -209,6 +220,16 @@ class IncidentApi:
         with self._mailbox.open_submission() as now_s:
             return self._format_alert(self._sos.cancel_alert(_parse_notice_id(notice_id), now_s))
 
+    async def _close_alert(self, request: Request, notice_id: str) -> SosRecord:
+        with self._mailbox.open_submission() as now_s:
+            return self._format_alert(self._sos.close_alert(_parse_notice_id(notice_id), now_s))
+
+    def _select_conversation(self, peer: bytes, is_private: int | None) -> bool | None:
+        """Return the conversation's `is_shared`, or None for all that was exchanged with `peer`."""
+        return (
+            None if is_private is None or not self._mailbox.has_private_conversation(peer) else not is_private
+        )
+
     def _resolve_peer(self, path_segment: str) -> bytes:
         return resolve_address(unquote(path_segment), self._context.roster)
 
@@ -295,6 +316,13 @@ class IncidentApi:
                 }
                 for message in alert.acknowledgements
             ],
+            "is_acknowledgement_delivered": alert.is_acknowledgement_delivered,
+            "closed_at_s": alert.closure.created_at_s if alert.closure else None,
+            "closed_by": self._format_peer(self._sos.get_author(alert.closure))["call_sign"]
+            if alert.closure
+            else None,
+            "heard_at_s": alert.heard_at_s,
+            "is_nearby_alerted": is_nearby_alerted(self._store, notice.notice_id),
             "cancelled_at_s": alert.cancellation.created_at_s if alert.cancellation else None,
         }
 

@@ -37,6 +37,7 @@ class PositionRecord(PeerRecord):
 class ConversationRecord(PeerRecord):
     """`last_message` is an `InboxRecord` or an `OutboxRecord`."""
 
+    is_private: bool
     unread_count: int
     last_message: Any
 
@@ -103,6 +104,11 @@ class SosRecord(PeerRecord):
     created_at_s: float
     received_at_s: float | None
     deliveries: list[DeliveryRecord]
-    update_deliveries: list[DeliveryRecord]  # Of this node's cancellation or acknowledgement.
+    update_deliveries: list[DeliveryRecord]  # Of the cancellation or the acknowledgement.
     acknowledgements: list[AcknowledgementRecord]
+    is_acknowledgement_delivered: bool | None
     cancelled_at_s: float | None
+    closed_at_s: float | None
+    closed_by: str | None
+    heard_at_s: float | None
+    is_nearby_alerted: bool

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.core.ports import ModemPort
-from ridgemesh.crypto.roster import Roster
+from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.incident_schema import PeerRecord
 from ridgemesh.daemon.schema import (
@@ -21,6 +21,7 @@ from ridgemesh.daemon.schema import (
 )
 from ridgemesh.daemon.validation import parse_hexadecimal
 from ridgemesh.messaging.model import (
+    GROUP_NOTICE_KINDS,
     Answer,
     InboxMessage,
     Location,
@@ -71,6 +72,7 @@ def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None
         call_sign=call_sign,
         created_at_s=message.created_at_s,
         is_emergency=message.is_emergency,
+        is_private=False,
     )
     match message.content:
         case str(text):
@@ -103,6 +105,8 @@ def create_inbox_record(message: InboxMessage, call_sign: str | None = None) -> 
         "received_at_s": message.received_at_s,
         "is_late": message.is_late,
         "is_to_command": message.is_to_command,
+        "author": message.author.hex() if message.author else None,
+        "sent_by": None,
     }
 
 
@@ -174,6 +178,7 @@ class Mailbox:
 
     def format_inbox_message(self, message: InboxMessage) -> InboxRecord:
         record = create_inbox_record(message, format_call_sign(message.sender, self._roster))
+        record["sent_by"], record["is_private"] = self.format_author(message), self._is_private(message)
         if (peer := self.store.get_peer(message.sender)) and peer.display_name:
             record["display_name"] = peer.display_name
         return record
@@ -185,11 +190,24 @@ class Mailbox:
         )
         call_sign = format_call_sign(message.recipient, self._roster)
         signer = format_call_sign(message.signer, self._roster) if message.signer else None
-        return create_outbox_record(
+        record = create_outbox_record(
             message, call_sign, pending_reason, is_resent, signer, self.format_author(message)
         )
+        record["is_private"] = self._is_private(message)
+        return record
 
-    def format_author(self, message: OutboxMessage) -> str | None:
+    def has_private_conversation(self, peer: bytes) -> bool:
+        """Return whether what this node and `peer` exchange apart from `command` is labelled private."""
+        member = self._roster.find_record(peer) if self._roster else None
+        is_coordinator = self.messenger.context.incident_log is not None
+        return member is not None and (is_coordinator or member.role is Role.COORDINATOR)
+
+    def _is_private(self, message: InboxMessage | OutboxMessage) -> bool:
+        is_group = isinstance(message.content, Notice) and message.content.kind in GROUP_NOTICE_KINDS
+        peer = message.sender if isinstance(message, InboxMessage) else message.recipient
+        return not (message.is_shared or is_group) and self.has_private_conversation(peer)
+
+    def format_author(self, message: InboxMessage | OutboxMessage) -> str | None:
         author = message.author
         return (format_call_sign(author, self._roster) or author.hex()) if author else None
 

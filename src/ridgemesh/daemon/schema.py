@@ -49,6 +49,7 @@ class MessageRecord(TypedDict):
     answer: NotRequired[AnswerFields]
     created_at_s: float
     is_emergency: bool
+    is_private: bool  # It is between a member and one named coordinator.
 
 
 class InboxRecord(MessageRecord):
@@ -56,6 +57,8 @@ class InboxRecord(MessageRecord):
     received_at_s: float
     is_late: bool
     is_to_command: bool
+    author: str | None  # The address of the coordinator that wrote a message from `command`,
+    sent_by: str | None  # and its call sign.
 
 
 class ProofRecord(ProofFields):

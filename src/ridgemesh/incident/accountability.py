@@ -7,7 +7,13 @@ from typing import NamedTuple
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.messaging.assignments import list_other_assigned_members
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.teams import TeamState, TeamStatus, list_last_contacts, list_team_statuses
+from ridgemesh.messaging.teams import (
+    TeamState,
+    TeamStatus,
+    list_callout_times_s,
+    list_last_contacts,
+    list_team_statuses,
+)
 
 
 class MemberStatus(NamedTuple):
@@ -24,6 +30,7 @@ class Accountability:
         self, context: MessagingContext, overdue_after_s: float, sos_senders: Collection[bytes]
     ) -> None:
         self._contacts = list_last_contacts(context)
+        self._callout_times_s = list_callout_times_s(context)
         self._utc_s = context.get_utc_s()
         self._overdue_after_s = overdue_after_s
         self.members = [
@@ -52,4 +59,6 @@ class Accountability:
         return teams
 
     def _compute_status(self, members: list[Member]) -> TeamStatus:
-        return list_team_statuses(members, self._contacts, self._utc_s, self._overdue_after_s)[0]
+        return list_team_statuses(
+            members, self._contacts, self._utc_s, self._overdue_after_s, self._callout_times_s
+        )[0]

@@ -27,7 +27,11 @@ def _create_report(message: InboxMessage | OutboxMessage, own_address: bytes) ->
     marker = message.content
     assert isinstance(marker, Marker)
     if isinstance(message, InboxMessage):
-        author, written_at_s, saved_at_s = message.sender, message.created_at_s, message.received_at_s
+        author, written_at_s, saved_at_s = (
+            message.author or message.sender,
+            message.created_at_s,
+            message.received_at_s,
+        )
     else:
         author, written_at_s, saved_at_s = (
             message.author or own_address,

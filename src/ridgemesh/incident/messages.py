@@ -36,24 +36,13 @@ class BatchFragment(NamedTuple):
     data: bytes
 
 
-class FeedClaim(NamedTuple):
-    """The sender is forwarding the log to the map server that `feed_id` stands for."""
+class LeaseClaim(NamedTuple):
+    """The sender is doing the task that `lease_id` stands for, such as forwarding the log to a map server."""
 
-    feed_id: bytes
-
-
-class KeyPageRequest(NamedTuple):
-    after_address: bytes
+    lease_id: bytes
 
 
-class KeyPage(NamedTuple):
-    grants: list[bytes]  # Encoded `KeyGrantRecord`s, in the order of their owners' addresses.
-    last_address: bytes
-
-
-IncidentMessage = (
-    Announcement | BatchRequest | BatchFragment | LogBatch | FeedClaim | KeyPageRequest | KeyPage
-)
+IncidentMessage = Announcement | BatchRequest | BatchFragment | LogBatch | LeaseClaim
 _MESSAGE_TYPES: tuple[type[IncidentMessage], ...] = get_args(IncidentMessage)  # The index is the wire value.
 
 

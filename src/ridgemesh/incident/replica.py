@@ -13,22 +13,18 @@ from typing import Any
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.incident.feed_leases import FeedLeases
-from ridgemesh.incident.key_copies import KeyCopier
+from ridgemesh.incident.leases import Leases, get_outbox_lease_id
 from ridgemesh.incident.messages import (
     DATA_BYTES_MAX,
     Announcement,
     BatchFragment,
     BatchRequest,
-    FeedClaim,
     IncidentMessage,
-    KeyPage,
-    KeyPageRequest,
+    LeaseClaim,
     encode_message,
     parse_message,
 )
 from ridgemesh.incident.transfer import DIGEST_DISTANCES, BatchFetcher, BatchServer
-from ridgemesh.messaging.command import CommandKeys
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import EventKind, MessageEvent
 
@@ -54,17 +50,15 @@ class Replica:
     def __init__(
         self,
         context: MessagingContext,
-        command_keys: CommandKeys,
         send_datagram: Callable[[int, bytes, float], None],
         now_s: float,
     ) -> None:
         assert context.incident_log is not None and context.roster is not None
-        self.feed_leases = FeedLeases(context.short_address, self._send_to_peers)
+        self.leases = Leases(context.short_address, self._send_to_peers)
         self._context = context
         self._roster = context.roster
         self._log = context.incident_log
         self._send_datagram = send_datagram
-        self._key_copier = KeyCopier(command_keys, self._send_message)
         self._server = BatchServer(self._log, self._send_message)
         self._fetcher = BatchFetcher(self._log, self._send_message, self._merge_entries)
         self._announced = self._log.read_head()  # The last head that any coordinator announced.
@@ -91,9 +85,15 @@ class Replica:
         """Whether the first exchange since the uplink became ready is still in progress."""
         return self._is_joining
 
+    def acquire_outbox_lease(self, author: bytes, now_s: float) -> bool:
+        """Return whether this coordinator sends the shared messages of `author` now."""
+        member = self._roster.find_record(author)
+        if member is None or self._is_joining:
+            return False
+        return self.leases.acquire_lease(get_outbox_lease_id(member.short_address), now_s)
+
     def handle_uplink_ready(self, now_s: float) -> None:
         self._start_join(REPLY_TIMEOUT_S + min(self._fetcher.round_trips_s.values(), default=0), now_s)
-        self._key_copier.reset_sources()
         self._announce_at_s = min(self._announce_at_s, now_s + self._draw_heartbeat_delay_s())
         with self._record_errors():
             self._send_to_peers(self._create_announcement(requests_reply=True), now_s)
@@ -106,11 +106,6 @@ class Replica:
             match message := parse_message(content):
                 case Announcement(digests=[_, *_]):
                     self._receive_announcement(peer, message, now_s)
-                    self._key_copier.add_source(peer, now_s)
-                case KeyPageRequest():
-                    self._key_copier.answer_request(peer, message, now_s)
-                case KeyPage():
-                    self._key_copier.receive_page(peer, message, now_s)
                 case BatchRequest():
                     self._server.answer_request(peer, message, now_s)
                 case BatchFragment():
@@ -118,8 +113,8 @@ class Replica:
                     self._heard_at_s = now_s
                     if self._log.read_head().digest == self._awaited_digest:
                         self._omit_announcement(now_s)
-                case FeedClaim():
-                    self.feed_leases.receive_claim(peer, message, now_s)
+                case LeaseClaim():
+                    self.leases.receive_claim(peer, message, now_s)
         self._update_state(now_s)
 
     def get_timer(self) -> float:
@@ -186,7 +181,7 @@ class Replica:
         self._fetcher.add_target(peer, announcement.digests, now_s)
         self._heard_at_s = now_s
         if announcement.requests_reply:
-            for claim in self.feed_leases.list_own_claims(now_s):
+            for claim in self.leases.list_own_claims(now_s):
                 self._send_message(peer, claim, now_s)
             self._send_message(peer, self._create_announcement(), now_s)
         if peer in self._awaited_peers:  # A reply, which the other coordinators have not received.

@@ -105,12 +105,12 @@ class TeamService:
             if get_assignment_status(assignments, member) in (None, MessageStatus.FAILED)
             or replace(assignments[member.address].notice, notice_id=notice.notice_id) != notice
         ]
-        self._messenger.send_notice(recipients, notice, now_s, TEAM_EXPIRY_S, False)
+        self._messenger.send_notice(recipients, notice, now_s, TEAM_EXPIRY_S, False, is_shared=True)
 
     def _notify_departure(self, members: list[Member], now_s: float) -> None:
         notice = Notice(NoticeKind.TEAM, self._draw_id())
         self._messenger.send_notice(
-            [member.address for member in members], notice, now_s, TEAM_EXPIRY_S, False
+            [member.address for member in members], notice, now_s, TEAM_EXPIRY_S, False, is_shared=True
         )
 
     def _draw_id(self) -> bytes:

@@ -13,7 +13,7 @@ from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import InputError
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.inbox_order import PROMPT_AGE_S_MAX
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, OutboxMessage
+from ridgemesh.messaging.model import Location, OutboxMessage
 from ridgemesh.messaging.records import (
     CREATED_AT_S_MAX,
     ID_PREFIX_BYTES,
@@ -123,8 +123,6 @@ class Abbreviator:
         return _start_interval(self._suspension_times_s, recipient, SUSPENSION_S, now_s)
 
     def abbreviate_record(self, message: OutboxMessage, plaintext: bytes, now_s: float) -> bytes | None:
-        if message.recipient == COMMAND_RECIPIENT:  # A coordinator tests a new command key on whole records.
-            return None
         if now_s < self._suspension_times_s.get(message.recipient, -math.inf) + SUSPENSION_S:
             return None
         if self._has_backlog(message.recipient):

@@ -17,7 +17,7 @@ from ridgemesh.crypto.proof import compute_message_id
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.messaging.aggregate_proofs import ProofSigner
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice, OutboxMessage
+from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.records import (
     MessageRecord,
     encode_canonical_message,
@@ -33,6 +33,7 @@ from ridgemesh.radio.broadcast import (
     parse_poll_window_s,
 )
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.payloads import COMMAND_ADDRESS, NEARBY_ADDRESS
 
 # A copy is twice as long as a unicast envelope and a cell gets up to three, so unicast is cheaper below this.
 HANDHELD_COUNT_MIN = 10
@@ -42,6 +43,7 @@ POLLED_HANDHELD_COUNT_MIN = 40
 REPEAT_INTERVAL_S = 600.0
 REPEAT_UNPROVEN_COUNT_MIN = int(REPEAT_INTERVAL_S / REPAIR_INTERVAL_S)
 
+_NEARBY_KINDS = (NoticeKind.SOS, NoticeKind.SOS_CANCEL)
 _REPEAT_INTERVAL_GROWTH = 2
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
 _HEADER = struct.Struct(">HH")  # sender, proof window in seconds
@@ -140,9 +142,7 @@ class BroadcastExchange:
         if record.content.team and handhelds != [m for m in roster_team if m.role is Role.HANDHELD]:
             return None  # Relays know only the roster's teams, not those of the day.
         group = handhelds[0].short_address if record.content.team else GROUP_EVERYONE
-        body = _HEADER.pack(context.short_address, window_s) + encode_record(record)
-        signature = context.identity.sign(_SIGNATURE_DOMAIN + body)
-        envelope = encrypt_group_envelope(group_key, body + signature)
+        envelope = self._create_envelope(record, window_s, group_key)
         payload = encode_broadcast_header(group, poll_window_s) + envelope
         if len(payload) > BROADCAST_BYTES_MAX:
             return None
@@ -151,6 +151,23 @@ class BroadcastExchange:
         return Broadcast(
             packet, repeated_packet, window_s, frozenset(member.address for member in handhelds), group_key
         )
+
+    def send_nearby(self, record: MessageRecord, now_s: float) -> bool:
+        """Send an SOS or its cancellation to the handhelds in range, which return no proof.
+
+        It uses the oldest accepted key, which all of them have, even if a revoked member has it too.
+        """
+        context = self._context
+        if context.group_keys is None:
+            return False
+        envelope = self._create_envelope(record, 0, context.group_keys.list_group_keys()[-1])
+        payload = encode_broadcast_header(GROUP_EVERYONE, 0) + envelope
+        packet = Packet(PacketKind.GROUP, context.short_address, NEARBY_ADDRESS, payload, True)
+        return context.offer_packet(packet, now_s)
+
+    def _create_envelope(self, record: MessageRecord, window_s: int, group_key: bytes) -> bytes:
+        body = _HEADER.pack(self._context.short_address, window_s) + encode_record(record)
+        return encrypt_group_envelope(group_key, body + self._context.identity.sign(_SIGNATURE_DOMAIN + body))
 
     def record_copies(self, broadcast: Broadcast, messages: Sequence[OutboxMessage], sent_s: float) -> None:
         """Repeat `broadcast`, first sent at `sent_s`, while many of its `messages` have no proof."""
@@ -181,15 +198,20 @@ class BroadcastExchange:
             raise MalformedPacketError(f"broadcast lacks the signature of an endpoint at {source=}")
         record = parse_message_record(body[_HEADER.size :])
         notice, own_member = record.content, context.roster.get_member(context.short_address)
-        if not isinstance(notice, Notice) or notice.kind not in GROUP_NOTICE_KINDS:
+        if not isinstance(notice, Notice) or notice.kind not in (*GROUP_NOTICE_KINDS, *_NEARBY_KINDS):
             raise MalformedPacketError(f"broadcast from {source=} is not a group message")
         if own_member is None or own_member == sender or notice.team not in ("", own_member.team):
             return
         key = context.get_pairwise_keys(sender.address).receive_key
         message_id = compute_message_id(key, encode_canonical_message(record))
-        if context.accept_record(message_id, sender.address, record, Label.PROMPT):
+        is_from_command = sender.role is Role.COORDINATOR
+        if notice.kind in _NEARBY_KINDS:  # It is repeated for hours, so it does not count as prompt.
+            context.accept_record(message_id, sender.address, record, Label.DELAYED)
+        elif context.accept_record(message_id, sender.address, record, Label.PROMPT, False, is_from_command):
             proof = self._signer.create_first_proof(sender, message_id)
-            packet = Packet(PacketKind.PROOF, context.short_address, source, proof)
+            # The proof is held for minutes, in which the author's shift may end.
+            destination = COMMAND_ADDRESS if is_from_command else source
+            packet = Packet(PacketKind.PROOF, context.short_address, destination, proof)
             due_s = now_s + _compute_delay_s(message_id, window_s, _PROOF_RANGE)
             delay_s = _compute_delay_s(message_id, parse_poll_window_s(payload), _UNPOLLED_PROOF_RANGE)
             self._held_proofs.append(_HeldProof(due_s, now_s + delay_s if delay_s else due_s, packet))

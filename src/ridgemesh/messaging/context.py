@@ -14,8 +14,15 @@ from ridgemesh.crypto.roster import Member, Role, Roster
 from ridgemesh.messaging.clock import HostPort, SteadyClock
 from ridgemesh.messaging.inbox_order import WrittenOrder, compute_order_columns, derive_order, is_duplicate
 from ridgemesh.messaging.incident_log import IncidentLog
-from ridgemesh.messaging.log_entries import MessageEntry
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Content, EventKind, InboxMessage, MessageEvent
+from ridgemesh.messaging.log_entries import ContactEntry, MessageEntry
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    Content,
+    EventKind,
+    InboxMessage,
+    MessageEvent,
+    OutboxMessage,
+)
 from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
 from ridgemesh.messaging.quota import charge_quota
 from ridgemesh.messaging.records import MessageRecord, encode_record
@@ -23,6 +30,8 @@ from ridgemesh.messaging.store import MessageStore
 from ridgemesh.radio.packet import Packet
 
 _KEY_CACHE_SIZE = 1024
+_CONTACT_INTERVAL_S = 60  # The incident log gets at most one contact of a member in this time.
+_CONTACT_RESOLUTION_S = 5  # Coordinators that hear the same packet then mostly log the same entry.
 
 
 def list_recipient_addresses(member: Member) -> list[bytes]:
@@ -51,6 +60,9 @@ class MessagingContext:
     emit_event: Callable[[MessageEvent], None]
     group_keys: GroupKeys | None = None
     host: HostPort | None = None  # None if the driver guarantees a correct UTC and enough storage.
+    is_own_device_revoked: Callable[[], bool] = lambda: False
+    # Returns whether this coordinator sends an author's shared messages now. By default, only its own.
+    acquire_outbox_lease: Callable[[bytes, float], bool] | None = None
 
     @cached_property
     def clock(self) -> SteadyClock:
@@ -97,6 +109,34 @@ class MessagingContext:
     def is_revoked(self, address: bytes) -> bool:
         return self.roster is not None and self.roster.is_revoked(address)
 
+    def get_author(self, message: InboxMessage | OutboxMessage) -> bytes:
+        """Return the address of the member or outsider that wrote `message`."""
+        return message.author or (
+            message.sender if isinstance(message, InboxMessage) else self.identity.address
+        )
+
+    def is_from_coordinator(self, message: InboxMessage | OutboxMessage) -> bool:
+        author = self.roster.find_record(self.get_author(message)) if self.roster else None
+        return author is not None and author.role is Role.COORDINATOR
+
+    def measure_lifetime_s(self, message: OutboxMessage) -> float:
+        """Return the time until `message` expires."""
+        age_s = self.clock.measure_age_s(message.created_at_s, message.clock_offset_s)
+        return message.expires_at_s - message.created_at_s - age_s
+
+    def record_contact(self, address: bytes, heard_at_s: float, is_shared: bool) -> None:
+        """Note that the member was heard. Unless a shared message shows that, tell the other coordinators."""
+        offset_s, member = self.clock.get_offset_s(), self.find_member(address)
+        if self.incident_log and not is_shared and member and member.role is Role.HANDHELD:
+            steady_s = heard_at_s - offset_s
+            if (
+                steady_s // _CONTACT_INTERVAL_S
+                > self.store.get_contact_time_s(address) // _CONTACT_INTERVAL_S
+            ):
+                time_s = max(int(heard_at_s) // _CONTACT_RESOLUTION_S * _CONTACT_RESOLUTION_S, 0)
+                self.incident_log.append_entry(ContactEntry(address, time_s))
+        self.store.record_contact(address, heard_at_s, offset_s)
+
     def offer_packet(self, packet: Packet, now_s: float) -> bool:
         """Send `packet` if it has a route, and return whether the network accepted it."""
         return self.network.can_reach(packet.destination, now_s) and self.network.send_packet(packet, now_s)
@@ -114,23 +154,30 @@ class MessagingContext:
     def accept_record(
         self,
         message_id: bytes,
-        sender: bytes,
+        author: bytes,
         record: MessageRecord,
         label: Label,
         is_to_command: bool = False,
+        is_from_command: bool = False,
     ) -> bool:
-        """Do the same as `accept_message` for an authenticated member's `record`."""
+        """Do the same as `accept_message` for the authenticated `record` of the member `author`."""
         fields = record.content, record.created_at_s, self.get_utc_s(), record.is_emergency
-        message = InboxMessage(0, message_id, sender, *fields, record.is_point, is_to_command)
+        message = InboxMessage(0, message_id, author, *fields, record.is_point, is_to_command)
         order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), label is Label.PROMPT)
         order = derive_order(message) if label is Label.UNSALTED else order
-        if not (is_to_command and self.incident_log):
-            return self._show_message(self._save_message(message, order))
-        copies, plaintext = [(message_id, COMMAND_RECIPIENT)], encode_record(record)
-        entry = MessageEntry(sender, copies, plaintext, message.received_at_s, is_prompt=order.is_prompt)
+        if is_from_command:
+            if is_duplicate(self.store, message, order):  # An earlier release saved it under its author.
+                return False
+            message = replace(message, sender=COMMAND_RECIPIENT, author=author)
         with self.store.open_transaction():
-            self.incident_log.append_entry(entry)
+            if is_to_command and self.incident_log:
+                copies, plaintext = [(message_id, COMMAND_RECIPIENT)], encode_record(record)
+                self.incident_log.append_entry(
+                    MessageEntry(author, copies, plaintext, message.received_at_s, is_prompt=order.is_prompt)
+                )
             saved_message = self._save_message(message, order)
+            if saved_message and not is_to_command and order.is_prompt:
+                self.record_contact(author, message.received_at_s, is_from_command)
         return self._show_message(saved_message)
 
     def _show_message(self, message: InboxMessage | None) -> bool:
@@ -145,7 +192,7 @@ class MessagingContext:
             return None
         message = replace(message, clock_offset_s=self.clock.get_offset_s())
         with store.open_transaction():
-            if self.find_member(message.sender) is None:
+            if message.author is None and self.find_member(message.sender) is None:
                 free_bytes = self.host.get_free_bytes() if self.host else math.inf
                 charge_quota(store, message.sender, message.content, self.clock.get_steady_s(), free_bytes)
             return store.add_inbox_message(message, **compute_order_columns(store, message, order))

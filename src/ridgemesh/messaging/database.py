@@ -6,7 +6,7 @@ from contextlib import suppress
 from os import PathLike
 
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.messaging.model import EXPIRY_S_MAX
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, EXPIRY_S_MAX
 
 _SHARED_INDEX_ERRORS = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE)
 _MESSAGE_COLUMNS = """
@@ -237,12 +237,98 @@ _MIGRATIONS = (
             ON CONFLICT DO UPDATE SET is_contacted = 1;
     END;
     """,
-    # Call-out answers and teams of the day.
-    """
+    # Call-out answers, teams of the day, and `command` as one party. A peer has one conversation that is
+    # shared with `command`, and one that is not.
+    f"""
     ALTER TABLE inbox ADD arrival_delay_s INTEGER;
     ALTER TABLE outbox ADD arrival_delay_s INTEGER;
     ALTER TABLE inbox ADD members BLOB NOT NULL DEFAULT x'';
     ALTER TABLE outbox ADD members BLOB NOT NULL DEFAULT x'';
+
+    DROP TRIGGER summarize_inbox;
+    DROP TRIGGER summarize_outbox;
+    DROP TABLE command_keys;
+    DROP INDEX outbox_texts;
+    CREATE INDEX outbox_texts ON outbox (recipient, coalesce(order_key, 0)) WHERE NOT is_report;
+    UPDATE outbox SET is_shared = 1 WHERE recipient = x'{COMMAND_RECIPIENT.hex()}' AND NOT is_shared;
+    UPDATE outbox SET key_generation = 0 WHERE author IS NOT NULL;
+    ALTER TABLE inbox ADD author BLOB;  -- Set if the sender is `command`.
+    ALTER TABLE inbox ADD is_shared INTEGER AS (is_to_command OR author IS NOT NULL);
+
+    CREATE TABLE conversations (
+        address BLOB NOT NULL,
+        is_shared INTEGER NOT NULL,
+        active_at_s REAL NOT NULL,  -- Steady time of the newest message, except sent group messages.
+        read_row_id INTEGER NOT NULL DEFAULT 0,
+        unread_count INTEGER NOT NULL DEFAULT 0,
+        PRIMARY KEY (address, is_shared)
+    ) WITHOUT ROWID;
+    INSERT INTO conversations SELECT peer, is_shared, max(time_s), coalesce(read_row_id, 0),
+        total(row_id > coalesce(read_row_id, 0))
+    FROM (
+        SELECT sender AS peer, is_shared, received_at_s - clock_offset_s AS time_s, row_id
+            FROM inbox WHERE NOT is_report
+        UNION ALL SELECT recipient, is_shared, created_at_s - clock_offset_s, 0
+            FROM outbox WHERE NOT is_report AND coalesce(notice_kind, '') NOT IN ('group', 'callout')
+    ) LEFT JOIN contacts ON address = peer GROUP BY peer, is_shared;
+    CREATE TABLE new_contacts (
+        address BLOB PRIMARY KEY,
+        heard_at_s REAL,  -- Creation of the newest message from the address.
+        heard_offset_s REAL NOT NULL DEFAULT 0.0,
+        received_steady_s REAL,  -- The last reception, by the steady clock,
+        received_by_s REAL,  -- and by the later of both ends' wall clocks.
+        confirmed_at_s REAL,  -- The newest other sign of a member, such as a proof.
+        confirmed_offset_s REAL NOT NULL DEFAULT 0.0,
+        position_row_id INTEGER,
+        is_contacted INTEGER NOT NULL DEFAULT 0
+    ) WITHOUT ROWID;
+    INSERT INTO new_contacts SELECT address, heard_at_s, heard_offset_s, received_steady_s, received_by_s,
+        NULL, 0.0, position_row_id, is_contacted FROM contacts;
+    DROP TRIGGER mark_contacted;
+    DROP TABLE contacts;
+    ALTER TABLE new_contacts RENAME TO contacts;
+
+    CREATE TRIGGER summarize_inbox AFTER INSERT ON inbox BEGIN
+        INSERT INTO urgent_messages SELECT NEW.row_id
+            WHERE NEW.notice_kind = 'callout' OR NEW.is_emergency AND NEW.notice_kind IS NULL;
+        INSERT INTO conversations (address, is_shared, active_at_s, unread_count)
+            SELECT NEW.sender, NEW.is_shared, NEW.received_at_s - NEW.clock_offset_s, 1
+            WHERE NOT NEW.is_report
+            ON CONFLICT DO UPDATE SET
+                active_at_s = max(excluded.active_at_s, iif(NEW.is_to_command, active_at_s, 0)),
+                unread_count = unread_count + 1;
+        INSERT OR IGNORE INTO contacts (address) VALUES (NEW.sender);
+        UPDATE contacts SET
+            received_steady_s = NEW.received_at_s - NEW.clock_offset_s,
+            received_by_s = max(NEW.received_at_s, NEW.created_at_s)
+        WHERE address = NEW.sender AND NOT (  -- The incident log also adds earlier receptions.
+            NEW.is_to_command AND coalesce(received_steady_s > NEW.received_at_s - NEW.clock_offset_s, 0)
+        );
+        UPDATE contacts SET position_row_id = (
+            SELECT row_id FROM inbox WHERE sender = NEW.sender AND fix_order_key IS NOT NULL
+            ORDER BY fix_order_key DESC, row_id DESC LIMIT 1
+        ) WHERE address = NEW.sender;
+        UPDATE contacts SET
+            heard_at_s = iif(NEW.is_prompt, NEW.received_at_s, NEW.sent_at_s),
+            heard_offset_s = NEW.clock_offset_s
+        WHERE address = NEW.sender AND (
+            heard_at_s IS NULL OR NEW.is_prompt
+            OR heard_at_s - heard_offset_s < NEW.sent_at_s - NEW.clock_offset_s
+        );
+    END;
+    CREATE TRIGGER summarize_outbox AFTER INSERT ON outbox WHEN NOT NEW.is_report BEGIN
+        INSERT INTO conversations (address, is_shared, active_at_s)
+            SELECT NEW.recipient, NEW.is_shared, NEW.created_at_s - NEW.clock_offset_s
+            WHERE coalesce(NEW.notice_kind, '') NOT IN ('group', 'callout')
+            ON CONFLICT DO UPDATE SET active_at_s = excluded.active_at_s
+            WHERE NEW.author IS NULL OR active_at_s < excluded.active_at_s;
+        INSERT OR IGNORE INTO sent_notices
+            SELECT NEW.row_id, NEW.notice_kind, NEW.notice_id WHERE NEW.notice_kind IS NOT NULL;
+    END;
+    CREATE TRIGGER mark_contacted AFTER INSERT ON outbox WHEN NEW.is_lxmf BEGIN
+        INSERT INTO contacts (address, is_contacted) VALUES (NEW.recipient, 1)
+            ON CONFLICT DO UPDATE SET is_contacted = 1;
+    END;
     """,
 )
 SCHEMA_VERSION = len(_MIGRATIONS)

@@ -15,10 +15,10 @@ from ridgemesh.crypto.roster import Member
 from ridgemesh.messaging.broadcasts import Broadcast, BroadcastExchange
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.members import MemberExchange
-from ridgemesh.messaging.model import Notice, OutboxMessage
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.records import MessageRecord, parse_message_record
-from ridgemesh.messaging.sharing import share_notice
+from ridgemesh.messaging.sharing import is_group_shared
 
 BATCH_SIZE = 500  # journal/large-groups.md has the measurements.
 
@@ -32,6 +32,7 @@ class _Submission(NamedTuple):
     clock_offset_s: float
     expiry_s: float
     start_s: float  # The node's time that corresponds to `created_at_s`.
+    is_shared: bool  # It is from `command`.
     broadcast: Broadcast | None = None
     is_stored: bool = False  # It has a row in the table `fanouts`.
 
@@ -57,9 +58,9 @@ class NoticeFanout:
             recipients = [data[start : start + ADDRESS_BYTES] for start in range(0, len(data), ADDRESS_BYTES)]
             start_s = now_s - context.clock.measure_age_s(created_at_s, offset_s)
             record = parse_message_record(plaintext)
-            self._submissions.append(
-                _Submission(record, recipients, created_at_s, offset_s, expiry_s, start_s, is_stored=True)
-            )
+            is_shared = context.incident_log is not None  # Such a large group has handhelds.
+            fields = record, recipients, created_at_s, offset_s, expiry_s, start_s, is_shared
+            self._submissions.append(_Submission(*fields, is_stored=True))
         self.timer_s = now_s if self._submissions else math.inf
 
     def send_notice(
@@ -69,9 +70,10 @@ class NoticeFanout:
         expiry_s: float,
         idempotency_key: str | None,
         now_s: float,
+        is_shared: bool = False,
     ) -> list[OutboxMessage]:
         """Create the entries of all `recipients` in one commit."""
-        submission = self._create_submission(record, recipients, expiry_s, now_s)
+        submission = self._create_submission(record, recipients, expiry_s, is_shared, now_s)
         messages, plaintext = self._save_entries(submission, len(recipients), idempotency_key)
         self._schedule_entries(submission, messages, plaintext)
         return messages
@@ -86,7 +88,8 @@ class NoticeFanout:
     ) -> None:
         """Commit the first batch and try a broadcast. Call `save_next_batch` next."""
         recipients = [member.address for member in members]
-        submission = self._create_submission(record, recipients, expiry_s, now_s)
+        is_shared = is_group_shared(self._context, members, _get_notice(record).kind is NoticeKind.CALLOUT)
+        submission = self._create_submission(record, recipients, expiry_s, is_shared, now_s)
         messages, plaintext = self._save_entries(submission, BATCH_SIZE, idempotency_key)
         broadcast = self._broadcasts.create_broadcast(members, record, expiry_s)
         if broadcast and self._context.offer_packet(broadcast.packet, now_s):
@@ -119,14 +122,19 @@ class NoticeFanout:
         return sum(
             len(submission.recipients)
             for submission in self._submissions
-            if _get_notice_id(submission.record) == notice_id
+            if _get_notice(submission.record).notice_id == notice_id
         )
 
     def _create_submission(
-        self, record: MessageRecord, recipients: Sequence[bytes], expiry_s: float, now_s: float
+        self,
+        record: MessageRecord,
+        recipients: Sequence[bytes],
+        expiry_s: float,
+        is_shared: bool,
+        now_s: float,
     ) -> _Submission:
         utc_s, offset_s = self._context.get_utc_s(), self._context.clock.get_offset_s()
-        return _Submission(record, recipients, utc_s, offset_s, expiry_s, now_s)
+        return _Submission(record, recipients, utc_s, offset_s, expiry_s, now_s, is_shared)
 
     def _restart_timer(self, now_s: float) -> None:
         self.timer_s = now_s + STORAGE_RETRY_S if self._submissions else math.inf
@@ -138,17 +146,21 @@ class NoticeFanout:
         store, created_at_s, expiry_s = self._store, submission.created_at_s, submission.expiry_s
         recipients, remainder = submission.recipients[:entry_count], submission.recipients[entry_count:]
         record, message_ids = self._members.assign_message_ids(recipients, submission.record)
-        (first_id, first_recipient), *copies = zip(message_ids, recipients, strict=True)
-        encoded = self._members.encode_message(first_id, recipients, record)._replace(
-            created_at_s=created_at_s, clock_offset_s=submission.clock_offset_s
+        (first_id, first_recipient, is_shared), *copies = (
+            (message_id, recipient, submission.is_shared or recipient == COMMAND_RECIPIENT)
+            for message_id, recipient in zip(message_ids, recipients, strict=True)
         )
-        notice_id = _get_notice_id(record)
+        encoded = self._members.encode_message(first_id, record)._replace(
+            created_at_s=created_at_s, clock_offset_s=submission.clock_offset_s, is_shared=is_shared
+        )
+        notice_id = _get_notice(record).notice_id
         with store.open_transaction():
             message = store.add_outbox_message(
                 encoded, first_recipient, created_at_s + expiry_s, record.is_emergency, idempotency_key
             )
             messages = [message, *store.copy_outbox_message(message, copies)]
-            messages = share_notice(self._context, messages, encoded.plaintext)
+            if log := self._context.incident_log:
+                log.append_submission([copy for copy in messages if copy.is_shared], encoded.plaintext)
             if submission.is_stored:
                 store.execute_statement("DELETE FROM fanouts WHERE notice_id = ?", notice_id)
             if remainder:
@@ -172,6 +184,6 @@ class NoticeFanout:
             self._submissions.append(submission._replace(recipients=remainder, is_stored=True))
 
 
-def _get_notice_id(record: MessageRecord) -> bytes:
+def _get_notice(record: MessageRecord) -> Notice:
     assert isinstance(record.content, Notice)
-    return record.content.notice_id
+    return record.content

@@ -13,6 +13,7 @@ from ridgemesh.messaging.model import (
     InboxMessage,
     Location,
     Notice,
+    NoticeKind,
     is_position_report,
 )
 from ridgemesh.messaging.records import ORDER_KEY_COUNT, SEQUENCE_COUNT
@@ -55,8 +56,11 @@ def _has_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOr
     """Return whether `message` is saved under another id, as happens when its sender resends it."""
     content = message.content
     if isinstance(content, Notice):
-        clause = "WHERE notice_kind = ? AND notice_id = ? AND +sender = ? AND text = ?"
-        return bool(store.select_inbox(clause, content.kind, content.notice_id, message.sender, content.text))
+        query = "SELECT text FROM inbox WHERE notice_kind = ? AND notice_id = ? AND +sender = ?"
+        rows = store.execute_statement(query, content.kind, content.notice_id, message.sender)
+        # A repetition of an SOS may have only the start of its text.
+        end = len(content.text) if content.kind is NoticeKind.SOS else None
+        return any(text[:end] == content.text for (text,) in rows)
     if isinstance(content, Location) or not order.is_key_unique:
         return False
     key = _add_epoch(store, message.sender, "order_key", order.key, False)

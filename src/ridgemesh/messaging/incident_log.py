@@ -19,6 +19,7 @@ from ridgemesh.messaging.inbox_order import (
     is_duplicate,
 )
 from ridgemesh.messaging.log_entries import (
+    ContactEntry,
     LogEntry,
     MessageEntry,
     OpaqueEntry,
@@ -121,6 +122,22 @@ class IncidentLog:
     def count_rejected_entries(self) -> int:
         return self._store.get_counter(_REJECTION_COUNTER)
 
+    def find_plaintext(self, message_id: bytes) -> bytes:
+        """Return the record of a shared outbox message, or no bytes. Only a pending one has it in its row."""
+        query = "SELECT plaintext FROM outbox WHERE message_id = ? AND length(plaintext)"
+        if rows := self._store.execute_statement(query, message_id):
+            return bytes(rows[0][0])
+        query = (
+            "SELECT row_id, body FROM incident_log WHERE row_id < ? AND instr(body, ?)"
+            " ORDER BY row_id DESC LIMIT 1"
+        )
+        row_id = math.inf
+        while rows := self._store.execute_statement(query, row_id, message_id):
+            row_id, entry = rows[0][0], _parse_any_entry(rows[0][1])
+            if isinstance(entry, MessageEntry):
+                return entry.plaintext
+        return b""
+
     def read_head(self) -> LogPosition:
         query = "SELECT row_id, digest FROM incident_log ORDER BY row_id DESC LIMIT 1"
         rows = self._store.execute_statement(query)
@@ -162,14 +179,16 @@ class IncidentLog:
     ) -> list[InboxMessage]:
         match entry:
             case MessageEntry():
-                return self._apply_message(_limit_time(entry, utc_s), clock_offset_s)
+                return self._apply_message(_limit_time(entry, utc_s), utc_s, clock_offset_s)
             case OutcomeEntry():
-                self._apply_outcome(entry)
+                self._apply_outcome(entry, utc_s, clock_offset_s)
+            case ContactEntry():
+                self._store.record_contact(entry.address, min(entry.heard_at_s, utc_s), clock_offset_s)
             case OpaqueEntry():
                 raise MalformedPacketError(f"log entry of {len(entry.body)} bytes has an unknown layout")
         return []
 
-    def _apply_message(self, entry: MessageEntry, clock_offset_s: float) -> list[InboxMessage]:
+    def _apply_message(self, entry: MessageEntry, utc_s: float, clock_offset_s: float) -> list[InboxMessage]:
         record, time_s = parse_message_record(entry.plaintext), entry.saved_at_s
         order_key = min(record.get_order_key(), ORDER_KEY_COUNT // 2)  # This node's next key must exceed it.
         messages = []
@@ -182,25 +201,26 @@ class IncidentLog:
                     record.content,
                     time_s,
                     is_lxmf=False,
-                    plaintext=b"",
+                    plaintext=entry.plaintext,
                     is_point=record.is_point,
                     written_at_s=record.created_at_s,
                     clock_offset_s=clock_offset_s,
                     order_key=None if is_position_report(record) else order_key,
+                    key_generation=0,
                     is_shared=True,
                     author=entry.author,
                 )
                 expires_at_s = time_s + entry.expiry_s
                 self._store.add_outbox_message(encoded, recipient, expires_at_s, record.is_emergency, None)
-                self._apply_logged_outcomes(message_id)
+                self._apply_logged_outcomes(message_id, utc_s, clock_offset_s)
         return messages
 
-    def _apply_logged_outcomes(self, message_id: bytes) -> None:
+    def _apply_logged_outcomes(self, message_id: bytes, utc_s: float, clock_offset_s: float) -> None:
         """An outcome precedes its message if the announcement of the message was lost."""
         query = "SELECT body FROM incident_log WHERE key IN (?, ?, ?)"
         for (body,) in self._store.execute_statement(query, *list_outcome_keys(message_id)):
             if isinstance(outcome := parse_entry(body), OutcomeEntry):
-                self._apply_outcome(outcome)
+                self._apply_outcome(outcome, utc_s, clock_offset_s)
 
     def _add_inbox_message(
         self, entry: MessageEntry, message_id: bytes, record: MessageRecord, clock_offset_s: float
@@ -222,19 +242,22 @@ class IncidentLog:
             return []
         return [store.add_inbox_message(message, **compute_order_columns(store, message, order))]
 
-    def _apply_outcome(self, entry: OutcomeEntry) -> None:
-        """An author with an old disk can log two outcomes. In any order, a delivery then prevails."""
+    def _apply_outcome(self, entry: OutcomeEntry, utc_s: float, clock_offset_s: float) -> None:
+        """The two sides of a partition can log different outcomes. In any order, a delivery prevails."""
         store, message_id = self._store, entry.message_id
         message = store.get_outbox_message(message_id)
-        if message is None or (message.author is None and message.status is MessageStatus.PENDING):
-            return  # The outbox ends its own pending messages.
-        if entry.proof and not self._verify_proof(message, entry.proof):
+        if message is None or not message.is_shared or message.status is MessageStatus.DELIVERED:
             return
-        if entry.proof and not message.proof:
-            store.save_proof(message_id, entry.proof, entry.proven_at_s)
-        if message.author and message.status is not MessageStatus.DELIVERED:
+        if entry.proof is None:
+            if message.author:  # The author's own clock decides when it gives up.
+                store.mark_failed(message_id)
+        elif entry.proof.signer and self._verify_proof(message, entry.proof):
+            store.save_proof(
+                message_id, message.proof or entry.proof, message.proven_at_s or entry.proven_at_s
+            )
             status = MessageStatus.FAILED if entry.is_failed else MessageStatus.DELIVERED
             store.execute_statement("UPDATE outbox SET status = ? WHERE message_id = ?", status, message_id)
+            store.record_contact(entry.proof.signer, min(entry.proven_at_s, utc_s), clock_offset_s)
 
     def _verify_proof(self, message: OutboxMessage, proof: StoredProof) -> bool:
         roster = self._roster

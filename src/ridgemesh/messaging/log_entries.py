@@ -10,7 +10,7 @@ from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
-_MESSAGE_TYPE, _OUTCOME_TYPE = range(2)
+_MESSAGE_TYPE, _OUTCOME_TYPE, _CONTACT_TYPE = range(3)
 _KEY_BYTES = 16
 _TIME_S_MAX = 2**33
 
@@ -49,6 +49,19 @@ class OutcomeEntry(NamedTuple):
         return pack_value([_OUTCOME_TYPE, *self._replace(proven_at_s=float(self.proven_at_s))])
 
 
+class ContactEntry(NamedTuple):
+    """A coordinator heard the member at `address` outside the log, for example in a private message."""
+
+    address: bytes
+    heard_at_s: int
+
+    def compute_key(self) -> bytes:
+        return sha256(self.encode()).digest()[:_KEY_BYTES]
+
+    def encode(self) -> bytes:
+        return pack_value([_CONTACT_TYPE, *self])
+
+
 class OpaqueEntry(NamedTuple):
     """An entry that this release cannot parse. It is kept so that the logs converge."""
 
@@ -61,7 +74,7 @@ class OpaqueEntry(NamedTuple):
         return self.body
 
 
-LogEntry = MessageEntry | OutcomeEntry
+LogEntry = MessageEntry | OutcomeEntry | ContactEntry
 
 
 def list_outcome_keys(message_id: bytes) -> list[bytes]:
@@ -79,6 +92,9 @@ def parse_entry(data: bytes) -> LogEntry:
         case [code, bytes(message_id), bool(is_failed), float(time_s), proof]:
             if code == _OUTCOME_TYPE and _is_time(time_s) and (is_failed or proof):
                 return OutcomeEntry(message_id, is_failed, time_s, _parse_proof(proof) if proof else None)
+        case [code, bytes(address), int(heard_at_s)]:
+            if code == _CONTACT_TYPE and len(address) == ADDRESS_BYTES and _is_time(heard_at_s):
+                return ContactEntry(address, heard_at_s)
     raise MalformedPacketError(f"log entry of {len(data)} bytes has an unknown layout")
 
 

@@ -10,6 +10,7 @@ from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
 from ridgemesh.messaging.broadcasts import BroadcastExchange
 from ridgemesh.messaging.clock import CHECKPOINT_INTERVAL_S
+from ridgemesh.messaging.command import MISSING_KEY_WARNING
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.fanout import NoticeFanout
 from ridgemesh.messaging.members import MemberExchange
@@ -22,6 +23,7 @@ from ridgemesh.messaging.model import (
     Location,
     Marker,
     Notice,
+    NoticeKind,
     OutboxMessage,
     PendingReason,
 )
@@ -30,7 +32,9 @@ from ridgemesh.messaging.outbox import Outbox
 from ridgemesh.messaging.outsiders import OutsiderExchange
 from ridgemesh.messaging.quota import QuotaError
 from ridgemesh.messaging.records import CREATED_AT_S_MAX
+from ridgemesh.messaging.shared_outbox import SharedOutbox
 from ridgemesh.messaging.sharing import is_message_shared
+from ridgemesh.messaging.sos_repeats import SosRepeater
 from ridgemesh.messaging.store import LOST_MESSAGE_COUNTER, RECOVERY_COUNTER
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.payloads import Payload
@@ -49,7 +53,6 @@ class Messenger:
         self.context = context
         self._outbox = Outbox(context, now_s)
         self._members = MemberExchange(context, self._outbox, self._send_reply)
-        self.command_keys = self._members.command_keys
         self._outsiders = OutsiderExchange(context, self._outbox, self._send_reply)
         self.broadcasts = BroadcastExchange(context, self._send_reply, self._outbox.is_pending)
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
@@ -64,11 +67,13 @@ class Messenger:
         self._refused_count = 0
         self._storage_error_count = 0
         self._last_storage_error: str | None = None
-        for message, is_lxmf, plaintext in self.store.list_pending_messages():
-            age_s = self._clock.measure_age_s(message.created_at_s, message.clock_offset_s)
-            lifetime_s = message.expires_at_s - message.created_at_s - age_s
+        for message, is_lxmf, plaintext in self.store.list_pending_messages(context.incident_log is None):
             transfer = self._get_exchange(is_lxmf).create_transfer(message, plaintext)
-            self._outbox.add_message(message, transfer, lifetime_s, now_s)
+            self._outbox.add_message(message, transfer, context.measure_lifetime_s(message), now_s)
+        self._shared_outbox = (
+            SharedOutbox(context, self._outbox, self._members, now_s) if context.incident_log else None
+        )
+        self._sos_repeater = SosRepeater(context, self._members, self.broadcasts, self.fanout, now_s)
 
     def send_message(
         self,
@@ -93,10 +98,11 @@ class Messenger:
         A location's `fix_time_s`, in Unix time, replaces the creation time that the recipient sees.
         `is_fix_current` makes that fix the newest, even if an earlier one has a later time.
         `is_point` marks a location as a point of interest, and not this device's position.
-        `is_private` decides whether a coordinator's message to a handheld stays out of the incident log.
+        `is_private` decides whether a coordinator's message to a member stays out of the incident log.
         A resend names its `original`, whose time and order a member then sees.
         Raises `InputError` for an invalid argument, and `StorageError` if the message was not saved.
         """
+        self._check_membership()
         is_lxmf = self._validate_recipient(recipient)
         if is_lxmf and isinstance(content, Marker):
             content = _describe_point(content.location, content.kind.capitalize(), content.text)
@@ -124,7 +130,7 @@ class Messenger:
             )
         if record and not is_lxmf:
             record, (message_id,) = self._members.assign_message_ids([recipient], record)
-            encoded = self._members.encode_message(message_id, [recipient], record)
+            encoded = self._members.encode_message(message_id, record)
         else:
             encoded = self._outsiders.encode_message(recipient, content, is_direct, fix_time_s)
             if record:  # It is this device's newest fix for an SOS too.
@@ -132,12 +138,12 @@ class Messenger:
                     written_at_s=record.created_at_s, fix_order_key=record.get_order_key()
                 )
         encoded = encoded._replace(is_point=is_point, clock_offset_s=self._clock.get_offset_s())
-        encoded = encoded._replace(is_shared=is_message_shared(self.context, recipient, encoded, is_private))
         if idempotency_key is not None and (previous := self.store.find_by_idempotency_key(idempotency_key)):
             request = recipient, encoded.content, is_emergency
             if request != (previous.recipient, previous.content, previous.is_emergency):
                 raise InputError(f"{idempotency_key=} was already used for a different message")
             return previous
+        encoded = encoded._replace(is_shared=is_message_shared(self.context, recipient, encoded, is_private))
         expires_at_s = encoded.created_at_s + expiry_s
         fix_age_s = 0 if fix_time_s is None else max(0, round(encoded.created_at_s - fix_time_s))
         with self.store.open_transaction():
@@ -160,8 +166,14 @@ class Messenger:
         is_emergency: bool,
         idempotency_key: str | None = None,
         original: OutboxMessage | None = None,
+        is_shared: bool = False,
     ) -> list[OutboxMessage]:
-        """Save one message for each of the distinct `recipients`, in one commit. See `send_message`."""
+        """Save one message for each of the distinct `recipients`, in one commit. See `send_message`.
+
+        With `is_shared`, a coordinator sends the notice as `command`.
+        """
+        if notice.kind is not NoticeKind.SOS_CANCEL:
+            self._check_membership()
         _validate_text("text", notice.text, TEXT_BYTES_MAX)
         _validate_options(expiry_s, idempotency_key)
         if not recipients:
@@ -174,7 +186,10 @@ class Messenger:
                 )
         records = self._members.records
         record = records.repeat_record(original) if original else records.create_record(notice, is_emergency)
-        return self.fanout.send_notice(recipients, record, expiry_s, idempotency_key, now_s)
+        is_shared &= self.context.incident_log is not None
+        messages = self.fanout.send_notice(recipients, record, expiry_s, idempotency_key, now_s, is_shared)
+        self._sos_repeater.handle_submission(notice, now_s)
+        return messages
 
     def start_group_notice(
         self,
@@ -185,6 +200,7 @@ class Messenger:
         idempotency_key: str | None,
     ) -> None:
         """Save `notice` for the whole group `members`. `fanout` creates the entries after the first batch."""
+        self._check_membership()
         _validate_text("text", notice.text, TEXT_BYTES_MAX)
         _validate_options(expiry_s, idempotency_key)
         record = self._members.records.create_record(notice, False)
@@ -226,7 +242,8 @@ class Messenger:
             self._outsiders.get_timer(),
             self.broadcasts.timer_s,
             self.fanout.timer_s,
-            self._members.get_timer(),
+            self._sos_repeater.timer_s,
+            self._shared_outbox.get_timer() if self._shared_outbox else math.inf,
             self._checkpoint_timer_s,
             self._reply_timer_s,
         )
@@ -242,7 +259,9 @@ class Messenger:
         if now_s >= self._checkpoint_timer_s:
             self._clock.save_checkpoint()
             self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S
-        self._members.handle_timer(now_s)
+        if self._shared_outbox:
+            self._shared_outbox.handle_timer(now_s)
+        self._sos_repeater.handle_timer(now_s)
         self.broadcasts.handle_timer(now_s)
         self.fanout.handle_timer(now_s)
         self._outsiders.handle_timer(now_s)
@@ -250,7 +269,7 @@ class Messenger:
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return self._outbox.get_status(now_s) | {
-            "unreadable_emergencies": self.command_keys.list_unreadable_emergencies(),
+            "warnings": [MISSING_KEY_WARNING] if self._members.command_keys.is_key_missing else [],
             "rejected_packets": self._rejected_count,
             "refused_outsider_messages": self._refused_count,
             **self._damage_counts,
@@ -260,6 +279,12 @@ class Messenger:
 
     def _get_exchange(self, is_lxmf: bool) -> MemberExchange | OutsiderExchange:
         return self._outsiders if is_lxmf else self._members
+
+    def _check_membership(self) -> None:
+        if self.context.is_own_device_revoked():
+            raise InputError(
+                "this device is revoked, so nobody would receive the message; use another device"
+            )
 
     def _validate_recipient(self, recipient: bytes) -> bool:
         """Return whether `recipient` requires LXMF, or raise `InputError` if it cannot be written to."""

@@ -51,6 +51,7 @@ class NoticeKind(StrEnum):
     SOS = "sos"
     SOS_ACK = "sos_ack"
     SOS_CANCEL = "sos_cancel"
+    SOS_CLOSE = "sos_close"  # A coordinator ends an SOS that its sender cannot cancel.
     TEAM = "team"  # The recipient's team of the day and its assignment. Without a `team`, it has left one.
 
 
@@ -123,6 +124,7 @@ class PendingReason(StrEnum):
 
     QUEUED = "queued"  # Behind other messages in the outbox.
     NO_RADIO = "no_radio"  # The modem is not connected.
+    STANDBY = "standby"  # Another coordinator sends it, or this one has not caught up yet.
     NO_ROUTE = "no_route"  # Not attached to the mesh, or no uplink.
     AWAITING_KEY = "awaiting_key"  # The recipient's public key is being looked up.
     STAMP_COST_EXCEEDED = "stamp_cost_exceeded"  # The recipient requires more than `STAMP_COST_MAX`.
@@ -162,9 +164,9 @@ class OutboxMessage:
     clock_offset_s: float = 0
     order_key: int | None = None
     fix_order_key: int | None = None
-    key_generation: int | None = None  # Of the command key. None for LXMF and for an unsalted id.
-    is_shared: bool = False  # It is in the incident log.
-    author: bytes | None = None  # Set if this node has it only from the incident log, and does not send it.
+    key_generation: int | None = None  # None for LXMF and for an unsalted id. Only schema 3 set it above 0.
+    is_shared: bool = False  # It is to or from `command`, and therefore in the incident log.
+    author: bytes | None = None  # Set if this node has it from the incident log.
 
     @property
     def proof(self) -> StoredProof | None:
@@ -190,6 +192,11 @@ class InboxMessage:
     is_to_command: bool = False
     is_late: bool = False  # A message that the sender wrote later arrived first.
     clock_offset_s: float = 0
+    author: bytes | None = None  # The coordinator that wrote it, if `sender` is `command`.
+
+    @property
+    def is_shared(self) -> bool:
+        return self.is_to_command or self.author is not None
 
 
 class EventKind(StrEnum):

@@ -14,6 +14,9 @@ class PacketNetwork(Protocol):
     @property
     def retry_timeout_min_s(self) -> float: ...
 
+    @property
+    def has_uplink(self) -> bool: ...
+
     def can_reach(self, destination: int, now_s: float) -> bool: ...
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:

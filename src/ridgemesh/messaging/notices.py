@@ -57,10 +57,10 @@ def submit_notice(
 
 
 def list_deliveries(store: MessageStore, notice: Notice) -> list[Delivery]:
-    """Return one outbox entry per recipient: a proven one if there is one, and otherwise the newest."""
+    """Return one outbox entry per recipient: a proven one, else a pending one, else the newest."""
     rows = store.execute_statement(
         "SELECT recipient, message_id, status, proven_at_s, signer FROM outbox"
-        " WHERE notice_kind = ? AND notice_id = ? ORDER BY signature IS NOT NULL, row_id",
+        " WHERE notice_kind = ? AND notice_id = ? ORDER BY signature IS NOT NULL, status = 'pending', row_id",
         notice.kind,
         notice.notice_id,
     )
@@ -71,10 +71,10 @@ def resend_notice(
     messenger: Messenger, message: OutboxMessage, recipients: Sequence[bytes], now_s: float
 ) -> list[OutboxMessage]:
     """Submit the notice of `message` again, with the same notice id, time, lifetime and priority."""
-    _check_authorship(message)
     notice, lifetime_s = get_notice(message), _get_lifetime_s(message)
+    is_shared = message.is_shared and message.recipient != COMMAND_RECIPIENT
     return messenger.send_notice(
-        recipients, notice, now_s, lifetime_s, message.is_emergency, original=message
+        recipients, notice, now_s, lifetime_s, message.is_emergency, original=message, is_shared=is_shared
     )
 
 
@@ -82,7 +82,6 @@ def resend_message(messenger: Messenger, message: OutboxMessage, now_s: float) -
     """Submit the failed `message` again, once. A member that already has it proves it and shows no copy."""
     if message.status is not MessageStatus.FAILED:
         raise InputError(f"message is {message.status}; only a failed message can be resent")
-    _check_authorship(message)
     if isinstance(message.content, Location):
         raise InputError("a location report cannot be resent; send the current location")
     if message.content == LOST_MESSAGE_TEXT:
@@ -98,15 +97,9 @@ def resend_message(messenger: Messenger, message: OutboxMessage, now_s: float) -
         expiry_s=_get_lifetime_s(message),
         is_emergency=message.is_emergency,
         idempotency_key=get_resend_key(message),
-        is_private=None if message.recipient == COMMAND_RECIPIENT else not message.is_shared,
+        is_private=not message.is_shared,
         original=message,
     )
-
-
-def _check_authorship(message: OutboxMessage) -> None:
-    """A recipient detects a resent copy by its sender and order key, which the incident log cannot supply."""
-    if message.author is not None:
-        raise InputError("only the node that sent a message can resend it; send a new message")
 
 
 def _get_lifetime_s(message: OutboxMessage) -> float:

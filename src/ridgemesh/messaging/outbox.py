@@ -5,6 +5,7 @@
        +--------- timeout -----------+           any of the three -> failed, at expiry
 
 Only `pending` and the final states are stored, so every pending message is waiting after a restart.
+A message that another coordinator sends is on standby: it takes a proof, but has no attempts and no expiry.
 
 Messages with the same recipient and priority form a flow, which has one backoff. Four windows bound the
 messages in flight: emergency, routine, repair, and probe for flows that stopped answering. An unreachable
@@ -25,7 +26,6 @@ from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.messaging.congestion import CongestionController
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import (
-    GROUP_NOTICE_KINDS,
     EventKind,
     MessageEvent,
     Notice,
@@ -77,6 +77,7 @@ class _Entry:
     transfer: Transfer
     flow: "_Flow"
     dispatch_order: float
+    expiry_s: float
     is_repair: bool = False  # A group's copy that follows a broadcast, or attempts without an answer.
     is_backlog: bool = False  # A position report that a newer one has overtaken.
     has_awaited_route: bool = False
@@ -88,10 +89,13 @@ class _Entry:
     timeout_count: int = 0
     flow_timeout_count: int = 0  # The flow's count when the attempt started.
 
+    @property
+    def is_standby(self) -> bool:
+        return self.flow.reason is PendingReason.STANDBY
+
 
 def _is_routine_group_copy(message: OutboxMessage) -> bool:
-    content = message.content
-    return isinstance(content, Notice) and content.kind in GROUP_NOTICE_KINDS and not message.is_emergency
+    return isinstance(message.content, Notice) and not message.is_emergency
 
 
 def _is_position_report(entry: _Entry) -> bool:
@@ -182,22 +186,52 @@ class Outbox:
         lifetime_s: float,
         now_s: float,
         delay_s: float = 0.0,
+        is_standby: bool = False,
     ) -> None:
         """Schedule the saved `message`, which starts after `delay_s` and fails after `lifetime_s`."""
         # A delayed entry has a flow of its own outside `_flows`, so that it blocks no other message.
         flow = _Flow(message.recipient, message.is_emergency, reason=PendingReason.PROOF_DEFERRED)
-        entry = _Entry(
-            message, transfer, flow, now_s + delay_s + self._context.random.uniform(0, _SHUFFLE_INTERVAL_S)
-        )
+        dispatch_order = now_s + delay_s + self._context.random.uniform(0, _SHUFFLE_INTERVAL_S)
+        entry = _Entry(message, transfer, flow, dispatch_order, now_s + lifetime_s)
         self._entries[message.message_id] = entry
         flow.add_entry(entry)
-        heapq.heappush(self._expiry_heap, (now_s + lifetime_s, message.message_id))
+        if is_standby:
+            flow.reason = PendingReason.STANDBY
+            return
+        heapq.heappush(self._expiry_heap, (entry.expiry_s, message.message_id))
         if delay_s:
             entry.is_repair = True
             heapq.heappush(self._delay_heap, (now_s + delay_s, message.message_id))
             self._timer_s = now_s
         else:
             self._release_entry(entry, now_s)
+
+    def set_standby(self, message_id: bytes, is_standby: bool, now_s: float) -> None:
+        entry = self._entries.get(message_id)
+        if entry is None or entry.is_standby == is_standby:
+            return
+        if is_standby:
+            self._detach_entry(entry, now_s)
+            self._repairs.remove_repair(entry.message.recipient, message_id)
+            self._isolate_entry(entry, PendingReason.STANDBY)
+            entry.first_sent_at_s = None
+        else:
+            heapq.heappush(self._expiry_heap, (entry.expiry_s, message_id))
+            self._release_entry(entry, now_s)
+
+    def list_shared_messages(self) -> list[OutboxMessage]:
+        return [entry.message for entry in self._entries.values() if entry.message.is_shared]
+
+    def end_message(self, message: OutboxMessage, now_s: float) -> None:
+        """Remove the pending entry of `message`, whose outcome is stored, and report that."""
+        self._remove_entry(self._entries[message.message_id], now_s)
+        self._context.emit_event(MessageEvent(EventKind(message.status), message))
+
+    def _isolate_entry(self, entry: _Entry, reason: PendingReason) -> None:
+        """Give the detached `entry` a flow outside `_flows`."""
+        self._remove_idle_flow(entry.flow)
+        entry.flow = _Flow(entry.flow.recipient, entry.flow.is_emergency, reason=reason)
+        entry.flow.add_entry(entry)
 
     def _release_entry(self, entry: _Entry, now_s: float) -> None:
         flow_key = entry.message.recipient, entry.message.is_emergency
@@ -214,10 +248,15 @@ class Outbox:
     def complete_message(self, message_id: bytes, proof: StoredProof, now_s: float) -> None:
         """Store `proof` and report the outcome, unless the message has expired."""
         self._expire_messages(now_s)
-        with self._context.store.open_transaction():
-            message = self._context.store.save_proof(message_id, proof, self._context.get_utc_s())
+        context, entry = self._context, self._entries.get(message_id)
+        with context.store.open_transaction():
+            if entry and entry.is_standby and entry.expiry_s <= now_s:
+                context.store.mark_failed(message_id)
+            message = context.store.save_proof(message_id, proof, context.get_utc_s())
             self._log_outcomes([message])
-        if entry := self._entries.get(message_id):
+            if proof.signer:
+                context.record_contact(proof.signer, context.get_utc_s(), message.is_shared)
+        if entry:
             # After several timeouts, the elapsed time measures an outage and not queueing.
             is_sample = entry.timeout_count <= PROBE_TIMEOUT_COUNT and not message.is_emergency
             # An extended timeout is no queueing delay either, as when an outsider ignores a token mode.
@@ -239,13 +278,14 @@ class Outbox:
                 self._repairs.record_success()
             elif entry.is_repair:
                 self._repairs.postpone_repairs(now_s)
-            self._remove_entry(entry, now_s)
-            self._context.emit_event(MessageEvent(EventKind(message.status), message))
+            self.end_message(message, now_s)
         self.record_contact(message.recipient, now_s)
 
     def continue_transfer(self, message_id: bytes, has_progressed: bool, now_s: float) -> None:
         """Start the next attempt without a timeout, because the recipient reported what it lacks."""
         entry = self._entries[message_id]
+        if entry.is_standby:
+            return
         entry.first_sent_at_s = None
         entry.unsent_packets.clear()
         if has_progressed:
@@ -457,32 +497,29 @@ class Outbox:
         flow.defer_attempts(PendingReason.RETRY_BACKOFF, now_s + backoff_s)
 
     def _defer_repair(self, entry: _Entry, now_s: float) -> None:
-        self._remove_idle_flow(entry.flow)
-        entry.flow = _Flow(entry.flow.recipient, entry.flow.is_emergency, reason=PendingReason.RETRY_BACKOFF)
-        entry.flow.add_entry(entry)
+        self._isolate_entry(entry, PendingReason.RETRY_BACKOFF)
         backoff_s = self._congestion.draw_backoff_s(entry.timeout_count, entry.flow.is_emergency)
         self._repairs.add_repair(entry.flow.recipient, entry.message.message_id, now_s + backoff_s)
 
     def _expire_messages(self, now_s: float) -> None:
         """Fail the expired messages in one commit, because all copies of a group message expire together."""
         heap, store = self._expiry_heap, self._context.store
-        entries = []
+        message_ids: dict[bytes, None] = {}  # One that was on standby can be in the heap twice.
         while heap and (heap[0][0] <= now_s or heap[0][1] not in self._entries):
-            if entry := self._entries.get(heapq.heappop(heap)[1]):
-                entries.append(entry)
-        if not entries:
+            if (entry := self._entries.get(heapq.heappop(heap)[1])) and not entry.is_standby:
+                message_ids[entry.message.message_id] = None
+        if not message_ids:
             return
         try:
             with store.open_transaction():
-                messages = [store.mark_failed(entry.message.message_id) for entry in entries]
+                messages = list(map(store.mark_failed, message_ids))
                 self._log_outcomes(messages)
         except StorageError:
-            for entry in entries:
-                heapq.heappush(heap, (now_s + STORAGE_RETRY_S, entry.message.message_id))
+            for message_id in message_ids:
+                heapq.heappush(heap, (now_s + STORAGE_RETRY_S, message_id))
             return
-        for entry, message in zip(entries, messages, strict=True):
-            self._remove_entry(entry, now_s)
-            self._context.emit_event(MessageEvent(EventKind(message.status), message))
+        for message in messages:
+            self.end_message(message, now_s)
 
     def _log_outcomes(self, messages: list[OutboxMessage]) -> None:
         for message in messages:

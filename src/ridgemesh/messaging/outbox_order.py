@@ -4,10 +4,18 @@ A key normally consists of the record's creation time and sequence, and then tak
 is behind an earlier message, the key continues from that message and is sent explicitly.
 """
 
+from dataclasses import replace
+
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.inbox_order import PROMPT_AGE_S_MAX
 from ridgemesh.messaging.model import Content, Location, Notice, OutboxMessage
-from ridgemesh.messaging.records import CREATED_AT_S_MAX, SEQUENCE_COUNT, MessageRecord, encode_short_location
+from ridgemesh.messaging.records import (
+    CREATED_AT_S_MAX,
+    SEQUENCE_COUNT,
+    MessageRecord,
+    encode_short_location,
+    parse_message_record,
+)
 
 _CURRENT_FIX_AGE_S_MAX = 2.0
 
@@ -55,12 +63,25 @@ class RecordFactory:
 
     def repeat_record(self, message: OutboxMessage) -> MessageRecord:
         """Return a record with a new id, but with the time and the keys of `message`."""
+        log = self._context.incident_log
+        if log and message.author and message.order_key is None:  # Schema 3 left it in the log.
+            message = replace(
+                message,
+                order_key=parse_message_record(log.find_plaintext(message.message_id)).get_order_key(),
+            )
         record = MessageRecord(_round_time_s(message.written_at_s), 0, message.is_emergency, message.content)
         return record._replace(
             sequence=self._context.random.randrange(SEQUENCE_COUNT),
             order_key=record.get_order_key() if message.order_key is None else message.order_key,
             fix_order_key=message.fix_order_key,
         )
+
+    def restore_record(self, message: OutboxMessage) -> MessageRecord:
+        """Return the record with which the text or notice `message` was written."""
+        record = MessageRecord(_round_time_s(message.written_at_s), 0, message.is_emergency, message.content)
+        if message.fix_order_key != record.get_fix_order_key():
+            record = record._replace(fix_order_key=message.fix_order_key)
+        return record if message.order_key is None else _set_order_key(record, message.order_key)
 
     def reserve_keys(self, record: MessageRecord) -> None:
         """Make later keys exceed those of `record`, whose sequence may have been advanced for a new id."""

@@ -1,4 +1,4 @@
-"""The plaintext of member envelopes: messages, fragments, queries with their reports, and command keys.
+"""The plaintext of member envelopes: messages, fragments, and queries with their reports.
 
 The top three bits of a record's first byte give its type. docs/messaging.md has the layouts.
 """
@@ -11,7 +11,7 @@ from typing import NamedTuple
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.envelope import TAG_BYTES
 from ridgemesh.crypto.identity import KEY_BYTES
-from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, NAME_BYTES_MAX
+from ridgemesh.crypto.roster import NAME_BYTES_MAX
 from ridgemesh.messaging.compression import compress_text, decompress_text
 from ridgemesh.messaging.field_records import (
     FIELD_CODE_MIN,
@@ -33,7 +33,6 @@ from ridgemesh.messaging.model import (
 ENVELOPE_BYTES_MAX = 120  # The radio carries a payload of this size without fragmenting it.
 SEQUENCE_COUNT = 1 << 11
 ROUND_COUNT = 1 << 4
-KEY_ROUND_COUNT = 1 << 3
 ORDER_KEY_COUNT = 1 << 44  # Twice what creation times and sequences can express.
 ID_PREFIX_BYTES = 6
 CREATED_AT_S_MAX = 2**32 - 1
@@ -44,10 +43,7 @@ _WIDE_LOCATION = struct.Struct(">iiii")
 _NOTICE_HEADER = struct.Struct(f">B{NOTICE_ID_BYTES}s")  # kind 4, compressed 1, team 1, location 2 bits; id
 _FIX_AGE_BYTES = 3
 _NOTICE_OVERHEAD_BYTES_MAX = _NOTICE_HEADER.size + _WIDE_LOCATION.size + _FIX_AGE_BYTES + 1 + NAME_BYTES_MAX
-_KEY_REQUEST = struct.Struct(">BH")  # type 3, subtype 2, round 3 bits; the key's owner
-_KEY_GRANT = struct.Struct(f">BHH{KEY_BYTES}s")  # the same; generation; key
-_KEY_REQUEST_CODE = 0xF0
-_KEY_GRANT_CODE = 0xF8
+_ENVELOPE_HEADER_CODE = 0xF0  # type 3, one 1, zero 1, repetition 1, has salt 1, has author 1 bits
 _ORDER_KEY_BYTES = 6
 # type 3, zero 1, variant 1, point 1, has fix order key 1, has order key 1 bits; the keys
 _EXTENSION_BYTES_MAX = 1 + 2 * _ORDER_KEY_BYTES
@@ -88,7 +84,7 @@ class _RecordType(IntEnum):
     QUERY = 4
     REPORT = 5
     NOTICE = 6
-    EXTENSION = 7  # Rare fields that precede a message, or a key request or grant.
+    EXTENSION = 7  # Rare fields that precede a message, or an `EnvelopeHeader`.
 
 
 _MESSAGE_TYPES = (_RecordType.LOCATION, _RecordType.TEXT, _RecordType.COMPRESSED_TEXT, _RecordType.NOTICE)
@@ -146,21 +142,31 @@ class ReportRecord(NamedTuple):
     received_mask: int
 
 
-class KeyRequestRecord(NamedTuple):
-    """Requests the command key of the member at the short address `owner`."""
-
-    round_number: int
-    owner: int
+Record = MessageRecord | FragmentRecord | QueryRecord | ReportRecord
 
 
-class KeyGrantRecord(NamedTuple):
-    round_number: int
-    owner: int
-    generation: int
-    key: bytes
+class EnvelopeHeader(NamedTuple):
+    """Rare fields of one attempt, outside the message id. With the defaults, it takes no bytes."""
+
+    author: int = 0  # The short address of the author of a message from `command`, if another transmits it.
+    salt: bytes = b""  # That of the id of a message to `command`, if it is not the envelope key's.
+    is_repetition: bool = False  # The sender needs no proof.
+
+    def encode(self) -> bytes:
+        flags = sum(bool(value) << index for index, value in enumerate(self))
+        author = self.author.to_bytes(2) if self.author else b""
+        return bytes([_ENVELOPE_HEADER_CODE | flags]) + author + self.salt if flags else b""
 
 
-Record = MessageRecord | FragmentRecord | QueryRecord | ReportRecord | KeyRequestRecord | KeyGrantRecord
+def split_envelope_header(plaintext: bytes) -> tuple[EnvelopeHeader, bytes]:
+    """Return the header and the encoded record, which is empty if `plaintext` is truncated."""
+    if not plaintext or plaintext[0] & 0xF8 != _ENVELOPE_HEADER_CODE:
+        return EnvelopeHeader(), plaintext
+    flags = plaintext[0]
+    salt_start = 1 + 2 * (flags & 1)
+    salt_end = salt_start + KEY_BYTES * (flags >> 1 & 1)
+    author = int.from_bytes(plaintext[1:salt_start])
+    return EnvelopeHeader(author, plaintext[salt_start:salt_end], bool(flags & 4)), plaintext[salt_end:]
 
 
 def encode_canonical_message(message: MessageRecord) -> bytes:
@@ -190,10 +196,6 @@ def encode_record(record: Record) -> bytes:
         case MessageRecord():
             encoded = _encode_extension(record) + _encode_shortest_message(record._replace(variant=0))
             return set_variant(encoded, record.variant)
-        case KeyRequestRecord():
-            return _KEY_REQUEST.pack(_KEY_REQUEST_CODE | record.round_number, record.owner)
-        case KeyGrantRecord():
-            return _KEY_GRANT.pack(_KEY_GRANT_CODE | record.round_number, *record[1:])
         case FragmentRecord():
             flags = _RecordType.FRAGMENT << 5 | record.requests_report << 4
             body = bytes([record.fragment_index, record.fragment_count]) + record.data
@@ -208,8 +210,8 @@ def encode_record(record: Record) -> bytes:
 def parse_record(plaintext: bytes) -> Record:
     try:
         record_type = _RecordType(plaintext[0] >> 5)
-        if plaintext[0] >= _KEY_REQUEST_CODE:
-            return _parse_key_record(plaintext)
+        if plaintext[0] >= _ENVELOPE_HEADER_CODE:
+            raise ValueError(f"first byte {plaintext[0]:#x} starts no record")
         if record_type is _RecordType.EXTENSION:
             return _parse_extended_message(plaintext)
         if record_type in _MESSAGE_TYPES:
@@ -267,16 +269,6 @@ def _parse_extended_message(plaintext: bytes) -> MessageRecord:
     return _parse_message(record_type, body)._replace(
         variant=flags >> 3 & 1, is_point=bool(flags & 4), order_key=keys[0], fix_order_key=keys[1]
     )
-
-
-def _parse_key_record(plaintext: bytes) -> KeyRequestRecord | KeyGrantRecord:
-    round_number = plaintext[0] % KEY_ROUND_COUNT
-    if plaintext[0] < _KEY_GRANT_CODE:
-        return KeyRequestRecord(round_number, *_KEY_REQUEST.unpack(plaintext)[1:])
-    grant = KeyGrantRecord(round_number, *_KEY_GRANT.unpack(plaintext)[1:])
-    if grant.generation > MEMBER_COUNT_MAX:
-        raise ValueError(f"generation {grant.generation} exceeds {MEMBER_COUNT_MAX}")
-    return grant
 
 
 def _encode_message_header(record_type: _RecordType, message: MessageRecord) -> bytes:

@@ -98,7 +98,11 @@ class Salvager:
 
     def _copy_read_state(self, store: MessageStore) -> None:
         for peer, row_id in self._read_rows("contacts", ["address", "read_row_id"]):
-            mark_read(store, peer, row_id)
+            mark_read(store, peer, row_id)  # Up to schema 3.
+        for peer, is_shared, row_id in self._read_rows(
+            "conversations", ["address", "is_shared", "read_row_id"]
+        ):
+            mark_read(store, peer, row_id, bool(is_shared))
         with _ignore_damage():  # Without the whole list, every urgent message is shown again.
             undismissed = set(self._source.execute("SELECT row_id FROM urgent_messages"))
             for (row_id,) in store.execute_statement("SELECT row_id FROM urgent_messages"):

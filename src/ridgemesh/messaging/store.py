@@ -40,6 +40,7 @@ _INBOX_COLUMNS = (
     "is_emergency",
     "is_point",
     "is_to_command",
+    "author",
 )
 _COPIED_COLUMNS = (
     "text, lat, lon, altitude_m, accuracy_m, notice_kind, notice_id, fix_age_s, team, members,"
@@ -125,8 +126,8 @@ class MessageStore:
         after_row_id: int | None = None,
         status: MessageStatus | None = None,
     ) -> list[OutboxMessage]:
-        """Return one page, ordered as in `list_inbox`, of the messages that this node sends."""
-        filters = {"status = ?": status, "(author IS NULL) = ?": True}
+        """Return one page, ordered as in `list_inbox`, with the other coordinators' shared messages."""
+        filters = {"status = ?": status}
         rows = self._select_page("outbox", limit, before_row_id, after_row_id, filters)
         return list(map(_parse_outbox_row, rows))
 
@@ -170,18 +171,35 @@ class MessageStore:
         return _parse_outbox_row(rows[0]) if rows else None
 
     def find_replacement(self, message: OutboxMessage) -> OutboxMessage | None:
-        """Return the message that was created by resending `message`."""
-        if not isinstance(message.content, Notice):
+        """Return the message that was created by resending `message`, here or by another coordinator."""
+        content = message.content
+        values: tuple[object, ...]
+        if isinstance(content, Notice):
+            clause, values = "notice_kind = ? AND notice_id = ?", (content.kind, content.notice_id)
+        elif message.is_shared and message.order_key is not None:
+            clause, values = "order_key = ?", (message.order_key,)
+        else:
             return self.find_by_idempotency_key(get_resend_key(message))
-        clause = "WHERE notice_kind = ? AND notice_id = ? AND recipient = ? AND +row_id > ?"
-        parameters = message.content.kind, message.content.notice_id, message.recipient, message.row_id
-        return next(iter(self.select_outbox(clause, *parameters)), None)
+        # The incident log adds rows in any order.
+        column, value = (
+            ("expires_at_s", message.expires_at_s) if message.is_shared else ("+row_id", message.row_id)
+        )
+        clause = f"WHERE {clause} AND +recipient = ? AND {column} > ?"
+        copies = self.select_outbox(clause, *values, message.recipient, value)
+        return next((copy for copy in copies if copy.content == content), None)
 
-    def list_pending_messages(self) -> list[tuple[OutboxMessage, bool, bytes]]:
+    def list_pending_messages(self, includes_shared: bool = True) -> list[tuple[OutboxMessage, bool, bytes]]:
         """Return each pending message with its `is_lxmf` and `plaintext`, oldest first."""
-        query = "SELECT * FROM outbox WHERE status = 'pending' AND author IS NULL ORDER BY row_id"
-        rows = self.execute_statement(query)
+        query = "SELECT * FROM outbox WHERE status = 'pending' AND (? OR NOT is_shared) ORDER BY row_id"
+        rows = self.execute_statement(query, includes_shared)
         return [(_parse_outbox_row(row), bool(row["is_lxmf"]), row["plaintext"]) for row in rows]
+
+    def list_pending_shared_ids(self) -> list[bytes]:
+        """Return the ids in written order."""
+        query = (
+            "SELECT message_id FROM outbox WHERE status = 'pending' AND is_shared ORDER BY order_key, row_id"
+        )
+        return [message_id for (message_id,) in self.execute_statement(query)]
 
     def list_unproven_failures(
         self, first_byte_min: int, first_byte_max: int, recipients: Sequence[bytes], limit: int
@@ -194,7 +212,7 @@ class MessageStore:
         rows = self.execute_statement(
             "SELECT * FROM outbox INDEXED BY outbox_unproven_failures WHERE message_id BETWEEN ? AND ?"
             " AND status = 'failed' AND signature IS NULL AND NOT is_lxmf"
-            f" AND author IS NULL AND {condition} ORDER BY row_id DESC LIMIT ?",
+            f" AND {condition} ORDER BY row_id DESC LIMIT ?",
             bytes([first_byte_min]),
             _get_upper_bound(bytes([first_byte_max])),
             *recipients,
@@ -219,17 +237,21 @@ class MessageStore:
         return _parse_outbox_row(self._write_row("INSERT INTO outbox", values)[0])
 
     def copy_outbox_message(
-        self, message: OutboxMessage, copies: Sequence[tuple[bytes, bytes]]
+        self, message: OutboxMessage, copies: Sequence[tuple[bytes, bytes, bool]]
     ) -> list[OutboxMessage]:
-        """Save the newest row, `message`, again for each (message id, recipient) of `copies`."""
+        """Save the newest row, `message`, again for each (message id, recipient, is_shared) of `copies`."""
         statement = (
-            f"INSERT INTO outbox (row_id, message_id, recipient, {_COPIED_COLUMNS})"
-            f" SELECT ?, ?, ?, {_COPIED_COLUMNS} FROM outbox WHERE row_id = ?"
+            f"INSERT INTO outbox (row_id, message_id, recipient, is_shared, {_COPIED_COLUMNS})"
+            f" SELECT ?, ?, ?, ?, {_COPIED_COLUMNS} FROM outbox WHERE row_id = ?"
         )
         messages = []
-        for row_id, (message_id, recipient) in enumerate(copies, message.row_id + 1):
-            self.execute_statement(statement, row_id, message_id, recipient, message.row_id)
-            messages.append(replace(message, row_id=row_id, message_id=message_id, recipient=recipient))
+        for row_id, (message_id, recipient, is_shared) in enumerate(copies, message.row_id + 1):
+            self.execute_statement(statement, row_id, message_id, recipient, is_shared, message.row_id)
+            messages.append(
+                replace(
+                    message, row_id=row_id, message_id=message_id, recipient=recipient, is_shared=is_shared
+                )
+            )
         return messages
 
     def mark_failed(self, message_id: bytes) -> OutboxMessage:
@@ -271,6 +293,22 @@ class MessageStore:
             sender,
         )
         return rows[0][0] if rows else None
+
+    def record_contact(self, address: bytes, heard_at_s: float, clock_offset_s: float) -> None:
+        """Note a sign of the member at `address` that may have no inbox row, such as a proof."""
+        self.execute_statement(
+            "INSERT INTO contacts (address, confirmed_at_s, confirmed_offset_s) VALUES (?1, ?2, ?3)"
+            " ON CONFLICT DO UPDATE SET confirmed_at_s = ?2, confirmed_offset_s = ?3"
+            " WHERE coalesce(confirmed_at_s - confirmed_offset_s < ?2 - ?3, 1)",
+            address,
+            heard_at_s,
+            clock_offset_s,
+        )
+
+    def get_contact_time_s(self, address: bytes) -> float:
+        """Return the steady time of the newest `record_contact` for `address`, or 0."""
+        query = "SELECT total(confirmed_at_s - confirmed_offset_s) FROM contacts WHERE address = ?"
+        return float(self.execute_statement(query, address)[0][0])
 
     def get_peer(self, address: bytes) -> Peer | None:
         rows = self.execute_statement("SELECT * FROM peers WHERE address = ?", address)
@@ -420,7 +458,7 @@ def _parse_message_row(row: sqlite3.Row, *extra_columns: str) -> dict[str, Any]:
 
 def _parse_inbox_row(row: sqlite3.Row) -> InboxMessage:
     return InboxMessage(
-        **_parse_message_row(row, "sender", "received_at_s"),
+        **_parse_message_row(row, "sender", "received_at_s", "author"),
         is_to_command=bool(row["is_to_command"]),
         is_late=row["successor_row_id"] is not None,
     )

@@ -1,5 +1,6 @@
 """When each field team was last heard, and whether it is overdue."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from enum import StrEnum
@@ -10,10 +11,13 @@ from ridgemesh.messaging.context import MessagingContext
 
 INACTIVE_AFTER_S = 72 * 3600  # A longer silence is attributed to the end of an incident.
 
+_TIME_TOLERANCE_S = 1.0  # A prompt message is recorded in both ways, and its inbox row says more.
+
 
 class TeamState(StrEnum):
     OVERDUE = "overdue"
     ACTIVE = "active"
+    CALLED_OUT = "called_out"  # It was inactive, and has not been heard since a call-out.
     INACTIVE = "inactive"
 
 
@@ -25,7 +29,9 @@ class TeamStatus(NamedTuple):
 
 
 class LastContact(NamedTuple):
-    heard_at_s: float  # When the sender's newest message was written, by this node's wall clock.
+    heard_at_s: (
+        float  # When the sender's newest message was written or its proof arrived, by this node's wall clock.
+    )
     confirmed_silence_s: float  # The time since the last reception that no single wall clock can inflate.
 
 
@@ -39,17 +45,42 @@ def list_last_contacts(context: MessagingContext) -> dict[bytes, LastContact]:
         " WHERE heard_at_s IS NOT NULL"
     )
     steady_s = clock.get_steady_s()
-    return {
+    silences_s = {row["address"]: steady_s - (row["heard_at_s"] - row["heard_offset_s"]) for row in rows}
+    contacts = {
         address: LastContact(
             clock.convert_time_s(heard_at_s, offset_s),
             max(steady_s - received_steady_s, confirmed_utc_s - received_by_s),
         )
         for address, heard_at_s, offset_s, received_steady_s, received_by_s in rows
     }
+    query = (
+        "SELECT address, confirmed_at_s, confirmed_offset_s FROM contacts WHERE confirmed_at_s IS NOT NULL"
+    )
+    for address, time_s, offset_s in context.store.execute_statement(query):
+        silence_s = steady_s - (time_s - offset_s)
+        if silence_s < silences_s.get(address, math.inf) - _TIME_TOLERANCE_S:
+            silence_s = max(silence_s, confirmed_utc_s - time_s)
+            contacts[address] = LastContact(clock.convert_time_s(time_s, offset_s), silence_s)
+    return contacts
+
+
+def list_callout_times_s(context: MessagingContext) -> dict[bytes, float]:
+    """Return when each member was last called out, within `INACTIVE_AFTER_S`."""
+    rows = context.store.execute_statement(
+        "SELECT recipient, max(written_at_s) FROM outbox WHERE notice_kind = 'callout' AND notice_id IN ("
+        " SELECT sent_notices.notice_id FROM sent_notices CROSS JOIN outbox ON row_id = first_row_id"
+        " WHERE sent_notices.notice_kind = 'callout' AND written_at_s > ?) GROUP BY recipient",
+        context.get_utc_s() - INACTIVE_AFTER_S,
+    )
+    return {row["recipient"]: row[1] for row in rows}
 
 
 def list_team_statuses(
-    members: Iterable[Member], contacts: Mapping[bytes, LastContact], utc_s: float, overdue_after_s: float
+    members: Iterable[Member],
+    contacts: Mapping[bytes, LastContact],
+    utc_s: float,
+    overdue_after_s: float,
+    callout_times_s: Mapping[bytes, float] | None = None,
 ) -> list[TeamStatus]:
     """Return the teams of handhelds by name. A handheld with no team is listed under its call sign."""
     teams: defaultdict[tuple[str, bool], list[bytes]] = defaultdict(list)
@@ -61,7 +92,11 @@ def list_team_statuses(
         team_contacts = [contacts[address] for address in addresses if address in contacts]
         heard_at_s = max((contact.heard_at_s for contact in team_contacts), default=None)
         if heard_at_s is None or all(c.confirmed_silence_s > INACTIVE_AFTER_S for c in team_contacts):
-            state = TeamState.INACTIVE
+            called_at_s = max(filter(None, map((callout_times_s or {}).get, addresses)), default=None)
+            if called_at_s is None:
+                state = TeamState.INACTIVE
+            else:
+                state = TeamState.OVERDUE if utc_s - called_at_s > overdue_after_s else TeamState.CALLED_OUT
         else:
             state = TeamState.OVERDUE if utc_s - heard_at_s > overdue_after_s else TeamState.ACTIVE
         statuses.append(TeamStatus(name, len(addresses), heard_at_s, state))

@@ -74,7 +74,7 @@ class BackboneEndpointNode(EndpointNode):
             if membership
             else None
         )
-        self.messenger = create_messenger(context, self, BACKBONE_PROFILE, now_s)
+        self.messenger = create_messenger(context, self, BACKBONE_PROFILE, now_s, self._acquire_outbox_lease)
         self._session = UplinkSession(
             identity=context.identity,
             uplink=context.uplink,
@@ -100,9 +100,7 @@ class BackboneEndpointNode(EndpointNode):
                 random=context.random,
                 now_s=now_s,
             )
-            replica = self.replica = Replica(
-                self.messenger.context, self.messenger.command_keys, self._send_incident_message, now_s
-            )
+            replica = self.replica = Replica(self.messenger.context, self._send_incident_message, now_s)
             self._transport = MemberTransport(
                 channel,
                 context.random,
@@ -184,6 +182,10 @@ class BackboneEndpointNode(EndpointNode):
     def retry_timeout_min_s(self) -> float:
         return SCHEDULED_RETRY_TIMEOUT_S * self._transport.scheduled_share if self._transport else 0.0
 
+    @property
+    def has_uplink(self) -> bool:
+        return self._session.is_ready
+
     def can_reach(self, destination: int, now_s: float) -> bool:
         return self._session.is_ready
 
@@ -205,6 +207,10 @@ class BackboneEndpointNode(EndpointNode):
 
     def cancel_packet(self, packet: Packet) -> None:
         """Do nothing: a packet is written to the connection at once."""
+
+    def _acquire_outbox_lease(self, author: bytes, now_s: float) -> bool:
+        assert self.replica is not None
+        return self.replica.acquire_outbox_lease(author, now_s)
 
     def _send_health_message(self, coordinator: int, message: bytes, now_s: float) -> None:
         assert self._channel is not None

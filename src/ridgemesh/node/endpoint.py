@@ -1,5 +1,6 @@
 """The common type of the roles that have an inbox and an outbox."""
 
+from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from ridgemesh.node.base import Node, NodeContext
@@ -19,7 +20,11 @@ class EndpointNode(Node):
 
 
 def create_messenger(
-    context: NodeContext, network: "PacketNetwork", profile: "NetworkProfile", now_s: float
+    context: NodeContext,
+    network: "PacketNetwork",
+    profile: "NetworkProfile",
+    now_s: float,
+    acquire_outbox_lease: Callable[[bytes, float], bool] | None = None,
 ) -> "Messenger":
     # Drivers import this module for every role, and relays must not load SQLite.
     from ridgemesh.messaging.context import MessagingContext
@@ -40,5 +45,7 @@ def create_messenger(
         emit_event=ports.emit_event,
         group_keys=membership,
         host=ports.host,
+        is_own_device_revoked=lambda: membership is not None and membership.is_revoked,
+        acquire_outbox_lease=acquire_outbox_lease,
     )
     return Messenger(messaging_context, now_s)

@@ -79,7 +79,10 @@ class Recorder:
         if isinstance(message, InboxMessage):
             value = message.content.text if isinstance(message.content, Notice) else message.content
             content = value if isinstance(value, str) else asdict(value)
-            self.record_shown(name, message.message_id, message.sender, content, message.created_at_s)
+            author = message.author or message.sender
+            self.record_shown(name, message.message_id, author, content, message.created_at_s)
+        elif message.author:  # Every coordinator reports the outcome of a shared message.
+            return
         elif event.kind is EventKind.FAILED:
             self.record_failure(name, message.message_id)
         else:

@@ -93,6 +93,7 @@ class Simulator:
                 host.now_s,
                 expiry_s=event.expiry_s,
                 is_emergency=event.is_emergency,
+                is_private=True,
             )
         except (InputError, StorageError) as error:
             self.runner.recorder.record_skip(event, str(error))

@@ -7,6 +7,7 @@ import { formatName, formatTime } from "./format.js";
 const PENDING_REASONS = {
   queued: "Waiting behind other messages",
   no_radio: "The radio is not connected; will keep trying",
+  standby: "Another coordinator is sending it",
   no_route: "No route yet; will keep trying",
   awaiting_key: "Looking up the recipient's key",
   stamp_cost_exceeded: "The recipient's app demands more proof of work than this node supports",

@@ -116,7 +116,7 @@ const hasOpenAlert = () => state.alerts.some((alert) => !alert.is_own && alert.s
 
 function isAlarmActive() {
   if (!state.status) return false;
-  return hasOpenAlert() || state.urgentMessages.length > 0 || state.status.messages.unreadable_emergencies.length > 0;
+  return hasOpenAlert() || state.urgentMessages.length > 0;
 }
 
 function renderHeader() {

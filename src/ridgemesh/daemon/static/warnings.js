@@ -10,9 +10,7 @@ function listWarnings({ membership, messages, daemon, incident_log: log }) {
     membership?.is_revoked && {
       text: "This device was revoked. Nobody receives its messages or its SOS. Ask for a new device.",
     },
-    ...messages.unreadable_emergencies.map((callSign) => ({
-      text: `${callSign} sent an SOS or emergency message that cannot be read yet. Treat it as an SOS.`,
-    })),
+    ...messages.warnings.map((text) => ({ text })),
     ...(membership?.alerts ?? []).map(({ text }) => ({ text })),
     logState === "catching_up" && {
       text: "Catching up with the other coordinators. Positions, messages and SOS states may be out of date.",

@@ -8,7 +8,7 @@ from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.envelope import EnvelopeCipher
-from ridgemesh.crypto.roster import UPDATE_BYTES_MAX, Member, Role
+from ridgemesh.crypto.roster import UPDATE_BYTES_MAX, ChangeType, Member, Role, encode_revocation
 from ridgemesh.node.updates.address_probe import AddressProbe
 from ridgemesh.node.updates.messages import MessageType, UpdateMessage, parse_message
 from ridgemesh.node.updates.updater import MembershipUpdater
@@ -34,6 +34,7 @@ class BackboneExchange:
         self._roster = updater.membership.roster
         self._own_short_address = updater.membership.short_address
         self._pushed_version = updater.version
+        self._pushed_number = self._roster.number
         self._poll_count = 0
         self._probe = AddressProbe(updater.alerts)
         updater.listeners.append(self._handle_change)
@@ -60,6 +61,7 @@ class BackboneExchange:
         self._schedule_poll(now_s)
         if self._pushed_version != self._updater.version:
             self._pushed_version = self._updater.version
+            self._contact_revoked_peers()
             self._contact_next_peers(Role.GATEWAY)
             self._contact_next_peers(Role.COORDINATOR)
         elif peers := self._list_peers(Role.GATEWAY) + self._list_peers(Role.COORDINATOR):
@@ -76,12 +78,29 @@ class BackboneExchange:
 
     def receive_body(self, body: bytes, now_s: float) -> None:
         """Handle a `body` that has a valid tag."""
-        if member := self._roster.get_member(
-            self._mask_sender(int.from_bytes(body[1:3]), body[3:_HEADER_BYTES])
+        sender = self._mask_sender(int.from_bytes(body[1:3]), body[3:_HEADER_BYTES])
+        if not 1 <= sender <= len(self._roster):
+            return
+        member = self._roster.read_record(sender)
+        with suppress(MalformedPacketError):
+            message = parse_message(
+                self._create_cipher(member).decrypt_envelope(body[_HEADER_BYTES:-_TAG_BYTES])
+            )
+            if member.is_revoked:
+                self._inform_revoked_peer(member, message, now_s)
+            else:
+                self._receive_message(sender, message, now_s)
+
+    def _inform_revoked_peer(self, peer: Member, request: UpdateMessage, now_s: float) -> None:
+        """Serve the updates up to the revocation of `peer`, so that it stops accepting messages."""
+        if request.message_type != MessageType.REQUEST or self._updater.is_forked(request):
+            return
+        revocation = encode_revocation(peer.short_address)
+        updates = map(self._roster.get_update, range(request.version[0] + 1, self._roster.number + 1))
+        if any(update and update.startswith(revocation) for update in updates) and (
+            response := self._updater.create_response(peer.short_address, request, UPDATE_BYTES_MAX, now_s)
         ):
-            with suppress(MalformedPacketError):
-                plaintext = self._create_cipher(member).decrypt_envelope(body[_HEADER_BYTES:-_TAG_BYTES])
-                self._receive_message(member.short_address, parse_message(plaintext), now_s)
+            self._send_envelope(peer, response)
 
     def _receive_message(self, peer: int, message: UpdateMessage, now_s: float) -> None:
         updater, has_progressed = self._updater, False
@@ -131,6 +150,17 @@ class BackboneExchange:
     def _schedule_poll(self, now_s: float) -> None:
         self._poll_due_s = now_s + _POLL_INTERVAL_S if self._roster.number > 1 else math.inf
 
+    def _contact_revoked_peers(self) -> None:
+        """Advertise this version to each gateway and coordinator that a new update has revoked."""
+        first_number, self._pushed_number = self._pushed_number + 1, self._roster.number
+        for update in filter(
+            None, map(self._roster.get_update, range(first_number, self._roster.number + 1))
+        ):
+            if update[0] == ChangeType.REVOCATION:
+                peer = self._roster.read_record(int.from_bytes(update[1:3]))
+                if peer.role in (Role.GATEWAY, Role.COORDINATOR):
+                    self._send_envelope(peer, self._updater.create_request())
+
     def _contact_next_peers(self, role: Role) -> None:
         for peer in self._list_peers(role)[:_PEER_COUNT]:
             self._send_message(peer, self._updater.create_request())
@@ -142,11 +172,14 @@ class BackboneExchange:
 
     def _send_message(self, peer: int, message: UpdateMessage) -> None:
         if member := self._roster.get_member(peer):
-            envelope = self._create_cipher(member).encrypt_envelope(message.encode())
-            salt = self._updater.random.randbytes(_SALT_BYTES)
-            sender = self._mask_sender(self._own_short_address, salt)
-            body = self._append_tag(_FORMAT + sender.to_bytes(2) + salt + envelope)
-            self._session.send_packet(BackbonePacket(PacketType.DATA, member.address, body))
+            self._send_envelope(member, message)
+
+    def _send_envelope(self, peer: Member, message: UpdateMessage) -> None:
+        envelope = self._create_cipher(peer).encrypt_envelope(message.encode())
+        salt = self._updater.random.randbytes(_SALT_BYTES)
+        sender = self._mask_sender(self._own_short_address, salt)
+        body = self._append_tag(_FORMAT + sender.to_bytes(2) + salt + envelope)
+        self._session.send_packet(BackbonePacket(PacketType.DATA, peer.address, body))
 
     def _mask_sender(self, short_address: int, salt: bytes) -> int:
         """Hide `short_address` from the hub. A second call restores it."""

@@ -245,6 +245,7 @@ class ProcessDriver:
             to=recipient_address.hex(),
             expiry_s=event.expiry_s,
             is_emergency=event.is_emergency,
+            is_private=True,
             idempotency_key=f"scenario event {event.index}",
         )
         if isinstance(event.content, str):
@@ -283,8 +284,10 @@ class ProcessDriver:
         message_id = bytes.fromhex(message["message_id"])
         if event["kind"] == EventKind.SHOWN:
             content = message["text"] if "text" in message else message["location"]
-            sender = bytes.fromhex(message["sender"])
+            sender = bytes.fromhex(message["author"] or message["sender"])
             recorder.record_shown(name, message_id, sender, content, message["created_at_s"])
+        elif message["sent_by"]:  # Every coordinator reports the outcome of a shared message.
+            return
         elif event["kind"] == EventKind.FAILED:
             recorder.record_failure(name, message_id)
         else:

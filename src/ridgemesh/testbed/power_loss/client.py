@@ -79,6 +79,7 @@ class RecordingClient:
         location = {"lat": 46, "lon": 7, "altitude_m": index, "accuracy_m": 5}
         return {
             "to": DISTRICT.identities[recipient].address.hex(),
+            "is_private": True,
             "expiry_s": SHORT_EXPIRY_S if random.random() < SHORT_EXPIRY_SHARE else EXPIRY_S,
             "is_emergency": random.random() < 0.1,
             "is_direct": random.random() < 0.3,

@@ -1,0 +1,73 @@
+"""Selects one coordinator for a task: feeding a map server, or sending one author's shared messages."""
+
+import math
+from collections import OrderedDict
+from collections.abc import Callable
+from typing import NamedTuple
+
+from ridgemesh.core.bounded import insert_bounded
+from ridgemesh.incident.messages import LeaseClaim
+
+_LEASE_COUNT_MAX = 1024
+_OUTBOX_LEASE_ID_BYTES = 2
+
+
+class _Timing(NamedTuple):
+    claim_interval_s: float
+    duration_s: float
+    contention_s: float  # A simultaneous claim arrives within this time.
+
+
+_FEED_TIMING = _Timing(3.0, 10.0, 0.9)
+_OUTBOX_TIMING = _Timing(10.0, 32.0, 5.0)  # It is held for hours, also over satellite links.
+
+
+def get_outbox_lease_id(author: int) -> bytes:
+    """Return the id of the lease for which the coordinator at the short address `author` has priority."""
+    return author.to_bytes(_OUTBOX_LEASE_ID_BYTES)
+
+
+def _get_timing(lease_id: bytes) -> _Timing:
+    return _OUTBOX_TIMING if len(lease_id) == _OUTBOX_LEASE_ID_BYTES else _FEED_TIMING
+
+
+class Leases:
+    """The first claimant keeps a lease while it renews its claim. Of two, the lower address does."""
+
+    def __init__(self, own_short_address: int, send_to_peers: Callable[[LeaseClaim, float], None]) -> None:
+        self._own_short_address = own_short_address
+        self._send_to_peers = send_to_peers
+        self._own_claim_times_s: dict[bytes, float] = {}
+        self._lease_starts_s: dict[bytes, float] = {}
+        self._peer_claim_times_s: OrderedDict[bytes, float] = OrderedDict()
+
+    def acquire_lease(self, lease_id: bytes, now_s: float) -> bool:
+        """Return whether this node has the task. Call it repeatedly, and only while it can do the task."""
+        if self.is_leased_to_peer(lease_id, now_s):
+            return False
+        timing = _get_timing(lease_id)
+        if not self._is_claimant(lease_id, now_s):
+            is_author = lease_id == get_outbox_lease_id(self._own_short_address)
+            self._lease_starts_s[lease_id] = now_s + (0 if is_author else timing.contention_s)
+        if now_s >= self._own_claim_times_s.get(lease_id, -math.inf) + timing.claim_interval_s:
+            self._own_claim_times_s[lease_id] = now_s
+            self._send_to_peers(LeaseClaim(lease_id), now_s)
+        return now_s >= self._lease_starts_s[lease_id]
+
+    def is_leased_to_peer(self, lease_id: bytes, now_s: float) -> bool:
+        return now_s < self._peer_claim_times_s.get(lease_id, -math.inf) + _get_timing(lease_id).duration_s
+
+    def receive_claim(self, peer: int, claim: LeaseClaim, now_s: float) -> None:
+        lease_id = claim.lease_id
+        has_priority = peer < self._own_short_address or lease_id == get_outbox_lease_id(peer)
+        if lease_id != get_outbox_lease_id(self._own_short_address) and (
+            has_priority or not self._is_claimant(lease_id, now_s)
+        ):
+            insert_bounded(self._peer_claim_times_s, lease_id, now_s, _LEASE_COUNT_MAX)
+            self._own_claim_times_s.pop(lease_id, None)
+
+    def list_own_claims(self, now_s: float) -> list[LeaseClaim]:
+        return [LeaseClaim(key) for key in self._own_claim_times_s if self._is_claimant(key, now_s)]
+
+    def _is_claimant(self, lease_id: bytes, now_s: float) -> bool:
+        return now_s < self._own_claim_times_s.get(lease_id, -math.inf) + _get_timing(lease_id).duration_s

@@ -1,0 +1,91 @@
+"""Keeps a coordinator's outbox equal to the pending messages of the incident log.
+
+Every coordinator holds each of them. For each author, one coordinator sends and expires them, and the others
+are on standby. After a start, a coordinator's own messages are on standby too until it has caught up,
+because another coordinator may have delivered them meanwhile.
+"""
+
+import math
+from contextlib import suppress
+
+from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.members import MemberExchange
+from ridgemesh.messaging.model import OutboxMessage
+from ridgemesh.messaging.network import POLL_INTERVAL_S
+from ridgemesh.messaging.outbox import STORAGE_RETRY_S, Outbox
+
+
+class SharedOutbox:
+    def __init__(
+        self, context: MessagingContext, outbox: Outbox, members: MemberExchange, now_s: float
+    ) -> None:
+        assert context.incident_log is not None
+        self._context = context
+        self._log = context.incident_log
+        self._outbox = outbox
+        self._members = members
+        self._change_count = self._log.change_count
+        self._checked_at_s = self._poll_due_s = now_s
+        self._is_stale = False  # The log has changed since the last synchronization.
+        self._leases: dict[bytes, bool | None] = {}  # By author: whether this node sends, or None if unknown.
+        self._synchronize_messages(now_s)
+
+    def get_timer(self) -> float:
+        return self._checked_at_s if self._change_count != self._log.change_count else self._poll_due_s
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s < self.get_timer():
+            return
+        self._is_stale |= self._change_count != self._log.change_count
+        self._change_count, self._checked_at_s = self._log.change_count, now_s
+        self._poll_due_s = now_s + STORAGE_RETRY_S
+        with suppress(MalformedPacketError, StorageError):
+            if self._is_stale:
+                self._synchronize_messages(now_s)
+            leases: dict[bytes, bool | None] = {a: self._acquire_lease(a, now_s) for a in self._leases}
+            if leases != self._leases:
+                self._assign_senders(leases, now_s)
+            self._leases = leases
+            self._poll_due_s = now_s + POLL_INTERVAL_S if leases else math.inf
+
+    def _synchronize_messages(self, now_s: float) -> None:
+        """Add the messages that the log has gained, and end those whose outcome it has gained."""
+        store, outbox = self._context.store, self._outbox
+        pending_ids = store.list_pending_shared_ids()
+        for message_id in {message.message_id for message in outbox.list_shared_messages()} - set(
+            pending_ids
+        ):
+            if message := store.get_outbox_message(message_id):
+                outbox.end_message(message, now_s)
+        for message_id in pending_ids:
+            if not outbox.is_pending(message_id) and (message := store.get_outbox_message(message_id)):
+                lifetime_s = self._context.measure_lifetime_s(message)
+                plaintext = self._log.find_plaintext(message_id) if lifetime_s > 0 else b""
+                transfer = self._members.create_transfer(message, plaintext)
+                outbox.add_message(message, transfer, lifetime_s if plaintext else 0, now_s, is_standby=True)
+        self._leases = dict.fromkeys(map(self._context.get_author, outbox.list_shared_messages()))
+        self._is_stale = False
+
+    def _assign_senders(self, leases: dict[bytes, bool | None], now_s: float) -> None:
+        context, own_address = self._context, self._context.identity.address
+        for message in self._outbox.list_shared_messages():
+            author = context.get_author(message)
+            if not leases.get(author):
+                if author != own_address:  # An author sends what it has just written at once.
+                    self._outbox.set_standby(message.message_id, True, now_s)
+            elif message.recipient == own_address and context.measure_lifetime_s(message) > 0:
+                self._receive_own_copy(message, author, now_s)
+            else:
+                self._outbox.set_standby(message.message_id, False, now_s)
+
+    def _acquire_lease(self, author: bytes, now_s: float) -> bool:
+        context = self._context
+        if context.acquire_outbox_lease is None:
+            return author == context.identity.address
+        return context.acquire_outbox_lease(author, now_s)
+
+    def _receive_own_copy(self, message: OutboxMessage, author: bytes, now_s: float) -> None:
+        plaintext = self._log.find_plaintext(message.message_id)
+        proof = self._members.accept_logged_message(message.message_id, author, plaintext)
+        self._outbox.complete_message(message.message_id, proof, now_s)
