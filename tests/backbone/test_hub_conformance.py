@@ -1,7 +1,7 @@
 """Hub behavior. Each test runs against our hub, and with the `interop` marker against rns 0.9.3."""
 
 import pytest
-from support.hubs import EMISSION_TIME_S, SETTLE_TIME_S
+from support.hubs import EMISSION_TIME_S, SETTLE_TIME_S, StockHarness
 
 from ridgemesh.backbone.announce import create_announce, parse_announce
 from ridgemesh.backbone.link import accept_link, open_link
@@ -365,10 +365,11 @@ class TestPathRequests:
 
 
 class TestLinks:
-    def test_mode_bits_of_request_are_erased(self, hub):
+    def test_only_stock_erases_mode_bits_of_request(self, hub):
         initiator, responder = hub.connect_peers(2)
         establish_link(hub, initiator, responder)
-        assert responder.wait_for_packet(packet_type=PacketType.LINK_REQUEST).body[64:] == b"\x02\x00\x00"
+        signalling = responder.wait_for_packet(packet_type=PacketType.LINK_REQUEST).body[64:]
+        assert signalling.hex() == ("020000" if isinstance(hub, StockHarness) else "2001f4")
 
     def test_proof_needs_signature_announced_hop_count_and_original_connection(self, hub):
         initiator, responder, other_peer = hub.connect_peers(3)

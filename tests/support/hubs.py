@@ -50,24 +50,25 @@ class Harness:
 class VirtualStream:
     def __init__(self, harness, connection_id):
         self._harness = harness
-        self._connection_id = connection_id
+        self.connection_id = connection_id
         self.buffer = b""
         self.is_closed = False
 
     def send_bytes(self, data):
-        self._harness.hub.receive_bytes(self._connection_id, data, self._harness.now_s)
+        self._harness.hub.receive_bytes(self.connection_id, data, self._harness.now_s)
 
     def read_bytes(self):
         data, self.buffer = self.buffer, b""
         return data
 
     def close(self):
-        self._harness.hub.remove_connection(self._connection_id, self._harness.now_s)
+        self._harness.hub.remove_connection(self.connection_id, self._harness.now_s)
 
 
 class VirtualHarness(Harness):
-    def __init__(self, transport_id=b"\x7e" * 16):
+    def __init__(self, transport_id=b"\x7e" * 16, peer_count=0):
         super().__init__()
+        self._peer_count = peer_count
         self.now_s = 0.0
         self.transport_id = transport_id
         self._streams = {}
@@ -78,12 +79,13 @@ class VirtualHarness(Harness):
         """Replace the hub by one that has the same transport id and empty tables."""
         for connection_id in self._streams:
             self._close_stream(connection_id)
-        self.hub = Hub(self.transport_id, Random(2), self._buffer_bytes, self._close_stream)
+        random = Random(self.transport_id if self._peer_count else 2)
+        self.hub = Hub(self.transport_id, random, self._buffer_bytes, self._close_stream, self._peer_count)
 
-    def open_stream(self):
+    def open_stream(self, is_peer=False):
         connection_id = next(self._connection_ids)
         self._streams[connection_id] = VirtualStream(self, connection_id)
-        self.hub.add_connection(connection_id, self.now_s)
+        (self.hub.add_peer_connection if is_peer else self.hub.add_connection)(connection_id, self.now_s)
         return self._streams[connection_id]
 
     def _buffer_bytes(self, connection_id, data):

@@ -36,6 +36,8 @@ class Path:
     next_hop: bytes
     connection_id: int
     expires_at_s: float
+    tunnel_id: bytes | None = None
+    peer_link_count: int = 0  # Links between this hub and the federated hub that owns the path.
     is_unresponsive: bool = False
     requested_at_s: float = float("-inf")
     superseding_emission_time_s: int = 0  # Still counts if a tunnel restores this path.
@@ -55,7 +57,7 @@ class PathTable:
         self._tunnels: dict[bytes, dict[bytes, Path]] = {}
         self._tunnel_path_count = 0
 
-    def install_path(self, path: Path, tunnel_id: bytes | None) -> bool:
+    def install_path(self, path: Path) -> bool:
         """Install `path` and return True, unless the current path takes precedence."""
         address = path.announce.address
         current_path = self.paths.get(address)
@@ -65,15 +67,17 @@ class PathTable:
             current_path.superseding_emission_time_s = path.announce.emission_time_s
             current_path.is_unresponsive = False
         insert_bounded(self.paths, address, path, PATH_COUNT_MAX)
-        if tunnel_id is not None:
-            is_new = address not in self._tunnels.get(tunnel_id, ())
-            if not is_new or self._tunnel_path_count < PATH_COUNT_MAX:
-                self._tunnels.setdefault(tunnel_id, {})[address] = path
-                self._tunnel_path_count += is_new
+        self._store_tunnel_path(path)
         return True
 
-    def restore_tunnel(self, tunnel_id: bytes, connection_id: int) -> None:
-        """Point the tunnel's paths at `connection_id`. Like stock, this ignores emission times."""
+    def replicate_tunnel_path(self, path: Path) -> None:
+        """Add another hub's `path` to its tunnel, unless that holds an announce at least as new."""
+        stored_path = self._tunnels.get(path.tunnel_id or b"", {}).get(path.announce.address)
+        if stored_path is None or stored_path.announce.emission_time_s < path.announce.emission_time_s:
+            self._store_tunnel_path(path)
+
+    def restore_tunnel(self, tunnel_id: bytes, connection_id: int) -> list[bytes]:
+        """Point the tunnel's paths at `connection_id` whatever their emission times, and return addresses."""
         tunnel = self._tunnels.get(tunnel_id, {})
         for address, path in list(tunnel.items()):
             current_path = self.paths.get(address)
@@ -83,20 +87,31 @@ class PathTable:
             else:
                 del tunnel[address]
                 self._tunnel_path_count -= 1
+        return list(tunnel)
 
-    def cull_paths(self, connection_ids: Container[int], now_s: float) -> None:
-        """Remove expired paths everywhere, and current paths whose connection has closed."""
-        self.paths = OrderedDict(
-            (address, path)
+    def cull_paths(self, connection_ids: Container[int], now_s: float) -> list[bytes]:
+        """Remove expired paths everywhere, and current ones of closed connections. Return those removed."""
+        addresses = [
+            address
             for address, path in self.paths.items()
-            if path.connection_id in connection_ids and now_s < path.expires_at_s
-        )
+            if path.connection_id not in connection_ids or now_s >= path.expires_at_s
+        ]
+        for address in addresses:
+            del self.paths[address]
         self._tunnels = {
             tunnel_id: live_paths
             for tunnel_id, tunnel in self._tunnels.items()
             if (live_paths := {key: path for key, path in tunnel.items() if now_s < path.expires_at_s})
         }
         self._tunnel_path_count = sum(map(len, self._tunnels.values()))
+        return addresses
+
+    def _store_tunnel_path(self, path: Path) -> None:
+        if path.tunnel_id is not None:
+            is_new = path.announce.address not in self._tunnels.get(path.tunnel_id, ())
+            if not is_new or self._tunnel_path_count < PATH_COUNT_MAX:
+                self._tunnels.setdefault(path.tunnel_id, {})[path.announce.address] = path
+                self._tunnel_path_count += is_new
 
 
 @dataclass(slots=True)

@@ -305,13 +305,22 @@ def verify_link_proof(packet: BackbonePacket, public_key: bytes) -> bool:
     )
 
 
+def limit_link_mtu(request: BackbonePacket, mtu_bytes_max: int) -> BackbonePacket:
+    """Return `request` with a signalled MTU of at most `mtu_bytes_max`, and the same mode."""
+    keys, signalling = request.body[:PUBLIC_KEY_BYTES], request.body[PUBLIC_KEY_BYTES:]
+    if len(signalling) != SIGNALLING_BYTES:
+        return request
+    mode, mtu_bytes = divmod(int.from_bytes(signalling), 1 << _MTU_BIT_COUNT)
+    return request._replace(body=keys + _encode_signalling(mode, min(mtu_bytes, mtu_bytes_max)))
+
+
 def _encode_signed_handshake(link_id: bytes, parameters: bytes, public_key: bytes) -> bytes:
     """Return what a link proof signs. `parameters` is the ephemeral X25519 key, then any signalling."""
     return link_id + parameters[:KEY_BYTES] + public_key[KEY_BYTES:] + parameters[KEY_BYTES:]
 
 
-def _encode_signalling(mode: TokenMode) -> bytes:
-    return (mode << _MTU_BIT_COUNT | MTU_BYTES).to_bytes(SIGNALLING_BYTES)
+def _encode_signalling(mode: int, mtu_bytes: int = MTU_BYTES) -> bytes:
+    return (mode << _MTU_BIT_COUNT | mtu_bytes).to_bytes(SIGNALLING_BYTES)
 
 
 def _parse_mode(signalling: bytes) -> TokenMode:

@@ -13,6 +13,7 @@ from ridgemesh.crypto.identity import (
     PUBLIC_KEY_BYTES,
     SIGNATURE_BYTES,
     Identity,
+    compute_address,
     verify_signature,
 )
 
@@ -54,6 +55,7 @@ class Context(IntEnum):
     CACHE_REQUEST = 0x08
     PATH_RESPONSE = 0x0B
     CHANNEL = 0x0E
+    MINORITY_NOTICE = 0xE0  # Not part of Reticulum. Only our hub sends it, and only to our nodes.
     KEEPALIVE = 0xFA
     LINK_IDENTIFY = 0xFB
     LINK_CLOSE = 0xFC
@@ -67,6 +69,7 @@ def _compute_plain_address(name: bytes) -> bytes:
 
 PATH_REQUEST_ADDRESS = _compute_plain_address(b"rnstransport.path.request")
 TUNNEL_SYNTHESIS_ADDRESS = _compute_plain_address(b"rnstransport.tunnel.synthesize")
+FEDERATION_ADDRESS = _compute_plain_address(b"ridgemesh.federation.1")
 
 _PACKET_TYPES = tuple(PacketType)
 _DESTINATION_TYPES = tuple(DestinationType)
@@ -164,6 +167,12 @@ def parse_tunnel_synthesis(body: bytes) -> bytes:
     ):
         raise MalformedPacketError(f"tunnel synthesis of {len(body)} bytes failed verification")
     return sha256(body[: PUBLIC_KEY_BYTES + HASH_BYTES]).digest()
+
+
+def parse_session_address(body: bytes) -> bytes | None:
+    """Return the address of the `UplinkSession` that sent the tunnel synthesis `body`, if one did."""
+    is_session = body[PUBLIC_KEY_BYTES:].startswith(_INTERFACE_HASH)
+    return compute_address(body[:PUBLIC_KEY_BYTES]) if is_session else None
 
 
 def compute_link_id(request: BackbonePacket) -> bytes:

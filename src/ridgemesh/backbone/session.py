@@ -7,8 +7,9 @@ transport id, and tells whether the hub restored the tunnel.
 The node's own announce is also a checkpoint. A newer one follows the owner's announces on the same
 stream, so a hub that returns the latest checkpoint has received, and still holds, all of them.
 
-The hub list is a priority order. Every reconnection starts at index 0, and a session on a later hub
-moves to an earlier one that accepts connections, so nodes with the same list converge on one hub.
+The hub list is a priority order. Reconnection starts at index 0 unless that hub fell silent, and a session
+on a later hub moves to an earlier one that accepts connections, so nodes with the same list converge.
+A federated hub that reports being cut off from most of its peers ranks behind all others for a time.
 """
 
 import math
@@ -21,6 +22,7 @@ from ridgemesh.backbone.announce import create_announce, parse_announce
 from ridgemesh.backbone.framing import encode_frame
 from ridgemesh.backbone.packet import (
     BackbonePacket,
+    Context,
     DestinationType,
     PacketType,
     create_path_request,
@@ -48,6 +50,7 @@ HUB_CHECK_INTERVAL_S = 5.0
 # The least time on a later hub. It grows while an earlier one accepts connections but does not work.
 FAILBACK_MIN_S = 60.0
 FAILBACK_MAX_S = 300.0
+MINORITY_PENALTY_S = 300.0
 
 
 class UplinkState(StrEnum):
@@ -105,6 +108,7 @@ class UplinkSession:
         self._failback_interval_s = FAILBACK_MIN_S
         self._failback_s = now_s  # The earliest time for the next attempt.
         self._failback_hub_index = 0  # The target of the last attempt.
+        self._penalty_ends_s: dict[int, float] = {}  # By hub index.
         self._deadline_s = math.inf  # End of the backoff, connect or registration timeout, or next hub check.
         self._received_at_s = self._probed_at_s = self._announced_at_s = now_s
         self._next_announce_s = now_s
@@ -132,14 +136,8 @@ class UplinkSession:
         self._send_probe(now_s)
 
     def handle_closed(self, now_s: float) -> None:
-        if self.state is UplinkState.DISCONNECTED:
-            return
-        self.hub_index = 0 if self.is_ready else (self.hub_index + 1) % self._uplink.hub_count
-        self.state = UplinkState.DISCONNECTED
-        self._deadline_s = now_s
-        if self.hub_index == 0:
-            self._deadline_s += self._backoff_s * self._random.uniform(0.5, 1)
-            self._backoff_s = min(2 * self._backoff_s, BACKOFF_MAX_S)
+        if self.state is not UplinkState.DISCONNECTED:
+            self._schedule_connection(0 if self.is_ready else self.hub_index + 1, now_s)
 
     def record_activity(self, now_s: float) -> None:
         """Record that bytes arrived from the hub, whatever they hold."""
@@ -147,6 +145,11 @@ class UplinkSession:
 
     def receive_own_announce(self, packet: BackbonePacket, now_s: float) -> None:
         """Handle an announce for this node's address. An unsolicited one costs no signature check."""
+        if packet.context == Context.MINORITY_NOTICE and packet.transport_id is None:
+            self._penalty_ends_s[self.hub_index] = now_s + MINORITY_PENALTY_S
+            if self.is_ready and self._deadline_s == math.inf:
+                self._deadline_s = now_s
+            return
         if not self.is_connected or not self._probe_count or packet.transport_id is None:
             return
         try:
@@ -173,10 +176,9 @@ class UplinkSession:
         self._backoff_s = BACKOFF_MIN_S
         if self.hub_index <= self._failback_hub_index:
             self._failback_interval_s = FAILBACK_MIN_S
-        self._deadline_s = math.inf
         if self.hub_index:
             self._failback_s = now_s + self._failback_interval_s * self._random.uniform(0.75, 1)
-            self._deadline_s = now_s + HUB_CHECK_INTERVAL_S
+        self._check_preferred_hubs(now_s)
         self._handle_ready(is_tunnel_restored, now_s)
 
     def send_packet(self, packet: BackbonePacket) -> bool:
@@ -216,10 +218,11 @@ class UplinkSession:
         if self.state is UplinkState.DISCONNECTED:
             self._open_connection(now_s)
         elif self.is_ready and now_s >= self._deadline_s:
-            self._check_earlier_hubs(now_s)
+            self._check_preferred_hubs(now_s)
         elif now_s >= min(self._deadline_s, self._received_at_s + SILENCE_TIMEOUT_S):
             self._uplink.close_connection()
-            self.handle_closed(now_s)
+            # A frozen hub still accepts connections, so a silent one is not the first to be tried.
+            self._schedule_connection(0 if self.is_ready and self.hub_index else self.hub_index + 1, now_s)
         else:
             if self.is_ready and self._probe_count >= PROBE_COUNT_MAX:
                 self._start_registration(now_s)  # The hub is sending, but has lost the path to this node.
@@ -233,11 +236,20 @@ class UplinkSession:
             "connection_count": self.connection_count,
         }
 
-    def _check_earlier_hubs(self, now_s: float) -> None:
-        """Keep the current connection unless an earlier hub has accepted a separate one."""
+    def _check_preferred_hubs(self, now_s: float) -> None:
+        """Keep the current connection unless a hub of higher priority has accepted a separate one."""
+        has_penalty = [
+            now_s < self._penalty_ends_s.get(index, now_s) for index in range(self._uplink.hub_count)
+        ]
+        indexes = sorted(range(len(has_penalty)), key=has_penalty.__getitem__)
+        if self.hub_index == 0 and not has_penalty[0]:
+            self._deadline_s = math.inf
+            return
         self._deadline_s = now_s + HUB_CHECK_INTERVAL_S
-        reachable_indexes = list(filter(self._uplink.poll_hub, range(self.hub_index)))
-        if reachable_indexes and now_s >= self._failback_s:
+        reachable_indexes = list(filter(self._uplink.poll_hub, indexes[: indexes.index(self.hub_index)]))
+        if reachable_indexes and (
+            now_s >= self._failback_s or has_penalty[self.hub_index] > has_penalty[reachable_indexes[0]]
+        ):
             self._failback_interval_s = min(2 * self._failback_interval_s, FAILBACK_MAX_S)
             self.hub_index = self._failback_hub_index = reachable_indexes[0]
             self._open_connection(now_s)
@@ -246,6 +258,14 @@ class UplinkSession:
         if self._probe_count:
             return self._probed_at_s + PROBE_TIMEOUT_S
         return min(self._received_at_s + PROBE_IDLE_S, self._probed_at_s + PATH_CHECK_INTERVAL_S)
+
+    def _schedule_connection(self, hub_index: int, now_s: float) -> None:
+        self.hub_index = hub_index % self._uplink.hub_count
+        self.state = UplinkState.DISCONNECTED
+        self._deadline_s = now_s
+        if self.hub_index == 0:
+            self._deadline_s += self._backoff_s * self._random.uniform(0.5, 1)
+            self._backoff_s = min(2 * self._backoff_s, BACKOFF_MAX_S)
 
     def _open_connection(self, now_s: float) -> None:
         self.state = UplinkState.CONNECTING

@@ -3,21 +3,30 @@
 import click
 
 from ridgemesh.cli.listen_option import create_listen_option
-from ridgemesh.node.config import TcpAddress
+from ridgemesh.node.config import TcpAddress, parse_tcp_address
 
 
 @click.command("hub")
 @create_listen_option("127.0.0.1:4242")
-def command(address: TcpAddress) -> None:
+@click.option(
+    "--peer",
+    "peers",
+    multiple=True,
+    metavar="HOST:PORT",
+    help="A hub to federate with, which must list this one too. Repeat it; the list may include this hub.",
+)
+def command(address: TcpAddress, peers: tuple[str, ...]) -> None:
     """Run a backbone hub for gateways and coordinators."""
     import asyncio
 
     from ridgemesh.daemon.hub_server import HubServer
+    from ridgemesh.daemon.service import configure_logging
     from ridgemesh.daemon.tasks import wait_for_first, wait_for_stop_signal
 
     async def serve_hub() -> None:
-        server = HubServer()
+        server = HubServer(list(dict.fromkeys(map(parse_tcp_address, peers))))
         click.echo(f"Hub is listening on {await server.start_listening(address)}", err=True)
         await server.serve_forever()
 
+    configure_logging()
     asyncio.run(wait_for_first([wait_for_stop_signal(), serve_hub()]))

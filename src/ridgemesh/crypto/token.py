@@ -49,12 +49,11 @@ def decrypt_token(key: bytes, token: bytes) -> bytes:
     if not _verify_mac(key, token):
         raise MalformedPacketError(f"token of {len(token)} bytes failed authentication")
     decryptor = _create_cipher(key, token[:BLOCK_BYTES]).decryptor()
-    unpadder = PKCS7(8 * BLOCK_BYTES).unpadder()
-    try:
-        padded = decryptor.update(token[BLOCK_BYTES:-MAC_BYTES]) + decryptor.finalize()
-        return unpadder.update(padded) + unpadder.finalize()
-    except ValueError as error:
-        raise MalformedPacketError(f"token of {len(token)} bytes has invalid padding") from error
+    padded = decryptor.update(token[BLOCK_BYTES:-MAC_BYTES])
+    # microReticulum pads with zeros and a final length, so only that byte is read. The MAC covers the rest.
+    if len(token) % BLOCK_BYTES or not 1 <= padded[-1] <= BLOCK_BYTES:
+        raise MalformedPacketError(f"token of {len(token)} bytes has invalid padding")
+    return padded[: -padded[-1]]
 
 
 def encrypt_to_identity(

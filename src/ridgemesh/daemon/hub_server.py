@@ -1,45 +1,75 @@
-"""Serves the backbone hub on a TCP port."""
+"""Serves the backbone hub on a TCP port, and keeps it connected to its peers."""
 
 import asyncio
 import itertools
+from collections.abc import Sequence
+from functools import partial
 from random import SystemRandom
 
+from ridgemesh.backbone.federation import PeerState
 from ridgemesh.backbone.hub import Hub
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.daemon.connection import BoundedConnection, enable_keepalive, open_listener
 from ridgemesh.daemon.driver import Driver
+from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector
+from ridgemesh.daemon.tasks import wait_for_first
 from ridgemesh.node.config import TcpAddress
 
 CONNECTION_COUNT_MAX = 900  # Below the common default limit of 1,024 file descriptors.
 WRITE_BUFFER_BYTES_MAX = 262_144
 
+_PEER_POLL_INTERVAL_S = 0.2
+_PEER_ERRORS = {
+    PeerState.CONNECTING: "it does not answer as a ridgemesh hub with federation",
+    PeerState.REFUSED: "it does not list this hub with --peer, or cannot connect to it",
+}
+
 
 class HubServer:
     """Frames for a client whose write buffer is full are dropped, so that it cannot delay the others."""
 
-    def __init__(self) -> None:
+    def __init__(self, peers: Sequence[TcpAddress] = ()) -> None:
         random = SystemRandom()
+        self._peers = peers
+        self._connection_ids = itertools.count(1)
         self.connections: dict[int, _ClientConnection] = {}
-        self.hub = Hub(random.randbytes(ADDRESS_BYTES), random, self._send_bytes, self._close_connection)
+        self.hub = Hub(
+            random.randbytes(ADDRESS_BYTES), random, self._send_bytes, self._close_connection, len(peers)
+        )
         self.driver: Driver[Hub] = Driver(random)
         self.driver.start_node(self.hub)
 
     async def start_listening(self, address: TcpAddress) -> TcpAddress:
         """Return the bound address. Call `serve_forever` next."""
-        connection_ids = itertools.count(1)
         self._listener, bound_address = await open_listener(
-            lambda: _ClientConnection(self, next(connection_ids)), address
+            lambda: _ClientConnection(self, next(self._connection_ids)), address
         )
         return bound_address
 
     async def serve_forever(self) -> None:
         try:
-            await self.driver.stopped
+            await wait_for_first([self.driver.stopped, *map(self._keep_peer_connected, self._peers)])
         finally:
             self.driver.stop_node()
             self._listener.close()
             for connection in self.connections.values():
                 connection.abort_connection()
+
+    async def _keep_peer_connected(self, address: TcpAddress) -> None:
+        reconnector = Reconnector(f"peer {address}")
+        await reconnector.run_forever(partial(self._serve_peer, address, reconnector))
+
+    async def _serve_peer(self, address: TcpAddress, reconnector: Reconnector) -> None:
+        connection_id, last_state = next(self._connection_ids), PeerState.CONNECTING
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            await asyncio.get_running_loop().create_connection(
+                lambda: _ClientConnection(self, connection_id, is_peer=True), *address
+            )
+        while state := self.hub.federation.get_peer_state(connection_id):
+            if (last_state := state) is PeerState.ACCEPTED:
+                reconnector.mark_connected()
+            await asyncio.sleep(_PEER_POLL_INTERVAL_S)
+        raise ConnectionError(_PEER_ERRORS.get(last_state, "the connection was lost"))
 
     def _send_bytes(self, connection_id: int, data: bytes) -> None:
         if connection := self.connections.get(connection_id):
@@ -51,18 +81,22 @@ class HubServer:
 
 
 class _ClientConnection(BoundedConnection):
-    def __init__(self, server: HubServer, connection_id: int) -> None:
+    def __init__(self, server: HubServer, connection_id: int, is_peer: bool = False) -> None:
         super().__init__(WRITE_BUFFER_BYTES_MAX)
         self._server = server
         self._id = connection_id
+        self._is_peer = is_peer
 
     def handle_connected(self, transport: asyncio.Transport) -> None:
-        if len(self._server.connections) >= CONNECTION_COUNT_MAX:
+        if len(self._server.connections) >= CONNECTION_COUNT_MAX and not self._is_peer:
             transport.abort()
             return
         enable_keepalive(transport)
         self._server.connections[self._id] = self
-        self._server.driver.call_handler(self._server.hub.add_connection, self._id)
+        hub = self._server.hub
+        self._server.driver.call_handler(
+            hub.add_peer_connection if self._is_peer else hub.add_connection, self._id
+        )
 
     def receive_bytes(self, data: bytes) -> None:
         self._server.driver.call_handler(self._server.hub.receive_bytes, self._id, data)

@@ -1,0 +1,128 @@
+"""The peer protocol of federated hubs. tests/promises/test_federation.py has whole districts."""
+
+import pytest
+from support.hubs import EMISSION_TIME_S, RawPeer, VirtualHarness
+
+from ridgemesh.backbone.federation import PEER_TIMEOUT_S, PeerState
+from ridgemesh.backbone.link import LinkData, accept_link, open_link
+from ridgemesh.backbone.packet import (
+    FEDERATION_ADDRESS,
+    BackbonePacket,
+    Context,
+    DestinationType,
+    PacketType,
+    create_path_request,
+    create_tunnel_synthesis,
+)
+
+
+class PeerLink:
+    """A connection that the hub of `harness` opens to that of `peer_harness`."""
+
+    def __init__(self, harness, peer_harness):
+        self.near, self.far = harness.open_stream(is_peer=True), peer_harness.open_stream()
+        self._federation = harness.hub.federation
+
+    def get_state(self):
+        return self._federation.get_peer_state(self.near.connection_id)
+
+    def transfer_bytes(self):
+        self.far.send_bytes(self.near.read_bytes())
+        self.near.send_bytes(self.far.read_bytes())
+
+
+def connect_hubs(clock, pairs):
+    links = [PeerLink(*pair) for pair in pairs]
+    clock.step_callbacks += [link.transfer_bytes for link in links]
+    clock.advance_time(3)
+    return links
+
+
+@pytest.fixture
+def hubs():
+    """Two hubs on the clock of the first."""
+    first, second = VirtualHarness(b"1" * 16, peer_count=1), VirtualHarness(b"2" * 16, peer_count=1)
+    second.random, second.advance_time = first.random, first.advance_time
+    first.step_callbacks.append(lambda: second._advance_step(first.now_s - second.now_s))
+    return first, second
+
+
+@pytest.fixture
+def links(hubs):
+    return connect_hubs(hubs[0], [hubs, hubs[::-1]])
+
+
+def test_late_peer_learns_existing_paths_without_rebroadcast(hubs):
+    sender, recipient = map(RawPeer, hubs)
+    address = recipient.register_identity().address
+    connect_hubs(hubs[0], [hubs, hubs[::-1]])
+    assert recipient.wait_for_packet(body=sender.send_data(address).body).hop_count == 1
+    assert sender.count_packets(packet_type=PacketType.ANNOUNCE) == 0
+    sender.send_packets(create_path_request(address, hubs[0].random))
+    assert sender.wait_for_packet(context=Context.PATH_RESPONSE).hop_count == 1
+
+
+def test_link_crosses_peers_with_the_hop_counts_of_one_hub(hubs, links):
+    initiator, responder = map(RawPeer, hubs)
+    identity, random = responder.register_identity(), hubs[0].random
+    assert initiator.wait_for_packet(destination=identity.address).transport_id == hubs[0].transport_id
+    link = open_link(
+        identity.public_key,
+        lambda packet: initiator.send_packets(packet._replace(transport_id=hubs[0].transport_id)),
+        random,
+        0,
+    )
+    request = responder.wait_for_packet(packet_type=PacketType.LINK_REQUEST)
+    accepted_link = accept_link(identity, request, responder.send_packets, random, 0)
+    proof = initiator.wait_for_packet(context=Context.LINK_PROOF)
+    link.receive_packet(proof, 0)
+    packet_hash = link.send_data(b"text")
+    data = responder.wait_for_packet(destination=link.link_id, context=Context.NONE)
+    assert proof.hop_count == 1 and accepted_link.receive_packet(data, 0) == LinkData(b"text", packet_hash)
+
+
+def test_newer_announce_moves_a_path_and_a_closed_connection_withdraws_it(hubs, links):
+    old_owner, new_owner = map(RawPeer, hubs)
+    identity = old_owner.register_identity()
+    new_owner.send_announce(identity, EMISSION_TIME_S + 1)
+    hubs[0].advance_time(1)
+    assert hubs[0].hub.get_path_connection(identity.address) == links[0].near.connection_id
+    new_owner.stream.close()
+    hubs[0].advance_time(7)
+    assert hubs[0].hub.get_path_connection(identity.address) == old_owner.stream.connection_id
+
+
+def test_tunnel_is_restored_at_another_hub(hubs, links):
+    gateway, moved_gateway = map(RawPeer, hubs)
+    synthesis = create_tunnel_synthesis(hubs[0].create_identity(), hubs[0].random)
+    gateway.send_packets(synthesis)
+    address = gateway.register_identity(hop_count=17).address
+    moved_gateway.send_packets(synthesis)
+    assert hubs[1].hub.get_path_connection(address) == moved_gateway.stream.connection_id
+
+
+def test_hub_that_is_not_listed_gets_no_path(hubs):
+    (link,) = connect_hubs(hubs[0], [hubs])
+    address = RawPeer(hubs[1]).register_identity().address
+    assert link.get_state() is PeerState.REFUSED and hubs[0].hub.get_path_connection(address) is None
+    hubs[0].advance_time(PEER_TIMEOUT_S)
+    assert link.near.is_closed
+
+
+def test_client_cannot_send_peer_messages(hubs, links):
+    client, random = RawPeer(hubs[0]), hubs[0].random
+    for message_type in range(5):
+        for size_bytes in 0, 16, 41, 250:
+            body = bytes([message_type]) + random.randbytes(size_bytes)
+            client.send_packets(
+                BackbonePacket(PacketType.DATA, FEDERATION_ADDRESS, body, DestinationType.PLAIN)
+            )
+    assert hubs[0].hub.drop_counts == {"malformed": 19}  # The other one is a HELLO with an unknown secret.
+    assert not hubs[0].hub.federation.has_connection(client.stream.connection_id)
+
+
+def test_lost_update_closes_the_connection(hubs, links):
+    RawPeer(hubs[1]).send_announce(hubs[0].create_identity())
+    assert links[0].far.read_bytes()
+    hubs[0].advance_time(3)
+    assert links[0].near.is_closed and not links[1].near.is_closed
