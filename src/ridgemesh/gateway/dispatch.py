@@ -146,13 +146,10 @@ class Dispatcher:
     def _get_attempt_limit(self, packet: Packet) -> int:
         if packet.destination == UPLINK_ADDRESS:
             return _HAND_OFF_ATTEMPT_COUNT
-        get_role = self._channel.roster.get_role
-        is_upward = (
-            get_role(packet.source) is Role.HANDHELD and get_role(packet.destination) is not Role.HANDHELD
-        )
+        is_downward = self._channel.roster.get_role(packet.destination) is Role.HANDHELD
         return (
             _MESSAGE_ATTEMPT_COUNT
-            if packet.kind == PacketKind.MESSAGE and not is_upward
+            if packet.kind == PacketKind.MESSAGE and is_downward
             else _ATTEMPT_COUNT_MAX
         )
 
