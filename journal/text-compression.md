@@ -34,6 +34,20 @@ Variants of the English automaton:
 The vocabulary is model-written, with the generator's templates already seen, and shares many words with them.
 Its gain on the generator is therefore optimistic; 16.5 bytes is the independent figure.
 
+## Word pairs, not built
+
+These are calculated bytes saved for each text, by mixing the English automaton half and half with the 243,342 word pairs that
+`symspellpy` ships. They ignore quantization, so they are upper limits.
+
+| texts | now | word pairs | a free end marker | no header or rounding |
+| --- | --- | --- | --- | --- |
+| English dialog (1,794) | 14.1 | 1.06 | 0.28 | 0.19 |
+| English prose (8) | 21.6 | 1.17 | 0.28 | 0.20 |
+| generator (1,000) | 13.8 | 0.12 | 0.47 | 0.36 |
+
+Word pairs would save about 0.5 of the 77 payload bytes of an average exchange, in English only, and almost nothing on terse
+radio texts. Outboxes and incident logs store compressed records, so the present model would have to stay beside the new one.
+
 ## Choosing the language
 
 Scoring the first 24 symbols under all 25 automata took 1.15 ms on the non-English prose. A beam search from

@@ -9,6 +9,7 @@ from ridgemesh.crypto.identity import ADDRESS_BYTES, SIGNATURE_BYTES, generate_i
 from ridgemesh.crypto.proof import PROOF_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import TokenMode, encrypt_to_identity, omit_iv, truncate_mac
+from ridgemesh.messaging.abbreviations import abbreviate_record
 from ridgemesh.messaging.lxmf_content import create_lxmf_messages
 from ridgemesh.messaging.model import Content, Location
 from ridgemesh.messaging.records import ENVELOPE_BYTES_MAX, MessageRecord, encode_record
@@ -21,7 +22,10 @@ from ridgemesh.testbed.scheduler import SIMULATED_UTC_ORIGIN_S
 
 
 class ExchangeSizer:
-    """Key lookups, fragment headers and fragment reports are not counted, and no two proofs are merged."""
+    """Key lookups, fragment headers and fragment reports are not counted, and no two proofs are merged.
+
+    Each position counts as near the previous one.
+    """
 
     def __init__(self, scenario: Scenario) -> None:
         self._roles = scenario.roles
@@ -48,7 +52,9 @@ class ExchangeSizer:
         content: Content = event.content if isinstance(event.content, str) else Location(**event.content)
         sender, recipient = self._addresses[event.sender], self._addresses[event.recipient]
         if Role.OUTSIDER not in (self._roles[event.sender], self._roles[event.recipient]):
-            record = encode_record(MessageRecord(int(SIMULATED_UTC_ORIGIN_S), 0, False, content))
+            record = encode_record(MessageRecord(int(SIMULATED_UTC_ORIGIN_S), 0, event.is_emergency, content))
+            references = [content] if isinstance(content, Location) else []
+            record = abbreviate_record(record, SIMULATED_UTC_ORIGIN_S, references) or record
             proof_bytes = PROOF_BYTES if event.is_emergency else BLS_SIGNATURE_BYTES
             if self._roles[event.recipient] is Role.COORDINATOR and not event.is_emergency:
                 proof = AggregateProof(bytes(BLS_SIGNATURE_BYTES), [ProofShare(sender, 0, b"")])
