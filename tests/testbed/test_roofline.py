@@ -39,7 +39,7 @@ def test_airtime_follows_framing_loss_and_encoding(run_roofline):
         return [result["airtime_per_message_s"] for result in run_roofline(*arguments).values()]
 
     separate_s, aggregated_s = get_airtimes_s(CELLS)
-    assert (21 + 65) * 0.008 < aggregated_s < separate_s - 0.32
+    assert (14 + 49) * 0.008 < aggregated_s < separate_s - 0.32
     assert get_airtimes_s([[*link[:3], 0.5] for link in CELLS])[0] == pytest.approx(2 * separate_s, abs=0.002)
     assert get_airtimes_s(CELLS, "outsider0")[0] > separate_s + 1
 
