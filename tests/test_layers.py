@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from support.processes import provision_member
 
 REPOSITORY = Path(__file__).parents[1]
 SOURCE_DIRECTORY = REPOSITORY / "src" / "ridgemesh"
@@ -44,9 +45,11 @@ def test_protocol_package_imports_no_clock_or_io_module(package):
     assert [(path, parts) for path, parts in list_imports(package) if parts[0] in IO_MODULES] == []
 
 
-def test_node_process_loads_no_optional_module():
+def test_node_process_loads_no_optional_module(tmp_path):
     """They would take an idle node past 20 MB."""
-    command = [sys.executable, "-X", "importtime", "-m", "ridgemesh", "run", "missing-directory"]
+    directory = provision_member(tmp_path / "relay", "Saddle", 1)
+    (directory / "state").touch()  # The node exits when it cannot create this directory.
+    command = [sys.executable, "-X", "importtime", "-m", "ridgemesh", "run", directory]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     modules = {line.rpartition("|")[2].strip() for line in result.stderr.splitlines()}
     assert result.returncode == 2 and "ridgemesh.daemon.service" in modules

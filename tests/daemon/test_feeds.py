@@ -8,6 +8,7 @@ import time
 from contextlib import closing
 from datetime import datetime
 from http.client import HTTPConnection
+from pathlib import Path
 from xml.etree.ElementTree import XMLPullParser, fromstring
 
 import pytest
@@ -17,10 +18,11 @@ from support.messaging import MemberNetwork
 from support.processes import TIMEOUT_S, provision_member, start_command, wait_until
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.feeds import CotFeed, FeedArbiter
 from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind
-from ridgemesh.node.config import TcpAddress, parse_config
+from ridgemesh.node.config import NodeConfig, TcpAddress, parse_config
 
 
 def read_events(connection):
@@ -134,7 +136,9 @@ def test_sos_overtakes_the_unsent_positions_of_a_cot_refresh(monkeypatch):
         add_message(handheld, Location(46, 7))
     with pytest.raises(ConnectionResetError):
         asyncio.run(
-            CotFeed("tcp://127.0.0.1:1", base.messenger, FeedArbiter())._send_changes(record_event, None)
+            CotFeed(
+                NodeConfig(Role.COORDINATOR, cot="tcp://127.0.0.1:1"), Path(), base.messenger, FeedArbiter()
+            )._send_changes(record_event, None)
         )
     assert event_types == ["a-f-G-U-C", "b-a-o-tbl"]
 
@@ -171,7 +175,7 @@ def test_caltopo_gets_only_fresh_newest_fixes_and_its_key_stays_secret(tmp_path,
 @pytest.mark.parametrize(
     ("line", "expected_error"),
     [
-        ('feeds.cot = "127.0.0.1:8087"', "does not start with tcp:// or udp://"),
+        ('feeds.cot = "127.0.0.1:8087"', "does not start with tls:// or"),
         ('feeds.caltopo_connect_key = "SECRET"', "requires feeds.caltopo_url"),
         ('feeds.caltopo_url = "http://127.0.0.1/api/v1/position/report/SECRET"', "without a path"),
         ('position.report_to = "Base"', "requires position.gpsd"),

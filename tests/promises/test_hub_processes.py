@@ -113,7 +113,9 @@ def test_failure_of_a_federated_hub_loses_nothing_and_proofs_take_60_s_at_most(
 
         for index, (sender, recipient) in enumerate(islice(cycle(permutations(clients, 2)), 48)):
             texts[recipient].append(f"message {index}")
-            message = clients[sender].send_message({"to": recipient, "text": texts[recipient][-1]})
+            message = clients[sender].send_message(
+                {"to": recipient, "text": texts[recipient][-1], "is_private": True}
+            )
             pending[sender, message["message_id"]] = time.monotonic()
             if index == 8:
                 hubs[hub_index].send_signal(signal_number)

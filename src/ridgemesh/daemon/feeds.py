@@ -5,18 +5,20 @@ import math
 import socket
 import time
 from collections.abc import Awaitable, Callable, Hashable
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from hashlib import sha256
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from ipaddress import ip_address
 from operator import itemgetter
+from pathlib import Path
 from urllib.parse import quote, urlencode, urlsplit
 
 from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector, open_tcp_streams
+from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector, Streams, open_tcp_streams
 from ridgemesh.daemon.tasks import wait_for_first
+from ridgemesh.daemon.tls import create_cot_context
 from ridgemesh.feeds.cot import STALE_AFTER_S, encode_alert, encode_marker, encode_position
 from ridgemesh.incident.markers import MARKER_LIFETIME_S, list_markers
 from ridgemesh.incident.replica import Replica
@@ -26,7 +28,7 @@ from ridgemesh.messaging.model import InboxMessage
 from ridgemesh.messaging.notices import get_notice
 from ridgemesh.messaging.positions import Position, list_newest_positions, list_shared_position_senders
 from ridgemesh.messaging.sos import SosAlert, SosService
-from ridgemesh.node.config import parse_tcp_address
+from ridgemesh.node.config import NodeConfig, parse_tcp_address
 
 POLL_INTERVAL_S = 1.0
 COT_REFRESH_INTERVAL_S = 60
@@ -34,6 +36,7 @@ COT_EVENT_GAP_S = 0.001  # Keeps a refresh from overflowing a UDP receiver or st
 ACKNOWLEDGED_ALERT_LIFETIME_S = 86_400
 CALTOPO_FIX_AGE_MAX_S = 180
 READ_SIZE_BYTES = 65_536
+TLS_REJECTION_TIMEOUT_S = 2.0
 
 
 class FeedArbiter:
@@ -100,20 +103,25 @@ def _is_alert_current(alert: SosAlert, utc_s: float) -> bool:
 class CotFeed:
     """Sends everything on connecting, then each change, and repeats events every `COT_REFRESH_INTERVAL_S`."""
 
-    def __init__(self, url: str, messenger: Messenger, arbiter: FeedArbiter) -> None:
+    def __init__(
+        self, config: NodeConfig, node_directory: Path, messenger: Messenger, arbiter: FeedArbiter
+    ) -> None:
+        assert config.cot is not None
+        self._config = config
+        self._node_directory = node_directory
         self._arbiter = arbiter
         self._is_log_forwarded = False
-        self._scheme, _, target = url.partition("://")
+        self._scheme, _, target = config.cot.partition("://")
         self._address = parse_tcp_address(target)
         self._positions = MemberPositions(messenger.context)
         self._context = messenger.context
         self._sos = SosService(messenger)
-        self._connection = Reconnector(f"Cursor on Target feed {url}")
+        self._connection = Reconnector(f"Cursor on Target feed {config.cot}")
         self._sent_count = 0
         self._alerts_without_position = 0
 
     async def maintain_connection(self) -> None:
-        await self._connection.run_forever(self._serve_tcp if self._scheme == "tcp" else self._serve_udp)
+        await self._connection.run_forever(self._serve_udp if self._scheme == "udp" else self._serve_tcp)
 
     def get_status(self) -> dict[str, object]:
         return self._connection.get_status() | {
@@ -122,8 +130,19 @@ class CotFeed:
             "alerts_without_position": self._alerts_without_position,
         }
 
+    async def _open_tls_streams(self) -> Streams:
+        # The files are read for each connection, so a renewed certificate needs no restart.
+        context = await asyncio.to_thread(create_cot_context, self._config, self._node_directory)
+        server_name = self._config.cot_server_name
+        return await open_tcp_streams(
+            self._address, READ_SIZE_BYTES, ssl=context, server_hostname=server_name
+        )
+
     async def _serve_tcp(self) -> None:
-        reader, writer = await open_tcp_streams(self._address, READ_SIZE_BYTES)
+        is_tls = self._config.has_cot_tls
+        reader, writer = await (
+            self._open_tls_streams() if is_tls else open_tcp_streams(self._address, READ_SIZE_BYTES)
+        )
 
         async def send_event(event: bytes) -> None:
             writer.write(event)
@@ -134,6 +153,14 @@ class CotFeed:
                 await asyncio.sleep(0)
 
         try:
+            if is_tls:
+                # TLS 1.3 rejects a client certificate after the handshake. A rejected feed must not take
+                # the lease from a coordinator whose feed works.
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(discard_input(), TLS_REJECTION_TIMEOUT_S)
+                    raise ConnectionError(
+                        "the server closed the connection; check feeds.cot_certificate_file"
+                    )
             host, port, *_ = writer.get_extra_info("socket").getpeername()
             # A private or loopback address means the same server only on the same computer.
             system = self._context.host

@@ -5,6 +5,7 @@ from importlib import import_module
 from pathlib import Path
 
 from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError, StorageError
+from ridgemesh.node.directory import load_node
 
 
 def _import_asyncio_without_tls() -> None:
@@ -19,13 +20,15 @@ def _import_asyncio_without_tls() -> None:
 
 def run_daemon(directory: Path) -> None:
     """Run the node in `directory` until SIGINT or SIGTERM."""
-    _import_asyncio_without_tls()
-    import asyncio
-
-    from ridgemesh.daemon.service import serve_nodes
-
     try:
-        asyncio.run(serve_nodes([directory]))
+        node = load_node(directory)
+        if not node.config.has_cot_tls:
+            _import_asyncio_without_tls()
+        import asyncio
+
+        from ridgemesh.daemon.service import serve_nodes
+
+        asyncio.run(serve_nodes([node]))
     except (InputError, StorageError) as error:
         print(f"Error: {error}", file=sys.stderr)
         sys.exit(ERROR_EXIT_CODE)

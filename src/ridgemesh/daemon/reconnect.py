@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
+from typing import Any
 
 from ridgemesh.daemon.connection import enable_keepalive
 from ridgemesh.node.config import TcpAddress
@@ -17,9 +18,9 @@ Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 _logger = logging.getLogger(__name__)
 
 
-async def open_tcp_streams(address: TcpAddress, buffer_bytes: int) -> Streams:
+async def open_tcp_streams(address: TcpAddress, buffer_bytes: int, **tls_options: Any) -> Streams:
     async with asyncio.timeout(CONNECT_TIMEOUT_S):
-        reader, writer = await asyncio.open_connection(*address, limit=buffer_bytes)
+        reader, writer = await asyncio.open_connection(*address, limit=buffer_bytes, **tls_options)
     enable_keepalive(writer.transport)
     return reader, writer
 

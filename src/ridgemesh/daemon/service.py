@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from functools import partial
-from pathlib import Path
 from random import SystemRandom
 from typing import TYPE_CHECKING, Any, Protocol, cast
 
@@ -32,7 +31,7 @@ from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
 from ridgemesh.node.base import EndpointPorts, NodeContext
 from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES
-from ridgemesh.node.directory import ProvisionedNode, generate_api_token, load_node, lock_directory
+from ridgemesh.node.directory import ProvisionedNode, generate_api_token, lock_directory
 from ridgemesh.node.factory import create_node
 from ridgemesh.node.files import (
     check_private_mode,
@@ -193,7 +192,9 @@ class NodeService:
 
         arbiter = FeedArbiter(cast("EndpointNode", self._driver.node).replica, self._driver.get_time_s)
         if config.cot:
-            self._integrations["cot"] = CotFeed(config.cot, mailbox.messenger, arbiter)
+            self._integrations["cot"] = CotFeed(
+                config, self._provisioned.layout.directory, mailbox.messenger, arbiter
+            )
         if config.caltopo_url and config.caltopo_connect_key:
             self._integrations["caltopo"] = CalTopoFeed(
                 config.caltopo_url, config.caltopo_connect_key, mailbox.messenger, arbiter
@@ -266,9 +267,8 @@ def limit_memory(limit_mib: int) -> None:
         _logger.warning("this system cannot enforce memory_limit_mib=%d: %s", limit_mib, error)
 
 
-async def serve_nodes(directories: Sequence[Path]) -> None:
-    """Make this process the daemon of the nodes in `directories`, until SIGINT, SIGTERM or a failure."""
-    nodes = [load_node(directory) for directory in directories]
+async def serve_nodes(nodes: Sequence[ProvisionedNode]) -> None:
+    """Make this process the daemon of `nodes`, until SIGINT, SIGTERM or a failure."""
     os.umask(0o077)
     configure_logging()
     threading.stack_size(THREAD_STACK_BYTES)

@@ -68,8 +68,17 @@ class NodeConfig:
     report_to: str | None = None
     report_interval_s: float = 600
     cot: str | None = None
+    cot_certificate_file: str | None = None
+    cot_key_file: str | None = None
+    cot_password: str | None = field(default=None, repr=False)
+    cot_ca_file: str | None = None
+    cot_server_name: str | None = None
     caltopo_url: str | None = None
     caltopo_connect_key: str | None = field(default=None, repr=False)
+
+    @property
+    def has_cot_tls(self) -> bool:
+        return (self.cot or "").startswith("tls:")
 
 
 def parse_tcp_address(text: object, port_min: int = 1) -> TcpAddress:
@@ -116,9 +125,13 @@ def _parse_boolean(value: object) -> bool:
     return value
 
 
+def _parse_host_name(value: object) -> str:
+    return parse_tcp_address(f"{_parse_text(value)}:1").host
+
+
 def _parse_cot_url(value: object) -> str:
-    scheme, target = _split_url(value, ("tcp", "udp"))
-    return f"{scheme}://{parse_tcp_address(target)}"
+    scheme, target = _split_url(value, ("tls", "ssl", "tcp", "udp"))  # TAK's own name for TLS is ssl.
+    return f"{scheme.replace('ssl', 'tls')}://{parse_tcp_address(target)}"
 
 
 def _parse_server_url(value: object) -> str:
@@ -224,12 +237,27 @@ _SETTINGS = (
         ENDPOINT_ROLES,
     ),
     _Setting("position.report_interval_s", _Range(1.0, 86400.0), "Time between reports.", ENDPOINT_ROLES),
-    _Setting("feeds.cot", _parse_cot_url, "TAK: tcp://HOST:PORT or udp://HOST:PORT.", MEMBER_ENDPOINT_ROLES),
+    _Setting(
+        "feeds.cot", _parse_cot_url, "TAK: tls://HOST:PORT, or tcp:// or udp://.", MEMBER_ENDPOINT_ROLES
+    ),
+    _Setting(
+        "feeds.cot_certificate_file", _parse_text, "Client certificate: .p12 or PEM.", MEMBER_ENDPOINT_ROLES
+    ),
+    _Setting("feeds.cot_key_file", _parse_text, "Its PEM key, if separate.", MEMBER_ENDPOINT_ROLES),
+    _Setting("feeds.cot_password", _parse_text, "Password of the key and .p12 files.", MEMBER_ENDPOINT_ROLES),
+    _Setting("feeds.cot_ca_file", _parse_text, "The server's CA: .p12 or PEM.", MEMBER_ENDPOINT_ROLES),
+    _Setting(
+        "feeds.cot_server_name",
+        _parse_host_name,
+        "Its certificate's name, if not HOST.",
+        MEMBER_ENDPOINT_ROLES,
+    ),
     _Setting("feeds.caltopo_url", _parse_server_url, "The CalTopo server.", MEMBER_ENDPOINT_ROLES),
     _Setting("feeds.caltopo_connect_key", _parse_text, "Its key for live tracks.", MEMBER_ENDPOINT_ROLES),
 )
 _PREREQUISITE_KEYS = {
     "position.report_to": "position.gpsd",
+    "feeds.cot_key_file": "feeds.cot_certificate_file",
     "feeds.caltopo_url": "feeds.caltopo_connect_key",
     "feeds.caltopo_connect_key": "feeds.caltopo_url",
 }
@@ -309,6 +337,9 @@ def _create_config(document: dict[str, Any]) -> NodeConfig:
     for key, prerequisite_key in _PREREQUISITE_KEYS.items():
         if document.get(key) and prerequisite_key not in document:
             raise InputError(f"{key} requires {prerequisite_key}")
+    tls_keys = [key for key in document if key.startswith("feeds.cot_")]
+    if tls_keys and not values.get("cot", "tls:").startswith("tls:"):
+        raise InputError(f"{tls_keys[0]} requires tls:// in feeds.cot; {values['cot']} is not encrypted")
     if role is Role.HANDHELD and "gpsd" in values:
         values.setdefault("report_to", "command")
     if modem := values.get("modem"):

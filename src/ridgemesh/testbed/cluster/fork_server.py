@@ -22,6 +22,7 @@ from typing import Any, NoReturn
 from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError, StorageError
 from ridgemesh.crypto.identity import PRIVATE_KEY_BYTES, Identity
 from ridgemesh.daemon.service import serve_nodes
+from ridgemesh.node.directory import load_node
 
 # The daemon imports these lazily.
 _PRELOADED_MODULES = (
@@ -114,7 +115,7 @@ class ForkServer:
 
     async def _serve_child(self, directories: list[Path]) -> None:
         asyncio.get_running_loop().add_reader(self._liveness_reader, os._exit, 1)
-        await serve_nodes(directories)
+        await serve_nodes(list(map(load_node, directories)))
 
 
 def main() -> None:
