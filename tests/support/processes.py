@@ -108,6 +108,8 @@ def run_node(directory, call_sign, modem_url, **settings):
 
 def assert_text_is_delivered(sender, recipient, text):
     """Send `text` between two clients, and wait for its proof."""
-    message_id = sender.send_message({"to": recipient.get_status()["call_sign"], "text": text})["message_id"]
+    message_id = sender.send_message(
+        {"to": recipient.get_status()["call_sign"], "text": text, "is_private": True}
+    )["message_id"]
     wait_until(lambda: sender.get_outbox_message(message_id)["status"] == "delivered")
     assert [message.get("text") for message in recipient.list_inbox()].count(text) == 1
