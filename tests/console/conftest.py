@@ -11,10 +11,18 @@ import pytest
 from playwright.sync_api import expect
 from support.browser import LAPTOP, PHONE, launch_chromium
 from support.commands import run_hub
-from support.processes import TIMEOUT_S, bind_socket, provision_member, start_command, wait_until
+from support.processes import (
+    TIMEOUT_S,
+    bind_socket,
+    provision_member,
+    reserve_port,
+    start_command,
+    wait_until,
+)
 
 from ridgemesh.crypto.roster import create_member
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.run import open_cluster
 from ridgemesh.testbed.generator import DEFAULT_SETTINGS
 from ridgemesh.testbed.scenario import FORMAT_VERSION, parse_scenario
@@ -97,6 +105,37 @@ def start_node(tmp_path):
             return process, client
 
         yield start_process
+
+
+class District:
+    """A running hub, radio channel and gateway. A handheld's console is opened at its `console.listen`."""
+
+    def __init__(self, start_node, resources, hub_port):
+        self.processes = {}
+        self._start_node, self._resources, self._hub_port = start_node, resources, hub_port
+        self._modem_port = resources.enter_context(reserve_port())
+        self.channel = resources.enter_context(
+            start_command("channel", "--listen", f"127.0.0.1:{self._modem_port}")
+        )
+        start_node("North", self._modem_port, hubs=(TcpAddress("127.0.0.1", hub_port),))
+
+    def start_member(self, call_sign, **settings):
+        port = self._hub_port
+        if call_sign == "Team 1":
+            port = self._modem_port
+            settings["listen"] = TcpAddress("127.0.0.1", self._resources.enter_context(reserve_port()))
+        self.processes[call_sign], client = self._start_node(call_sign, port, **settings)
+        return client
+
+    def stop_member(self, call_sign):
+        self.processes[call_sign].kill()
+        self.processes[call_sign].wait()
+
+
+@pytest.fixture
+def district(start_node, hub_port):
+    with ExitStack() as resources:
+        yield District(start_node, resources, hub_port)
 
 
 @pytest.fixture(scope="session")

@@ -44,7 +44,7 @@ def test_map_shows_newest_position_age_track_and_overdue_team(cluster, open_cons
     phone = open_console(cluster.clients["Base"], PHONE)
     expect(phone.locator("#overdue-count")).to_have_text("1")
     click_link(phone, "Teams")
-    expect(phone.locator("summary .line")).to_have_text(
+    expect(phone.locator("summary .line:first-child")).to_have_text(
         ["Dog unitOverdue", "GullyIn contact", "RidgeIn contact"]
     )
     phone.get_by_text("Dog unit").click()

@@ -6,10 +6,8 @@ import pytest
 from playwright.sync_api import expect
 from support.browser import click_button, click_link, send_text
 from support.inboxes import add_inbox_messages
-from support.processes import reserve_port, start_command
 
 from ridgemesh.messaging.model import Notice, NoticeKind
-from ridgemesh.node.config import TcpAddress
 
 pytestmark = pytest.mark.browser
 
@@ -27,16 +25,14 @@ def test_open_page_shows_an_sos_after_its_node_restarts(start_node, open_console
     expect(page.locator("#link-state")).to_have_text("No hub")
 
 
-def test_text_is_not_transmitting_without_a_radio(start_node, hub_port, open_console, device):
-    with reserve_port() as port, start_command("channel", "--listen", f"127.0.0.1:{port}") as channel:
-        start_node("North", port, hubs=(TcpAddress("127.0.0.1", hub_port),))
-        page = open_console(start_node("Team 1", port)[1], device)
-        expect(page.locator("#link-state")).to_have_text("Connected")
-        channel.kill()
-        expect(page.locator("#link-state")).to_have_text("No radio")
-        click_link(page, "Base")
-        send_text(page, "Radio check")
-        expect(page.locator(".message")).to_contain_text("PendingThe radio is not connected", timeout=15_000)
+def test_text_is_not_transmitting_without_a_radio(district, open_console, device):
+    page = open_console(district.start_member("Team 1"), device)
+    expect(page.locator("#link-state")).to_have_text("Connected")
+    district.channel.kill()
+    expect(page.locator("#link-state")).to_have_text("No radio")
+    click_link(page, "Base")
+    send_text(page, "Radio check")
+    expect(page.locator(".message")).to_contain_text("PendingThe radio is not connected", timeout=15_000)
 
 
 def test_cancellation_that_has_not_left_is_shown_as_undelivered(

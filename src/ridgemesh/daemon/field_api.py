@@ -135,6 +135,7 @@ class FieldApi:
             address=report.author.hex(),
             call_sign=format_call_sign(report.author, self._context.roster),
             marker_id=report.marker_id.hex(),
+            message_id=report.message.message_id.hex(),
             kind=report.marker.kind,
             location=format_location(report.marker.location),
             text=report.marker.text,

@@ -20,6 +20,7 @@ class MarkerRecord(PeerRecord):
     """The peer is the author."""
 
     marker_id: str
+    message_id: str
     kind: str
     location: dict[str, float]
     text: str

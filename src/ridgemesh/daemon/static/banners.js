@@ -1,6 +1,14 @@
 // The area above every view. It has a limited height, so it shows the most urgent banner first and counts the rest.
 
-import { createAlertActions, createAlertPosition, describeOwnAlert, describeUndeliveredUpdate, isAlertCurrent, isAlertRecent } from "./alerts.js";
+import {
+  createAlertActions,
+  createAlertPosition,
+  describeOwnAlert,
+  describeUndeliveredUpdate,
+  isAlertCurrent,
+  isAlertRecent,
+} from "./alerts.js";
+import { createAnswerButtons } from "./answers.js";
 import { postJson } from "./api.js";
 import { getCoordinateFormat } from "./coordinates.js";
 import { createAge, createButton, createElement, renderList } from "./dom.js";
@@ -51,11 +59,14 @@ function createUrgentBanner(message) {
     const viewName = "text" in message || message.is_point_of_interest ? "messages" : "map";
     location.hash = `${viewName}/${message.sender}`;
   };
+  const readButton = createButton("button", "Read", openMessage);
   return createBanner(
     message.is_emergency ? "danger" : "warning",
     `${formatLabel(message)} from ${formatName(message)}`,
     [createBannerText(message.text), createAge(message.created_at_s)],
-    createButton("button", "Read", openMessage),
+    message.notice?.kind === "callout"
+      ? createAnswerButtons(message.notice.notice_id, readButton)
+      : readButton,
   );
 }
 

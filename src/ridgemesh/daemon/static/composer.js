@@ -60,9 +60,21 @@ export function createComposer(address, canBePrivate, handleSent) {
     showOptions(false);
     handleSent();
   };
+  const label = "Send a marker";
+  const markerLink = createElement("a.button.add", {
+    href: `#map/new_${address}`,
+    "aria-label": label,
+    title: label,
+  });
   showOptions(false);
   return {
-    form: createForm("form.toolbar.composer", submitMessage, text, createElement("button.primary", {}, "Send")),
+    form: createForm(
+      "form.toolbar.composer",
+      submitMessage,
+      markerLink,
+      text,
+      createElement("button.primary", {}, "Send"),
+    ),
     options,
     optionsButton: createButton("button", "Options", () => showOptions(options.hidden)),
   };

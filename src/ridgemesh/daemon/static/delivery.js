@@ -32,11 +32,7 @@ function describeDelivery(delivery) {
       return ["info", "Received", "Reached an outside app, which may not have saved it"];
     default:
       if (provenAtS) return ["neutral", "Failed", `Confirmed late, at ${formatTime(provenAtS)}`];
-      return [
-        "danger",
-        "Failed",
-        delivery.is_resent ? "Sent again" : "No confirmation in time",
-      ];
+      return ["danger", "Failed", delivery.is_resent ? "Sent again" : "No confirmation in time"];
   }
 }
 
@@ -46,7 +42,7 @@ export function createDeliveryState(delivery) {
 }
 
 export function isUnresolvedFailure(delivery) {
-  const isLocationReport = delivery.location && !delivery.notice && !delivery.is_point_of_interest;
+  const isLocationReport = delivery.is_point_of_interest === false;
   const isSettled = delivery.is_resent || delivery.proof || delivery.proven_at_s;
   return delivery.status === "failed" && !isSettled && !isLocationReport;
 }

@@ -92,11 +92,11 @@ export function createButton(selector, label, action) {
   return createElement(selector, { type: "button", click }, label);
 }
 
-/** Return a form whose button behaves like that of `createButton`. */
+/** Return a form whose submit button behaves like that of `createButton`. */
 export function createForm(selector, action, ...children) {
   const submit = (event) => {
     event.preventDefault();
-    runAction(event.currentTarget.querySelector("button"), action);
+    runAction(event.currentTarget.querySelector("button:not([type])"), action);
   };
   return createElement(selector, { submit }, ...children);
 }

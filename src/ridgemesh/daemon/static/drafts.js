@@ -1,6 +1,7 @@
 // Unsent form input. It survives a change of view, a reload and a closed page, and is sent at most once.
 
 import { postJson } from "./api.js";
+import { createButton } from "./dom.js";
 
 const getProperty = (control) => (control.type === "checkbox" ? "checked" : "value");
 export const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
@@ -50,6 +51,14 @@ export class Draft {
     if (!text.value) localStorage.removeItem(this.#storageKey);
   }
 
+  /** Return a button that discards the draft and goes to the URL fragment `route`. */
+  createCancelButton(route) {
+    return createButton("button", "Cancel", () => {
+      this.reset(this.#controls.text.value);
+      location.hash = route;
+    });
+  }
+
   #renewKey() {
     this.#idempotencyKey = generateKey();
     this.#saveValues();
@@ -65,6 +74,7 @@ export class Draft {
   }
 
   #writeValues(values) {
-    for (const [name, control] of Object.entries(this.#controls)) control[getProperty(control)] = values[name];
+    for (const [name, control] of Object.entries(this.#controls))
+      control[getProperty(control)] = values[name];
   }
 }

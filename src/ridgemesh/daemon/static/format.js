@@ -42,13 +42,15 @@ export function formatName(record) {
 
 export const compareNames = new Intl.Collator([], { numeric: true }).compare;
 
+export function normalizeName(name) {
+  return (name ?? "")
+    .normalize("NFKD")
+    .toLowerCase()
+    .replace(/[\s_\p{Mark}-]/gu, "");
+}
+
 /** Return whether one of `names` contains `query`, ignoring letter case, accents and separators. */
 export function matchesQuery(query, ...names) {
-  const normalizeName = (name) =>
-    (name ?? "")
-      .normalize("NFKD")
-      .toLowerCase()
-      .replace(/[\s_\p{Mark}-]/gu, "");
   return !query || names.some((name) => normalizeName(name).includes(normalizeName(query)));
 }
 
@@ -56,11 +58,17 @@ export function formatGroupTitle(isCallout, team) {
   return `${isCallout ? "Call-out" : "Message"} to ${team ?? "everyone"}`;
 }
 
+export const MARKER_LABELS = { clue: "Clue", hazard: "Hazard", waypoint: "Waypoint" };
+
 const SOS_LABELS = { sos: "SOS", sos_ack: "SOS acknowledgement", sos_cancel: "SOS cancellation" };
 
 /** Return the label that distinguishes `message` from a routine text, or null. */
 export function formatLabel(message) {
   const { notice } = message;
+  if (message.marker_kind) return MARKER_LABELS[message.marker_kind];
+  if (message.answer) return "Call-out answer";
+  if (notice?.kind === "team")
+    return notice.team ? `Assigned to team ${notice.team}` : "Released from the team of the day";
   if (notice) return SOS_LABELS[notice.kind] ?? formatGroupTitle(notice.kind === "callout", notice.team);
   if (message.is_emergency) return "Emergency";
   if (message.is_point_of_interest) return "Point of interest";

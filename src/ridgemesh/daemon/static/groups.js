@@ -1,7 +1,8 @@
 // The Call-outs view: sent and received messages to a team or to everyone, and the members whose proof is missing.
 
+import { createAnswerButtons, createAnswerChip, formatTally } from "./answers.js";
 import { getJson, postJson, requestRefresh } from "./api.js";
-import { createDeliveryRow } from "./delivery.js";
+import { createDeliveryRow, createDeliveryState, createResendButton } from "./delivery.js";
 import {
   createAge,
   createButton,
@@ -15,13 +16,27 @@ import {
   renderTruncatedList,
 } from "./dom.js";
 import { Draft } from "./drafts.js";
-import { compareNames, formatGroupTitle, formatLabel, formatName, formatTime, matchesQuery } from "./format.js";
+import {
+  compareNames,
+  formatGroupTitle,
+  formatLabel,
+  formatName,
+  formatTime,
+  matchesQuery,
+} from "./format.js";
 
 const PAGE_SIZE = 20;
 const RECEIVED_PREFIX = "received_";
-const CATEGORY_TITLES = { missing: "Missing", deferred: "Confirmation not due yet", reached: "Reached" };
+const CATEGORY_TITLES = {
+  coming: "Coming",
+  missing: "Missing",
+  deferred: "Confirmation not due yet",
+  reached: "Reached",
+  unavailable: "Not available",
+};
 
 function getCategory(delivery) {
+  if (delivery.answer) return delivery.answer.is_coming ? "coming" : "unavailable";
   if (delivery.proven_at_s) return "reached";
   return delivery.pending_reason === "proof_deferred" ? "deferred" : "missing";
 }
@@ -68,7 +83,7 @@ function createComposer(members) {
   };
 }
 
-function createSummary({ group, failedCount }) {
+function createSummary({ group, failedCount, isRecipient }) {
   const resendMessage = () => postJson(`/groups/${group.notice_id}/resend`);
   return createElement(
     "div.card.stack",
@@ -80,11 +95,19 @@ function createSummary({ group, failedCount }) {
     createElement("p.text", {}, group.text),
     createElement("progress", { value: group.proven_count, max: group.member_count }),
     createElement("strong", {}, `Reached ${group.proven_count} of ${group.member_count}`),
+    group.is_callout && createElement("strong", { id: "tally" }, formatTally(group)),
+    group.is_callout && isRecipient && createAnswerButtons(group.notice_id),
     group.sent_by && createElement("small", {}, `Sent by ${group.sent_by}`),
     failedCount > 1 &&
       !group.sent_by &&
       createButton("button.primary", `Resend to all ${failedCount} failed`, resendMessage),
   );
+}
+
+function createRecipientRow(delivery) {
+  if (!delivery.answer) return createDeliveryRow(delivery);
+  const name = createElement("strong", {}, formatName(delivery));
+  return createElement("div.row", {}, createLine(name, createAnswerChip(delivery.answer)));
 }
 
 function createDeliveryCard(id, title, state) {
@@ -97,7 +120,7 @@ function createDeliveryCard(id, title, state) {
     renderTruncatedList(
       rows,
       deliveries.filter((item) => matchesQuery(query, formatName(item), state.teamNames.get(item.address))),
-      createDeliveryRow,
+      createRecipientRow,
     );
   };
   return { element, renderDeliveries };
@@ -113,17 +136,36 @@ function createProgress(noticeId, state) {
   return {
     elements: [createDetailToolbar("#groups", "Delivery"), createElement("div.scroll", {}, page)],
     async refreshView() {
-      const { deliveries: records, ...group } = await getJson(`/groups/${noticeId}`);
+      const { deliveries: records, answers, ...group } = await getJson(`/groups/${noticeId}`);
+      const answersByAddress = new Map(answers.map((answer) => [answer.address, answer]));
+      const getArrivalS = ({ answer }) => answer?.arrives_at_s ?? 0;
       deliveries = records
-        .map((record) => ({ ...record, sent_by: group.sent_by }))
-        .sort((left, right) => compareNames(formatName(left), formatName(right)));
+        .map((record) => ({
+          ...record,
+          sent_by: group.sent_by,
+          answer: answersByAddress.get(record.address),
+        }))
+        .sort(
+          (left, right) =>
+            getArrivalS(left) - getArrivalS(right) || compareNames(formatName(left), formatName(right)),
+        );
       const failedCount = deliveries.filter(
         (delivery) => delivery.status === "failed" && !delivery.proven_at_s,
       ).length;
-      renderList(summary, [{ group, failedCount }], createSummary);
+      const isRecipient = records.some(({ address }) => address === state.status.address);
+      renderList(summary, [{ group, failedCount, isRecipient }], createSummary);
       renderCards();
     },
   };
+}
+
+function createOwnAnswer(message) {
+  const parts = [
+    createAnswerChip(message.answer),
+    ...createDeliveryState(message),
+    createResendButton(message),
+  ];
+  return createElement("div.line.wrap", { id: "own-answer" }, "Your answer:", ...parts);
 }
 
 function createReceivedDetail(noticeId) {
@@ -137,6 +179,8 @@ function createReceivedDetail(noticeId) {
         createElement("small", {}, formatTime(message.created_at_s)),
       ),
       createElement("p.text", {}, message.text),
+      message.own_answer && createOwnAnswer(message.own_answer),
+      message.notice.kind === "callout" && createAnswerButtons(noticeId),
       createElement("a.button", { href: `#messages/${message.sender}` }, "Reply"),
     );
   return {
@@ -148,22 +192,26 @@ function createReceivedDetail(noticeId) {
 }
 
 function describeGroup(group) {
+  if (group.own_answer) return [formatLabel(group), createAnswerChip(group.own_answer.answer)];
   if (group.notice) return [formatLabel(group), createChip("info", `From ${formatName(group)}`)];
   const missingCount = group.member_count - group.proven_count;
   return [
     formatGroupTitle(group.is_callout, group.team),
-    missingCount ? createChip("warning", `${missingCount} unconfirmed`) : createChip("success", "All reached"),
+    group.coming_count && createChip("info", `${group.coming_count} coming`),
+    missingCount
+      ? createChip("warning", `${missingCount} unconfirmed`)
+      : createChip("success", "All reached"),
   ];
 }
 
 function createGroupRow(group, selection) {
   const key = group.notice ? RECEIVED_PREFIX + group.notice.notice_id : group.notice_id;
-  const [title, chip] = describeGroup(group);
+  const [title, ...chips] = describeGroup(group);
   return createElement(
     "a.row",
     { href: `#groups/${key}`, "aria-current": key === selection },
     createLine(createElement("strong", {}, title), createElement("small", {}, createAge(group.created_at_s))),
-    createLine(createElement("p.preview", {}, group.text), chip),
+    createLine(createElement("p.preview", {}, group.text), ...chips),
   );
 }
 
@@ -179,7 +227,10 @@ async function fetchPages(path, fieldName) {
 
 /** Return sent and received messages, newest first. A coordinator can have another one's in both lists. */
 async function fetchGroups() {
-  const [sent, received] = await Promise.all([fetchPages("/groups", "groups"), fetchPages("/received-groups", "messages")]);
+  const [sent, received] = await Promise.all([
+    fetchPages("/groups", "groups"),
+    fetchPages("/received-groups", "messages"),
+  ]);
   const sentIds = new Set(sent.map((group) => group.notice_id));
   return [...sent, ...received.filter(({ notice }) => !sentIds.has(notice.notice_id))]
     .sort((left, right) => right.created_at_s - left.created_at_s)
@@ -187,7 +238,8 @@ async function fetchGroups() {
 }
 
 function createDetail(selection, state) {
-  if (selection.startsWith(RECEIVED_PREFIX)) return createReceivedDetail(selection.slice(RECEIVED_PREFIX.length));
+  if (selection.startsWith(RECEIVED_PREFIX))
+    return createReceivedDetail(selection.slice(RECEIVED_PREFIX.length));
   return selection && selection !== "new" ? createProgress(selection, state) : createComposer(state.members);
 }
 

@@ -63,7 +63,7 @@ function showSignIn() {
   main.replaceChildren(createElement("section.scroll", {}, form));
 }
 
-async function refreshRoster() {
+async function refreshMembers() {
   const { members, command } = await getJson("/members");
   state.members = members.sort((left, right) => compareNames(left.call_sign, right.call_sign));
   state.teamNames = new Map(members.map(({ address, team }) => [address, team]));
@@ -91,8 +91,12 @@ async function refreshState() {
     ...["/sos", "/urgent", "/conversations", "/teams"].map(getJson),
     fetchFailures(),
   ]);
-  if (!state.status || state.status.membership?.roster_number !== status.membership?.roster_number)
-    await refreshRoster();
+  // Members change with the roster and the teams. Only the Teams view shows when each was heard.
+  const membersVersion = JSON.stringify([
+    status.membership?.roster_number,
+    teamList.teams.map((team) => [team.name, team.member_count, team.assigned_at_s]),
+  ]);
+  if (membersVersion !== state.membersVersion || location.hash === "#teams") await refreshMembers();
   Object.assign(state, {
     status,
     alerts,
@@ -100,7 +104,9 @@ async function refreshState() {
     conversations: conversationList.conversations,
     unreadCount: conversationList.unread_count,
     failures,
+    membersVersion,
     teams: teamList.teams,
+    ownAssignment: teamList.own_assignment,
   });
   setNodeTime(status.daemon.utc_s);
 }

@@ -1,8 +1,9 @@
-// The Map view: each member's newest position with its age, and the selected member's track.
+// The Map view: each member's newest position with its age, the selected member's track, and the markers.
 
 import { isAlertCurrent } from "./alerts.js";
 import { getJson, requestRefresh } from "./api.js";
 import { addGraticule, addTiles, L, ZOOM_MAX } from "./basemap.js";
+import { getConversation } from "./conversations.js";
 import {
   computeBearing,
   COORDINATE_FORMATS,
@@ -21,9 +22,12 @@ import {
   renderList,
   renderTruncatedList,
 } from "./dom.js";
+import { DotLayer, getLatLng } from "./dots.js";
 import { compareNames, formatName, getAgeS, matchesQuery } from "./format.js";
-import { getLatLng, MarkerLayer } from "./markers.js";
+import { MarkerForm } from "./marker_form.js";
+import { createMarkerRowContent, MARKER_PREFIX, MarkerLayer } from "./markers.js";
 
+const FORM_PREFIX = "new_"; // The recipient's conversation follows.
 const FRESH_AGE_MAX_S = 600;
 const STALE_AGE_MIN_S = 3600;
 const TRACK_DURATION_S = 86_400;
@@ -45,7 +49,7 @@ function formatRange(from, to) {
   return `${distanceKm.toFixed(distanceKm < 10 ? 2 : 0)} km at ${computeBearing(from.location, to.location)}° true`;
 }
 
-/** Add the fields that markers and rows show. Members with an SOS are first. */
+/** Add the fields that dots and rows show. Members with an SOS are first. */
 function annotatePositions(positions, state, selectedAddress) {
   const sosAddresses = new Set(state.alerts.filter(isAlertCurrent).map((alert) => alert.address));
   const ownPosition = positions.find(({ address }) => address === state.status.address);
@@ -56,6 +60,7 @@ function annotatePositions(positions, state, selectedAddress) {
     const range = ownPosition && !isOwn ? formatRange(ownPosition, position) : null;
     const annotated = {
       ...position,
+      key: position.address,
       name,
       range,
       format,
@@ -70,14 +75,16 @@ function annotatePositions(positions, state, selectedAddress) {
     .sort((left, right) => right.hasSos - left.hasSos || compareNames(left.name, right.name));
 }
 
-function moveToFront(positions, address) {
-  return [...positions].sort((left, right) => (right.address === address) - (left.address === address));
+function annotateMarkers(markers, ownPosition, selection) {
+  return markers.map((marker) => {
+    const key = MARKER_PREFIX + marker.message_id;
+    const range = ownPosition && formatRange(ownPosition, marker);
+    return { ...marker, key, range, format: getCoordinateFormat(), isSelected: key === selection };
+  });
 }
 
-/** Return the positions of the current search. A fix from an earlier one can be far away. */
-function selectOverview(positions) {
-  const current = positions.filter((item) => item.hasSos || getAgeS(item.fixed_at_s) < OVERVIEW_AGE_MAX_S);
-  return current.length ? current : positions;
+function moveToFront(items, key) {
+  return [...items].sort((left, right) => (right.key === key) - (left.key === key));
 }
 
 function createCoordinateBar(text) {
@@ -85,37 +92,48 @@ function createCoordinateBar(text) {
   return createElement("div.toolbar.line", {}, coordinates, createCopyButton(coordinates));
 }
 
-function createPositionRow(position) {
+function createPositionRowContent(position) {
   const { altitude_m: altitudeM, accuracy_m: accuracyM } = position.location;
   const details = [
     altitudeM && `Altitude ${Math.round(altitudeM)} m`,
     accuracyM && `±${Math.round(accuracyM)} m`,
     position.range,
   ];
-  return createElement(
-    "a.row",
-    {
-      href: position.isSelected ? "#map" : `#map/${position.address}`,
-      "aria-current": position.isSelected,
-      click: (event) => event.detail > 1 && event.preventDefault(), // A double click must not deselect.
-    },
+  return [
     createLine(
       createElement("strong", {}, position.name),
       createChip(position.tone, createAge(position.fixed_at_s)),
     ),
     createElement("p", {}, formatCoordinates(position.location, position.format)),
     createElement("small", {}, details.filter(Boolean).join(" · ")),
+  ];
+}
+
+/** `item` is a position or a marker. */
+function createRow(item) {
+  return createElement(
+    "a.row",
+    {
+      href: item.isSelected ? "#map" : `#map/${item.key}`,
+      "aria-current": item.isSelected,
+      click: (event) => event.detail > 1 && event.preventDefault(), // A double click must not deselect.
+    },
+    ...(item.marker_id ? createMarkerRowContent(item) : createPositionRowContent(item)),
   );
 }
 
 class MapView {
   #state;
-  #selectedAddress;
-  #firstRowAddress; // Selected without a row. Existing rows never move under the pointer.
+  #selection = "";
+  #firstRowKey; // Selected without a row. Existing rows never move under the pointer.
   #shouldFitBounds = true;
+  #isListingMarkers = false;
   #positions = [];
+  #markers = [];
   #map = null;
-  #markers = null;
+  #dotLayer = null;
+  #markerLayer = null;
+  #form = null;
   #track = L.polyline([], {
     renderer: L.svg({ pane: "track" }),
     className: "track",
@@ -127,12 +145,14 @@ class MapView {
   #tileError = createElement("p.banner.warning");
   #selectionError = createElement("p.banner.warning");
   #coordinateBar = createElement("div");
+  #listTabs = createElement("div.tabs");
   #list = createElement("div.scroll", { "data-empty": "No positions." });
   #search = createSearchInput("Find", () => this.#renderRows());
+  #newLink = createElement("a.button.primary.new-marker", { href: `#map/${FORM_PREFIX}` }, "New marker");
+  #listPane;
 
-  constructor(selectedAddress, state) {
+  constructor(selection, state) {
     this.#state = state;
-    this.#selectedAddress = this.#firstRowAddress = selectedAddress;
     const change = () => {
       saveCoordinateFormat(formatSelect.value);
       requestRefresh();
@@ -140,49 +160,74 @@ class MapView {
     const options = Object.entries(COORDINATE_FORMATS).map(([format, label]) => new Option(label, format));
     const formatSelect = createElement("select", { "aria-label": "Coordinate format", change }, ...options);
     formatSelect.value = getCoordinateFormat();
-    const fitButton = createButton("button", "All", () => this.#fitPositions(selectOverview(this.#positions)));
-    const toolbar = createElement("div.toolbar", {}, this.#search, formatSelect, fitButton);
-    const sidebar = createElement(
-      "div.pane.sidebar",
+    const fitButton = createButton("button", "All", () => this.#fitPositions(this.#listOverview()));
+    this.#listPane = createElement(
+      "div.pane",
       {},
-      toolbar,
+      createElement("div.toolbar", {}, this.#search, formatSelect, fitButton),
       this.#tileError,
       this.#selectionError,
+      this.#listTabs,
       this.#list,
       this.#coordinateBar,
     );
-    this.elements = [createElement("section.pane.map-view", {}, this.#container, sidebar)];
+    const mapPane = createElement("div.pane.map-pane", {}, this.#container, this.#newLink);
+    const sidebar = createElement("div.pane.sidebar", {}, this.#listPane);
+    this.elements = [createElement("section.pane.map-view", {}, mapPane, sidebar)];
+    this.changeSelection(selection);
   }
 
-  changeSelection(address) {
-    this.#selectedAddress = address;
-    this.#shouldFitBounds = Boolean(address);
-    if (!address) return;
-    const row = this.#list.querySelector(`[href="#map/${address}"]`);
+  changeSelection(selection) {
+    this.#form?.closeForm();
+    const isForm = selection.startsWith(FORM_PREFIX);
+    this.#form = isForm
+      ? new MarkerForm(getConversation(selection.slice(FORM_PREFIX.length), this.#state))
+      : null;
+    this.#listPane.hidden = this.#newLink.hidden = isForm;
+    if (isForm) this.#listPane.after(this.#form.element);
+    this.#selection = isForm ? "" : selection;
+    this.#shouldFitBounds = Boolean(this.#selection);
+    if (!this.#selection) return;
+    this.#isListingMarkers = selection.startsWith(MARKER_PREFIX);
+    const row = this.#list.querySelector(`[href="#map/${selection}"]`);
     if (row) return row.scrollIntoView({ block: "nearest" });
-    this.#firstRowAddress = address;
+    this.#firstRowKey = selection;
     this.#list.scrollTo(0, 0);
   }
 
   async refreshView() {
     this.#map ??= this.#createMap();
-    const address = this.#selectedAddress;
-    const { positions } = await getJson("/positions");
-    const selected = positions.find((position) => position.address === address);
-    const track = selected ? await this.#fetchTrack(selected) : [];
-    if (!this.#container.isConnected || address !== this.#selectedAddress) return;
-    this.#positions = annotatePositions(positions, this.#state, address);
-    this.#selectionError.textContent =
-      address && !selected ? "That member has sent no position to this node." : "";
-    if (this.#shouldFitBounds)
-      this.#fitPositions(selected ? [selected, ...track] : selectOverview(this.#positions));
+    const selection = this.#selection;
+    const [{ positions }, { markers }] = await Promise.all(["/positions", "/markers"].map(getJson));
+    const selectedPosition = positions.find((position) => position.address === selection);
+    const track = selectedPosition ? await this.#fetchTrack(selectedPosition) : [];
+    if (!this.#container.isConnected || selection !== this.#selection) return;
+    this.#positions = annotatePositions(positions, this.#state, selection);
+    this.#markers = annotateMarkers(
+      markers,
+      this.#positions.find(({ isOwn }) => isOwn),
+      selection,
+    );
+    const selected = selectedPosition ?? this.#markers.find(({ isSelected }) => isSelected);
+    const error = this.#isListingMarkers
+      ? "That marker is no longer on the map."
+      : "That member has sent no position to this node.";
+    this.#selectionError.textContent = selection && !selected ? error : "";
+    if (this.#shouldFitBounds) this.#fitPositions(selected ? [selected, ...track] : this.#listOverview());
     this.#track.setLatLngs(track.map(getLatLng));
-    this.#markers.renderPositions(moveToFront(this.#positions, address));
-    renderList(this.#coordinateBar, selected ? [formatCoordinates(selected.location)] : [], createCoordinateBar);
+    this.#dotLayer.renderPositions(moveToFront(this.#positions, selection));
+    this.#markerLayer.renderMarkers(this.#markers, !this.#form);
+    renderList(
+      this.#coordinateBar,
+      selected ? [formatCoordinates(selected.location)] : [],
+      createCoordinateBar,
+    );
     this.#renderRows();
+    await this.#form?.refreshForm(this.#map, positions, this.#state.status.address);
   }
 
   closeView() {
+    this.#form?.closeForm();
     this.#map?.remove();
   }
 
@@ -193,7 +238,7 @@ class MapView {
   }
 
   #createMap() {
-    // One canvas draws thousands of markers quickly.
+    // One canvas draws thousands of dots quickly.
     const map = L.map(this.#container, {
       renderer: L.canvas(),
       minZoom: 1,
@@ -202,11 +247,16 @@ class MapView {
       fadeAnimation: false,
     });
     map.attributionControl.setPrefix("Leaflet");
-    map.createPane("track").style.zIndex = 300; // Between the tiles and the markers.
+    map.createPane("track").style.zIndex = 300; // Between the tiles and the dots.
     map.createPane("labels").style.zIndex = 350;
     addGraticule(map);
     this.#restoreViewport(map);
-    this.#markers = new MarkerLayer(map);
+    this.#dotLayer = new DotLayer(map);
+    this.#markerLayer = new MarkerLayer(map);
+    map.on("click", ({ latlng, containerPoint }) => {
+      if (this.#form) this.#form.setLocation({ lat: latlng.lat, lon: latlng.wrap().lng });
+      else this.#dotLayer.selectNearestCluster(containerPoint);
+    });
     for (const component of [L.control.scale(), this.#track]) component.addTo(map);
     addTiles(map).catch((error) => (this.#tileError.textContent = `No map tiles: ${error.message}`));
     const observer = new ResizeObserver(() => map.invalidateSize());
@@ -217,7 +267,7 @@ class MapView {
   /** Keep the center and zoom that the user chose across a change of view and a reload. */
   #restoreViewport(map) {
     const viewport = JSON.parse(sessionStorage.getItem(VIEWPORT_STORAGE_KEY));
-    this.#shouldFitBounds = !viewport || Boolean(this.#selectedAddress);
+    this.#shouldFitBounds = !viewport || Boolean(this.#selection);
     map.setView(...(viewport ?? [[20, 0], 2]));
     map.on("zoomend dragend", () =>
       sessionStorage.setItem(VIEWPORT_STORAGE_KEY, JSON.stringify([map.getCenter(), map.getZoom()])),
@@ -231,11 +281,41 @@ class MapView {
     this.#shouldFitBounds = false;
   }
 
-  #renderRows() {
-    const positions = moveToFront(this.#positions, this.#firstRowAddress).filter(({ name, address }) =>
-      matchesQuery(this.#search.value, name, this.#state.teamNames.get(address)),
+  /** Return the positions and markers of the current search. One from an earlier search can be far away. */
+  #listOverview() {
+    const items = [...this.#positions, ...this.#markers];
+    const current = items.filter(
+      (item) => item.hasSos || getAgeS(item.fixed_at_s ?? item.created_at_s) < OVERVIEW_AGE_MAX_S,
     );
-    renderTruncatedList(this.#list, positions, createPositionRow);
+    return current.length ? current : items;
+  }
+
+  #renderRows() {
+    const hasMarkers = this.#markers.length > 0;
+    const isListingMarkers = this.#isListingMarkers && hasMarkers;
+    const tabs = [
+      [`Members (${this.#positions.length})`, false, !isListingMarkers],
+      [`Markers (${this.#markers.length})`, true, isListingMarkers],
+    ];
+    renderList(this.#listTabs, hasMarkers ? tabs : [], ([label, isMarkerTab, isCurrent]) => {
+      const click = () => {
+        this.#isListingMarkers = isMarkerTab;
+        this.#renderRows();
+      };
+      return createElement("button", { click, "aria-pressed": isCurrent }, label);
+    });
+    const items = moveToFront(isListingMarkers ? this.#markers : this.#positions, this.#firstRowKey).filter(
+      (item) =>
+        matchesQuery(
+          this.#search.value,
+          item.name,
+          item.call_sign,
+          item.kind,
+          item.text,
+          this.#state.teamNames.get(item.address),
+        ),
+    );
+    renderTruncatedList(this.#list, items, createRow);
   }
 }
 

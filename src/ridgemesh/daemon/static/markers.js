@@ -1,96 +1,60 @@
-// The dots and labels of positions. Dots that would cover each other are drawn as one, with a count.
+// Clues, hazards and waypoints on the map and in its list.
 
 import { L } from "./basemap.js";
-import { createAge, createElement } from "./dom.js";
+import { formatCoordinates } from "./coordinates.js";
+import { getLatLng } from "./dots.js";
+import { createAge, createChip, createElement, createLine } from "./dom.js";
+import { formatName, MARKER_LABELS } from "./format.js";
 
-const LABEL_COUNT_MAX = 60;
-const LABEL_SIZE_PX = { x: 170, y: 26 };
-const DOT_DIAMETER_PX = 16;
-const TOUCH_RADIUS_PX = 24;
-const TONE_COLORS = {
-  danger: "#c1121f",
-  info: "#0b57b8",
-  success: "#1a8a43",
-  warning: "#d98a00",
-  neutral: "#6b7886",
-};
+export const MARKER_PREFIX = "marker_";
 
-export const getLatLng = ({ location }) => L.latLng(location.lat, location.lon);
+const SYMBOLS = { clue: "?", hazard: "!", waypoint: "W" };
+const STATUS_CHIPS = { pending: ["warning", "Pending"], failed: ["danger", "Failed"] };
 
-/** Group the visible `positions`. Each cluster is drawn at, and named after, its first position. */
-function createClusters(map, positions) {
-  const bounds = map.getBounds();
-  const clusters = [];
-  for (const position of positions) {
-    const latLng = getLatLng(position);
-    if (!bounds.contains(latLng)) continue;
-    const point = map.latLngToContainerPoint(latLng);
-    const cluster = clusters.find((candidate) => candidate.point.distanceTo(point) < DOT_DIAMETER_PX);
-    if (cluster) cluster.covered.push(position);
-    else clusters.push({ position, latLng, point, covered: [] });
-  }
-  return clusters;
-}
-
-function createDot({ position, latLng, covered }) {
-  return L.circleMarker(latLng, {
-    color: covered.length ? "#111b26" : "#fff",
-    weight: covered.length ? 4 : 2,
-    fillColor: TONE_COLORS[position.tone],
-    fillOpacity: 1,
-    radius: position.isSelected || position.hasSos ? 12 : DOT_DIAMETER_PX / 2,
-  });
+/** The pin stands above its point, so that it hides no dot there. */
+export function createPin(kind, location, options) {
+  const html = createElement(`div.pin.${kind}`, {}, createElement("b", {}, SYMBOLS[kind]));
+  const icon = L.divIcon({ html, className: "", iconSize: [32, 32], iconAnchor: [16, 40] });
+  return L.marker(getLatLng({ location }), { icon, ...options });
 }
 
 export class MarkerLayer {
-  #map;
   #layer;
-  #positions = [];
-  #clusters = [];
+  #renderedKey = null;
 
   constructor(map) {
-    this.#map = map;
     this.#layer = L.layerGroup().addTo(map);
-    map.on("moveend", () => this.renderPositions(this.#positions));
-    map.on("click", (event) => this.#selectNearestCluster(event.containerPoint));
   }
 
-  /** Earlier `positions` take precedence for a dot and for a label. */
-  renderPositions(positions) {
-    this.#positions = positions;
-    this.#clusters = createClusters(this.#map, positions);
+  /** Pins that are not `interactive` let a tap through to the map. */
+  renderMarkers(markers, interactive) {
+    const key = JSON.stringify([markers, interactive]);
+    if (key === this.#renderedKey) return;
+    this.#renderedKey = key;
     this.#layer.clearLayers();
-    for (const cluster of [...this.#clusters].reverse()) this.#layer.addLayer(createDot(cluster));
-    const labelledPoints = [];
-    for (const cluster of this.#clusters) {
-      const overlapsLabel = ({ x, y }) =>
-        Math.abs(x - cluster.point.x) < LABEL_SIZE_PX.x && Math.abs(y - cluster.point.y) < LABEL_SIZE_PX.y;
-      if (labelledPoints.length === LABEL_COUNT_MAX || labelledPoints.some(overlapsLabel)) continue;
-      labelledPoints.push(cluster.point);
-      this.#layer.addLayer(this.#createLabel(cluster));
+    for (const { kind, location: point, text, key: selection, isSelected } of markers) {
+      const title = [MARKER_LABELS[kind], text].filter(Boolean).join(": ");
+      const pin = createPin(kind, point, { title, interactive, zIndexOffset: isSelected ? 1000 : 0 });
+      pin.on("click", () => (location.hash = `map/${selection}`)).addTo(this.#layer);
+      const label = createElement("p.preview", {}, title);
+      if (isSelected) pin.bindTooltip(label, { permanent: true, direction: "top", offset: [0, -42] });
     }
   }
+}
 
-  #createLabel({ position, latLng, covered }) {
-    const sosNote = covered.some(({ hasSos }) => hasSos) ? ", with SOS" : "";
-    const content = createElement(
-      "span",
+export function createMarkerRowContent(marker) {
+  const statusChip = STATUS_CHIPS[marker.status];
+  return [
+    createLine(
+      createElement("strong", {}, `${MARKER_LABELS[marker.kind]} from ${formatName(marker)}`),
+      statusChip && createChip(...statusChip),
+      createElement("small", {}, createAge(marker.created_at_s)),
+    ),
+    createElement("p.text", {}, marker.text),
+    createElement(
+      "small",
       {},
-      `${position.name} · `,
-      createAge(position.fixed_at_s),
-      covered.length && ` · +${covered.length} more${sosNote}`,
-    );
-    // Labels lie beneath the dots, so that they hide none.
-    return L.tooltip(latLng, { content, pane: "labels", permanent: true, direction: "right", offset: [10, 0] });
-  }
-
-  #selectNearestCluster(point) {
-    const getDistance = (cluster) => cluster.point.distanceTo(point);
-    const [nearest] = this.#clusters
-      .filter((cluster) => getDistance(cluster) <= TOUCH_RADIUS_PX)
-      .sort((left, right) => getDistance(left) - getDistance(right));
-    if (!nearest) return;
-    if (nearest.position.isSelected) this.#map.setView(nearest.latLng, this.#map.getZoom() + 2);
-    else location.hash = `map/${nearest.position.address}`;
-  }
+      [formatCoordinates(marker.location, marker.format), marker.range].filter(Boolean).join(" · "),
+    ),
+  ];
 }

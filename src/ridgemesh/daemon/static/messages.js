@@ -27,6 +27,20 @@ function describeAudience(message) {
   return message.is_to_command ? "To command" : message.is_shared && "Visible to all coordinators";
 }
 
+function createViewLink({
+  marker_kind: markerKind,
+  message_id: messageId,
+  notice,
+  sender,
+  is_resent: isResent,
+}) {
+  if (markerKind && !isResent) return createElement("a.button", { href: `#map/marker_${messageId}` }, "Map");
+  const isAnswerable = sender && notice?.kind === "callout";
+  return (
+    isAnswerable && createElement("a.button", { href: `#groups/received_${notice.notice_id}` }, "Answer")
+  );
+}
+
 function createMessage(message, heading) {
   const isSent = "recipient" in message;
   const label = [heading, describeAudience(message), formatLabel(message)].filter(Boolean).join(" · ");
@@ -47,6 +61,7 @@ function createMessage(message, heading) {
       message.is_late && createChip("warning", "Arrived late"),
       ...(isSent ? createDeliveryState(message) : []),
     ),
+    createViewLink(message),
     createResendButton(message),
   );
   if (!isSent) element.dataset.rowId = message.row_id;
@@ -88,7 +103,9 @@ function createConversation(address, state) {
   const canBePrivate =
     state.status.role === "coordinator" &&
     state.members.some((member) => member.address === address && member.role === "handheld");
-  const { form, options, optionsButton } = createComposer(address, canBePrivate, () => scroller.scrollTo(0, 0));
+  const { form, options, optionsButton } = createComposer(address, canBePrivate, () =>
+    scroller.scrollTo(0, 0),
+  );
   const readMarker = new ReadMarker(address, scroller, loadOlderMessages);
   const toolbar = createDetailToolbar("#messages", formatName(peer), optionsButton);
   return {
@@ -150,7 +167,9 @@ function listContacts(state, query) {
   if (/^[0-9a-f]{32}$/.test(typedAddress)) {
     return [contacts.find(({ address }) => address === typedAddress) ?? { address: typedAddress }];
   }
-  return contacts.filter((contact) => matchesQuery(query, formatName(contact), state.teamNames.get(contact.address)));
+  return contacts.filter((contact) =>
+    matchesQuery(query, formatName(contact), state.teamNames.get(contact.address)),
+  );
 }
 
 function createDetail(selection, state) {
@@ -182,7 +201,11 @@ export function createView(selection, state) {
     );
   const search = createSearchInput("Find a call sign or address", renderContacts);
   const renderSidebar = () => {
-    renderList(undeliveredLink, [[state.status.messages.pending, state.failures.length]], createUndeliveredRow);
+    renderList(
+      undeliveredLink,
+      [[state.status.messages.pending, state.failures.length]],
+      createUndeliveredRow,
+    );
     renderContacts();
   };
   const detail = createDetail(selection, state);

@@ -29,14 +29,23 @@ function describeRouter({ call_sign: callSign, role, state, silent_s: silentS, r
 
 function createRouterCard({ callSign, lines, tone, label }) {
   const title = createLine(createElement("h2", {}, callSign), createChip(tone, label));
-  return createElement("div.card", {}, title, ...lines.map((line) => createElement("div", {}, createElement("small", {}, line))));
+  return createElement(
+    "div.card",
+    {},
+    title,
+    ...lines.map((line) => createElement("div", {}, createElement("small", {}, line))),
+  );
 }
 
 export function createView(selection, state) {
   let routers = [];
 
   function renderRouters() {
-    renderTruncatedList(cards, routers.filter(({ callSign }) => matchesQuery(search.value, callSign)), createRouterCard);
+    renderTruncatedList(
+      cards,
+      routers.filter(({ callSign }) => matchesQuery(search.value, callSign)),
+      createRouterCard,
+    );
   }
 
   async function refreshView() {
@@ -48,6 +57,11 @@ export function createView(selection, state) {
 
   const cards = createElement("div.cards", { "data-empty": "No relays or gateways." });
   const search = createSearchInput("Find a relay or gateway", renderRouters);
-  const pane = createElement("section.pane", {}, createElement("div.toolbar", {}, search), createElement("div.scroll", {}, cards));
+  const pane = createElement(
+    "section.pane",
+    {},
+    createElement("div.toolbar", {}, search),
+    createElement("div.scroll", {}, cards),
+  );
   return { elements: [pane], refreshView };
 }

@@ -1,17 +1,21 @@
 // The SOS view: the send button, and the sent and received alerts.
 
-import { createAlertActions, createAlertPosition, describeUndeliveredUpdate, isAlertCurrent } from "./alerts.js";
-import { getJson, postJson, requestRefresh } from "./api.js";
+import {
+  createAlertActions,
+  createAlertPosition,
+  describeUndeliveredUpdate,
+  isAlertCurrent,
+} from "./alerts.js";
+import { getJson, postJson } from "./api.js";
 import { formatCoordinates } from "./coordinates.js";
 import { createDeliveryRow } from "./delivery.js";
 import { createAge, createButton, createChip, createElement, createLine, renderList } from "./dom.js";
 import { Draft } from "./drafts.js";
 import { formatName, formatTime, getAgeS, getNodeTimeS } from "./format.js";
+import { OwnPosition } from "./own_position.js";
 import { getLastAlert, listUnsavedAlerts, submitAlert } from "./sos_queue.js";
 
-const FRESH_FIX_AGE_MAX_S = 60;
 const REPEAT_INTERVAL_MIN_S = 60;
-const BROWSER_ACCURACY_MAX_M = 500;
 const DEFAULT_HINT = "One tap alerts the coordinators on duty.";
 const STATE_CHIPS = {
   open: ["danger", "Not acknowledged"],
@@ -60,34 +64,10 @@ function createAlertCard(alert) {
 }
 
 export function createView(selection, state) {
-  let nodePosition = null;
-  let browserFix = null;
-  let watchId = null;
-  const isNodePositionFresh = () => nodePosition && getAgeS(nodePosition.fixed_at_s) < FRESH_FIX_AGE_MAX_S;
-
-  /** Return the browser's location if it is fresh and the node's is not. An SOS never waits for a fix. */
-  function getBrowserLocation() {
-    if (
-      isNodePositionFresh() ||
-      !browserFix ||
-      Date.now() - browserFix.timestamp > FRESH_FIX_AGE_MAX_S * 1000
-    )
-      return null;
-    const { latitude, longitude, altitude, accuracy } = browserFix.coords;
-    return { lat: latitude, lon: longitude, altitude_m: altitude ?? 0, accuracy_m: accuracy };
-  }
-
-  function watchBrowserPosition() {
-    const saveFix = (fix) => {
-      // A fix derived from the network address can be many kilometers off.
-      if (fix.coords.accuracy <= BROWSER_ACCURACY_MAX_M) browserFix = fix;
-      requestRefresh();
-    };
-    watchId ??= navigator.geolocation?.watchPosition(saveFix, null, { enableHighAccuracy: true });
-  }
+  const ownPosition = new OwnPosition();
 
   function describePosition() {
-    const browserLocation = getBrowserLocation();
+    const [browserLocation, nodePosition] = [ownPosition.getBrowserLocation(), ownPosition.nodePosition];
     if (browserLocation) return [`Position: ${formatCoordinates(browserLocation)}, from this browser`];
     if (!nodePosition) return ["No position is known. Describe where you are."];
     return [`Position: ${formatCoordinates(nodePosition.location)}, `, createAge(nodePosition.fixed_at_s)];
@@ -96,8 +76,9 @@ export function createView(selection, state) {
   function isRepeatedTap() {
     const lastAlert = getLastAlert(); // `state.alerts` has it only after the next refresh.
     const alert =
-      state.alerts.find(({ is_own: isOwn, notice_id: id }) => isOwn && (!lastAlert || id === lastAlert.notice_id)) ??
-      lastAlert;
+      state.alerts.find(
+        ({ is_own: isOwn, notice_id: id }) => isOwn && (!lastAlert || id === lastAlert.notice_id),
+      ) ?? lastAlert;
     const isRecent = alert && Math.abs(getAgeS(alert.created_at_s)) < REPEAT_INTERVAL_MIN_S;
     return listUnsavedAlerts().length > 0 || (isRecent && alert.state !== "cancelled");
   }
@@ -107,7 +88,7 @@ export function createView(selection, state) {
       hint.textContent = "Your SOS is already active. To send another now, add a text.";
       return;
     }
-    const location = getBrowserLocation();
+    const location = ownPosition.getBrowserLocation(); // An SOS never waits for a fix.
     const submission = submitAlert({ text: text.value, location, fix_time_s: location && getNodeTimeS() });
     draft.reset(text.value);
     hint.textContent = DEFAULT_HINT;
@@ -135,13 +116,11 @@ export function createView(selection, state) {
       sendButton.textContent = isRepeat ? "Send another SOS" : "Send SOS";
       sendButton.classList.toggle("repeat", isRepeat);
       renderList(list, state.alerts, createAlertCard);
-      nodePosition = (await getJson("/positions")).positions.find(
-        ({ address }) => address === state.status.address,
-      );
-      if (list.isConnected && state.status.role === "handheld" && !isNodePositionFresh())
-        watchBrowserPosition();
+      const { positions } = await getJson("/positions");
+      const { address, role } = state.status;
+      ownPosition.updatePosition(positions, address, list.isConnected && role === "handheld");
       position.replaceChildren(...describePosition());
     },
-    closeView: () => watchId && navigator.geolocation.clearWatch(watchId),
+    closeView: () => ownPosition.stopWatching(),
   };
 }

@@ -31,7 +31,10 @@ export function discardUnsavedAlert({ request }) {
 
 /** Return once the node has saved or refused `request`, or its first attempt has failed. */
 export function submitAlert(request) {
-  saveEntries([...entries, { request: { ...request, idempotency_key: generateKey() }, queuedAtMs: Date.now() }]);
+  saveEntries([
+    ...entries,
+    { request: { ...request, idempotency_key: generateKey() }, queuedAtMs: Date.now() },
+  ]);
   return postEntries();
 }
 

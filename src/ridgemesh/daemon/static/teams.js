@@ -1,4 +1,4 @@
-// The Teams view: when this node last heard from each team, overdue teams first.
+// The Teams view: each team's assignment and when each member was last heard, overdue teams first.
 
 import {
   createAge,
@@ -6,17 +6,33 @@ import {
   createElement,
   createLine,
   createSearchInput,
+  renderList,
   renderTruncatedList,
 } from "./dom.js";
 import { compareNames, matchesQuery } from "./format.js";
+import { createTeamEditor } from "./team_editor.js";
 
 const STATES = {
   overdue: { rank: 0, tone: "danger", label: "Overdue" },
-  active: { rank: 1, tone: "success", label: "In contact" },
-  inactive: { rank: 2, tone: "neutral", label: "Inactive" },
+  called_out: { rank: 1, tone: "warning", label: "Called out" },
+  active: { rank: 2, tone: "success", label: "In contact" },
+  inactive: { rank: 3, tone: "neutral", label: "Inactive" },
+};
+const ASSIGNMENT_CHIPS = {
+  pending: ["warning", "Assignment pending"],
+  failed: ["danger", "Assignment failed"],
+  outdated: ["danger", "Has an older assignment"],
 };
 
+/** A selection consists of word characters, and a team's name may have any. */
+const encodeName = (name) => `team_${[...new TextEncoder().encode(name)].join("_")}`;
+
+function describeContact({ heard_at_s: heardAtS }) {
+  return heardAtS ? ["Last heard ", createAge(heardAtS)] : ["Never heard"];
+}
+
 function createMemberRow(member) {
+  const assignmentChip = ASSIGNMENT_CHIPS[member.assignment_status];
   return createElement(
     "div.row",
     {},
@@ -25,60 +41,108 @@ function createMemberRow(member) {
       createElement("a.button", { href: `#map/${member.address}` }, "Map"),
       createElement("a.button", { href: `#messages/${member.address}` }, "Message"),
     ),
+    createElement(
+      "div.line.wrap",
+      {},
+      createElement("small", {}, ...describeContact(member)),
+      member.has_sos && createChip("danger", "SOS"),
+      member.state === "overdue" && createChip("warning", "Silent"),
+      assignmentChip && createChip(...assignmentChip),
+    ),
   );
 }
 
-export function createView(selection, state) {
-  const membersByTeam = new Map();
-  for (const member of state.members.filter(({ role }) => role === "handheld")) {
-    const name = member.team || member.call_sign;
-    membersByTeam.set(name, [...(membersByTeam.get(name) ?? []), member]);
-  }
-  const listMembers = (team) => membersByTeam.get(team.name) ?? [];
+function createSummary(team) {
+  const { tone, label } = STATES[team.state];
+  const untoldCount = team.members.filter((member) => member.assignment_status in ASSIGNMENT_CHIPS).length;
+  const sosNames = team.members.filter((member) => member.has_sos).map((member) => member.call_sign);
+  const memberCount = `${team.member_count} member${team.member_count === 1 ? "" : "s"}`;
+  return createElement(
+    "summary",
+    {},
+    createLine(createElement("h2", {}, team.name), createChip(tone, label)),
+    createElement("p.text", {}, team.assignment),
+    createElement("small", {}, ...describeContact(team), ` · ${memberCount} ›`),
+    createElement(
+      "div.line.wrap.notes",
+      {},
+      ...sosNames.map((name) => createChip("danger", `SOS from ${name}`)),
+      team.state === "active" &&
+        team.overdue_member_count &&
+        createChip("warning", `${team.overdue_member_count} silent`),
+      untoldCount && createChip("warning", `${untoldCount} not told yet`),
+    ),
+  );
+}
+
+function createOwnTeamCard({ notice, text, created_at_s: createdAtS }) {
+  return createElement(
+    "div.card.stack.info",
+    { id: "own-team" },
+    createLine(
+      createElement("h2", {}, `Your team: ${notice.team}`),
+      createElement("small", {}, createAge(createdAtS)),
+    ),
+    createElement("p.text", {}, text),
+  );
+}
+
+function createTeamList(state) {
+  const isCoordinator = state.status.role === "coordinator";
   const expandedNames = new Map();
 
   function createTeamCard(team) {
-    const { tone, label } = STATES[team.state];
-    const lastContact = team.heard_at_s ? ["Last heard ", createAge(team.heard_at_s)] : ["Never heard"];
-    const summary = createElement(
-      "summary",
-      {},
-      createLine(createElement("h2", {}, team.name), createChip(tone, label)),
-      createElement(
-        "small",
-        {},
-        ...lastContact,
-        ` · ${team.member_count} member${team.member_count === 1 ? "" : "s"} ›`,
-      ),
-    );
     const toggle = () => expandedNames.set(team.name, card.open);
+    const editLink = createElement(
+      "a.button",
+      { href: `#teams/${encodeName(team.name)}` },
+      "Change members or assignment",
+    );
     const card = createElement(
       "details.card",
       { toggle },
-      summary,
-      ...listMembers(team).map(createMemberRow),
+      createSummary(team),
+      ...team.members.map(createMemberRow),
+      isCoordinator && team.members[0]?.team && createElement("div.stack", {}, editLink),
     );
     card.open = expandedNames.get(team.name);
     return card;
   }
 
   function refreshView() {
+    const membersByTeam = new Map();
+    for (const member of state.members.filter(({ role }) => role === "handheld")) {
+      const name = member.team || member.call_sign;
+      membersByTeam.set(name, [...(membersByTeam.get(name) ?? []), member]);
+    }
+    const getRank = (team) => (team.name === state.ownAssignment?.notice.team ? -1 : STATES[team.state].rank);
     const teams = state.teams
+      .map((team) => ({ ...team, members: membersByTeam.get(team.name) ?? [] }))
       .filter((team) =>
-        matchesQuery(search.value, team.name, ...listMembers(team).map((member) => member.call_sign)),
+        matchesQuery(search.value, team.name, ...team.members.map((member) => member.call_sign)),
       )
       .sort(
         (left, right) =>
-          STATES[left.state].rank - STATES[right.state].rank || compareNames(left.name, right.name),
+          getRank(left) - getRank(right) ||
+          !left.assigned_at_s - !right.assigned_at_s ||
+          compareNames(left.name, right.name),
       );
+    renderList(ownTeam, [state.ownAssignment].filter(Boolean), createOwnTeamCard);
     renderTruncatedList(list, teams, createTeamCard);
   }
 
+  const ownTeam = createElement("div.cards.notes");
   const list = createElement("div.cards", { "data-empty": "No teams." });
   const search = createSearchInput("Find a team or call sign", refreshView);
-  const toolbar = createElement("div.toolbar", {}, search);
+  const newLink = isCoordinator && createElement("a.button.primary", { href: "#teams/new" }, "New team");
+  const toolbar = createElement("div.toolbar", {}, search, newLink);
   return {
-    elements: [createElement("section.pane", {}, toolbar, createElement("div.scroll", {}, list))],
+    elements: [createElement("section.pane", {}, toolbar, createElement("div.scroll", {}, ownTeam, list))],
     refreshView,
   };
+}
+
+export function createView(selection, state) {
+  const team = state.teams.find(({ name }) => encodeName(name) === selection);
+  return team || selection === "new" ? createTeamEditor(team, state) : createTeamList(state);
 }

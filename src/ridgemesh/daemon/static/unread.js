@@ -59,7 +59,8 @@ export class ReadMarker {
       if (!hiddenRowIds.has(rowId)) continue;
       const { top, bottom } = (element.querySelector(".text:not(:empty)") ?? element).getBoundingClientRect();
       const visibleHeightPx = Math.min(bottom, viewport.bottom) - Math.max(top, viewport.top);
-      if (visibleHeightPx >= Math.min(READABLE_HEIGHT_MIN_PX, bottom - top - 1)) this.#displayedRowIds.add(rowId);
+      if (visibleHeightPx >= Math.min(READABLE_HEIGHT_MIN_PX, bottom - top - 1))
+        this.#displayedRowIds.add(rowId);
     }
     return this.#displayedRowIds.size > previousCount;
   }
