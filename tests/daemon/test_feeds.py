@@ -102,14 +102,12 @@ def test_cot_over_udp_omits_strangers_and_stale_fixes_but_not_an_sos_without_a_p
             )
             add_inbox_messages(directory, [("Team 1", time.time(), Location(3, 3))])
             events = [fromstring(server.recv(65_536)) for _ in range(3)]
-    assert [event.find("detail/contact").get("callsign") for event in events[:2]] == [
-        "Team 1-Alert (NO POSITION)",
-        "Team 1-Alert",
-    ]
-    assert events[0].get("uid") == events[1].get("uid")
+    assert events[0].findtext("detail/remarks").startswith("SOS by Team 1. [NO POSITION")
+    assert events[0].find("detail/__chat").get("chatroom") == "All Chat Rooms"
+    assert events[1].find("detail/contact").get("callsign") == "Team 1-Alert"
     assert events[0].find("point").get("ce") == "9999999.0"
     assert [(event.get("type"), event.find("point").get("lat")) for event in events] == [
-        ("b-a-o-tbl", "0.000000"),
+        ("b-t-f", "0.000000"),
         ("b-a-o-tbl", "3.000000"),
         ("a-f-G-U-C", "3.000000"),
     ]

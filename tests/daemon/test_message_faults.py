@@ -13,6 +13,7 @@ import pytest
 from support.api import invoke_command
 from support.inboxes import add_inbox_messages
 from support.processes import (
+    RUN_WITH_CLOCK_ERROR,
     create_identity,
     provision_member,
     run_command,
@@ -29,13 +30,6 @@ from ridgemesh.messaging.quota import MEMBER_RESERVE_BYTES
 from ridgemesh.node.config import NodeConfig, TcpAddress
 from ridgemesh.node.directory import provision_node
 from ridgemesh.node.layout import NodeLayout
-
-RUN_WITH_CLOCK_ERROR = """
-import runpy, sys, time
-clock_error_s, read_clock = float(sys.argv.pop(1)), time.time
-time.time = lambda: read_clock() + clock_error_s
-runpy.run_module("ridgemesh", run_name="__main__")
-"""
 
 
 class Coordinator:

@@ -22,6 +22,12 @@ from ridgemesh.node.directory import DistrictCredentials, provision_node
 
 TIMEOUT_S = 120
 RIDGEMESH = (sys.executable, "-m", "ridgemesh")
+RUN_WITH_CLOCK_ERROR = """
+import runpy, sys, time
+clock_error_s, read_clock = float(sys.argv.pop(1)), time.time
+time.time = lambda: read_clock() + clock_error_s
+runpy.run_module("ridgemesh", run_name="__main__")
+"""
 MEMBER_ROLES = {
     "Team 1": Role.HANDHELD,
     "Base": Role.COORDINATOR,

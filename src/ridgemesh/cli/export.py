@@ -1,9 +1,8 @@
 """`ridgemesh export`."""
 
 import math
-import sqlite3
 from collections.abc import Iterable
-from contextlib import closing
+from dataclasses import replace
 from datetime import datetime
 from functools import partial
 from pathlib import Path
@@ -12,16 +11,16 @@ from tempfile import TemporaryDirectory
 import click
 
 from ridgemesh.cli.node_options import node_option
-from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.core.errors import InputError
 from ridgemesh.feeds.geojson import generate_geojson
 from ridgemesh.feeds.gpx import generate_gpx
 from ridgemesh.feeds.tracks import TrackQuery
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.positions import is_position_source
+from ridgemesh.messaging.snapshot import open_current_snapshot
 from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.files import convert_storage_errors
-from ridgemesh.node.names import format_call_sign, resolve_address
+from ridgemesh.node.names import format_call_sign, resolve_all_addresses
 
 _GENERATORS = {"gpx": generate_gpx, "geojson": generate_geojson}
 _FORMATS_BY_SUFFIX = {".gpx": "gpx", ".geojson": "geojson", ".json": "geojson"}
@@ -95,22 +94,20 @@ def command(
     if not node.layout.database.exists():
         raise InputError(f"{directory} has no inbox: it is a relay or gateway, or has never run")
     roster = node.membership.roster if node.membership else None
-    senders = {resolve_address(member, roster) for member in members}
-    with closing(open_database(node.layout.database)) as database:
-        is_source = partial(is_position_source, MessageStore(database), roster)
+    addresses = {member: resolve_all_addresses(member, roster) for member in members}
+    with open_current_snapshot(node.layout.database) as database:
+        store = MessageStore(database)
         query = TrackQuery(
             database,
             partial(format_call_sign, roster=roster),
-            is_source,
-            senders,
+            partial(is_position_source, store, roster),
+            set().union(*addresses.values()),
             since_s,
             until_s,
             node.identity.address,
         )
-        parts = _GENERATORS[format_name](query)
-        try:
-            database.execute("BEGIN")  # One snapshot, while the node goes on writing.
-            with convert_storage_errors(f"write {output_path or 'standard output'}"):
-                _write_parts(parts, output_path)
-        except sqlite3.Error as error:
-            raise StorageError(f"cannot read {node.layout.database}: {error}") from error
+        with convert_storage_errors(f"write {output_path or 'standard output'}"):
+            _write_parts(_GENERATORS[format_name](query), output_path)
+        for member, senders in addresses.items():
+            if not any(replace(query, senders=senders).generate_waypoints()):
+                click.echo(f"Warning: the export has no position of {member}.", err=True)

@@ -12,10 +12,12 @@ STALE_AFTER_S = 1800
 _POSITION_TYPE = "a-f-G-U-C"
 _ALERT_TYPE = "b-a-o-tbl"
 _CANCELLATION_TYPE = "b-a-o-can"
+_CHAT_TYPE = "b-t-f"
+_CHAT_ROOM = "All Chat Rooms"
 _MARKER_TYPE = "b-m-p-s-m"
 _WAYPOINT_TYPE = "b-m-p-w"
 _UNKNOWN_VALUE = "9999999.0"
-_UNKNOWN_LOCATION = Location(0, 0)  # An event requires a point.
+_UNKNOWN_LOCATION = Location(0, 0)  # A chat message requires a point too, but is not drawn.
 
 
 def _get_uid(member: Member) -> str:
@@ -24,7 +26,7 @@ def _get_uid(member: Member) -> str:
 
 def _describe_fix(position: Position | None) -> str:
     if position is None:
-        return "NO POSITION: the sender has no fix, and this point is not their location"
+        return "NO POSITION: the sender has no fix"
     altitude_m = position.location.altitude_m
     altitude = f", {altitude_m:.0f} m above sea level" if altitude_m else ""
     return f"fix at {format_utc(position.fixed_at_s)}{altitude}"
@@ -75,13 +77,26 @@ def encode_marker(
 def encode_alert(
     member: Member, position: Position | None, notice_id: bytes, text: str, is_cancelled: bool, utc_s: float
 ) -> bytes:
-    """Encode an SOS or its cancellation. Both have the same uid."""
+    """Encode an SOS or its cancellation, which have the same uid. Without a position it is a chat message."""
     detail = Element("detail")
     SubElement(detail, "link", uid=_get_uid(member), type=_POSITION_TYPE, relation="p-p")
-    suffix = "" if position else " (NO POSITION)"
-    SubElement(detail, "contact", callsign=f"{member.call_sign}-Alert{suffix}")
+    if position is None:  # An alert needs a point on the map, and any would mislead.
+        message_id = f"{notice_id.hex()}-{'cancel' if is_cancelled else 'sos'}"
+        chat = SubElement(
+            detail,
+            "__chat",
+            id=_CHAT_ROOM,
+            chatroom=_CHAT_ROOM,
+            senderCallsign=member.call_sign,
+            messageId=message_id,
+        )
+        SubElement(chat, "chatgrp", uid0=_get_uid(member), uid1=_CHAT_ROOM, id=_CHAT_ROOM)
+        text = f"{'SOS CANCELLED' if is_cancelled else 'SOS'} by {member.call_sign}. {text}".strip()
+        uid = f"GeoChat.{_get_uid(member)}.{_CHAT_ROOM}.{message_id}"
+        return _encode_event(uid, _CHAT_TYPE, None, utc_s, detail, text)
+    SubElement(detail, "contact", callsign=f"{member.call_sign}-Alert")
     attributes = {"cancel": "true"} if is_cancelled else {"type": "911 Alert"}
-    SubElement(detail, "emergency", attributes).text = member.call_sign + suffix
+    SubElement(detail, "emergency", attributes).text = member.call_sign
     uid = f"{_get_uid(member)}-{notice_id.hex()}-9-1-1"
     return _encode_event(
         uid, _CANCELLATION_TYPE if is_cancelled else _ALERT_TYPE, position, utc_s, detail, text

@@ -329,6 +329,12 @@ _MIGRATIONS = (
         INSERT INTO contacts (address, is_contacted) VALUES (NEW.recipient, 1)
             ON CONFLICT DO UPDATE SET is_contacted = 1;
     END;
+    -- Schema 3 gave no key to the last own fix from schema 2. A resent SOS has an old one, and is skipped.
+    UPDATE outbox SET fix_order_key = CAST(fixed_at_s * 2048 AS INT), written_at_s = created_at_s
+    WHERE row_id = (
+        SELECT max(row_id) FROM outbox WHERE lat IS NOT NULL AND written_at_s IS NULL
+        AND (notice_kind IS NULL OR row_id IN (SELECT first_row_id FROM sent_notices))
+    ) AND NOT EXISTS (SELECT 1 FROM outbox WHERE fix_order_key IS NOT NULL);
     """,
 )
 SCHEMA_VERSION = len(_MIGRATIONS)

@@ -51,6 +51,12 @@ def resolve_address(name: str, roster: Roster | None) -> bytes:
     return matches[0].address
 
 
+def resolve_all_addresses(name: str, roster: Roster | None) -> set[bytes]:
+    """Return the address of each device that has had the call sign `name`, or else `resolve_address`."""
+    devices = _list_devices(name, roster) if roster else []
+    return {member.address for member in devices} or {resolve_address(name, roster)}
+
+
 def match_team(name: str, member_teams: Iterable[str]) -> str:
     """Return the spelling of the team `name` in `member_teams`. It is matched like a call sign."""
     teams = sorted(set(filter(None, member_teams)))
@@ -71,14 +77,18 @@ def _find_command_name(roster: Roster, roster_number: int) -> str | None:
 
 def _match_call_sign(name: str, roster: Roster) -> list[Member]:
     """Prefer members that are not revoked, and among those the exact spelling."""
-    normalized = normalize_name(name)
-    matches = [
-        roster.read_record(short_address)
-        for short_address, call_sign in enumerate(roster.list_call_signs(), 1)
-        if normalize_name(call_sign) == normalized
-    ]
+    matches = _list_devices(name, roster)
     matches = [member for member in matches if not member.is_revoked] or matches
     return [member for member in matches if member.call_sign == name] or matches
+
+
+def _list_devices(call_sign: str, roster: Roster) -> list[Member]:
+    normalized = normalize_name(call_sign)
+    return [
+        roster.read_record(short_address)
+        for short_address, spelling in enumerate(roster.list_call_signs(), 1)
+        if normalize_name(spelling) == normalized
+    ]
 
 
 def _list_similar_names(name: str, names: list[str]) -> list[str]:

@@ -86,6 +86,20 @@ def _collect_proof_keys(
     return [ProofKey(m.short_address, keys[m.public_key]) for m in endpoints if m.public_key in keys]
 
 
+def _check_existing_member(member: Member, row: RosterRow, card_key: bytes | None) -> None:
+    """A member's own card, which only supplies its proof key, may omit the team."""
+    if card_key not in (None, member.public_key):
+        raise InputError(
+            f"{member.call_sign!r} is already a member with another key; use another call sign or, if that "
+            "device is lost, revoke it first, which is permanent"
+        )
+    if row.role is not member.role or row.team not in (member.team, "" if card_key else member.team):
+        raise InputError(
+            f"{member.call_sign!r} is already a member with the role {member.role.name.lower()} and the team "
+            f"{member.team!r}; repeat those or use another call sign"
+        )
+
+
 class District:
     """Each change is validated in full before anything is written."""
 
@@ -150,12 +164,7 @@ class District:
         for row, card_key, _ in applicants:
             team = teams.setdefault(normalize_name(row.team), row.team)
             if existing := active.get(normalize_name(row.call_sign)):
-                has_other_key = card_key not in (None, existing.public_key)
-                if has_other_key or (existing.role, existing.team) != (row.role, team):
-                    raise InputError(
-                        f"{existing.call_sign!r} is already a member with another role, team or key; "
-                        "revoke it first or use another call sign"
-                    )
+                _check_existing_member(existing, row._replace(team=team), card_key)
                 continue
             if card_key in public_keys:
                 raise InputError(
