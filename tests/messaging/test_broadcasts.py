@@ -6,6 +6,7 @@ from unittest.mock import patch
 
 import pytest
 from support.busy_district import force_access_method, is_scheduled
+from support.membership import revoke_node
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, list_radio_packets, list_transmissions
 
@@ -173,6 +174,24 @@ def test_revoked_handheld_cannot_read_a_later_broadcast(simulation):
         handheld.node.messenger.receive_member_packet(packet, handheld.host.now_s)
     assert [len(handheld.list_inbox_contents()) for handheld in (lost, member)] == [0, 1]
     assert lost.node.messenger.get_status(lost.host.now_s)["rejected_packets"] == 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("delay_s", [0, 10, 120])
+def test_callout_soon_after_a_revocation_in_a_large_roster_is_shown_within_three_minutes(delay_s):
+    simulation = create_simulation(
+        handheld_count=600, relay_count=1, startup_s=0, backbone={"announces_per_s": 0.1}
+    )
+    (base,), (lost, *running) = simulation.coordinators, simulation.handhelds[:11]
+    for handheld in simulation.handhelds[11:]:
+        simulation.crash_node(handheld)
+    simulation.advance_time(300)
+    revoke_node(simulation, lost)
+    simulation.advance_time(delay_s)
+    GroupService(base.node.messenger).send_group_message(None, TEXT, base.host.now_s, is_callout=True)
+    base.host.schedule_timer()
+    simulation.advance_time(180)
+    assert [len(handheld.list_inbox_contents()) for handheld in (lost, *running)] == [0] + [1] * 10
 
 
 @pytest.fixture

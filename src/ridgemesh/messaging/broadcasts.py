@@ -6,11 +6,14 @@ shows the message once, and one proof answers either.
 
 import math
 import struct
+from collections import OrderedDict
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.bounded import insert_bounded
+from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.envelope import Label, decrypt_group_envelope, encrypt_group_envelope
 from ridgemesh.crypto.identity import SIGNATURE_BYTES, verify_signature
 from ridgemesh.crypto.proof import compute_message_id
@@ -45,6 +48,7 @@ REPEAT_UNPROVEN_COUNT_MIN = int(REPEAT_INTERVAL_S / REPAIR_INTERVAL_S)
 
 _NEARBY_KINDS = (NoticeKind.SOS, NoticeKind.SOS_CANCEL)
 _REPEAT_INTERVAL_GROWTH = 2
+_UNVERIFIED_COUNT_MAX = 16
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
 _HEADER = struct.Struct(">HH")  # sender, proof window in seconds
 _PROOF_WINDOW_BASE_S = 120.0  # A small group may be in one cell.
@@ -126,6 +130,7 @@ class BroadcastExchange:
         self._held_proofs: list[_HeldProof] = []  # After a restart, unicast repair replaces these.
         self._is_scheduled = False
         self._accepted_payload = b""
+        self.unverified_payloads: OrderedDict[bytes, None] = OrderedDict()  # A roster update may verify them.
 
     def create_broadcast(
         self, members: Sequence[Member], record: MessageRecord, expiry_s: float
@@ -182,6 +187,7 @@ class BroadcastExchange:
         context = self._context
         if payload == self._accepted_payload or context.roster is None or context.group_keys is None:
             return
+        insert_bounded(self.unverified_payloads, payload, None, _UNVERIFIED_COUNT_MAX)
         plaintext = decrypt_group_envelope(
             context.group_keys.list_group_keys(), payload[BROADCAST_HEADER_BYTES:]
         )
@@ -196,6 +202,7 @@ class BroadcastExchange:
             or not verify_signature(sender.public_key, signature, _SIGNATURE_DOMAIN + body)
         ):
             raise MalformedPacketError(f"broadcast lacks the signature of an endpoint at {source=}")
+        del self.unverified_payloads[payload]
         record = parse_message_record(body[_HEADER.size :])
         notice, own_member = record.content, context.roster.get_member(context.short_address)
         if not isinstance(notice, Notice) or notice.kind not in (*GROUP_NOTICE_KINDS, *_NEARBY_KINDS):
@@ -217,6 +224,12 @@ class BroadcastExchange:
             self._held_proofs.append(_HeldProof(due_s, now_s + delay_s if delay_s else due_s, packet))
             self._update_timer()
         self._accepted_payload = payload
+
+    def retry_unverified_payloads(self, now_s: float) -> None:
+        """Call this after the roster or the group keys have changed."""
+        for payload in list(self.unverified_payloads):
+            with suppress(MalformedPacketError, StorageError):
+                self.receive_broadcast(payload, now_s)
 
     def observe_schedule(self, is_scheduled: bool, has_granted_slot: bool, now_s: float) -> None:
         """Release the held proofs for any granted slot, whose frame carries them or requests their slot."""

@@ -22,6 +22,7 @@ class HandheldNode(RadioNode, EndpointNode):
         assert context.membership is not None and context.endpoint is not None
         super().__init__(context, Arena(context.state_budget_bytes), self._receive_packet, now_s)
         self.messenger = create_messenger(context, self.radio, RADIO_PROFILE, now_s)
+        self.updater.listeners.append(self.messenger.broadcasts.retry_unverified_payloads)
         self._identity = context.identity
         self._short_address = context.membership.short_address
         self._display_name = context.display_name
@@ -54,6 +55,8 @@ class HandheldNode(RadioNode, EndpointNode):
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         if packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.GROUP):
             self.messenger.receive_member_packet(packet, now_s)
+            if packet.payload in self.messenger.broadcasts.unverified_payloads:
+                self.updater.expedite_update(now_s)
         elif packet.source == UPLINK_ADDRESS:
             with suppress(MalformedPacketError):
                 payload = parse_payload(packet)

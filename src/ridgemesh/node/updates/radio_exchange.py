@@ -28,6 +28,7 @@ _TRIGGER_INTERVAL_S = 15.0  # Between advertisements that other nodes' frames ca
 _RESPONSE_AIRTIME_SHARE = 0.3
 _ROUTER_WINDOW_S = 3.0
 _HANDHELD_WINDOW_MIN_S = 10.0
+_EXPEDITED_WINDOW_S = 45.0  # A cell of 20 handhelds needs this long for its key grants.
 _WINDOW_PER_MEMBER_S = 1.5
 _WINDOW_MAX_S = KEY_SWITCH_AGE_S / 2
 _RETRY_WINDOW_SHARE = 0.15
@@ -213,13 +214,13 @@ class RadioExchange:
         ):
             self._is_key_obsolete, self._request_due_s = True, math.inf
         if self._request_due_s == math.inf:
-            window_s = _ROUTER_WINDOW_S if is_addressed else self._compute_window_s()
+            window_s = _ROUTER_WINDOW_S if is_addressed else self._compute_window_s(now_s)
             self._request_due_s = now_s + self._draw_delay_s(0, window_s)
 
     def _take_request(self, now_s: float) -> UpdateMessage:
         self._request_count += 1
         self._server_margin_db -= _FAILURE_PENALTY_DB  # Its response restores the margin.
-        delay_s = self._draw_delay_s(_RESPONSE_TIMEOUT_S, _RESPONSE_TIMEOUT_S + self._compute_window_s())
+        delay_s = self._draw_delay_s(_RESPONSE_TIMEOUT_S, _RESPONSE_TIMEOUT_S + self._compute_window_s(now_s))
         self._request_due_s = now_s + delay_s
         if self._request_count % _REQUESTS_PER_SERVER == 0:
             self._server, self._request_due_s = _NO_ADDRESS, math.inf
@@ -239,6 +240,10 @@ class RadioExchange:
         return self._updater.create_message(MessageType.ADVERTISEMENT, payload)
 
     def _handle_change(self, now_s: float) -> None:
+        if now_s < self._updater.expedited_until_s and self._request_due_s < math.inf:
+            due_s = now_s + self._draw_delay_s(0, _EXPEDITED_WINDOW_S)
+            self._request_due_s = min(self._request_due_s, due_s)
+            self._update_due_time()
         is_new = self._updater.version != self._advertised_version
         self._advertised_version = self._updater.version
         # A handheld advertises only an update that was published on it.
@@ -248,11 +253,12 @@ class RadioExchange:
             self._advertisement_due_s = now_s + delay_s
             self._update_due_time()
 
-    def _compute_window_s(self) -> float:
+    def _compute_window_s(self, now_s: float) -> float:
         if self._is_handheld and not self._is_key_obsolete:
             # It can still exchange messages, and every other handheld has the same request to make.
             window_s = min(len(self._membership.roster) * _WINDOW_PER_MEMBER_S, _WINDOW_MAX_S)
-            return _HANDHELD_WINDOW_MIN_S + window_s * (_RETRY_WINDOW_SHARE if self._request_count else 1)
+            window_s = _HANDHELD_WINDOW_MIN_S + window_s * (_RETRY_WINDOW_SHARE if self._request_count else 1)
+            return min(window_s, _EXPEDITED_WINDOW_S) if now_s < self._updater.expedited_until_s else window_s
         window_s = _HANDHELD_WINDOW_MIN_S if self._is_handheld else _ROUTER_WINDOW_S
         return window_s * (1 << min(self._request_count, _BACKOFF_EXPONENT_MAX))
 

@@ -44,6 +44,7 @@ class MembershipUpdater:
         self.identity = context.identity
         self.listeners: list[Callable[[float], None]] = []
         self.alerts = AlertTable(membership, arena, context.random, now_s)
+        self.expedited_until_s = -math.inf
         self._key_timer_s = math.inf
         self.random = context.random
         self._nonce = b""
@@ -86,6 +87,12 @@ class MembershipUpdater:
     def compute_tag(self, data: bytes) -> bytes:
         """Return a tag that members of every epoch can verify. It excludes only strangers."""
         return hmac.digest(self._tag_key, data, "sha256")
+
+    def expedite_update(self, now_s: float) -> None:
+        """Fetch any newer roster and key promptly, because a received message needs them."""
+        was_expedited, self.expedited_until_s = now_s < self.expedited_until_s, now_s + KEY_SWITCH_AGE_S
+        if not was_expedited:
+            self._notify_listeners(now_s)
 
     def is_behind(self, message: UpdateMessage) -> bool:
         return message.version > self.version and not self.is_excluded
