@@ -1,10 +1,12 @@
 """The main function of a process that runs one node."""
 
 import sys
+from dataclasses import replace
 from importlib import import_module
 from pathlib import Path
 
 from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError, StorageError
+from ridgemesh.node.config import TcpAddress
 from ridgemesh.node.directory import load_node
 
 
@@ -18,10 +20,12 @@ def _import_asyncio_without_tls() -> None:
             del sys.modules["ssl"]
 
 
-def run_daemon(directory: Path) -> None:
-    """Run the node in `directory` until SIGINT or SIGTERM."""
+def run_daemon(directory: Path, fallback_hub: TcpAddress | None = None) -> None:
+    """Run the node in `directory` until SIGINT or SIGTERM. `fallback_hub` follows its configured hubs."""
     try:
         node = load_node(directory)
+        if fallback_hub and fallback_hub not in node.config.hubs:
+            node = replace(node, config=replace(node.config, hubs=(*node.config.hubs, fallback_hub)))
         if not node.config.has_cot_tls:
             _import_asyncio_without_tls()
         import asyncio

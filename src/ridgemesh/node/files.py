@@ -50,11 +50,11 @@ def create_private_file(path: Path, data: bytes) -> None:
 
 
 @contextmanager
-def stage_directory(directory: Path, is_durable: bool = True) -> Iterator[Path]:
+def stage_directory(directory: Path, is_durable: bool = True, verb: str = "provision") -> Iterator[Path]:
     """Yield a private directory that, on success, becomes `directory`, which must be absent or empty."""
     import tempfile
 
-    action = f"provision {directory}"
+    action = f"{verb} {directory}"
     with convert_storage_errors(action):
         if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
             raise InputError(f"cannot {action}: it exists and is not an empty directory")

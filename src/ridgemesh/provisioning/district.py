@@ -45,7 +45,7 @@ from ridgemesh.provisioning.recipients import check_report_recipient
 from ridgemesh.provisioning.spreadsheet import RosterRow
 from ridgemesh.provisioning.update_file import encode_update_file
 
-_UNIT_NAME = "ridgemesh@.service"
+_UNIT_NAMES = ("ridgemesh@.service", "ridgemesh-hub.service")
 _KEY_KIND = "authority-private"
 
 
@@ -60,7 +60,7 @@ def _convert_malformed_errors() -> Iterator[None]:
 class DistrictLayout:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self.service_unit = directory / _UNIT_NAME
+        self.service_units = [directory / name for name in _UNIT_NAMES]
         self.authority_key = directory / "authority.key"
         self.roster = directory / "roster.bin"
         self.settings = directory / "settings.toml"
@@ -260,7 +260,8 @@ def create_district(directory: Path, rows: Sequence[RosterRow], settings: str) -
         layout = DistrictLayout(staging_directory)
         write_private_file(layout.authority_key, format_key(_KEY_KIND, authority.private_key).encode())
         write_private_file(layout.settings, settings.encode())
-        layout.service_unit.write_bytes(files(__package__).joinpath(_UNIT_NAME).read_bytes())
+        for path in layout.service_units:
+            path.write_bytes(files(__package__).joinpath(path.name).read_bytes())
         district = District(layout, authority, Roster(sign_roster(authority, 0, []), authority.public_key))
         district.add_members(list(map(Applicant, rows)))
     return district.roster

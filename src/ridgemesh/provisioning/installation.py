@@ -61,7 +61,7 @@ def remove_node_directories(directories: Sequence[Path]) -> None:
 def back_up_district(layout: DistrictLayout, destination: Path) -> None:
     """Create a working district directory at `destination` that holds no device's keys."""
     _check_outside_district(layout, destination)
-    paths = layout.authority_key, layout.roster, layout.settings, layout.update_file, layout.service_unit
+    paths = layout.authority_key, layout.roster, layout.settings, layout.update_file, *layout.service_units
     _copy_files(layout.directory, [path for path in paths if path.exists()], destination)
 
 
