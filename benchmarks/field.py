@@ -14,12 +14,14 @@ from functools import cache, partial
 
 import click
 
-from ridgemesh.testbed.field.cases import CASES
+from ridgemesh.cli.scenario_options import modem_option
+from ridgemesh.testbed.field.cases import CASES, STABILITY_CASES
 from ridgemesh.testbed.field.districts import OUTAGE_PROOF_LIMIT_S
 from ridgemesh.testbed.field.runs import simulate_variant
 from ridgemesh.testbed.generator import GeneratorOptions
 
 PRINTED_VIOLATION_COUNT = 3
+CASE_GROUPS = {"all": CASES, "stability": STABILITY_CASES}
 
 
 def parse_seeds(context, parameter, text):
@@ -90,8 +92,10 @@ def collect_case(name, load, futures_by_seed, print_line):
     }
 
 
-@click.command(help=f"{__doc__}\nCASE is 'all' or one of {', '.join(CASES)}.")
-@click.argument("case_names", metavar="CASE...", type=click.Choice([*CASES, "all"]), nargs=-1, required=True)
+@click.command(help=f"{__doc__}\nCASE is one of {', '.join([*CASE_GROUPS, *CASES])}.")
+@click.argument(
+    "case_names", metavar="CASE...", type=click.Choice([*CASE_GROUPS, *CASES]), nargs=-1, required=True
+)
 @click.option("--seeds", default="401-415", show_default=True, callback=parse_seeds, help="Seeds and ranges.")
 @click.option("--jobs", "job_count", type=click.IntRange(1), help="Processes. Default: one per core.")
 @click.option(
@@ -101,6 +105,7 @@ def collect_case(name, load, futures_by_seed, print_line):
     multiple=True,
     help="Replace the cases' messages per hour. Repeatable.",
 )
+@click.option("--max-load", type=float, default=math.inf, help="Omit the runs with more messages per hour.")
 @click.option(
     "--duration",
     type=click.IntRange(1),
@@ -109,22 +114,25 @@ def collect_case(name, load, futures_by_seed, print_line):
     help="A district's measured seconds.",
 )
 @click.option("--static", "is_static", is_flag=True, help="Omit fading and walking teams.")
+@modem_option
 @click.option(
     "--json", "as_json", is_flag=True, help="Print JSON with all reports; text goes to standard error."
 )
-def main(case_names, seeds, job_count, loads, duration, is_static, as_json):
+def main(case_names, seeds, job_count, loads, max_load, duration, is_static, modem, as_json):
     options = GeneratorOptions(field=not is_static, duration=duration, drain=OUTAGE_PROOF_LIMIT_S)
     pool = ProcessPoolExecutor(job_count)
 
     @cache  # Cases share identical runs.
     def submit_run(variant, seed, load):
-        return pool.submit(simulate_variant, variant, replace(options, seed=seed, load=load))
+        return pool.submit(simulate_variant, variant, replace(options, seed=seed, load=load), modem)
 
     try:
         futures = {
             (name, load): {seed: [submit_run(v, seed, load) for v in CASES[name].variants] for seed in seeds}
-            for name in (CASES if "all" in case_names else case_names)
+            for group_name in case_names
+            for name in CASE_GROUPS.get(group_name, [group_name])
             for load in ((loads or CASES[name].loads) if CASES[name].loads else [options.load])
+            if load <= max_load or not CASES[name].loads
         }
         results = [
             collect_case(*key, value, partial(click.echo, err=as_json)) for key, value in futures.items()

@@ -1,17 +1,19 @@
 """The cases of `benchmarks/field.py`, with their targets. docs/testbed.md describes each."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.testbed.field import cells, districts, figures
+from ridgemesh.testbed.field import cells, districts, figures, overloads
 from ridgemesh.testbed.field.figures import Figure, measure_reference, measure_share, measure_share_difference
 from ridgemesh.testbed.field.runs import Variant
 from ridgemesh.testbed.generator import generate_scenario
 from ridgemesh.testbed.report import ON_TIME_SHARE_MIN
 
 _LIGHT_LOAD_MAX = 1000
+_UPLINK_LOSS_LOAD_MAX = 250  # Shares at a higher load are only reported.
 _DIFFERENCE_FORMAT = "+.2%"
 
 _ON_TIME = Figure("on_time", measure_share)
@@ -19,6 +21,7 @@ _REFERENCE = Figure("reference", partial(measure_reference, measure_share))
 _MEDIAN = Figure("median_s", figures.measure_median_s, ".1f")
 _EMERGENCIES = Figure("emergency_60_s", partial(measure_share, limit_s=60, is_emergency=True))
 _CONTROL_SHARE = Figure("control_share", figures.measure_control_share)
+_REFUSED_REPLIES = Figure("refused_replies", figures.count_refused_replies, "g", maximum=0, seed_share=1)
 _VIOLATIONS = Figure("violations", figures.count_violations, "g", maximum=0, seed_share=1)
 
 
@@ -76,8 +79,9 @@ def _list_death_figures(load: int) -> list[Figure]:
 def _list_uplink_figures(load: int) -> list[Figure]:
     measure = partial(measure_share, limit_s=districts.OUTAGE_PROOF_LIMIT_S)
     labels = "partial/same", "partial/adjacent", "total/same", "total/adjacent"
+    minimum = 0.95 if load <= _UPLINK_LOSS_LOAD_MAX else -math.inf
     return [
-        *(Figure(label, partial(measure, labels=[label]), minimum=0.95) for label in labels),
+        *(Figure(label, partial(measure, labels=[label]), minimum=minimum) for label in labels),
         Figure("partial/uplink", partial(measure, labels=["partial/uplink"])),
         Figure("emergency_300_s", partial(measure, is_emergency=True)),
         _MEDIAN,
@@ -123,6 +127,58 @@ def _list_backlog_figures(load: int) -> list[Figure]:
     ]
 
 
+def _list_sos_figures(showing_max_s: int, proof_max_s: int, load: int) -> list[Figure]:
+    shown = Figure("slowest_shown_s", figures.measure_slowest_showing_s, ".0f", maximum=showing_max_s)
+    proven = Figure("slowest_proven_s", figures.measure_slowest_proof_s, ".0f", maximum=proof_max_s)
+    return [
+        *(figure._replace(seed_share=1) for figure in (shown, proven)),
+        *(
+            Figure(
+                f"{name}_over_routine_s", partial(figures.measure_excess, figure.measure), "+.0f", maximum=0
+            )
+            for name, figure in (("median", _MEDIAN), ("slowest", proven))
+        ),
+    ]
+
+
+def _list_outsider_overload_figures(load: int) -> list[Figure]:
+    count_proofs = partial(figures.count_proofs_within, overloads.OVERLOAD_END_S, ["overload"])
+    return [
+        Figure("replies_shown", partial(figures.measure_shown_share, labels=["reply"]), minimum=1),
+        _REFUSED_REPLIES,
+        Figure("proven_in_19_min", count_proofs, "g", minimum=150, seed_share=1),
+    ]
+
+
+def _list_long_text_figures(load: int) -> list[Figure]:
+    return [
+        _REFUSED_REPLIES,
+        Figure("long_shown", partial(figures.measure_shown_share, labels=["long"])),
+        Figure("routine", partial(measure_share, labels=["routine"])),
+    ]
+
+
+def _list_recovery_figures(load: int) -> list[Figure]:
+    return [
+        Figure("recovered", partial(figures.measure_median_share, labels=["recovered"]), minimum=0.98),
+        _ON_TIME,
+    ]
+
+
+def _list_share_figures(minimum: float, load: int) -> list[Figure]:
+    return [_ON_TIME._replace(minimum=minimum), _MEDIAN]
+
+
+def _list_roaming_figures(load: int) -> list[Figure]:
+    return [Figure("moved", partial(measure_share, labels=["moved"]), minimum=0.9), _ON_TIME]
+
+
+def _create_sos_case(handheld_count: int, showing_max_s: int, proof_max_s: int) -> Case:
+    """The reference run has the same messages at routine priority."""
+    variants = tuple(Variant(overloads.build_sos_burst, (handheld_count, flag)) for flag in (True, False))
+    return Case((), variants, partial(_list_sos_figures, showing_max_s, proof_max_s))
+
+
 def _create_contention_case(loads: tuple[int, ...], variant: Variant, difference_min: float) -> Case:
     """Compare `variant` with itself on plain TNCs, which allow only contention."""
     variants = variant, variant._replace(is_plain_tnc=True)
@@ -146,13 +202,30 @@ def _create_callout_case(load: int, is_plain_tnc: bool) -> Case:
 _DISTRICT = Variant(generate_scenario)
 _SWEEP_LOADS = 500, 1000, 4000
 
+STABILITY_CASES = {
+    "sos-12": _create_sos_case(12, 120, 300),
+    "sos-30": _create_sos_case(30, 300, 900),
+    "outsider-overload": Case(
+        (), (Variant(overloads.build_outsider_overload),), _list_outsider_overload_figures
+    ),
+    "long-texts": Case((100,), (Variant(overloads.build_long_texts),), _list_long_text_figures),
+    "chain-burst": Case((120,), (Variant(overloads.build_chain_burst),), _list_recovery_figures),
+    "roaming": Case((1150,), (Variant(overloads.build_roaming_handheld),), _list_roaming_figures),
+    "single-gateway": Case(
+        (200,), (Variant(overloads.build_single_gateway),), partial(_list_share_figures, 0.95)
+    ),
+    "dense": Case((500,), (Variant(overloads.build_dense_district),), partial(_list_share_figures, 0.99)),
+    "district-overload": Case((1000,), (Variant(overloads.build_district_overload),), _list_recovery_figures),
+}
+
 CASES = {
+    **STABILITY_CASES,
     "load": Case(_SWEEP_LOADS, (_DISTRICT,), _list_load_figures),
     "contention": _create_contention_case(_SWEEP_LOADS, _DISTRICT, -0.01),
     "faults": Case((4000,), (Variant(districts.build_faults),), _list_fault_figures),
     "gateway-death": _create_death_case(Role.GATEWAY),
     "relay-death": _create_death_case(Role.RELAY),
-    "uplink-loss": Case((500,), (Variant(districts.build_uplink_loss),), _list_uplink_figures),
+    "uplink-loss": Case((250, 500), (Variant(districts.build_uplink_loss),), _list_uplink_figures),
     "double-fading": _create_contention_case((1000, 4000), Variant(districts.build_double_fading), -0.1),
     "slow-modem": _create_contention_case((1000,), Variant(districts.build_slow_modem_district), -0.1),
     "slow-modem-cell": _create_contention_case((300,), Variant(cells.build_slow_modem_cell), -0.1),

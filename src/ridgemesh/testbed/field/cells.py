@@ -31,10 +31,12 @@ POSITION_INTERVAL_S = 30
 UNDECODABLE_MARGIN_DB = -30
 
 
-def _create_document(
+def create_document(
     options: GeneratorOptions, links: list[list[Any]], events: list[JsonObject], duration_s: float
 ) -> JsonObject:
-    names = dict.fromkeys([*(name for link in links for name in link[:2]), COORDINATOR])
+    """Return a scenario whose nodes are named by role and index, as in `links` and `events`."""
+    senders = (event["from"] for event in events if event["type"] == "send")
+    names = dict.fromkeys([*(name for link in links for name in link[:2]), COORDINATOR, *senders])
     return {
         "format": FORMAT_VERSION,
         "seed": options.seed,
@@ -59,7 +61,7 @@ def build_slow_modem_cell(options: GeneratorOptions) -> JsonObject:
     links += [create_link(name, next(routers), random.uniform(10, 25)) for name in handhelds]
     times_s = generate_arrivals_s(random, WARMUP_S - 200, WARMUP_S + duration_s, options.load)
     events = generate_coordinator_texts(random, handhelds, times_s)
-    return _create_document(options, links, events, duration_s) | {"extra_preamble_s": EXTRA_PREAMBLE_S}
+    return create_document(options, links, events, duration_s) | {"extra_preamble_s": EXTRA_PREAMBLE_S}
 
 
 def build_one_way_link(options: GeneratorOptions) -> JsonObject:
@@ -72,7 +74,7 @@ def build_one_way_link(options: GeneratorOptions) -> JsonObject:
         [*create_link("gateway0", "relay1", 20), UNDECODABLE_MARGIN_DB, 1],
     ]
     times_s = generate_arrivals_s(random, WARMUP_S, WARMUP_S + duration_s, options.load)
-    return _create_document(
+    return create_document(
         options, links, generate_coordinator_texts(random, ["handheld0"], times_s), duration_s
     )
 
@@ -89,7 +91,7 @@ def build_crowded_cell(options: GeneratorOptions) -> JsonObject:
             create_text(random, boot_s + 0.1, name, COORDINATOR),
         ]
     links = [create_link(a, b, 20) for a, b in combinations(["gateway0", *handhelds], 2)]
-    return _create_document(options, links, events, 1200)
+    return create_document(options, links, events, 1200)
 
 
 def build_static_crowded_cell(options: GeneratorOptions) -> JsonObject:
@@ -112,4 +114,4 @@ def build_position_backlog(
         location = {"lat": 46 + index / 1e4, "lon": 7, "altitude_m": 2000, "accuracy_m": 5}
         at_s = WARMUP_S + 10 + POSITION_INTERVAL_S * index
         events.append(create_send(at_s, "handheld0", COORDINATOR, location=location))
-    return _create_document(options, links, events, OUT_OF_RANGE_S + 1800)
+    return create_document(options, links, events, OUT_OF_RANGE_S + 1800)

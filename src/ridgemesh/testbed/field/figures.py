@@ -111,6 +111,41 @@ def measure_text_delay_s(runs: Sequence[RunResult]) -> Sample:
     return Sample(time_s - reference_s if reference_s < math.inf else math.inf)
 
 
+def measure_median_share(runs: Sequence[RunResult], labels: Sequence[str] = ()) -> Sample:
+    """Return the on-time share without its count, so that the summary is the median seed's."""
+    return Sample(measure_share(runs, labels).value)
+
+
+def measure_slowest_showing_s(runs: Sequence[RunResult]) -> Sample:
+    return Sample(max(message.shown_at_s - message.event.at_s for message in runs[0].messages))
+
+
+def measure_slowest_proof_s(runs: Sequence[RunResult]) -> Sample:
+    return Sample(max(message.time_to_proof_s for message in runs[0].messages))
+
+
+def measure_excess(measure: Measurement, runs: Sequence[RunResult]) -> Sample:
+    """Return `measure` of the run under test minus that of the reference run, or infinity if it is."""
+    value = measure(runs).value
+    return Sample(value - measure(runs[1:]).value if value < math.inf else value)
+
+
+def measure_shown_share(runs: Sequence[RunResult], labels: Sequence[str]) -> Sample:
+    messages = _select_messages(runs[0], labels)
+    return Sample(fmean(message.shown_at_s < math.inf for message in messages), len(messages))
+
+
+def count_proofs_within(limit_s: float, labels: Sequence[str], runs: Sequence[RunResult]) -> Sample:
+    """Return how many messages are proven `limit_s` after the first of them was sent."""
+    messages = _select_messages(runs[0], labels)
+    return Sample(sum(message.proven_at_s <= messages[0].event.at_s + limit_s for message in messages))
+
+
+def count_refused_replies(runs: Sequence[RunResult]) -> Sample:
+    """Return how many replies a full queue cost. P5 excuses them, so they are no violations."""
+    return Sample(runs[0].report["replies"].get("congested", 0))
+
+
 def count_proofs(runs: Sequence[RunResult]) -> Sample:
     return Sample(runs[0].report["messages"]["delivered"])
 

@@ -24,6 +24,7 @@ class Variant(NamedTuple):
 class MessageOutcome(NamedTuple):
     event: SendEvent
     proven_at_s: float  # Infinite without a proof.
+    shown_at_s: float  # Likewise.
 
     @property
     def time_to_proof_s(self) -> float:
@@ -38,9 +39,9 @@ class RunResult(NamedTuple):
     fault_neighbor_names: set[str]  # The nodes that start with a link to one of them.
 
 
-def simulate_variant(variant: Variant, options: GeneratorOptions) -> RunResult:
-    scenario = parse_scenario(variant.build_scenario(options, *variant.arguments))
-    times_s: dict[str, dict[int, float]] = {"delivered": {}, "skipped": {}}
+def simulate_variant(variant: Variant, options: GeneratorOptions, modem: str | None = None) -> RunResult:
+    scenario = parse_scenario(variant.build_scenario(options, *variant.arguments), modem)
+    times_s: dict[str, dict[int, float]] = {"delivered": {}, "shown": {}, "skipped": {}}
     control_airtimes_s: dict[str, float] = defaultdict(float)
     with TemporaryFile("w+") as trace_file:
         report = Simulator(scenario, trace_file, variant.is_plain_tnc).run_scenario()
@@ -51,7 +52,7 @@ def simulate_variant(variant: Variant, options: GeneratorOptions) -> RunResult:
             elif line["event"] == "transmitted" and scenario.is_measured(line["at_s"]):
                 control_airtimes_s[line["node"]] += line["control_s"]
     messages = [
-        MessageOutcome(event, times_s["delivered"].get(event.index, math.inf))
+        MessageOutcome(event, *(times_s[name].get(event.index, math.inf) for name in ("delivered", "shown")))
         for event in scenario.events
         if isinstance(event, SendEvent)
         and scenario.is_measured(event.at_s)

@@ -1,0 +1,88 @@
+"""The `stability` cases of benchmarks/field.py, and recoveries that must not depend on traffic or chance."""
+
+from itertools import combinations
+from random import Random
+
+import pytest
+from support.simulation import create_chain, create_simulation
+from support.traffic import assert_delivered, reboot_nodes
+
+from ridgemesh.radio.network import RadioNetwork
+from ridgemesh.testbed.field.cases import CASES, STABILITY_CASES
+from ridgemesh.testbed.field.runs import simulate_variant
+from ridgemesh.testbed.generator import GeneratorOptions
+
+SEEDS = 2101, 2102, 2103
+IDLE_BACKBONE = {"announces_per_s": 0.1}
+ROUTERS = ["gateway0", *(f"relay{index}" for index in range(11))]
+QUIET_TOPOLOGIES = {
+    "direct": create_chain("gateway0", "handheld0"),
+    "chain": create_chain(*ROUTERS[:4], "handheld0"),
+    "clique": [[a, b, 20, 0] for a, b in combinations([*ROUTERS, "handheld0"], 2)],
+}
+KNOWN_FAILURES = set()
+
+
+@pytest.fixture(autouse=True)
+def mark_known_failure(request):
+    if request.node.name.removeprefix("test_") in KNOWN_FAILURES:
+        request.applymarker(pytest.mark.xfail(reason="the radio misses this target", strict=True))
+
+
+def list_missed_targets(name, load, modem):
+    case, runs_by_seed = CASES[name], []
+    for seed in SEEDS:
+        options = GeneratorOptions(seed=seed, load=load, field=True, duration=1800, drain=300)
+        runs_by_seed.append([simulate_variant(variant, options, modem) for variant in case.variants])
+    missed_targets = {}
+    for figure in case.list_figures(load):
+        samples = [figure.measure(runs) for runs in runs_by_seed]
+        summary = figure.summarize_samples(samples, len(SEEDS))
+        if summary["is_met"] is False:
+            missed_targets[figure.name] = summary["target"], [sample.value for sample in samples]
+    return missed_targets
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("modem", [None, "plain"])
+@pytest.mark.parametrize("name", STABILITY_CASES)
+def test_case(name, modem):
+    (load,) = CASES[name].loads or [1]
+    assert list_missed_targets(name, load, modem) == {}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_plain_tnc", [False, True])
+@pytest.mark.parametrize("topology", QUIET_TOPOLOGIES)
+@pytest.mark.parametrize("fault", ["crash", "uplink_outage", "out_of_range"])
+def test_no_gateway_is_shown_in_time(fault, topology, is_plain_tnc):
+    links = QUIET_TOPOLOGIES[topology]
+    for seed in SEEDS:
+        simulation = create_simulation(
+            seed, links=links, startup_s=3600, is_plain_tnc=is_plain_tnc, backbone=IDLE_BACKBONE
+        )
+        handheld = simulation.handhelds[0]
+        assert handheld.get_node_status()["radio"]["has_uplink"]
+        if fault == "out_of_range":
+            simulation.apply_event("set_links", node=handheld, links=[])
+        else:
+            simulation.runner.start_fault(fault, "gateway0")
+        simulation.advance_time(180)
+        assert not handheld.get_node_status()["radio"]["has_uplink"], f"{seed=}"
+
+
+@pytest.mark.parametrize("relay_count", [0, 2])
+def test_wiped_gateway_recovers_idle_handhelds(monkeypatch, relay_count):
+    """The radio makes the same random draws at both boots, so a random boot id repeats."""
+    initialize_radio = RadioNetwork.__init__
+
+    def initialize_with_fixed_seed(self, **arguments):
+        initialize_radio(self, **arguments | {"random": Random(arguments["short_address"])})
+
+    monkeypatch.setattr(RadioNetwork, "__init__", initialize_with_fixed_seed)
+    simulation = create_simulation(relay_count=relay_count, startup_s=900, backbone=IDLE_BACKBONE)
+    reboot_nodes(simulation, simulation.gateways, "empty")
+    simulation.advance_time(300)
+    for handheld in simulation.handhelds:
+        assert_delivered(simulation, simulation.coordinators[0], handheld)
+    simulation.assert_promises_kept()
