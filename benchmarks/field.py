@@ -14,11 +14,11 @@ from functools import cache, partial
 
 import click
 
-from ridgemesh.cli.scenario_options import modem_option
 from ridgemesh.testbed.field.cases import CASES, STABILITY_CASES
 from ridgemesh.testbed.field.districts import OUTAGE_PROOF_LIMIT_S
 from ridgemesh.testbed.field.runs import simulate_variant
 from ridgemesh.testbed.generator import GeneratorOptions
+from ridgemesh.testbed.modems import MODEM_CLASSES
 
 PRINTED_VIOLATION_COUNT = 3
 CASE_GROUPS = {"all": CASES, "stability": STABILITY_CASES}
@@ -114,7 +114,7 @@ def collect_case(name, load, futures_by_seed, print_line):
     help="A district's measured seconds.",
 )
 @click.option("--static", "is_static", is_flag=True, help="Omit fading and walking teams.")
-@modem_option
+@click.option("--modem", type=click.Choice(list(MODEM_CLASSES)), help="Model this modem, as `sim` does.")
 @click.option(
     "--json", "as_json", is_flag=True, help="Print JSON with all reports; text goes to standard error."
 )

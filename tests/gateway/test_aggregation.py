@@ -35,12 +35,12 @@ def send_share(rig, handheld, coordinator_index=0, **overrides):
 
 
 def list_queued_recipients(rig):
-    return list(map(list_recipients, rig.gateways[0].list_waiting_proofs()))
+    return list(map(list_recipients, rig.gateways[0].list_proofs()))
 
 
 def test_up_to_five_shares_form_one_valid_aggregate(rig):
     shares = [send_share(rig, rig.handhelds[index % 3], index % 2) for index in range(7)]
-    packets = rig.gateways[0].list_waiting_proofs()
+    packets = rig.gateways[0].list_proofs()
     assert [(packet.source, len(packet.payload)) for packet in packets] == [(0, 49 + 4 * 19), (0, 49 + 19)]
     for proof, first_share in zip(map(parse_aggregate_proof, packets), shares[::5], strict=True):
         statements = [

@@ -14,6 +14,7 @@ from ridgemesh.gateway.retries import RetryDetector
 from ridgemesh.radio import payloads
 
 STOCK_ATTEMPT_TIMES_S = (0, 11, 17, 27, 39)
+FULL_BACKLOG_BYTES = 3100
 PROOF = payloads.OutboundProof(bytes(16), bytes(64))
 
 
@@ -40,7 +41,7 @@ def test_replies_of_equal_size_are_admitted_at_minute_29(mention, is_link_closed
         gateway.deliver_payload(handheld, payloads.LinkData(reply.destination[:4], Context.LINK_CLOSE, b""))
         assert gateway.get_entry_counts()[3] == 0
     rig.advance_time(29 * 60)
-    gateway.queued_bytes = 0.6 * gateway.queue_capacity_bytes
+    gateway.queued_bytes = FULL_BACKLOG_BYTES
     for _ in range(4):
         assert is_data_admitted(rig, handheld)
         rig.advance_time(11)
@@ -51,7 +52,7 @@ def test_replies_of_equal_size_are_admitted_at_minute_29(mention, is_link_closed
 def test_replies_keep_their_guaranteed_share_on_a_congested_radio(mention):
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
     mention(gateway, handheld, generate_identity(rig.random))
-    gateway.queued_bytes = 0.6 * gateway.queue_capacity_bytes
+    gateway.queued_bytes = FULL_BACKLOG_BYTES
     for expected_count in 5, 1, 1, 1:
         assert sum(is_data_admitted(rig, handheld, 240) for _ in range(10)) == expected_count
         gateway.deliver_payload(handheld, PROOF)
@@ -64,7 +65,19 @@ def test_unproven_packets_fall_back_to_the_guaranteed_share(mention, burst_count
     mention(gateway, handheld, generate_identity(rig.random))
     for expected_count in burst_count, *[1] * 6:
         assert sum(is_data_admitted(rig, handheld, 240) for _ in range(20)) == expected_count
-        rig.advance_time(101)
+        rig.advance_time(50.5)
+        assert not is_data_admitted(
+            rig, handheld, 97
+        )  # Junk of an invalid size shows that the flood goes on.
+        rig.advance_time(50.5)
+
+
+def test_replies_have_spare_airtime_again_a_minute_after_a_flood():
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    send_data(gateway, handheld, generate_identity(rig.random))
+    for _ in range(2):
+        assert sum(is_data_admitted(rig, handheld, 240) for _ in range(50)) == 7
+        rig.advance_time(60)
 
 
 def test_proven_replies_leave_most_of_the_channel_to_members():

@@ -129,7 +129,7 @@ class Gateway(HubClient):
     """Also implements `RadioPort`. Handhelds whose entry in `rig.locations` is this gateway are in range."""
 
     queued_bytes = 0
-    queue_capacity_bytes = 4000
+    is_queue_stalled = False  # Otherwise only proofs count as waiting.
     is_scheduled = False
 
     def __init__(self, rig, short_address):
@@ -222,7 +222,10 @@ class Gateway(HubClient):
     def cancel_packet(self, packet):
         self.radio_packets.remove(packet)
 
-    def list_waiting_proofs(self):
+    def list_waiting_packets(self):
+        return list(self.radio_packets) if self.is_queue_stalled else self.list_proofs()
+
+    def list_proofs(self):
         return [packet for packet in self.radio_packets if packet.kind is PacketKind.PROOF]
 
     def find_last_relay(self, handheld):

@@ -3,17 +3,25 @@
 from dataclasses import replace
 
 import pytest
+from support.frames import encode_packet_frame
 from support.simulation import create_simulation
+from support.traffic import list_radio_packets
 
 from ridgemesh.crypto.bls import add_signatures
 from ridgemesh.gateway.aggregation import ProofAggregator
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.radio.wire.proofs import AggregateProof, ProofShare, encode_aggregate_proof, xor_ids
+from ridgemesh.radio.wire.proofs import (
+    AggregateProof,
+    ProofShare,
+    encode_aggregate_proof,
+    parse_aggregate_proof,
+    xor_ids,
+)
 
 
 def run_exchange(monkeypatch, transform_shares=list):
     """`transform_shares` gets the (handheld, share) pairs of two messages, and returns those to transmit."""
-    simulation, pairs = create_simulation(handheld_count=1, coordinator_count=2), []
+    simulation, pairs = create_simulation(handheld_count=1, gateway_count=2, coordinator_count=2), []
 
     def send_share(aggregator, handheld, share, now_s):
         pairs.append((handheld, share))
@@ -48,6 +56,25 @@ def test_faithful_aggregate_keeps_every_promise(monkeypatch):
     is_signed_by = simulation.district.is_signed_by
     assert is_signed_by("coordinator1", message.proof) and not is_signed_by("coordinator0", message.proof)
     assert not is_signed_by("coordinator1", replace(message, cosigned=()).proof)
+
+
+@pytest.mark.parametrize("is_received", [False, True])
+def test_gateway_may_reorder_an_aggregate_that_it_relays(monkeypatch, is_received):
+    simulation = run_exchange(monkeypatch)
+    packet = next(filter(parse_aggregate_proof, list_radio_packets(simulation)))
+    signature, (first, second) = parse_aggregate_proof(packet)
+    shares = [
+        second._replace(id_difference=first.id_difference),
+        first._replace(id_difference=second.id_difference),
+    ]
+    reordered = packet._replace(payload=encode_aggregate_proof(AggregateProof(signature, shares)))
+    checker, addresses = simulation.runner.recorder.boundary, simulation.district.short_addresses
+    if is_received:
+        frame = encode_packet_frame(addresses["gateway0"], addresses["gateway1"], [packet], False)
+        checker.record_reception("gateway1", frame)
+    frame = encode_packet_frame(addresses["gateway1"], packet.destination, [reordered], False)
+    checker.record_transmission("gateway1", frame)
+    assert bool(simulation.create_report()["violations"]) != is_received
 
 
 @pytest.mark.parametrize(

@@ -1,10 +1,14 @@
 """The limits of each cause that excuses a missing reply, with scripted frames, uplinks and statuses."""
 
+from random import Random
+from zlib import crc32
+
 import pytest
 from support.frames import encode_packet_frame
 from support.simulation import create_scenario_document
 
-from ridgemesh.backbone.packet import BackbonePacket, PacketType
+from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_tunnel_synthesis
+from ridgemesh.gateway.messages import DeliveryResult, Result
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.testbed.checker.boundary import BoundaryChecker
@@ -72,6 +76,13 @@ class Script:
         address = self._district.identities["handheld0"].address
         packet = BackbonePacket(PacketType.DATA, address, at_s.to_bytes(2) * 120)
         self._checker.record_uplink_packet("gateway0", packet, is_outbound=False)
+        return packet.body
+
+    def defer_reply(self, delivery_id, retry_delay_s):
+        result = DeliveryResult(delivery_id, self._addresses["handheld0"], Result.BUSY, retry_delay_s)
+        self._channel_packets[b"result"] = ChannelPacket(b"", is_tagged=True, result=result)
+        packet = BackbonePacket(PacketType.DATA, self._district.identities["coordinator0"].address, b"result")
+        self._checker.record_uplink_packet("gateway0", packet, is_outbound=True)
 
     def hand_on_reply(self, sender, recipient):
         packet = self._tag_packet(recipient, self._create_packet("coordinator0", "handheld0", REPLY))
@@ -90,13 +101,16 @@ class Script:
         for index in range(int(900 / interval_s)):
             self._scheduler.call_at(index * interval_s, self._checker.record_transmission, "relay0", frame)
 
-    def report_status(self, at_s, queued_bytes=0, refusal_count=0, discard_count=0, limited_count=0):
+    def report_status(self, at_s, is_waiting=False, refusals=(), refusal_count=None, row_count=1):
+        """`refusals` has pairs of a packet's body and the bytes that were queued."""
         self._scheduler.run_until(at_s)
-        status = {
-            "backbone": {"drops": {"radio_unavailable": refusal_count, "rate_limited": limited_count}},
-            "radio": {"queued_bytes": queued_bytes, "packets_dropped": discard_count},
+        backlog = {
+            "waiting_handhelds": [self._addresses["handheld0"]] * is_waiting,
+            "refusal_count": refusal_count or len(refusals),
+            "latest_refusals": [{"body_crc32": crc32(body), "queued_bytes": size} for body, size in refusals],
         }
-        self._checker.record_status("gateway0", status)
+        whitelist = {table: {"count": row_count} for table in ("remote_addresses", "awaited_proofs")}
+        self._checker.record_status("gateway0", {"backlog": backlog, "whitelist": whitelist})
 
     def forward_path_response(self, requester):
         """Have `requester` ask gateway1, and gateway0 answer handheld0."""
@@ -110,11 +124,13 @@ class Script:
             "gateway0", payloads.create_inbound_packet(self._addresses["handheld0"], response)
         )
 
-    def inject_fault(self, name, fault_type, start_s, end_s, is_disk_lost=False):
+    def inject_fault(self, name, fault_type, start_s, end_s, is_disk_lost=False, connection_delay_s=1):
         self._scheduler.call_at(start_s, self._context.record_fault, name, fault_type, True)
         if is_disk_lost:
             self._scheduler.call_at(start_s, self._context.record_disk_loss, name)
         self._scheduler.call_at(end_s, self._context.record_fault, name, fault_type, False)
+        if name.startswith("gateway"):
+            self._scheduler.call_at(end_s + connection_delay_s, self._open_tunnels, name)
 
     def inject_flood(self, target, duration_s):
         flood = {"type": "backbone_flood", "at_s": 0, "kind": "data", "rate_per_s": 1}
@@ -131,6 +147,11 @@ class Script:
         outcomes = self._checker.count_reply_outcomes()
         assert sum(promise == "P5" for promise, _ in self.violations) == outcomes.get("dropped", 0)
         return outcomes
+
+    def _open_tunnels(self, gateway):
+        for tunnel_name in b"a" * 32, b"b" * 32:
+            packet = create_tunnel_synthesis(self._district.identities[gateway], Random(1), tunnel_name)
+            self._checker.record_uplink_packet(gateway, packet, is_outbound=True)
 
     def _decode_packet(self, packet):
         return self._channel_packets.get(packet.body, ChannelPacket(packet.body))
@@ -203,16 +224,27 @@ def test_repeated_delivery_needs_only_one_transmission(script, second_id, expect
 
 
 @pytest.mark.parametrize(("is_transmitted", "expected_outcome"), [(True, "forwarded"), (False, "dropped")])
-def test_wait_in_a_congested_queue_leaves_the_next_gateway_its_time(script, is_transmitted, expected_outcome):
-    script.occupy_channel(0.6)
+def test_wait_in_a_moving_queue_leaves_the_next_gateway_its_time(script, is_transmitted, expected_outcome):
     script.receive_reply(100)
-    script.report_status(230, queued_bytes=900)
+    script.transmit_reply(200, OTHER_REPLY)
+    script.report_status(230, is_waiting=True)
     script.hand_on_reply("gateway0", "gateway1")
     script.receive_reply(231, gateway="gateway1")
     script.report_status(232)
     if is_transmitted:
         script.transmit_reply(240, sender="gateway1")
     assert script.count_outcomes() == {expected_outcome: 1}
+
+
+def test_hand_overs_do_not_extend_the_time_of_a_reply(script):
+    script.occupy_channel(0.6)
+    script.receive_reply(0)
+    for index in range(1, 13):
+        sender, recipient = f"gateway{1 - index % 2}", f"gateway{index % 2}"
+        script.transmit_reply(50 * index, OTHER_REPLY, sender)
+        script.hand_on_reply(sender, recipient)
+        script.receive_reply(50 * index, gateway=recipient)
+    assert script.count_outcomes(601) == {"dropped": 1}
 
 
 def test_decoded_frame_covers_only_its_own_content(script):
@@ -223,71 +255,70 @@ def test_decoded_frame_covers_only_its_own_content(script):
 
 
 @pytest.mark.parametrize(
-    ("share", "counts", "expected_outcomes"),
+    ("queued_sizes", "refusal_count", "expected_outcomes"),
     [
-        (0.5, {"refusal_count": 2}, {"congested": 2}),
-        (0.5, {"refusal_count": 1}, {"congested": 1, "dropped": 1}),
-        (0.5, {"discard_count": 2}, {"dropped": 2}),  # They could still have been on time.
-        (0.5, {"limited_count": 2}, {"dropped": 2}),  # A member's packet has no airtime limit.
-        (0.9, {}, {"dropped": 2}),
-        (0.2, {"refusal_count": 2}, {"dropped": 2}),
-        (0.2, {"queued_bytes": 2000, "discard_count": 2}, {"dropped": 2}),
+        ([3000, 3000, None], None, {"congested": 2}),
+        ([3000, None, 3000], None, {"congested": 1, "dropped": 1}),  # One refusal is another packet's.
+        ([1000, 1000, None], None, {"dropped": 2}),
+        ([None, None, None], None, {"dropped": 2}),
+        ([None, None, 3000], 2, {"congested": 1, "dropped": 1}),  # The log has overwritten one refusal.
     ],
 )
-def test_congestion_needs_a_busy_channel_and_a_counted_loss_for_each_reply(
-    script, share, counts, expected_outcomes
+def test_congestion_needs_the_refusal_of_that_packet_at_a_full_queue(
+    script, queued_sizes, refusal_count, expected_outcomes
 ):
-    script.occupy_channel(share)
-    script.receive_reply(40)
-    script.receive_reply(41, OTHER_REPLY)
-    script.report_status(60, **counts)
+    script.contact_outsider()
+    script.occupy_channel(0.9)
+    bodies = script.receive_outsider_reply(40), script.receive_outsider_reply(41), b"other packet"
+    refusals = [(body, size) for body, size in zip(bodies, queued_sizes, strict=True) if size]
+    script.report_status(60, refusals=refusals, refusal_count=refusal_count)
     assert script.count_outcomes() == expected_outcomes
 
 
-def test_each_discard_explains_one_reply_that_waited_on_a_busy_channel(script):
-    script.occupy_channel(0.5)
-    script.receive_reply(40)
-    script.receive_reply(41, OTHER_REPLY)
-    script.report_status(60, queued_bytes=500)
-    script.report_status(180, discard_count=1)
-    assert script.count_outcomes() == {"congested": 1, "dropped": 1}
-
-
 @pytest.mark.parametrize(
-    ("is_restarted", "later_count", "expected_outcome"),
-    [(False, 3, "dropped"), (False, 4, "congested"), (True, 0, "dropped"), (True, 1, "congested")],
+    ("delivery_id", "retry_delay_s", "expected_outcome"),
+    [(7, 12, "deferred"), (8, 12, "dropped"), (7, 0, "dropped"), (7, 1, "dropped")],
 )
-def test_earlier_refusals_explain_no_drop(script, is_restarted, later_count, expected_outcome):
+def test_members_reply_is_excused_only_by_its_own_deferral_behind_a_backlog(
+    script, delivery_id, retry_delay_s, expected_outcome
+):
     script.occupy_channel(0.9)
-    script.report_status(10, refusal_count=3)
-    if is_restarted:
-        script.inject_fault("gateway0", "crash", 15, 20)
-    script.receive_reply(40)
-    script.report_status(60, refusal_count=later_count)
+    script.receive_reply(40, delivery_id=7)
+    script.defer_reply(delivery_id, retry_delay_s)
+    script.report_status(60, refusals=[(b"other packet", 3000)], refusal_count=9)
     assert script.count_outcomes() == {expected_outcome: 1}
 
 
+def test_deferral_does_not_excuse_the_next_offer(script):
+    script.receive_reply(40, delivery_id=7)
+    script.defer_reply(7, 12)
+    script.receive_reply(55, delivery_id=7)
+    assert script.count_outcomes() == {"dropped": 1}
+
+
 @pytest.mark.parametrize(
-    ("repetition_count", "queued_bytes", "expected_outcome"),
-    [(1, 100, "undecided"), (1, 0, "dropped"), (0, 100, "dropped")],
+    ("is_waiting", "is_queue_moving", "expected_outcome"),
+    [(True, True, "undecided"), (False, True, "dropped"), (True, False, "dropped")],
 )
-def test_reply_may_wait_behind_a_lossy_link_but_not_indefinitely(
-    script, repetition_count, queued_bytes, expected_outcome
+def test_reply_may_wait_in_a_moving_queue_but_not_indefinitely(
+    script, is_waiting, is_queue_moving, expected_outcome
 ):
-    script.receive_reply(0, OTHER_REPLY)
+    script.occupy_channel(0.6)
     script.receive_reply(1)
-    for index in range(1 + repetition_count):
-        script.transmit_reply(2 + 30 * index, OTHER_REPLY)
-    script.report_status(60, queued_bytes)
-    assert script.count_outcomes(300) == {"forwarded": 1, expected_outcome: 1}
-    assert script.count_outcomes() == {"forwarded": 1, "dropped": 1}
+    for at_s in range(60, 660, 60):
+        if is_queue_moving:
+            script.transmit_reply(at_s, OTHER_REPLY)
+        script.report_status(at_s, is_waiting)
+        if at_s == 180:
+            assert script.count_outcomes(at_s) == {expected_outcome: 1}
+    assert script.count_outcomes(601) == {"dropped": 1}
 
 
 def test_retry_does_not_excuse_a_copy_that_never_entered_the_queue(script):
-    script.receive_reply(1)
+    script.receive_reply(1, delivery_id=7)
     script.report_status(20)
-    script.receive_reply(30)
-    script.transmit_reply(31)
+    script.receive_reply(40, delivery_id=8)
+    script.transmit_reply(41)
     assert script.count_outcomes() == {"forwarded": 1, "dropped": 1}
 
 
@@ -331,7 +362,9 @@ def test_move_excuses_a_reply_only_if_it_ends_the_radio_path(script, neighbor, l
         ("gateway0", 290, 299, "dropped"),
         ("relay0", 290, 310, "unreachable"),
         ("handheld0", 290, 310, "unreachable"),
-        ("relay0", 10, 170, "dropped"),
+        ("relay0", 200, 265, "dropped"),
+        ("relay0", 320, 330, "dropped"),
+        ("relay0", 400, 500, "unreachable"),
         ("gateway1", 290, 310, "dropped"),
     ],
 )
@@ -341,12 +374,14 @@ def test_crash_excuses_only_the_replies_that_it_affects(script, name, start_s, e
     assert script.count_outcomes() == {expected_outcome: 1}
 
 
-@pytest.mark.parametrize(("has_outage", "expected_outcome"), [(False, "dropped"), (True, "backbone_down")])
-def test_reply_that_is_returned_to_its_sender_must_come_back(script, has_outage, expected_outcome):
-    script.receive_reply(1)
+@pytest.mark.parametrize(
+    ("start_s", "end_s", "expected_outcome"),
+    [(90, 110, "backbone_down"), (60, 80, "backbone_down"), (50, 65, "dropped"), (110, 130, "dropped")],
+)
+def test_reply_that_is_returned_to_its_sender_must_come_back(script, start_s, end_s, expected_outcome):
+    script.inject_fault("coordinator0", "uplink_outage", start_s, end_s)
+    script.receive_reply(100)
     script.hand_on_reply("gateway0", "coordinator0")
-    if has_outage:
-        script.inject_fault("coordinator0", "uplink_outage", 1, 30)
     assert script.count_outcomes() == {expected_outcome: 1}
 
 
@@ -382,7 +417,8 @@ def test_disk_loss_excuses_a_reply_until_the_handheld_is_heard(
     [
         (None, 900, "dropped"),
         ("handheld1", 900, "dropped"),
-        ("handheld0", 60, "dropped"),
+        ("handheld0", 335, "dropped"),
+        ("handheld0", 380, "targeted_flood"),
         ("handheld0", 900, "targeted_flood"),
     ],
 )
@@ -393,7 +429,7 @@ def test_airtime_limit_excuses_outsiders_replies_only_under_a_targeted_flood(
     script.inject_flood(flood_target, flood_duration_s)
     for index in range(14):
         script.receive_outsider_reply(400 + 15 * index)
-        script.report_status(401 + 15 * index, limited_count=index + 1)
+        script.report_status(401 + 15 * index)
     assert script.count_outcomes() == {expected_outcome: 14}
 
 
@@ -404,8 +440,28 @@ def test_retransmissions_on_an_idle_channel_excuse_no_rate_limit(script):
     for index in range(5):
         script.transmit_reply(399 + 15 * index)
         script.receive_outsider_reply(400 + 15 * index)
-        script.report_status(401 + 15 * index, limited_count=index + 1)
+        script.report_status(401 + 15 * index)
     assert script.count_outcomes(2000) == {"forwarded": 1, "dropped": 5}
+
+
+@pytest.mark.parametrize(
+    ("connection_delay_s", "outage_end_s", "expected_violations"),
+    [(55, 0, []), (65, 0, [("P5", "gateway0")]), (65, 150, [])],
+)
+def test_restarted_gateway_must_be_online_in_a_minute(
+    script, connection_delay_s, outage_end_s, expected_violations
+):
+    script.inject_fault("gateway0", "crash", 90, 100, connection_delay_s=connection_delay_s)
+    script.inject_fault("gateway0", "uplink_outage", 0, outage_end_s, connection_delay_s=20)
+    script.report_status(200)
+    assert script.violations[:1] == expected_violations
+
+
+@pytest.mark.parametrize(("at_s", "expected_count"), [(1790, 2), (1810, 0)])
+def test_gateway_must_list_its_contacts_for_thirty_minutes(script, at_s, expected_count):
+    script.contact_outsider()
+    script.report_status(at_s, row_count=0)
+    assert script.violations == [("P5", "gateway0")] * expected_count
 
 
 def test_targeted_flood_excuses_no_members_reply(script):

@@ -67,7 +67,9 @@ class ProofAggregator:
         packet = _create_packet(AggregateProof(share.signature, [first_share]))
         signed_bytes = get_share_signed_bytes(share.id_prefix)
         if key and verify_aggregate(share.signature, [Statement(key.public_key, signed_bytes)]):
-            if any(self._merge_share(other, handheld, share, now_s) for other in radio.list_waiting_proofs()):
+            if any(
+                self._merge_share(other, handheld, share, now_s) for other in radio.list_waiting_packets()
+            ):
                 return True
             self._first_ids.set_first_id(packet.payload, share.id_prefix)
         return radio.send_packet(packet, now_s)

@@ -27,6 +27,8 @@ from ridgemesh.gateway.peers import PeerChannel
 from ridgemesh.gateway.whitelist import LOCAL_REFRESH_TICKS, Mention, Whitelist
 from ridgemesh.radio.packet import Packet, PacketKind
 
+CONGESTED_BACKLOG_BYTES = 1500  # With the next two hops, this occupies the channel for over 36 s.
+
 # Sightings that are closer than the backbone's latency have no known order. The lower short address wins.
 _TIE_S = 1.0
 _LISTED_AGE_S = 5.0  # Lets the server answer a listing with a newer sighting.
@@ -45,15 +47,12 @@ class RadioPort(Protocol):
     @property
     def queued_bytes(self) -> int: ...
 
-    @property
-    def queue_capacity_bytes(self) -> int: ...
-
     def send_packet(self, packet: Packet, now_s: float) -> bool: ...
 
     def cancel_packet(self, packet: Packet) -> None: ...
 
-    def list_waiting_proofs(self) -> list[Packet]:
-        """Return the queued PROOF packets for which no frame is planned yet."""
+    def list_waiting_packets(self) -> list[Packet]:
+        """Return the queued downward packets that have never been transmitted."""
 
     def find_last_relay(self, handheld: int) -> int:
         """Return the relay or gateway that transmits the last hop to `handheld`."""
@@ -87,7 +86,7 @@ class Attachments:
         return self._whitelist.get_local(member.address) if member else None
 
     def is_radio_congested(self) -> bool:
-        return 2 * self.radio.queued_bytes > self.radio.queue_capacity_bytes
+        return self.radio.queued_bytes > CONGESTED_BACKLOG_BYTES
 
     def record_sighting(self, handheld: Member, packet: Packet, now_s: float) -> LocalEntry:
         """Store that the radio has delivered a `packet` that names `handheld`.

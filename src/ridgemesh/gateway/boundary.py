@@ -21,6 +21,7 @@ from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.gateway.aggregation import FirstIdCache, ProofAggregator
 from ridgemesh.gateway.announce_store import AnnounceStore
 from ridgemesh.gateway.attachments import Attachments, RadioPort
+from ridgemesh.gateway.backlog import RadioBacklog
 from ridgemesh.gateway.boot_counter import BootCounter
 from ridgemesh.gateway.entries import EntryKind, PathState, Record
 from ridgemesh.gateway.filter import BoundaryFilter, Verdict
@@ -110,7 +111,7 @@ class Boundary:
         self.set_district_keys = channel.set_district_keys
         self._pacer = AnnouncePacer(self._session, channel, now_s)
         self.send_to_members = channel.send_to_members
-        later_parts = BoundaryFilter, Replicator, HoldQueue, DeliveryRouter, InboundForwarder
+        later_parts = BoundaryFilter, Replicator, HoldQueue, RadioBacklog, DeliveryRouter, InboundForwarder
         reserved_bytes = RADIO_STATE_BYTES_MIN + sum(part.STATE_BYTES for part in later_parts)
         whitelist = Whitelist(
             arena, reserved_bytes, self._journal, short_address, self._replicate_records, now_s
@@ -122,8 +123,9 @@ class Boundary:
         attachments = self._attachments = Attachments(whitelist, channel, cache)
         first_ids = FirstIdCache(whitelist.tables[EntryKind.REMOTE])
         aggregator = ProofAggregator(roster, attachments, first_ids, radio_parameters.mtu_bytes)
+        backlog = self.backlog = RadioBacklog(arena, attachments, radio_parameters)
         router = self._router = DeliveryRouter(
-            arena, channel, attachments, cache, hold_queue, aggregator, random
+            arena, channel, attachments, backlog, cache, hold_queue, aggregator, random
         )
         paths = self._paths = PathKeeper(
             whitelist, channel, attachments, self._announces, self._pacer, cache, self._report_restart, now_s
@@ -200,6 +202,7 @@ class Boundary:
         entries = [entry for _, entry in self.whitelist.iterate_locals() if entry.is_attached]
         return {
             "backbone": self._filter.get_status(),
+            "backlog": self.backlog.get_status(),
             "uplink": {**self._session.get_status(), "phase": self.phase.value},
             "whitelist": self.whitelist.get_status(),
             "outbound": {
@@ -285,7 +288,10 @@ class Boundary:
         try:
             packet = parse_packet(data)
             if packet.destination != self._identity.address:
-                return self._inbound.receive_packet(packet, now_s)
+                verdict = self._inbound.receive_packet(packet, now_s)
+                if verdict in (Verdict.RATE_LIMITED, Verdict.RADIO_UNAVAILABLE):
+                    self.backlog.record_refusal(packet.body)
+                return verdict
             if packet.packet_type == PacketType.ANNOUNCE:
                 self._session.receive_own_announce(packet, now_s)
                 return Verdict.ADMITTED

@@ -12,7 +12,7 @@ from typing import Protocol
 
 from ridgemesh.backbone.member_channel import MemberChannel, MessageType
 from ridgemesh.crypto.roster import Role
-from ridgemesh.gateway.messages import DELIVERY_RESULT, Delivery, DeliveryFlag, Result
+from ridgemesh.gateway.messages import Delivery, DeliveryFlag, Result, parse_result
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
@@ -98,7 +98,7 @@ class Dispatcher:
             self._state.set_location(handheld, gateway)
 
     def receive_result(self, sender: int, content: bytes, now_s: float) -> None:
-        delivery_id, destination, result = DELIVERY_RESULT.unpack(content)
+        delivery_id, destination, result, retry_delay_s = parse_result(content)
         if result != Result.UNKNOWN:
             self.record_location(destination, sender)
         elif self._state.get_location(destination):
@@ -109,6 +109,9 @@ class Dispatcher:
                 deliveries.remove(pending)
             elif result == Result.BUSY:
                 pending.flags &= ~DeliveryFlag.SEARCH
+                if retry_delay_s:  # The jitter gives each deferred packet its turn.
+                    pending.due_s = now_s + retry_delay_s * self._random.uniform(1, 1.5)
+                    pending.attempt_count = 0
             else:
                 pending.due_s = now_s
         self._store_deliveries(deliveries)
@@ -122,6 +125,13 @@ class Dispatcher:
             if destinations is None or pending.packet.destination in destinations:
                 pending.due_s, pending.attempt_count = now_s, max(0, pending.attempt_count - 1)
         self._store_deliveries(deliveries)
+
+    def is_waiting(self, packet: Packet) -> bool:
+        """Return whether a gateway has deferred `packet`, or may yet do so in answer to one attempt."""
+        return any(p.packet == packet and p.attempt_count <= 1 for p in self._state.load_deliveries())
+
+    def cancel_packet(self, packet: Packet) -> None:
+        self._store_deliveries([p for p in self._state.load_deliveries() if p.packet != packet])
 
     def list_message_destinations(self) -> list[int]:
         packets = (pending.packet for pending in self._state.load_deliveries())

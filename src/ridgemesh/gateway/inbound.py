@@ -154,14 +154,16 @@ class InboundForwarder:
         return verdict
 
     def _receive_untagged(self, packet: BackbonePacket, entry: LocalEntry, now_s: float) -> Verdict:
+        handheld = self._channel.roster.find_member(packet.destination)
+        if handheld is None:
+            return Verdict.UNLISTED
         is_data = packet.packet_type == PacketType.DATA
         if packet.context != Context.NONE or len(packet.body) not in (
             TOKEN_BODY_SIZES if is_data else _LINK_REQUEST_SIZES
         ):
+            if entry.may_await_outsider:
+                self.airtime.record_malformed_packet(handheld.short_address, now_s)
             return Verdict.MALFORMED
-        handheld = self._channel.roster.find_member(packet.destination)
-        if handheld is None:
-            return Verdict.UNLISTED
         traffic_class = TrafficClass.DATA_AFTER_CONTACT if entry.may_await_outsider else TrafficClass.DATA
         short_address, body = handheld.short_address, packet.body
         if not is_data:
@@ -185,5 +187,5 @@ class InboundForwarder:
         send_packet = partial(self._router.send_to_handheld, packet, now_s)
         if traffic_class is None:
             return send_packet()
-        is_congested = self._attachments.is_radio_congested()
-        return self.airtime.admit_packet(packet, traffic_class, is_congested, send_packet, now_s)
+        queued_bytes = self._attachments.radio.queued_bytes
+        return self.airtime.admit_packet(packet, traffic_class, queued_bytes, send_packet, now_s)

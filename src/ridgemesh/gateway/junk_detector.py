@@ -10,7 +10,7 @@ _UNPROVEN_AIRTIME_MS_MAX = 16_000
 # the maximum decays within a minute, so that one after a flood does.
 _SATURATION_MS = 3 * _UNPROVEN_AIRTIME_MS_MAX
 _EXCESS_DECAY_MS_PER_S = 500
-_IDLE_TIMEOUT_S = 110
+_IDLE_TIMEOUT_S = 55
 _FLOW_COUNT = 6
 _FLOW = struct.Struct(">HHH")  # flow id, unproven airtime in ms, latest arrival in seconds modulo 2**16
 _TIME_MASK = 0xFFFF

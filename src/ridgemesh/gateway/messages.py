@@ -10,11 +10,12 @@ from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, Packet, PacketKind
 
 MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF)
 RECENT_SIGHTING_S = 60.0
-DELIVERY_RESULT = struct.Struct(">IHB")  # delivery id, the packet's destination, `Result`
+RETRY_DELAY_MAX_S = 255
 
 _RADIO_PACKET_HEADER = struct.Struct(">BHH?")  # kind, source, destination, is_emergency
 RADIO_PACKET_BYTES_MAX = _RADIO_PACKET_HEADER.size + PAYLOAD_BYTES_MAX
 _DELIVERY_HEADER = struct.Struct(">HIBB")  # The fields of `Delivery` before its packet.
+_DELIVERY_RESULT = struct.Struct(">IHBB")
 _REPORT_HEADER = struct.Struct(">?BH")  # The fields of `SightingReport` after its sightings.
 _SIGHTING = struct.Struct(">Hf")
 _SIGHTINGS_PER_MESSAGE = 64  # Keeps a message within the backbone's MTU.
@@ -44,6 +45,16 @@ class Delivery(NamedTuple):
 
     def encode(self) -> bytes:
         return _DELIVERY_HEADER.pack(*self[:-1]) + encode_radio_packet(self.packet)
+
+
+class DeliveryResult(NamedTuple):
+    delivery_id: int
+    destination: int  # That of the packet.
+    result: int
+    retry_delay_s: int = 0  # With BUSY: the radio has no room, so the sender keeps the packet for this long.
+
+    def encode(self) -> bytes:
+        return _DELIVERY_RESULT.pack(*self)
 
 
 class Sighting(NamedTuple):
@@ -81,6 +92,10 @@ def parse_report(content: bytes) -> SightingReport:
     """May raise `struct.error`, as `parse_delivery` does."""
     sightings = tuple(map(Sighting._make, _SIGHTING.iter_unpack(content[_REPORT_HEADER.size :])))
     return SightingReport(sightings, *_REPORT_HEADER.unpack_from(content))
+
+
+def parse_result(content: bytes) -> DeliveryResult:
+    return DeliveryResult._make(_DELIVERY_RESULT.unpack(content))
 
 
 def parse_delivery(content: bytes) -> Delivery:

@@ -5,14 +5,16 @@ from random import Random
 from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.proof import parse_signed_share
+from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.aggregation import ProofAggregator
 from ridgemesh.gateway.attachments import Attachments
+from ridgemesh.gateway.backlog import RadioBacklog
 from ridgemesh.gateway.dispatch import Dispatcher, PendingDelivery
 from ridgemesh.gateway.entries import LocalEntry
 from ridgemesh.gateway.filter import Verdict
 from ridgemesh.gateway.handheld_cache import Fact, HandheldCache
 from ridgemesh.gateway.hold_queue import HoldQueue
-from ridgemesh.gateway.messages import DELIVERY_RESULT, MEMBER_KINDS, Delivery, DeliveryFlag, Result
+from ridgemesh.gateway.messages import MEMBER_KINDS, Delivery, DeliveryFlag, DeliveryResult, Result
 from ridgemesh.gateway.peers import PeerChannel
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
@@ -32,6 +34,7 @@ class DeliveryRouter:
         arena: Arena,
         channel: PeerChannel,
         attachments: Attachments,
+        backlog: RadioBacklog,
         cache: HandheldCache,
         hold_queue: HoldQueue,
         aggregator: ProofAggregator,
@@ -40,6 +43,7 @@ class DeliveryRouter:
         self.dispatcher = Dispatcher(channel, self, random, self._transmit_if_attached)
         self._channel = channel
         self._attachments = attachments
+        self._backlog = backlog
         self._cache = cache
         self._hold_queue = hold_queue
         self._aggregator = aggregator
@@ -105,8 +109,10 @@ class DeliveryRouter:
         # Until the whitelist is restored, the origin's copy waits for the verdict.
         return Verdict.UNLISTED if is_online else Verdict.CHALLENGED
 
-    def send_result(self, delivery: Delivery, result: Result, now_s: float) -> None:
-        content = DELIVERY_RESULT.pack(delivery.delivery_id, delivery.packet.destination, result)
+    def send_result(self, delivery: Delivery, result: Result, now_s: float, retry_delay_s: int = 0) -> None:
+        content = DeliveryResult(
+            delivery.delivery_id, delivery.packet.destination, result, retry_delay_s
+        ).encode()
         if delivery.origin == self._channel.own_short_address:
             self.dispatcher.receive_result(delivery.origin, content, now_s)
         else:
@@ -118,12 +124,17 @@ class DeliveryRouter:
         if packet.kind == PacketKind.PROOF and not delivery.flags & DeliveryFlag.ALTERNATIVE:
             packet = packet._replace(source=UPLINK_ADDRESS)  # The handheld knows who has to sign it.
         if delivery.delivery_id not in accepted_ids:
-            if packet.kind == PacketKind.PROOF and (share := parse_signed_share(packet.payload)):
+            # A gateway has little room for copies, and its packet has already cost the airtime to get there.
+            if self._channel.roster.get_role(
+                delivery.origin
+            ) is Role.COORDINATOR and self._backlog.must_defer(packet):
+                is_queued = False
+            elif packet.kind == PacketKind.PROOF and (share := parse_signed_share(packet.payload)):
                 is_queued = self._aggregator.send_share(packet.destination, share, now_s)
             else:
                 is_queued = self._transmit_packet(packet, entry, now_s)
             if not is_queued:
-                self.send_result(delivery, Result.BUSY, now_s)
+                self.send_result(delivery, Result.BUSY, now_s, self._backlog.compute_retry_delay_s())
                 return Verdict.RADIO_UNAVAILABLE
             accepted_ids[1:] = accepted_ids[:-1]
             accepted_ids[0] = delivery.delivery_id

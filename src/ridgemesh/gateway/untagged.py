@@ -13,6 +13,7 @@ from typing import NamedTuple
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.gateway.attachments import CONGESTED_BACKLOG_BYTES
 from ridgemesh.gateway.filter import Verdict
 from ridgemesh.gateway.junk_detector import JunkDetector
 from ridgemesh.gateway.limiter import SLOT_BYTES, Limit, RateLimiter
@@ -26,6 +27,8 @@ _OPEN_POOL = Limit(b"open", 0.06, 24)
 _RESERVED_POOL = Limit(b"reserved", 0.15, 90)
 # The next two hops of a packet keep the gateway from transmitting for twice as long again.
 _SPARE_POOL = Limit(b"spare", 1 / 3, 60)
+# Members' routine messages stop at half of this, so they leave room for outsiders' replies.
+_SPARE_BACKLOG_BYTES_MAX = 2 * CONGESTED_BACKLOG_BYTES
 _POOL_COUNT = 3
 _SLOT_COUNT = 17
 
@@ -61,7 +64,7 @@ class UntaggedAirtime:
         self,
         packet: Packet,
         traffic_class: TrafficClass,
-        is_radio_congested: bool,
+        queued_bytes: int,
         send_packet: Callable[[], Verdict],
         now_s: float,
     ) -> Verdict:
@@ -73,11 +76,11 @@ class UntaggedAirtime:
         )
         if not self._has_guaranteed_share(limit, pool, key, cost_s, now_s):
             pool = _SPARE_POOL
-            if is_radio_congested or not (
+            if queued_bytes > _SPARE_BACKLOG_BYTES_MAX or not (
                 may_use_spare and self._pools.has_allowance(pool, b"", cost_s, now_s)
             ):
                 return Verdict.RATE_LIMITED
-        if pool is _OPEN_POOL and is_radio_congested:
+        if pool is _OPEN_POOL and queued_bytes > CONGESTED_BACKLOG_BYTES:
             return Verdict.RADIO_UNAVAILABLE
         verdict = send_packet()
         if verdict is Verdict.ADMITTED:
@@ -85,6 +88,10 @@ class UntaggedAirtime:
             if pool is not _SPARE_POOL:
                 self.limits.charge_cost(limit, key, cost_s, now_s)
         return verdict
+
+    def record_malformed_packet(self, handheld: int, now_s: float) -> None:
+        """Note that a flood continues. Most junk has no valid size, so the rest of it leaves long gaps."""
+        self._junk.record_arrival(_compute_flow_id(handheld, TrafficClass.DATA_AFTER_CONTACT), 0, now_s)
 
     def observe_outbound_packet(self, packet: Packet) -> None:
         """Restore the spare airtime of a handheld that answers what it has received."""

@@ -203,10 +203,11 @@ class BackboneEndpointNode(EndpointNode):
         return backbone_packet is None or self._session.send_packet(backbone_packet)
 
     def is_queued(self, packet: Packet) -> bool:
-        return False
+        return self._transport is not None and self._transport.dispatcher.is_waiting(packet)
 
     def cancel_packet(self, packet: Packet) -> None:
-        """Do nothing: a packet is written to the connection at once."""
+        if self._transport:
+            self._transport.dispatcher.cancel_packet(packet)
 
     def _acquire_outbox_lease(self, author: bytes, now_s: float) -> bool:
         assert self.replica is not None

@@ -10,10 +10,10 @@ from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.dispatch import CoordinatorDeliveryState, Dispatcher, PendingDelivery
 from ridgemesh.gateway.messages import (
-    DELIVERY_RESULT,
     MEMBER_KINDS,
     Delivery,
     DeliveryFlag,
+    DeliveryResult,
     Result,
     SightingReport,
     parse_delivery,
@@ -94,7 +94,7 @@ class MemberTransport:
             is_for_command or packet.destination == channel.own_short_address
         ):
             return
-        result = DELIVERY_RESULT.pack(delivery.delivery_id, packet.destination, Result.ACCEPTED)
+        result = DeliveryResult(delivery.delivery_id, packet.destination, Result.ACCEPTED).encode()
         channel.send_message(sender, MessageType.DELIVERY_RESULT, result, now_s)
         if (sender, delivery.delivery_id) in self._delivery_ids:
             return

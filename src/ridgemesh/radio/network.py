@@ -167,13 +167,10 @@ class RadioNetwork:
         is_upward = self._is_handheld or packet.destination == UPLINK_ADDRESS
         return self._link.enqueue_packets(fragments, is_upward, now_s)
 
-    def list_waiting_proofs(self) -> list[Packet]:
-        """Return the downward proofs for which no frame has been planned yet."""
-        return [
-            self._link.queue.read_packet(entry)
-            for entry in self._link.list_entries(EntryState.WAITING)
-            if entry.kind == PacketKind.PROOF and not (entry.attempt_count or entry.is_upward)
-        ]
+    def list_waiting_packets(self) -> list[Packet]:
+        """Return the downward packets that have never been transmitted."""
+        queue = self._link.queue
+        return [queue.read_packet(e) for e in queue.list_entries() if not (e.attempt_count or e.is_upward)]
 
     def find_last_relay(self, handheld: int) -> int:
         return self._get_relay_router().find_path(handheld)[-2]

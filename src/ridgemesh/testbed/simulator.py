@@ -3,6 +3,7 @@
 from typing import Any, TextIO
 
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.notices import get_notice, list_deliveries
@@ -10,12 +11,15 @@ from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.endpoint import EndpointNode
 from ridgemesh.node.factory import create_node
+from ridgemesh.node.gateway import GatewayNode
 from ridgemesh.testbed.district import create_district
 from ridgemesh.testbed.flash import SimulatedFlash
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario import CalloutEvent, Disk, Scenario, SendEvent
 from ridgemesh.testbed.scheduler import VirtualScheduler
 from ridgemesh.testbed.simulated_host import NodeFactory, SimulatedHost
+
+_BACKLOG_INTERVAL_S = 5
 
 
 class Simulator:
@@ -43,7 +47,9 @@ class Simulator:
         }
         self._node_factory = node_factory
         self._snapshots: dict[tuple[str, int], bytes] = {}
+        self._gateways = [self.hosts[name] for name in scenario.get_names(Role.GATEWAY)]
         self.runner.start_run()
+        self._poll_backlogs()
 
     def run_scenario(self) -> dict[str, Any]:
         """Run to the scenario's end and return the report."""
@@ -117,3 +123,12 @@ class Simulator:
 
     def request_status(self, name: str) -> None:
         self.runner.recorder.record_status(name, self.hosts[name].measure_status())
+
+    def _poll_backlogs(self) -> None:
+        """A whole status is too costly to take this often, and a retry would hide a drop before the next."""
+        for host in self._gateways:
+            if isinstance(host.node, GatewayNode) and not self.runner.has_fault("pause", host.name):
+                self.runner.recorder.boundary.record_backlog(
+                    host.name, host.node.boundary.backlog.get_status(), 0
+                )
+        self.scheduler.call_at(self.scheduler.now_s + _BACKLOG_INTERVAL_S, self._poll_backlogs)

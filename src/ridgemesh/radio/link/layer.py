@@ -33,7 +33,7 @@ from ridgemesh.radio.wire.proofs import list_recipients, readdress_proof
 _QUEUE_BYTES = {
     Role.HANDHELD: 5000,
     Role.RELAY: 5000,
-    Role.GATEWAY: 3000,
+    Role.GATEWAY: 2900,
 }  # More would outlast the packets' lifetime.
 # A full queue refuses new work first, and so pushes the backlog toward the senders' outboxes.
 _UPWARD_SHARE = 0.5
@@ -262,12 +262,19 @@ class LinkLayer:
         for entry in self.queue.list_entries():
             if entry.state >= EntryState.RETAINED:
                 expired_entries += [entry] * (entry.due_s <= now_s)
+            elif self._is_unsent_reply(entry):
+                self.queue.store_entry(entry._replace(queued_stamp=create_stamp(now_s)))
             elif compute_age_s(entry.queued_stamp, now_s) >= self._lifetime_s:
                 expired_entries.append(entry)
                 self.drop_count += 1
             elif entry.state == EntryState.RESERVED and entry.due_s <= now_s:
                 self._release_entry(entry, now_s)
         self.remove_entries(expired_entries, now_s)
+
+    def _is_unsent_reply(self, entry: QueueEntry) -> bool:
+        """P5: a gateway discards no packet with a route before its first transmission."""
+        is_unsent = entry.state == EntryState.WAITING and not (entry.attempt_count or entry.is_upward)
+        return is_unsent and self._context.role is Role.GATEWAY and bool(self._routes.get_next_hop(entry))
 
     def _fail_entries(self, entries: Collection[QueueEntry], now_s: float) -> None:
         exhausted_entries = []

@@ -23,6 +23,8 @@ from ridgemesh.testbed.checker.decoding import (
 )
 from ridgemesh.testbed.checker.leaks import LeakChecker, ReplyAddresses
 from ridgemesh.testbed.checker.member_channel import MemberChannelDecoder
+from ridgemesh.testbed.checker.radio_load import STATUS_AGE_MAX_S
+from ridgemesh.testbed.checker.readiness import ReadinessChecker
 from ridgemesh.testbed.checker.replies import ReplyChecker
 from ridgemesh.testbed.load import compute_marker
 from ridgemesh.testbed.scenario import FloodEvent
@@ -31,6 +33,7 @@ from ridgemesh.testbed.scenario import FloodEvent
 class _GatewayObserver:
     def __init__(self, context: CheckContext, name: str, reply_addresses: ReplyAddresses) -> None:
         self.leaks = LeakChecker(context, name, reply_addresses)
+        self.readiness = ReadinessChecker(context, name)
         self.received_fragments = FragmentCollector()
         self.transmitted_fragments = FragmentCollector()
 
@@ -60,13 +63,18 @@ class BoundaryChecker:
                 self._replies.record_flood(target, event.at_s + event.duration_s)
 
     def record_status(self, name: str, status: dict[str, Any]) -> None:
-        booted_at_s = self._context.get_interruption_end_s(name, "crash")
-        self._replies.loads[name].record_status(status, booted_at_s, self._context.scheduler.now_s)
-        self._replies.check_deadlines()
+        self._gateways[name].readiness.record_status(status)
+        self._gateways[name].readiness.check_deadline()
+        self.record_backlog(name, status["backlog"], STATUS_AGE_MAX_S)
+
+    def record_backlog(self, name: str, backlog: dict[str, Any], age_max_s: float) -> None:
+        """Record the `backlog` of a gateway's status, which is at most `age_max_s` old."""
+        self._replies.record_backlog(name, backlog, age_max_s)
 
     def record_uplink_packet(self, name: str, packet: BackbonePacket, is_outbound: bool) -> None:
         decoded = self._channel.decode_packet(packet)
         if is_outbound:
+            self._gateways[name].readiness.record_outbound_packet(packet)
             self._replies.record_outbound_packet(name, packet, decoded)
         else:
             self._shares.record_packet(decoded.member_packet)
@@ -89,9 +97,9 @@ class BoundaryChecker:
         context = self._context
         airtime_s = context.scenario.radio.get_airtime_s(len(frame))
         for neighbor in self._gateways.keys() & context.topology.neighbors[name]:
-            self._replies.loads[neighbor].record_frame(airtime_s, context.scheduler.now_s)
+            self._replies.loads[neighbor].record_frame(airtime_s, False, context.scheduler.now_s)
         if gateway := self._gateways.get(name):
-            self._replies.loads[name].record_frame(airtime_s, context.scheduler.now_s)
+            self._replies.loads[name].record_frame(airtime_s, True, context.scheduler.now_s)
             gateway.leaks.check_frame(frame, self._load_targets)
             try:
                 self._check_packets(name, frame)
@@ -99,6 +107,8 @@ class BoundaryChecker:
                 context.record_violation("P4", name, "transmitted a frame that is not in the radio format")
 
     def check_deadlines(self) -> None:
+        for gateway in self._gateways.values():
+            gateway.readiness.check_deadline()
         self._replies.check_deadlines()
 
     def count_reply_outcomes(self) -> dict[str, int]:
@@ -111,7 +121,10 @@ class BoundaryChecker:
             gateway.leaks.mentioned_short_addresses.update(list_local_addresses(item))
             received_payloads.add(item.payload)
             if packet := gateway.received_fragments.add_packet(item):
-                received_payloads.add(packet.payload)
+                # A gateway that relays an aggregate proof can resend it with the shares in another order.
+                received_payloads.update(
+                    part.payload for part in [packet, *self._shares.split_packet(packet)]
+                )
                 for address in self._mentions.list_reply_addresses(packet):
                     self._reply_addresses[packet.source, address[:PREFIX_BYTES]].add(address)
                     self._replies.contacts.record_reply_address(address, packet.source)
@@ -119,12 +132,12 @@ class BoundaryChecker:
     def _check_packets(self, name: str, frame: bytes) -> None:
         gateway, received_payloads = self._gateways[name], self._replies.contacts.radio_payloads[name]
         for item in extract_packets(frame):
+            self._replies.loads[name].transmitted_at_s = self._context.scheduler.now_s
             whole_packet = gateway.transmitted_fragments.add_packet(item)
             for packet in self._shares.split_packet(whole_packet) if whole_packet else ():
                 payload = decode_payload(packet)
                 content = payload.public_key if isinstance(payload, PathAnnounce) else extract_content(packet)
                 self._replies.record_transmitted_content(content)
-                self._replies.loads[name].record_content(content, self._context.scheduler.now_s)
                 self._frame_contents.setdefault(frame, set()).add((packet.destination, content))
                 if received_payloads.isdisjoint((item.payload, packet.payload)):
                     gateway.leaks.check_packet(packet, self._load_targets)

@@ -1,6 +1,7 @@
 """What every check knows: the district, the time, and the faults and moves that the scenario injected."""
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 
@@ -9,6 +10,8 @@ from ridgemesh.testbed.district import District
 from ridgemesh.testbed.medium import Link
 from ridgemesh.testbed.scenario import FaultType, Scenario
 from ridgemesh.testbed.scheduler import Scheduler
+
+INTERRUPTIONS = ("crash", "pause", "uplink_outage")
 
 
 class CheckContext:
@@ -27,9 +30,14 @@ class CheckContext:
         self.record_violation = record_violation
         self.topology = TopologyHistory(scenario)
         self._interruption_ends_s: defaultdict[str, dict[str, float]] = defaultdict(dict)
+        # By node and type: the start of each fault, and the end of all but an active one.
+        self._fault_times_s: defaultdict[tuple[str, str], list[float]] = defaultdict(list)
 
     def record_fault(self, name: str, fault_type: FaultType, is_active: bool) -> None:
         self._interruption_ends_s[name][fault_type] = math.inf if is_active else self.scheduler.now_s
+        times_s = self._fault_times_s[name, fault_type]
+        if len(times_s) % 2 != is_active:
+            times_s.append(self.scheduler.now_s)
         is_running = self.get_interruption_end_s(name, "crash", "pause") < math.inf
         self.topology.set_running(name, is_running, self.scheduler.now_s)
 
@@ -38,6 +46,13 @@ class CheckContext:
 
     def record_link_change(self, name: str, links: Iterable[Link]) -> None:
         self.topology.replace_links(name, links, self.scheduler.now_s)
+
+    def was_interrupted(self, name: str, start_s: float, end_s: float, *fault_types: str) -> bool:
+        """Return whether a fault of `fault_types` was active at any time after `start_s` until `end_s`."""
+        return any(
+            (index := bisect_right(times_s, start_s)) % 2 or index < bisect_right(times_s, end_s)
+            for times_s in (self._fault_times_s[name, fault_type] for fault_type in fault_types)
+        )
 
     def get_interruption_end_s(self, name: str, *event_types: str) -> float:
         """Return when the node's latest event of `event_types` ended: infinite if one is active."""

@@ -6,7 +6,13 @@ from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.backbone.member_codec import BodyType, DistrictCodec, decrypt_message, derive_pairwise_key
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.crypto.key_chain import derive_district_key
-from ridgemesh.gateway.messages import MEMBER_KINDS, DeliveryFlag, parse_delivery
+from ridgemesh.gateway.messages import (
+    MEMBER_KINDS,
+    DeliveryFlag,
+    DeliveryResult,
+    parse_delivery,
+    parse_result,
+)
 from ridgemesh.radio.packet import Packet
 from ridgemesh.testbed.district import District
 
@@ -20,6 +26,7 @@ class ChannelPacket(NamedTuple):
     # Shared by the replies to a message for command, of which one is needed.
     alternative_id: int | None = None
     delivery_id: int | None = None  # Shared by a sender's repetitions on the backbone, but not by a retry.
+    result: DeliveryResult | None = None
 
 
 class MemberChannelDecoder:
@@ -45,4 +52,7 @@ class MemberChannelDecoder:
             if delivery.packet.kind in MEMBER_KINDS:
                 alternative_id = delivery.delivery_id if delivery.flags & DeliveryFlag.ALTERNATIVE else None
                 return ChannelPacket(plaintext, delivery.packet, True, alternative_id, delivery.delivery_id)
+            return ChannelPacket(plaintext, is_tagged=True, delivery_id=delivery.delivery_id)
+        if stamp.body_type == BodyType.MESSAGE and plaintext[:1] == bytes([MessageType.DELIVERY_RESULT]):
+            return ChannelPacket(plaintext, is_tagged=True, result=parse_result(plaintext[1:]))
         return ChannelPacket(plaintext, is_tagged=True)

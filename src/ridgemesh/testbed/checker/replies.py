@@ -1,37 +1,51 @@
 """P5: a reply that reaches a gateway must be transmitted by that gateway or by a peer that it is handed to.
 
-A missing reply is a violation unless the scenario or the medium shows a cause that no gateway could avoid.
-Such replies are counted by that cause.
+A missing reply is a violation unless the scenario or the medium shows a cause that no gateway could avoid,
+or the gateway refused that very packet at a full queue. Such replies are counted by their cause.
 """
 
 import math
 from collections import Counter
 from dataclasses import dataclass
+from typing import Any
+from zlib import crc32
 
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.crypto.roster import Role
+from ridgemesh.gateway.messages import DeliveryResult, Result
 from ridgemesh.testbed.checker.contacts import ContactLog, Reply
-from ridgemesh.testbed.checker.context import CheckContext
+from ridgemesh.testbed.checker.context import INTERRUPTIONS, CheckContext
 from ridgemesh.testbed.checker.member_channel import ChannelPacket
 from ridgemesh.testbed.checker.radio_load import RadioLoad
 
 REPLY_TIMEOUT_S = 120  # A message that waits longer is late.
-BUSY_REPLY_TIMEOUT_S = 600
-FLOOD_RECOVERY_S = 240  # Replies look like junk, so only a long silence shows that a flood has ended.
-RECOVERY_S = 60  # After an interruption, a node reconnects and refreshes its replicas within this time.
+QUEUED_REPLY_TIMEOUT_S = 600  # For one that every status lists in a queue which keeps moving.
+DEFERRAL_BACKLOG_BYTES = 400  # A gateway with less to send has room for a member's reply.
+RECONNECTION_S = 30  # After an interruption, a node has its connection back within this time.
+REPLICATION_S = 60  # And its replicas within this time.
+ROUTE_REPAIR_S = 30
+# Replies look like junk, so only a silence or a proven reply shows that a flood has ended.
+FLOOD_SILENCE_S = 60
+FLOOD_RECOVERY_S = 240
 
-_INTERRUPTIONS = ("crash", "pause", "uplink_outage")
+_BACKBONE_TRANSIT_S = 5
 
 
 @dataclass(slots=True)
 class _Copy:
     """The arrival at one gateway of a reply that has not been transmitted yet."""
 
-    reply: Reply  # As of the first copy.
+    reply: Reply  # As of the first copy since any deferral.
     gateway: str
     received_at_s: float
+    body_checksum: int
+    delivery_id: int | None
     has_no_replica: bool
+    is_amid_junk: bool
     recipient: str | None = None  # The node to which `gateway` has handed or returned it.
+    handed_at_s: float = math.inf
+    retry_at_s: float | None = None  # When `gateway` has told its sender to offer it again.
+    missing_at_s: float | None = None  # The first status that lists no waiting packet for the handheld.
 
 
 class ReplyChecker:
@@ -47,20 +61,29 @@ class ReplyChecker:
         self._alternative_times_s: dict[tuple[int, int] | None, float] = {}  # Of transmission, by id.
         self._delivery_ids: dict[bytes, int | None] = {}  # By content; of the arrival that made it pending.
         self._flood_ends_s: dict[str, float] = {}  # By handheld.
+        self._junk_times_s: dict[str, float] = {}  # By handheld: the latest reply that was amid junk.
 
     def record_flood(self, handheld: str, end_s: float) -> None:
         self._flood_ends_s[handheld] = max(end_s, self._flood_ends_s.get(handheld, end_s))
 
+    def record_backlog(self, gateway: str, backlog: dict[str, Any], age_max_s: float) -> None:
+        context, now_s = self._context, self._context.scheduler.now_s
+        self.loads[gateway].record_backlog(backlog, context.get_interruption_end_s(gateway, "crash"), now_s)
+        for copy in self._list_copies(gateway):
+            address = context.district.short_addresses[copy.reply.handheld]
+            is_missing = address not in backlog["waiting_handhelds"]
+            if is_missing and copy.missing_at_s is None and copy.received_at_s < now_s - age_max_s:
+                copy.missing_at_s = now_s
+            self._judge_reply(copy.reply.content)
+
     def record_outbound_packet(self, gateway: str, packet: BackbonePacket, decoded: ChannelPacket) -> None:
         self.contacts.record_outbound_packet(gateway, packet, decoded)
-        for copy in self._find_copies(decoded.plaintext):
+        if decoded.result:
+            self._record_result(gateway, decoded.result)
+        for copy in self._pending.get(self._find_content(decoded.plaintext), ()):
             if copy.gateway == gateway:
-                now_s = self._context.scheduler.now_s
-                if not copy.recipient and self.loads[gateway].was_congested(copy.received_at_s, now_s):
-                    # The wait in a congested queue does not count against the next gateway.
-                    arrived_at_s = copy.reply.arrived_at_s + now_s - copy.received_at_s
-                    copy.reply = copy.reply._replace(arrived_at_s=arrived_at_s)
                 copy.recipient = self._names.get(packet.destination)
+                copy.handed_at_s = self._context.scheduler.now_s
 
     def record_inbound_packet(self, gateway: str, packet: BackbonePacket, decoded: ChannelPacket) -> None:
         now_s = self._context.scheduler.now_s
@@ -68,13 +91,24 @@ class ReplyChecker:
             alternative_id = decoded.member_packet.destination, decoded.alternative_id
             self._alternative_ids[decoded.member_packet.payload] = alternative_id
         reply = self.contacts.find_reply(gateway, packet, decoded)
-        if copies := self._find_copies(decoded.plaintext):
+        content = self._find_content(decoded.plaintext)
+        copies = self._pending.get(content)
+        # The transmission of a sender's retry must not hide that an earlier copy was dropped.
+        is_retry = copies and all(copy.delivery_id not in (None, decoded.delivery_id) for copy in copies)
+        if is_retry and all(copy.retry_at_s is None for copy in copies or ()):
+            self._judge_reply(content)
+        if copies := self._pending.get(content):
+            reply = copies[0].reply
+            if any(c.retry_at_s and (c.gateway == gateway or c.retry_at_s <= now_s) for c in copies):
+                reply = reply._replace(arrived_at_s=now_s)
+                copies.clear()
             # This gateway is now responsible instead of those that handed the reply on.
-            copies[:] = [*(c for c in copies if not c.recipient), self._create_copy(copies[0].reply, gateway)]
+            kept_copies = [copy for copy in copies if not copy.recipient]
+            copies[:] = [*kept_copies, self._create_copy(reply, gateway, packet, decoded)]
         elif reply and not self._is_repetition(reply, decoded):
             self._delivery_ids[reply.content] = decoded.delivery_id
-            self._pending[reply.content] = [self._create_copy(reply, gateway)]
-            self._context.scheduler.call_at(now_s + REPLY_TIMEOUT_S, self.check_deadlines)
+            self._pending[reply.content] = [self._create_copy(reply, gateway, packet, decoded)]
+            self._context.scheduler.call_at(now_s + REPLY_TIMEOUT_S, self._judge_reply, reply.content)
 
     def record_transmitted_content(self, content: bytes) -> None:
         self._outcomes["forwarded"] += self._pending.pop(content, None) is not None
@@ -86,18 +120,22 @@ class ReplyChecker:
         self._decoding_times_s[content] = self._context.scheduler.now_s
 
     def check_deadlines(self) -> None:
-        for content, copies in list(self._pending.items()):
-            outcome: str | None = "dropped"
-            # A fault at a gateway that has never known the handheld excuses nothing.
-            known = [c for c in copies if (c.gateway, c.reply.handheld) in self.contacts.mention_times_s]
-            for copy_outcome in map(self._classify_copy, known or copies):
-                if copy_outcome != "dropped" and (outcome := copy_outcome):
-                    break
-            if outcome:
-                self._record_outcome(self._pending.pop(content)[0], outcome)
+        for content in list(self._pending):
+            self._judge_reply(content)
 
     def count_outcomes(self) -> dict[str, int]:
         return dict(self._outcomes + Counter(undecided=len(self._pending)))
+
+    def _record_result(self, gateway: str, result: DeliveryResult) -> None:
+        """A retry delay is the airtime of the gateway's backlog, so a short one shows that there was room."""
+        delay_min_s = 8 * DEFERRAL_BACKLOG_BYTES / self._context.scenario.radio.bitrate_bps
+        if result.result == Result.BUSY and result.retry_delay_s >= delay_min_s:
+            for copy in self._list_copies(gateway):
+                if copy.delivery_id == result.delivery_id:
+                    copy.retry_at_s = self._context.scheduler.now_s + result.retry_delay_s
+
+    def _list_copies(self, gateway: str) -> list[_Copy]:
+        return [copy for copies in self._pending.values() for copy in copies if copy.gateway == gateway]
 
     def _is_repetition(self, reply: Reply, decoded: ChannelPacket) -> bool:
         """Return whether the outcome of this very delivery has been recorded already."""
@@ -105,59 +143,95 @@ class ReplyChecker:
             reply.content
         )
 
-    def _create_copy(self, reply: Reply, gateway: str) -> _Copy:
+    def _create_copy(
+        self, reply: Reply, gateway: str, packet: BackbonePacket, decoded: ChannelPacket
+    ) -> _Copy:
+        now_s, flood_end_s = self._context.scheduler.now_s, self._flood_ends_s.get(reply.handheld, -math.inf)
+        silence_s = now_s - max(flood_end_s, self._junk_times_s.get(reply.handheld, -math.inf))
+        is_amid_junk = (
+            reply.is_anonymous and silence_s <= FLOOD_SILENCE_S and now_s <= flood_end_s + FLOOD_RECOVERY_S
+        )
+        if is_amid_junk:
+            self._junk_times_s[reply.handheld] = now_s
+        has_no_replica = self._is_every_replica_lost(reply, gateway)
         return _Copy(
-            reply, gateway, self._context.scheduler.now_s, self._is_every_replica_lost(reply, gateway)
+            reply, gateway, now_s, crc32(packet.body), decoded.delivery_id, has_no_replica, is_amid_junk
         )
 
-    def _find_copies(self, plaintext: bytes) -> list[_Copy]:
-        return next((copies for content, copies in self._pending.items() if content in plaintext), [])
+    def _find_content(self, plaintext: bytes) -> bytes:
+        """Return the pending content that `plaintext` carries, or an empty one."""
+        return next((content for content in self._pending if content in plaintext), b"")
 
-    def _record_outcome(self, copy: _Copy, outcome: str) -> None:
+    def _judge_reply(self, content: bytes) -> None:
+        """Record the outcome of the reply with `content`, unless a gateway can still transmit it."""
+        if not (copies := self._pending.get(content)):
+            return
+        # A fault at a gateway that has never known the handheld excuses nothing.
+        known = [
+            c for c in copies if (c.gateway, c.reply.handheld) in self.contacts.mention_times_s
+        ] or copies
+        if any(map(self._may_be_transmitted, known)):
+            return
+        outcome = next(filter(None, map(self._find_cause, known)), "dropped")
         self._outcomes[outcome] += 1
+        del self._pending[content]
         if outcome == "dropped":
+            copy = known[0]
             detail = f"dropped a reply for {copy.reply.handheld} that arrived at {copy.received_at_s:.2f} s"
             if copy.recipient:
                 detail += f": it went to {copy.recipient} and reached no gateway again"
             self._context.record_violation("P5", copy.gateway, detail)
 
-    def _classify_copy(self, copy: _Copy) -> str | None:
-        """Return the outcome of a reply that no gateway has transmitted, or None if one still can."""
-        reply, load, now_s = copy.reply, self.loads[copy.gateway], self._context.scheduler.now_s
-        may_be_queued = not copy.recipient and load.queue_empty_at_s <= copy.received_at_s
-        if now_s < reply.arrived_at_s + REPLY_TIMEOUT_S and (may_be_queued or copy.recipient):
-            return None
-        if cause := self._find_external_cause(copy):
-            return cause
-        if copy.recipient or not load.was_congested(copy.received_at_s, now_s):
-            return "dropped"
-        is_exempt = reply.is_from_member or load.had_room(copy.received_at_s, now_s)
-        refusal_names = ["radio_unavailable"] + ([] if is_exempt else ["rate_limited"])
-        if load.consume_loss(refusal_names, copy.received_at_s, reply.arrived_at_s + REPLY_TIMEOUT_S):
-            return "congested"
-        return None if may_be_queued and now_s < reply.arrived_at_s + BUSY_REPLY_TIMEOUT_S else "dropped"
+    def _may_be_transmitted(self, copy: _Copy) -> bool:
+        context, load = self._context, self.loads[copy.gateway]
+        now_s = context.scheduler.now_s
+        age_s = now_s - copy.reply.arrived_at_s
+        if copy.retry_at_s is not None:
+            return now_s < copy.retry_at_s + REPLY_TIMEOUT_S
+        if age_s >= QUEUED_REPLY_TIMEOUT_S:
+            return False
+        if copy.recipient:
+            return age_s < REPLY_TIMEOUT_S or now_s < copy.handed_at_s + _BACKBONE_TRANSIT_S
+        if copy.missing_at_s is not None:
+            return not load.is_modem_flushed(copy.missing_at_s, now_s)
+        is_moving = now_s < max(load.transmitted_at_s, copy.received_at_s) + REPLY_TIMEOUT_S
+        return is_moving or context.scenario.radio.duty_cycle_percent < 100
 
-    def _find_external_cause(self, copy: _Copy) -> str | None:
-        reply, get_end_s = copy.reply, self._context.get_interruption_end_s
+    def _find_cause(self, copy: _Copy) -> str | None:
+        """Return what excuses a reply that no gateway has transmitted."""
+        reply, context = copy.reply, self._context
         # Another coordinator's reply to the same copy of a message for command is as good as this one.
         alternative_s = self._alternative_times_s.get(self._alternative_ids.get(reply.content), -math.inf)
         decoded_at_s = self._decoding_times_s.get(reply.content, -math.inf)
         if max(alternative_s, decoded_at_s) >= reply.arrived_at_s - REPLY_TIMEOUT_S:
             return "duplicate"
-        if get_end_s(copy.gateway, "crash", "pause") > copy.received_at_s:
+        if copy.retry_at_s is not None:
+            return "deferred"
+        held_until_s = min(copy.missing_at_s or math.inf, context.scheduler.now_s)
+        if context.was_interrupted(copy.gateway, copy.received_at_s, held_until_s, "crash", "pause"):
             return "gateway_down"
-        next_node = copy.recipient or reply.server
-        if next_node != copy.gateway and (
-            get_end_s(copy.gateway, "uplink_outage") > copy.received_at_s
-            or get_end_s(next_node, *_INTERRUPTIONS) >= copy.received_at_s - RECOVERY_S
-        ):
+        if self._was_backbone_down(copy):
             return "backbone_down"
         if copy.has_no_replica:
             return "no_replica"
-        flood_end_s = self._flood_ends_s.get(reply.handheld, -math.inf)
-        if reply.is_anonymous and flood_end_s >= reply.arrived_at_s - FLOOD_RECOVERY_S:
+        if copy.is_amid_junk:
             return "targeted_flood"
-        return "unreachable" if self._is_unreachable(copy) else None
+        if self._is_unreachable(copy, held_until_s):
+            return "unreachable"
+        is_refused = not (reply.is_from_member or copy.recipient) and self.loads[
+            copy.gateway
+        ].consume_refusal(copy.body_checksum, copy.received_at_s)
+        return "congested" if is_refused else None
+
+    def _was_backbone_down(self, copy: _Copy) -> bool:
+        """Return whether either end was disconnected when the reply had to go to another node."""
+        next_node = copy.recipient or copy.reply.server
+        sent_at_s = copy.handed_at_s if copy.recipient else copy.received_at_s
+        interval_s = sent_at_s - RECONNECTION_S, sent_at_s + _BACKBONE_TRANSIT_S
+        return next_node != copy.gateway and (
+            self._context.was_interrupted(copy.gateway, sent_at_s, interval_s[1], "uplink_outage")
+            or self._context.was_interrupted(next_node, *interval_s, *INTERRUPTIONS)
+        )
 
     def _is_every_replica_lost(self, reply: Reply, gateway: str) -> bool:
         """Return whether the gateway lost its disk after the contact and no peer could supply a replica."""
@@ -168,12 +242,19 @@ class ReplyChecker:
             learned_at_s = min(learned_at_s, reply.contacted_at_s)
         loss_s = get_end_s(gateway, "disk_loss")
         return loss_s >= learned_at_s and (
-            get_end_s(gateway, "uplink_outage") >= loss_s - RECOVERY_S
-            or all(get_end_s(name, *_INTERRUPTIONS) >= loss_s - RECOVERY_S for name in self.loads)
+            get_end_s(gateway, "uplink_outage") >= loss_s - REPLICATION_S
+            or all(get_end_s(name, *INTERRUPTIONS) >= loss_s - REPLICATION_S for name in self.loads)
         )
 
-    def _is_unreachable(self, copy: _Copy) -> bool:
-        """Return whether the handheld lost its radio path to the gateway that it last spoke through."""
-        reply, context = copy.reply, self._context
-        start_s = max(reply.served_at_s, reply.arrived_at_s - REPLY_TIMEOUT_S)
-        return not context.topology.has_path(reply.handheld, reply.server, start_s, context.scheduler.now_s)
+    def _is_unreachable(self, copy: _Copy, held_until_s: float) -> bool:
+        """Return whether the handheld had no radio path to the gateway that it last spoke through.
+
+        Only the times count at which the reply arrived and at which it was given up.
+        """
+        reply = copy.reply
+        return not all(
+            self._context.topology.has_path(
+                reply.handheld, reply.server, max(reply.served_at_s, end_s - ROUTE_REPAIR_S), end_s
+            )
+            for end_s in (copy.received_at_s, held_until_s)
+        )

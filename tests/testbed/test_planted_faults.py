@@ -1,0 +1,163 @@
+"""Each test plants one fault in every gateway of a working district, and expects the checker to report it."""
+
+from itertools import count
+from random import Random
+
+import pytest
+from support.simulation import create_simulation
+from support.traffic import assert_delivered, reboot_nodes
+
+from ridgemesh.backbone.session import UplinkSession
+from ridgemesh.gateway import attachments
+from ridgemesh.gateway.backlog import RadioBacklog
+from ridgemesh.gateway.boundary import Boundary
+from ridgemesh.gateway.entries import LAYOUTS, EntryKind
+from ridgemesh.gateway.filter import Verdict
+from ridgemesh.gateway.messages import Result
+from ridgemesh.gateway.routing import DeliveryRouter
+from ridgemesh.gateway.whitelist import Whitelist
+from ridgemesh.testbed.field.overloads import build_outsider_overload
+from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.testbed.simulator import Simulator
+
+IDLE_BACKBONE = {"announces_per_s": 0.1}
+# A retry with the same bytes hides a drop if it is transmitted before a status has shown the loss.
+DETECTED_SHARE_MIN = 0.5
+
+
+def list_details(report):
+    return [violation["detail"] for violation in report["violations"] if violation["promise"] == "P5"]
+
+
+def plant_member_drops(monkeypatch, is_dropped, verdict=Verdict.ADMITTED):
+    """Confirm a member's packet without queuing it if `is_dropped()`. Return the list of such packets."""
+    accept_delivery, dropped_packets = DeliveryRouter._accept_delivery, []
+
+    def accept_or_drop(self, delivery, entry, now_s):
+        if not is_dropped():
+            return accept_delivery(self, delivery, entry, now_s)
+        dropped_packets.append(delivery.packet)
+        self.send_result(delivery, Result.ACCEPTED, now_s)
+        return verdict
+
+    monkeypatch.setattr(DeliveryRouter, "_accept_delivery", accept_or_drop)
+    return dropped_packets
+
+
+def simulate_document(document):
+    document["backbone"] |= IDLE_BACKBONE
+    return Simulator(parse_scenario(document)).run_scenario()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("verdict", [Verdict.ADMITTED, Verdict.RADIO_UNAVAILABLE])
+def test_rare_drops_in_a_busy_district(monkeypatch, verdict):
+    """The load on each gateway is that of the default district at 4,000 messages/h."""
+    random = Random(7)
+    dropped_packets = plant_member_drops(monkeypatch, lambda: random.random() < 0.05, verdict)
+    options = GeneratorOptions(
+        seed=3, field=True, relays=10, gateways=3, handhelds=150, load=1000, warmup=900, duration=2400
+    )
+    violation_count = len(list_details(simulate_document(generate_scenario(options))))
+    print(f"{violation_count=} {len(dropped_packets)=}")
+    assert violation_count >= DETECTED_SHARE_MIN * len(dropped_packets) > 10
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("verdict", [Verdict.ADMITTED, Verdict.RADIO_UNAVAILABLE])
+def test_drops_of_outsiders_packets_during_an_overload(monkeypatch, verdict):
+    send_to_handheld, indexes = DeliveryRouter.send_to_handheld, count()
+
+    def send_or_drop(self, packet, now_s):
+        is_dropped = 200 < self._attachments.radio.queued_bytes < 1500 and next(indexes) % 2
+        return verdict if is_dropped else send_to_handheld(self, packet, now_s)
+
+    monkeypatch.setattr(DeliveryRouter, "send_to_handheld", send_or_drop)
+    assert list_details(simulate_document(build_outsider_overload(GeneratorOptions(field=True))))
+
+
+def exchange_after_restart(simulation):
+    handheld, coordinator = simulation.handhelds[0], simulation.coordinators[0]
+    reboot_nodes(simulation, simulation.gateways)
+    simulation.advance_time(10)
+    coordinator.send_text(handheld.address, "Copy")
+    simulation.advance_time(300)
+    return list_details(simulation.create_report())
+
+
+def create_contacted_simulation():
+    simulation = create_simulation(outsider_count=1, backbone=IDLE_BACKBONE)
+    for peer in simulation.coordinators[0], simulation.outsiders[0]:
+        assert_delivered(simulation, simulation.handhelds[0], peer)
+    return simulation
+
+
+def test_drops_in_the_first_minute_after_a_restart(monkeypatch):
+    simulation = create_contacted_simulation()
+    scheduler, end_s = simulation.scheduler, simulation.scheduler.now_s + 65
+    plant_member_drops(monkeypatch, lambda: scheduler.now_s < end_s)
+    assert "dropped a reply" in exchange_after_restart(simulation)[0]
+
+
+def test_deferrals_at_an_empty_queue(monkeypatch):
+    simulation = create_contacted_simulation()
+    monkeypatch.setattr(RadioBacklog, "must_defer", lambda self, packet: True)
+    assert "dropped a reply" in exchange_after_restart(simulation)[0]
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_connection_90_seconds_after_a_restart(monkeypatch, is_faulty):
+    simulation, open_connection = create_contacted_simulation(), UplinkSession._open_connection
+
+    def delay_first_connection(self, now_s):
+        if is_faulty and not self.connection_count and self._deadline_s == float("inf"):
+            self._deadline_s = now_s + 90
+        else:
+            open_connection(self, now_s)
+
+    monkeypatch.setattr(UplinkSession, "_open_connection", delay_first_connection)
+    assert ["was not online" in detail for detail in exchange_after_restart(simulation)] == [True] * is_faulty
+
+
+def test_catch_up_that_takes_90_seconds(monkeypatch):
+    simulation, advance_phase = create_contacted_simulation(), Boundary._advance_phase
+    scheduler, end_s = simulation.scheduler, simulation.scheduler.now_s + 95
+    monkeypatch.setattr(
+        Boundary, "_advance_phase", lambda self, now_s: scheduler.now_s > end_s and advance_phase(self, now_s)
+    )
+    assert any("was not online" in detail for detail in exchange_after_restart(simulation))
+
+
+@pytest.mark.parametrize(
+    ("forgotten", "expected_detail"),
+    [
+        (None, None),
+        (EntryKind.LOCAL, "dropped a reply"),
+        (EntryKind.REMOTE, "forgot remote_addresses"),
+        (EntryKind.PROOF, "forgot awaited_proofs"),
+        ("contact", "dropped a reply"),
+    ],
+)
+def test_entries_that_expire_after_ten_minutes(monkeypatch, forgotten, expected_detail):
+    advance_tick = Whitelist.advance_tick
+
+    def advance_and_forget(self, now_s):
+        advance_tick(self, now_s)
+        table, lifetime_max = self.tables[forgotten], LAYOUTS[forgotten].lifetime_max
+        for key, value in table.iterate_items():
+            if value & lifetime_max <= lifetime_max - 2:
+                table.remove_key(key)
+
+    if isinstance(forgotten, EntryKind):
+        monkeypatch.setattr(Whitelist, "advance_tick", advance_and_forget)
+    elif forgotten:
+        monkeypatch.setattr(attachments, "_CONTACT_LIFETIME_S", 600)
+    simulation = create_contacted_simulation()
+    simulation.advance_time(25 * 60)
+    for index in range(10):
+        simulation.outsiders[0].send_text(simulation.handhelds[0].address, f"The road is open to km {index}")
+        simulation.advance_time(15)
+    simulation.advance_time(180)
+    details = list_details(simulation.create_report())
+    assert any(expected_detail in detail for detail in details) if forgotten is not None else not details
