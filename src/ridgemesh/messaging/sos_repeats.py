@@ -38,8 +38,10 @@ _JITTER_RANGE = (0.75, 1.0)
 _AGE_SHARE = 0.1  # The interval grows with the age of an SOS that is acknowledged, or is this old:
 _STALE_AGE_S = 72 * 3600
 _FULL_RATE_ALERT_COUNT = 2  # More alerts of one node share the airtime of this many.
-_QUEUE_TIMEOUT_S = 15.0  # A repetition that is still queued then doubles the interval.
-_BACKOFF_FACTOR_MAX = 8
+# A repetition that is still queued after this time is slow. A lost acknowledgement can cause one,
+# but each further one in a row doubles the interval.
+_QUEUE_TIMEOUT_S = 20.0
+_SLOW_COUNT_MAX = 4
 _OFFLINE_PROOF_TIMEOUT_S = 15.0
 _PROOF_TIMEOUT_S = 120.0  # With an uplink, the proof is probably behind those of other alerts.
 _NEARBY_INTERVAL_MIN_S = 120.0
@@ -70,7 +72,7 @@ class _Alert:
     is_acknowledged: bool = False
     has_ended: bool = False
     repeat_count: int = 0
-    backoff_factor: float = 1
+    slow_count: int = 0
     queued_packets: list[Packet] = field(default_factory=list)
 
 
@@ -137,9 +139,10 @@ class SosRepeater:
         """Alternately send the repetition, and check whether it has left the queue."""
         context = self._context
         if alert.queued_packets:
-            is_congested = any(map(context.network.is_queued, alert.queued_packets))
-            alert.backoff_factor *= 2 if is_congested else 0.5
-            alert.backoff_factor = min(max(alert.backoff_factor, 1), _BACKOFF_FACTOR_MAX)
+            is_slow = any(map(context.network.is_queued, alert.queued_packets))
+            alert.slow_count = (
+                min(alert.slow_count + 1, _SLOW_COUNT_MAX) if is_slow else alert.slow_count // 2
+            )
             alert.queued_packets = []
             alert.repeat_due_s = now_s - _QUEUE_TIMEOUT_S + self._draw_interval_s(alert, copies)
             return
@@ -162,7 +165,7 @@ class SosRepeater:
             other.is_acknowledged == alert.is_acknowledged and not other.has_ended
             for other in self._alerts.values()
         )
-        interval_s *= alert.backoff_factor * max(1, alert_count / _FULL_RATE_ALERT_COUNT)
+        interval_s *= 2 ** max(0, alert.slow_count - 1) * max(1, alert_count / _FULL_RATE_ALERT_COUNT)
         return self._draw_delay_s(interval_s)
 
     def _alert_nearby(self, alert: _Alert, copies: list[OutboxMessage], now_s: float) -> None:

@@ -1,0 +1,134 @@
+"""The repetition of an SOS, and the alert to its sender's team."""
+
+from itertools import pairwise
+
+import pytest
+from support.messaging import MemberNetwork
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.roster import Role
+from ridgemesh.messaging.database import open_database
+from ridgemesh.messaging.notices import get_notice
+from ridgemesh.messaging.sos import SOS_EXPIRY_S, SosService
+from ridgemesh.radio.packet import PacketKind
+from ridgemesh.radio.payloads import COMMAND_ADDRESS
+
+
+@pytest.fixture
+def network():
+    overrides = {0: {"team": "Ridge"}, 1: {"team": "Ridge"}, 3: {"role": Role.COORDINATOR}}
+    return MemberNetwork(4, overrides=overrides)
+
+
+@pytest.fixture
+def base(network):
+    return network.endpoints[3]
+
+
+def call_service(endpoint, method, *arguments, **options):
+    return method(SosService(endpoint.messenger), *arguments, endpoint.network.now_s, **options)
+
+
+def send_alert(sender, **options):
+    return get_notice(call_service(sender, SosService.send_alert, None, **options).message).notice_id
+
+
+def list_states(endpoint):
+    return [alert.state for alert in SosService(endpoint.messenger).list_alerts()]
+
+
+def measure_repetitions(network, duration_s):
+    """Return the times of the packets for `command` in the next `duration_s`."""
+    network.transmissions.clear()
+    network.advance_time(duration_s)
+    return [time_s for time_s, packet in network.transmissions if packet.destination == COMMAND_ADDRESS]
+
+
+@pytest.mark.parametrize("end_alert", [SosService.cancel_alert, SosService.close_alert])
+def test_sos_is_repeated_often_then_rarely_and_not_after_its_end(network, sender, base, end_alert):
+    notice_id = send_alert(sender)
+    network.advance_time(10)
+    sender.restart_messenger()
+    times_s = measure_repetitions(network, 3600)
+    assert all(100 <= later - earlier <= 140 for earlier, later in pairwise([10, *times_s]))
+    assert {(packet.kind, packet.is_emergency) for _, packet in network.transmissions} == {
+        (PacketKind.MESSAGE, False)
+    }
+    assert len(base.events) == 1
+
+    call_service(base, SosService.acknowledge_alert, notice_id)
+    network.advance_time(300)
+    assert 3 <= len(measure_repetitions(network, 3600)) <= 6
+    call_service(sender if end_alert is SosService.cancel_alert else base, end_alert, notice_id)
+    network.advance_time(10)
+    assert not measure_repetitions(network, 3600)
+    sender.restart_messenger()
+    assert not measure_repetitions(network, 3600)
+    assert list_states(sender) == list_states(base) != ["acknowledged"]
+
+
+def test_many_alerts_of_one_sender_share_the_airtime_of_two(network, sender):
+    for _ in range(20):
+        send_alert(sender)
+    network.advance_time(600)
+    assert len(measure_repetitions(network, 7200)) <= 2 * 7200 / 105
+
+
+def test_repetitions_back_off_while_the_queue_is_stalled(network, sender):
+    send_alert(sender)
+    network.advance_time(10)
+    sender.is_queue_stalled = True
+    network.advance_time(3600)
+    assert len(sender.queued_packets) <= 8  # It would be 29 without the backoff.
+
+
+def test_repetition_has_the_start_of_a_long_text_and_outlasts_the_expiry(network, sender, base):
+    text = "".join(chr(0x700 + index % 127) for index in range(400))
+    send_alert(sender, text=text, expiry_s=60)
+    network.advance_time(300)
+    assert len(base.events) == 1
+    base.database = open_database(":memory:")
+    base.restart_messenger()
+    network.advance_time(150)
+    (alert,) = SosService(base.messenger).list_alerts()
+    assert len(get_notice(alert.message).text) > 20 and text.startswith(get_notice(alert.message).text)
+
+
+@pytest.mark.parametrize(("has_uplink", "delay_s"), [(False, 20), (True, 260)])
+def test_team_is_alerted_only_without_a_proof(network, sender, base, has_uplink, delay_s):
+    teammate, stranger = network.endpoints[1:3]
+    call_service(sender, SosService.cancel_alert, send_alert(sender))
+    send_alert(sender)
+    network.advance_time(600)
+    assert not teammate.events
+    base.is_online, sender.has_uplink = False, has_uplink
+    notice_id = send_alert(sender)
+    network.advance_time(delay_s)
+    assert (list_states(teammate), list_states(stranger)) == (["open"], [])
+    call_service(sender, SosService.cancel_alert, notice_id)
+    network.advance_time(10)
+    assert list_states(teammate) == ["cancelled"]
+
+
+def test_sos_is_open_again_if_its_sender_returns_after_the_acknowledgement_failed(network, sender, base):
+    notice_id = send_alert(sender)
+    network.advance_time(10)
+    sender.is_online = sender.has_route = False
+    assert call_service(base, SosService.acknowledge_alert, notice_id).is_acknowledgement_delivered is False
+    network.advance_time(SOS_EXPIRY_S + 60)
+    assert list_states(base) == ["acknowledged"]
+    sender.is_online = sender.has_route = True
+    network.advance_time(150)
+    assert [alert.state for alert in SosService(base.messenger).list_alerts(0)] == ["open"]
+    call_service(base, SosService.acknowledge_alert, notice_id)
+    network.advance_time(10)
+    assert SosService(base.messenger).get_alert(notice_id).is_acknowledgement_delivered
+    assert list_states(sender) == ["acknowledged"]
+
+
+def test_only_a_coordinator_closes_an_sos(network, sender, recipient):
+    notice_id = send_alert(sender, recipients=[recipient.identity.address])
+    network.advance_time(10)
+    for endpoint in sender, recipient:
+        with pytest.raises(InputError, match="only a coordinator"):
+            call_service(endpoint, SosService.close_alert, notice_id)
