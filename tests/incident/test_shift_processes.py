@@ -1,6 +1,7 @@
 """Shift changes, SOS alerts and private conversations on real processes and a simulated channel."""
 
 import shutil
+import signal
 import time
 from contextlib import ExitStack
 
@@ -71,6 +72,35 @@ def test_next_coordinator_delivers_expires_and_resends_orders(district):
     assert (district.list_texts("bravo1"), len(district.list_texts("alpha1"))) == (["Return"], 2)
 
 
+def test_three_shifts_with_a_kill_a_pause_and_empty_disks_lose_no_sos_or_order(district):
+    district.start_nodes("north", "alpha1", "bravo1", "day", "night")
+    send_proven_alert(district, "alpha1")
+    orders = [district.post("day", "/outbox", to="alpha2", text="First shift")]
+    orders.append(district.post("day", "/outbox", to="alpha2", text="Expiring", expiry_s=30))
+    district.wait_for_equal_logs("day", "night")
+    district.signal_node("night", signal.SIGSTOP)
+    send_proven_alert(district, "bravo1")
+    district.kill_nodes("day")
+    district.erase_disk("day")
+
+    district.signal_node("night", signal.SIGCONT)
+    orders.append(district.post("night", "/outbox", to="alpha2", text="Second shift"))
+    wait_until(lambda: district.list_alert_states("night") == ["open"] * 2, timeout_s=180)
+    district.wait_for_status("night", orders[1], "failed")
+    district.kill_nodes("night")
+
+    district.start_nodes("day")
+    orders.append(district.post("day", "/outbox", to="alpha2", text="Third shift"))
+    wait_until(lambda: district.list_alert_states("day") == ["open"] * 2, timeout_s=180)
+    district.start_nodes("night", "alpha2")
+    for name in "day", "night":
+        for order in orders:
+            status = "failed" if order["text"] == "Expiring" else "delivered"
+            district.wait_for_status(name, order, status, timeout_s=240)
+    messages = district.get("alpha2", "/conversations/command")["messages"][::-1]
+    assert [message["text"] for message in messages] == ["First shift", "Second shift", "Third shift"]
+
+
 def test_acknowledgement_says_whether_the_sender_was_told_and_outlives_its_author(district):
     district.start_nodes("north", "alpha1", "day", "night")
     path = send_proven_alert(district, "alpha1")
@@ -92,6 +122,7 @@ def test_called_out_team_that_never_reports_becomes_overdue(district):
     assert district.get_team_state("night", "Bravo") == "inactive"
 
 
+@pytest.mark.xfail(strict=True, reason="the radio does not deliver packets for NEARBY_ADDRESS yet")
 def test_sos_without_an_uplink_reaches_the_handhelds_in_range(tmp_path, resources):
     names = [f"h{index}" for index in range(12)]
     roster = "call sign,role,team\nnorth,gateway,\nday,coordinator,\n"

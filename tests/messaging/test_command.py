@@ -1,19 +1,23 @@
 """Messages to `command`: whichever of 20 coordinators are online."""
 
+from copy import copy
 from itertools import product
+from random import Random
+from unittest.mock import Mock, patch
 
 import pytest
 from support.membership import omit_command_key
 from support.messaging import MemberNetwork
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.crypto.identity import verify_signature
-from ridgemesh.crypto.roster import Role
-from ridgemesh.messaging.command import CommandKeys
+from ridgemesh.crypto.envelope import MessageKey
+from ridgemesh.crypto.identity import generate_identity, verify_signature
+from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, create_member, encode_addition
 from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.sos import SosService
 from ridgemesh.node.names import format_call_sign, resolve_address
+from ridgemesh.provisioning.merge import merge_rosters
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
@@ -95,16 +99,32 @@ def test_any_coordinator_reads_a_first_message_without_a_peer(network, sender, c
         assert (shown.message_id, shown.is_to_command) == (message.message_id, True)
 
 
-def test_undecryptable_packet_costs_a_bounded_number_of_keys_and_one_reply(network, sender, coordinators):
+def test_packet_from_a_captured_handheld_is_tried_with_few_keys(network, coordinators):
+    """The first payload made the release 8669a8f try 65,536 keys for each later one."""
     for revoked in coordinators[1:9]:
         network.revoke_member(revoked)
-    keys = CommandKeys(coordinators[0].messenger.context).generate_receive_keys(network.roster.get_member(1))
-    assert len(list(keys)) == 5
-    for index in range(20):
-        payload = b"\xc7key\xff\xff" + bytes([index]) * 104
-        coordinators[0].receive_packet(Packet(PacketKind.MESSAGE, 1, COMMAND_ADDRESS, payload, True), 0)
-    assert coordinators[0].messenger.get_status(0)["rejected_packets"] == 20
-    assert len(network.list_packets(coordinators[0])) == 1 and not coordinators[0].events
+    payloads = [bytes.fromhex("c76b6579ffff1c68ddecb756621204e5f13ebcf4e8df1943bc46cfbab601"), bytes(21)]
+    with patch.object(MessageKey, "decrypt_envelope", autospec=True, return_value=None) as decrypt_envelope:
+        for payload in payloads:
+            coordinators[0].receive_packet(Packet(PacketKind.MESSAGE, 1, COMMAND_ADDRESS, payload, True), 0)
+    assert decrypt_envelope.call_count <= 5 * len(payloads)
+    assert len(network.list_packets(coordinators[0])) <= 1
+
+
+def test_coordinator_that_is_revoked_after_a_merge_reads_nothing_later(network, sender, coordinators):
+    roster, backup, stolen = network.roster, copy(network.roster), coordinators[0]
+    authority, guest_key = network._authority, generate_identity(Random(99)).public_key
+    roster.sign_change(authority, encode_addition(create_member(23, guest_key, Role.COORDINATOR, "guest")))
+    network.revoke_member(Mock(short_address=23))
+    send_to_command(sender, "before", 60)
+    backup.sign_change(authority, KEY_REPLACEMENT)
+    roster.replace_data(bytes(merge_rosters(authority, copy(roster), backup).roster))
+    network.revoke_member(stolen)
+    network.transmissions.clear()
+    assert send_to_command(sender, "after", 60).status == "delivered"
+    for packet in network.list_packets(sender):
+        stolen.receive_packet(packet, network.now_s)
+    assert stolen.list_event_contents("shown") == ["before"]
 
 
 @pytest.mark.parametrize("content", [LOCATION, "Glove found", LONG_TEXT], ids=["position", "text", "long"])

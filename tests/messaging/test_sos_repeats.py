@@ -74,6 +74,17 @@ def test_many_alerts_of_one_sender_share_the_airtime_of_two(network, sender):
     assert len(measure_repetitions(network, 7200)) <= 2 * 7200 / 105
 
 
+def test_named_recipients_take_turns():
+    network = MemberNetwork(8)
+    sender, *recipients = network.endpoints
+    send_alert(sender, recipients=[recipient.identity.address for recipient in recipients])
+    network.advance_time(10)
+    network.transmissions.clear()
+    network.advance_time(4 * 140)
+    destinations = [packet.destination for packet in network.list_packets(sender)]
+    assert set(destinations) == set(range(2, 9)) and len(destinations) <= 10
+
+
 def test_repetitions_back_off_while_the_queue_is_stalled(network, sender):
     send_alert(sender)
     network.advance_time(10)

@@ -40,9 +40,8 @@ class MessageKey:
 
     def __init__(self, secret: bytes, sender: bytes, recipient: bytes) -> None:
         self.addresses = sender + recipient
-        keys = HKDF(SHA256(), 4 * KEY_BYTES, None, _MESSAGE_KEY_DOMAIN + self.addresses).derive(secret)
-        self._key, self.salt = keys[: 2 * KEY_BYTES], keys[2 * KEY_BYTES : -KEY_BYTES]
-        self.wrapping_key = keys[-KEY_BYTES:]
+        keys = HKDF(SHA256(), 3 * KEY_BYTES, None, _MESSAGE_KEY_DOMAIN + self.addresses).derive(secret)
+        self._key, self.salt = keys[: 2 * KEY_BYTES], keys[2 * KEY_BYTES :]
 
     def encrypt_envelope(self, plaintext: bytes, label: Label) -> bytes:
         tag = _compute_tag(self._key, label.value + plaintext)

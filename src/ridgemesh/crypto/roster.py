@@ -332,7 +332,7 @@ class Roster:
         return parse_command_key_record(self._read_command_key(count)) if count else None
 
     def list_command_keys(self) -> list[CommandKeyRecord]:
-        return list(map(parse_command_key_record, self._read_lists().command_keys))
+        return list(map(parse_command_key_record, self._read_command_keys()))
 
     def sign_command_key(self, authority: Identity, generation_min: int = 0) -> None:
         """Sign the changes after which each coordinator holds the command key, and no revoked one does."""
@@ -433,7 +433,7 @@ class Roster:
             case ChangeType.PROOF_KEY:
                 version = self._replace_lists(body, proof_keys=self.list_proof_keys()[:-1])
             case ChangeType.COMMAND_KEY:
-                version = self._replace_lists(body, command_keys=self._read_lists().command_keys[:-1])
+                version = self._replace_lists(body, command_keys=self._read_command_keys()[:-1])
         _HEADER.pack_into(body, 0, _MAGIC, version, number - 1, key_epoch, member_count)
         self.replace_data(bytes(body) + signature)
 
@@ -478,7 +478,7 @@ class Roster:
         elif change.startswith(bytes([ChangeType.COMMAND_KEY])):
             index = self._command_key_count + 1
             record = change[1:].ljust(COMMAND_KEY_RECORD_BYTES, b"\0")
-            version = self._replace_lists(body, command_keys=[*self._read_lists().command_keys, record])
+            version = self._replace_lists(body, command_keys=[*self._read_command_keys(), record])
         else:
             raise MalformedPacketError(f"change {change[:3].hex()} does not apply to roster {self.number}")
         if key_epoch > KEY_EPOCH_MAX or member_count > MEMBER_COUNT_MAX:
@@ -489,9 +489,8 @@ class Roster:
         _HEADER.pack_into(body, 0, _MAGIC, version, number + 1, key_epoch, member_count)
         return bytes(body) + _LOG_ENTRY.pack(change[0], index, self._data[-SIGNATURE_BYTES:])
 
-    def _read_lists(self) -> _Lists:
-        command_keys = list(map(self._read_command_key, range(1, self._command_key_count + 1)))
-        return _Lists(self.list_abandonments(), self.list_proof_keys(), command_keys)
+    def _read_command_keys(self) -> list[bytes]:
+        return list(map(self._read_command_key, range(1, self._command_key_count + 1)))
 
     def _read_command_key(self, index: int) -> bytes:
         end = self._log_offset - (self._command_key_count - index) * COMMAND_KEY_RECORD_BYTES
@@ -499,7 +498,8 @@ class Roster:
 
     def _replace_lists(self, body: bytearray, **changed_lists: Sequence[Any]) -> int:
         """Write the lists into `body`, a copy of this roster, and return its new format version."""
-        version, lists = self._read_lists()._replace(**changed_lists).encode()
+        present_lists = _Lists(self.list_abandonments(), self.list_proof_keys(), self._read_command_keys())
+        version, lists = present_lists._replace(**changed_lists).encode()
         body[self._index_end : self._log_offset] = lists
         return version
 

@@ -37,6 +37,7 @@ TEAMMATE_COUNT_MAX = 12
 _JITTER_RANGE = (0.75, 1.0)
 _AGE_SHARE = 0.1  # The interval grows with the age of an SOS that is acknowledged, or is this old:
 _STALE_AGE_S = 72 * 3600
+_RECIPIENT_COUNT_MAX = 2  # Of one repetition. More named recipients take turns.
 _FULL_RATE_ALERT_COUNT = 2  # More alerts of one node share the airtime of this many.
 # A repetition that is still queued after this time is slow. A lost acknowledgement can cause one,
 # but each further one in a row doubles the interval.
@@ -147,7 +148,9 @@ class SosRepeater:
             alert.repeat_due_s = now_s - _QUEUE_TIMEOUT_S + self._draw_interval_s(alert, copies)
             return
         pending_recipients = {copy.recipient for copy in copies if copy.status is MessageStatus.PENDING}
-        for recipient in sorted({copy.recipient for copy in copies} - pending_recipients):
+        recipients = sorted({copy.recipient for copy in copies} - pending_recipients)
+        turn_count = max(1, math.ceil(len(recipients) / _RECIPIENT_COUNT_MAX))
+        for recipient in recipients[alert.repeat_count % turn_count :: turn_count]:
             record = self._create_record(copies[0])
             packets = self._members.create_repetition(recipient, record, alert.repeat_count)
             alert.queued_packets += [packet for packet in packets if context.offer_packet(packet, now_s)]
