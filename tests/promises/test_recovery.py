@@ -294,6 +294,7 @@ def test_full_disk_refuses_sends_and_withholds_proofs():
     simulation = create_simulation()
     handheld, coordinator = simulation.handhelds[0], simulation.coordinators[0]
     database = handheld.host.database
+    database.execute("VACUUM")  # A migration leaves free pages.
     database.execute("PRAGMA max_page_count=1")  # SQLite raises this to the current size.
     text = "Copy " * 819  # It needs a page of its own.
     assert handheld.send_text(coordinator.address, text) is None
