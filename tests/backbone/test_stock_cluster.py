@@ -21,7 +21,7 @@ LINK_SETUP_S = 30  # The handshake waits behind the first junk in the radio queu
 
 def send_text(node, recipient, text, timeout_s=TIMEOUT_S, **fields):
     """Return the final status of the message."""
-    message = node.send_message({"to": recipient, "text": text, **fields})
+    message = node.send_message({"to": recipient, "text": text, "is_private": True, **fields})
     return node.wait_for_outcome(message, timeout_s)["status"]
 
 

@@ -4,7 +4,7 @@ import pytest
 from click.testing import CliRunner
 
 from ridgemesh.cli.main import main
-from ridgemesh.testbed.capacity import LOAD_MAX, Trial, find_capacity
+from ridgemesh.testbed.capacity import LOAD_MAX, Trial, find_capacity, find_next_uplink
 from ridgemesh.testbed.generator import GeneratorOptions
 
 
@@ -12,6 +12,18 @@ from ridgemesh.testbed.generator import GeneratorOptions
 def test_search_converges_below_the_limit(limit, expected):
     result = find_capacity(GeneratorOptions(), 0.04, lambda o: Trial(o.load, o.load <= limit, False, {}))
     assert expected / 1.04 <= result["capacity"] <= expected
+
+
+@pytest.mark.parametrize(
+    ("limits", "expected_relay"), [({"a": 1100, "b": 2000, "c": 1900}, "b"), ({"a": 900, "c": 1000}, None)]
+)
+def test_next_uplink_is_the_relay_with_the_highest_capacity(limits, expected_relay):
+    def run_trial(options, uplink):
+        return Trial(options.load, options.load <= limits[uplink], False, {})
+
+    result = find_next_uplink(GeneratorOptions(), 0.04, run_trial, list(limits), 1000)
+    assert (result["relay"], len(result["trials"]["c"])) == (expected_relay, 1)
+    assert max(limits.values()) / 1.041 <= 1000 + result["gain"] == result["capacity"] <= max(limits.values())
 
 
 @pytest.mark.slow

@@ -4,6 +4,7 @@ from support.simulation import create_scenario_document, create_simulation
 from ridgemesh.radio.frame import TAG_BYTES, Hop, encode_header, encode_hop
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.testbed.airtime import TIME_CLASSES, RadioTimeCounter
+from ridgemesh.testbed.pages.run_page import render_run_page
 from ridgemesh.testbed.scenario import parse_scenario
 
 
@@ -54,3 +55,16 @@ def test_report_locates_late_messages_in_space_and_time():
     assert report["radio_time_s"]["gateway0"]["payload"] > 0 == report["radio_time_s"]["gateway1"]["payload"]
     for times_s in report["radio_time_s"].values():
         assert sum(times_s.values()) == pytest.approx(900, abs=0.01)
+
+
+def test_handhelds_without_a_link_are_the_worst_neighborhood():
+    simulation = create_simulation(
+        links=[["gateway0", "handheld0", 20, 0], ["handheld1", "handheld2", 20, 0]]
+    )
+    for sender in [simulation.handhelds[0]] * 20 + simulation.handhelds[1:]:
+        sender.send_text(simulation.coordinators[0].address, "Copy")
+        simulation.advance_time(15)
+    report = simulation.create_report()
+    shares = {name: group["on_time_share"] for name, group in report["neighborhoods"].items()}
+    assert (report["worst_neighborhood"], shares) == ("(no link)", {"(no link)": 0, "gateway0": 1})
+    assert "(no link)" in render_run_page(simulation.scenario, report)

@@ -3,16 +3,20 @@ from support.simulation import create_chain, create_scenario_document
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.uplinks import rank_uplink_sites
+from ridgemesh.testbed.uplinks import Topology
 
 
 def test_relay_of_distant_handhelds_ranks_first():
-    assert rank_uplink_sites(create_scenario_document(relay_count=3)) == ["relay2", "relay1", "relay0"]
+    assert Topology(create_scenario_document(relay_count=3)).rank_uplink_sites() == [
+        "relay2",
+        "relay1",
+        "relay0",
+    ]
 
 
 def test_relay_of_unreachable_handhelds_ranks_first():
     links = create_chain("gateway0", "relay0", "handheld0") + create_chain("relay1", "handheld1")
-    assert rank_uplink_sites(create_scenario_document(links=links))[0] == "relay1"
+    assert Topology(create_scenario_document(links=links)).rank_uplink_sites()[0] == "relay1"
 
 
 def test_extra_uplinks_change_only_the_roles_of_relays():

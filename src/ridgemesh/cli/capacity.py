@@ -6,16 +6,21 @@ import statistics
 import sys
 from functools import partial
 from multiprocessing import Pool
+from pathlib import Path
 from typing import Any, TextIO
 
 import click
+from click.core import ParameterSource
 
 from ridgemesh.cli.scenario_options import add_generator_options, page_option
 from ridgemesh.core.errors import InputError
-from ridgemesh.testbed.capacity import Trial, find_capacity, run_trial
-from ridgemesh.testbed.generator import GeneratorOptions
-from ridgemesh.testbed.pages.capacity_page import render_capacity_page
+from ridgemesh.testbed.capacity import Trial, create_document, find_capacity, find_next_uplink, run_trial
+from ridgemesh.testbed.generator import GeneratorOptions, JsonObject
+from ridgemesh.testbed.pages.capacity_page import format_next_uplink, render_capacity_page
 from ridgemesh.testbed.report import format_times
+from ridgemesh.testbed.scenario import load_document
+from ridgemesh.testbed.traffic import TRAFFIC_OPTION_NAMES
+from ridgemesh.testbed.uplinks import Topology
 
 
 def _parse_seeds(text: str) -> list[int]:
@@ -25,15 +30,56 @@ def _parse_seeds(text: str) -> list[int]:
         raise InputError(f"seeds={text!r} is not a list of integers such as 1,2,3") from error
 
 
-def _run_and_log_trial(options: GeneratorOptions) -> Trial:
-    trial = run_trial(options)
+def _load_district(path: Path, options: dict[str, Any]) -> JsonObject:
+    """Return the scenario at `path`, and copy its times into the `options` that the user did not give."""
+    get_source = click.get_current_context().get_parameter_source
+    given_names = {name for name in options if get_source(name) is not ParameterSource.DEFAULT}
+    if names := sorted(given_names - TRAFFIC_OPTION_NAMES):
+        raise InputError(
+            f"--{names[0].replace('_', '-')} applies only to a generated district, not to {path}"
+        )
+    document, _ = load_document(path)
+    options |= {name: round(document[f"{name}_s"]) for name in {"warmup", "duration", "drain"} - given_names}
+    topology = Topology(document)
+    if names := sorted(topology.handhelds - topology.compute_routes().keys()):
+        click.echo(
+            f"Warning: {len(names)} handhelds, such as {names[0]!r}, start with no route to a gateway. "
+            "Their messages count as late at any load.",
+            err=True,
+        )
+    return document
+
+
+def _run_and_log_trial(
+    options: GeneratorOptions, district: JsonObject | None, uplink: str | None = None
+) -> Trial:
+    trial = run_trial(options, district, uplink)
+    label = f"seed {options.seed}" + (f", uplink at {uplink}" if uplink else "")
     outcome = "stopped early" if trial.is_stopped_early else format_times(trial.report)
     violation_count = len(trial.report["violations"])
-    click.echo(f"seed {options.seed}, {trial.load}/h: {outcome}; {violation_count} violations", err=True)
+    click.echo(f"{label}, {trial.load}/h: {outcome}; {violation_count} violations", err=True)
     return trial
 
 
+def _search_seed(
+    options: GeneratorOptions, district: JsonObject | None, resolution: float, candidate_count: int
+) -> dict[str, Any]:
+    run = partial(_run_and_log_trial, district=district)
+    result = find_capacity(options, resolution, run)
+    relays = Topology(create_document(options, district)).rank_uplink_sites()[:candidate_count]
+    next_uplink = find_next_uplink(options, resolution, run, relays, result["capacity"]) if relays else None
+    return result | {"next_uplink": next_uplink}
+
+
+def _list_trials(result: dict[str, Any]) -> list[dict[str, Any]]:
+    uplink_trials = result["next_uplink"]["trials"].values() if result["next_uplink"] else ()
+    return [trial for trials in (result["trials"], *uplink_trials) for trial in trials]
+
+
 @click.command("capacity")
+@click.argument(
+    "scenario_path", metavar="[SCENARIO]", required=False, type=click.Path(dir_okay=False, path_type=Path)
+)
 @click.option("--seeds", default="1,2,3,4,5", show_default=True, help="Seeds, separated by commas.")
 @click.option(
     "--start-load", default=4000, show_default=True, help="First load to try, in messages per hour."
@@ -46,27 +92,43 @@ def _run_and_log_trial(options: GeneratorOptions) -> Trial:
     help="Relative gap between a passing and a failing load at which the search ends.",
 )
 @click.option(
+    "--uplink-candidates",
+    "candidate_count",
+    type=click.IntRange(min=0),
+    default=3,
+    show_default=True,
+    help="Relays to simulate as the site of another uplink. 0 takes about half the time.",
+)
+@click.option(
     "--jobs", "job_count", type=click.IntRange(min=1), help="Processes. Default: one per seed or core."
 )
 @click.option("--json", "as_json", is_flag=True, help="Print the result, with every trial's report, as JSON.")
 @page_option
 @add_generator_options("seed", "load")
 def command(
+    scenario_path: Path | None,
     seeds: str,
     start_load: int,
     resolution: float,
+    candidate_count: int,
     job_count: int | None,
     as_json: bool,
     page_file: TextIO | None,
     **options: Any,
 ) -> None:
-    """Find the highest load with 99% on time, by simulation.
+    """Find the highest load with 99% on time, and the relay whose uplink would gain most, by simulation.
 
+    With SCENARIO, such as the output of `plan`, its nodes and links carry the generator's traffic.
     Exits 1 if any trial broke a promise.
     """
+    district = _load_district(scenario_path, options) if scenario_path else None
     searches = [GeneratorOptions(seed=seed, load=start_load, **options) for seed in _parse_seeds(seeds)]
     with Pool(min(job_count or os.cpu_count() or 1, len(searches))) as pool:
-        results = pool.map(partial(find_capacity, resolution=resolution, run=_run_and_log_trial), searches, 1)
+        results = pool.map(
+            partial(_search_seed, district=district, resolution=resolution, candidate_count=candidate_count),
+            searches,
+            1,
+        )
     capacities = [result["capacity"] for result in results]
     median, worst = statistics.median(capacities), min(capacities)
     summary = f"capacity: median {median:g}, worst {worst} messages/h"
@@ -74,6 +136,7 @@ def command(
         changes = [
             f"{name}={value}" for name, value in options.items() if value != getattr(GeneratorOptions(), name)
         ]
+        changes[:0] = [scenario_path.name] if scenario_path else []
         page_file.write(
             render_capacity_page(
                 f"Simulated {summary}. District: {', '.join(changes) or 'default'}.", results
@@ -84,6 +147,8 @@ def command(
     else:
         for result in results:
             click.echo(f"seed {result['seed']}: {result['capacity']} messages/h")
+            if result["next_uplink"]:
+                click.echo(f"  best next uplink: {format_next_uplink(result['next_uplink'])}")
         click.echo(summary)
-    if any(trial["report"]["violations"] for result in results for trial in result["trials"]):
+    if any(trial["report"]["violations"] for result in results for trial in _list_trials(result)):
         sys.exit(1)

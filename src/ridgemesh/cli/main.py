@@ -33,6 +33,7 @@ SUBCOMMAND_NAMES = (
     "export",
     "backup",
     "restore",
+    "plan",
     "scenario",
     "sim",
     "cluster",

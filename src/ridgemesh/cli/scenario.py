@@ -1,6 +1,5 @@
 """`ridgemesh scenario`."""
 
-import gzip
 import json
 from pathlib import Path
 from typing import Any
@@ -8,8 +7,8 @@ from typing import Any
 import click
 
 from ridgemesh.cli.scenario_options import add_generator_options
-from ridgemesh.core.errors import StorageError
 from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario import save_document
 
 
 @click.command("scenario")
@@ -23,12 +22,8 @@ from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
 )
 def command(output_path: Path | None, **options: Any) -> None:
     """Generate a seeded district scenario."""
-    text = json.dumps(generate_scenario(GeneratorOptions(**options)), separators=(",", ":"))
+    document = generate_scenario(GeneratorOptions(**options))
     if output_path is None:
-        click.echo(text, nl=False)
-        return
-    data = gzip.compress(text.encode(), mtime=0) if output_path.suffix.lower() == ".gz" else text.encode()
-    try:
-        output_path.write_bytes(data)
-    except OSError as error:
-        raise StorageError(f"cannot write {output_path}: {error.strerror}") from error
+        click.echo(json.dumps(document, separators=(",", ":")), nl=False)
+    else:
+        save_document(output_path, document)

@@ -1,11 +1,12 @@
 """The search for capacity: the highest load at which 99% of messages are proven on time."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Any, NamedTuple
 
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.generator import GeneratorOptions, JsonObject, generate_scenario
 from ridgemesh.testbed.report import (
     ON_TIME_LIMIT_S,
     ON_TIME_SHARE_MIN,
@@ -14,6 +15,8 @@ from ridgemesh.testbed.report import (
 )
 from ridgemesh.testbed.scenario import SendEvent, parse_scenario
 from ridgemesh.testbed.simulator import Simulator
+from ridgemesh.testbed.traffic import replace_traffic
+from ridgemesh.testbed.uplinks import add_uplink
 
 LOAD_MIN = 50
 LOAD_MAX = 100_000
@@ -32,9 +35,20 @@ class Trial(NamedTuple):
     decided: dict[str, Any] | None = None  # `summarize_times` of the messages old enough to be late.
 
 
-def run_trial(options: GeneratorOptions) -> Trial:
-    """Simulate `options`, stopping once so many messages are late that the trial cannot pass."""
-    scenario = parse_scenario(generate_scenario(options))
+def create_document(options: GeneratorOptions, district: JsonObject | None = None) -> JsonObject:
+    """Return the scenario of `options`, on the nodes and links of `district` if that is given."""
+    return generate_scenario(options) if district is None else replace_traffic(district, options)
+
+
+def run_trial(
+    options: GeneratorOptions, district: JsonObject | None = None, uplink: str | None = None
+) -> Trial:
+    """Simulate `options`, stopping once so many messages are late that the trial cannot pass.
+
+    The relay named `uplink` is made a gateway.
+    """
+    document = create_document(options, district)
+    scenario = parse_scenario(add_uplink(document, uplink) if uplink else document)
     send_count = sum(isinstance(e, SendEvent) and scenario.is_measured(e.at_s) for e in scenario.events)
     simulator = Simulator(scenario)
     scheduler = simulator.scheduler
@@ -60,15 +74,18 @@ def run_trial(options: GeneratorOptions) -> Trial:
 
 
 def find_capacity(
-    options: GeneratorOptions, resolution: float, run: Callable[[GeneratorOptions], Trial] = run_trial
+    options: GeneratorOptions,
+    resolution: float,
+    run: Callable[[GeneratorOptions], Trial] = run_trial,
+    passed_load: int = 0,
 ) -> dict[str, Any]:
     """Bracket capacity from `options.load`, then bisect until the bounds differ by the share `resolution`.
 
-    The result's `capacity` is the highest load that passed, or 0 if none did.
+    The result's `capacity` is the highest load that passed, or `passed_load` if none above it did.
     """
     trials: list[Trial] = []
-    passed_load, failed_load, load = 0, math.inf, options.load
-    while passed_load < load < failed_load and failed_load > passed_load * (1 + resolution):
+    failed_load, load = math.inf, options.load
+    while passed_load < load < failed_load and failed_load > passed_load * (1 + resolution) + 1:
         trials.append(run(replace(options, load=load)))
         if trials[-1].is_passed:
             passed_load = load
@@ -81,3 +98,31 @@ def find_capacity(
         else:
             load = round(math.sqrt(passed_load * failed_load))
     return {"seed": options.seed, "capacity": passed_load, "trials": [trial._asdict() for trial in trials]}
+
+
+def find_next_uplink(
+    options: GeneratorOptions,
+    resolution: float,
+    run: Callable[..., Trial],
+    relays: Sequence[str],
+    capacity: int,
+) -> dict[str, Any]:
+    """Return the one of `relays` whose uplink raises `capacity` most. `run` takes the relay as `uplink`.
+
+    A relay is first tried just above the best capacity so far, so one that does not beat it costs one trial.
+    """
+    best_relay, best_capacity, trials = None, capacity, {}
+    for relay in relays:
+        load = math.floor(best_capacity * (1 + resolution)) + 1 if best_capacity else options.load
+        result = find_capacity(
+            replace(options, load=load), resolution, partial(run, uplink=relay), best_capacity
+        )
+        trials[relay] = result["trials"]
+        if result["capacity"] > best_capacity:
+            best_relay, best_capacity = relay, result["capacity"]
+    return {
+        "relay": best_relay,
+        "capacity": best_capacity,
+        "gain": best_capacity - capacity,
+        "trials": trials,
+    }

@@ -3,7 +3,7 @@
 Capacity is defined on this generator's output, so the order of its random draws must not change.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from copy import deepcopy
 from dataclasses import dataclass, field, fields
 from itertools import accumulate, combinations
@@ -134,6 +134,99 @@ def create_send(at_s: float, sender: str, recipient: str, **content: Any) -> Jso
     return {"at_s": round(at_s, 2), "type": "send", "from": sender, "to": recipient, **content}
 
 
+class TrafficGenerator:
+    """Draws messages and announce bursts. `generate_location(name, at_s)` returns a handheld's fix."""
+
+    def __init__(
+        self,
+        options: GeneratorOptions,
+        random: Random,
+        handhelds: list[str],
+        coordinators: list[str],
+        outsiders: list[str],
+        generate_location: Callable[[str, float], dict[str, float]],
+    ) -> None:
+        team_size = options.team_size
+        self.teams = [handhelds[index : index + team_size] for index in range(0, len(handhelds), team_size)]
+        self._options = options
+        self._random = random
+        self._handhelds = handhelds
+        self._coordinators = coordinators
+        self._outsiders = outsiders
+        self._generate_location = generate_location
+        self._end_s = options.warmup + options.duration
+
+    def generate_events(self) -> list[JsonObject]:
+        events = self._generate_sends()
+        for event in [e for e in events if "text" in e and e["to"] in self._coordinators][::25]:
+            event["priority"] = "emergency"
+        events += [
+            {"at_s": at_s, "type": "announce_burst", "count": 5000, "duration_s": 1}
+            for at_s in range(self._options.warmup + 300, self._end_s, 900)
+        ]
+        return events
+
+    def _get_exchange_rate_per_s(self, at_s: float) -> float:
+        options = self._options
+        factor = options.overload if 0 <= at_s - options.warmup < options.overload_duration else 1
+        return factor * options.load / _MESSAGES_PER_EXCHANGE / 3600
+
+    def _generate_tracker_sends(self, team_coordinators: list[str]) -> list[JsonObject]:
+        """Return periodic locations at the rate of the random ones, with a random phase per handheld."""
+        events = []
+        for index, name in enumerate(self._handhelds):
+            peer = team_coordinators[index // self._options.team_size]
+            at_s = self._options.warmup / 2
+            at_s += self._random.random() * self._get_tracker_interval_s(at_s)
+            while at_s < self._end_s:
+                events.append(create_send(at_s, name, peer, location=self._generate_location(name, at_s)))
+                at_s += self._get_tracker_interval_s(at_s)
+        return events
+
+    def _get_tracker_interval_s(self, at_s: float) -> float:
+        return len(self._handhelds) / (_LOCATION_SHARE * self._get_exchange_rate_per_s(at_s))
+
+    def _generate_sends(self) -> list[JsonObject]:
+        random, coordinators, names = self._random, self._coordinators, self._handhelds
+        coordinator_weights = [1 / (rank + 1) for rank in range(len(coordinators))]
+        team_coordinators = random.choices(coordinators, coordinator_weights, k=len(self.teams))
+        sender_ranks = random.sample(range(len(names)), len(names))
+        sender_weight_sums = list(accumulate(1 / (rank + 20) for rank in sender_ranks))
+        events: list[JsonObject] = []
+
+        def add_send(at_s: float, sender: str, recipient: str, **content: Any) -> None:
+            if at_s < self._end_s:
+                events.append(create_send(at_s, sender, recipient, **content))
+
+        at_s = self._options.warmup / 2
+        while (at_s := at_s + random.expovariate(self._get_exchange_rate_per_s(at_s))) < self._end_s:
+            index = random.choices(range(len(names)), cum_weights=sender_weight_sums)[0]
+            name, team_index, kind = names[index], index // self._options.team_size, random.random()
+            peer = team_coordinators[team_index]
+            if kind < _LOCATION_SHARE:
+                add_send(at_s, name, peer, location=self._generate_location(name, at_s))
+            elif kind < 0.82:
+                if self._outsiders and kind < 0.61:
+                    peer = random.choice(self._outsiders)
+                elif kind >= 0.72:
+                    peer = random.choices(coordinators, coordinator_weights)[0]
+                add_send(at_s, name, peer, text=generate_text(random, FIELD_TEXTS))
+                if random.random() < 0.5:
+                    delay_s = min(20 + random.expovariate(1 / 150), 1700)
+                    add_send(at_s + delay_s, peer, name, text=generate_text(random, BASE_TEXTS))
+            elif kind < 0.90:
+                add_send(at_s, peer, name, text=generate_text(random, BASE_TEXTS))
+            else:
+                pool = self.teams[team_index] if kind < 0.96 else names
+                peers = [n for n in pool if n != name] or [n for n in names if n != name]
+                add_send(at_s, name, random.choice(peers), text=generate_text(random, FIELD_TEXTS))
+        if self._options.trackers:
+            return [event for event in events if "text" in event] + self._generate_tracker_sends(
+                team_coordinators
+            )
+        return events
+
+
 class _Generator:
     def __init__(self, options: GeneratorOptions) -> None:
         self._options = options
@@ -156,8 +249,15 @@ class _Generator:
         self._coordinators = [f"coordinator{index:02}" for index in range(options.coordinators)]
         self._outsiders = [f"outsider{index:04}" for index in range(options.outsiders)]
         self._end_s = options.warmup + options.duration
-        names, team_size = list(self._handhelds), options.team_size
-        self._teams = [names[index : index + team_size] for index in range(0, len(names), team_size)]
+        self._traffic = TrafficGenerator(
+            options,
+            random,
+            list(self._handhelds),
+            self._coordinators,
+            self._outsiders,
+            self._generate_location,
+        )
+        self._teams = self._traffic.teams
         self._movement = TeamMovement(terrain, self._relays, self._handhelds)
 
     def list_nodes(self) -> list[JsonObject]:
@@ -189,13 +289,7 @@ class _Generator:
         shape_random = Random(f"shapes/{options.seed}")
         moving_teams = self._teams[: options.moving_teams]
         moves = self._movement.generate_events(shape_random, moving_teams, options.warmup // 2, self._end_s)
-        events = self._generate_sends()
-        for event in [e for e in events if "text" in e and e["to"] in self._coordinators][::25]:
-            event["priority"] = "emergency"
-        events += [
-            {"at_s": at_s, "type": "announce_burst", "count": 5000, "duration_s": 1}
-            for at_s in range(self._options.warmup + 300, self._end_s, 900)
-        ]
+        events = self._traffic.generate_events()
         if self._options.faults:
             events += self._generate_faults()
         if options.text_burst:
@@ -218,26 +312,6 @@ class _Generator:
             ]
         return [event | {"label": "text_burst"} for event in events]
 
-    def _get_exchange_rate_per_s(self, at_s: float) -> float:
-        options = self._options
-        factor = options.overload if 0 <= at_s - options.warmup < options.overload_duration else 1
-        return factor * options.load / _MESSAGES_PER_EXCHANGE / 3600
-
-    def _generate_tracker_sends(self, team_coordinators: list[str]) -> list[JsonObject]:
-        """Return periodic locations at the rate of the random ones, with a random phase per handheld."""
-        events = []
-        for index, name in enumerate(self._handhelds):
-            peer = team_coordinators[index // self._options.team_size]
-            at_s = self._options.warmup / 2
-            at_s += self._random.random() * self._get_tracker_interval_s(at_s)
-            while at_s < self._end_s:
-                events.append(create_send(at_s, name, peer, location=self._generate_location(name, at_s)))
-                at_s += self._get_tracker_interval_s(at_s)
-        return events
-
-    def _get_tracker_interval_s(self, at_s: float) -> float:
-        return len(self._handhelds) / (_LOCATION_SHARE * self._get_exchange_rate_per_s(at_s))
-
     def _generate_location(self, name: str, at_s: float) -> dict[str, float]:
         fix = perturb_point(self._random, self._movement.get_point(name, at_s), 0.05)
         altitude_m = round(self._terrain.get_elevation_m(fix))
@@ -246,46 +320,6 @@ class _Generator:
             "altitude_m": altitude_m,
             "accuracy_m": self._random.randint(3, 30),
         }
-
-    def _generate_sends(self) -> list[JsonObject]:
-        random, coordinators, names = self._random, self._coordinators, list(self._handhelds)
-        coordinator_weights = [1 / (rank + 1) for rank in range(len(coordinators))]
-        team_coordinators = random.choices(coordinators, coordinator_weights, k=len(self._teams))
-        sender_ranks = random.sample(range(len(names)), len(names))
-        sender_weight_sums = list(accumulate(1 / (rank + 20) for rank in sender_ranks))
-        events: list[JsonObject] = []
-
-        def add_send(at_s: float, sender: str, recipient: str, **content: Any) -> None:
-            if at_s < self._end_s:
-                events.append(create_send(at_s, sender, recipient, **content))
-
-        at_s = self._options.warmup / 2
-        while (at_s := at_s + random.expovariate(self._get_exchange_rate_per_s(at_s))) < self._end_s:
-            index = random.choices(range(len(names)), cum_weights=sender_weight_sums)[0]
-            name, team_index, kind = names[index], index // self._options.team_size, random.random()
-            peer = team_coordinators[team_index]
-            if kind < _LOCATION_SHARE:
-                add_send(at_s, name, peer, location=self._generate_location(name, at_s))
-            elif kind < 0.82:
-                if self._outsiders and kind < 0.61:
-                    peer = random.choice(self._outsiders)
-                elif kind >= 0.72:
-                    peer = random.choices(coordinators, coordinator_weights)[0]
-                add_send(at_s, name, peer, text=generate_text(random, FIELD_TEXTS))
-                if random.random() < 0.5:
-                    delay_s = min(20 + random.expovariate(1 / 150), 1700)
-                    add_send(at_s + delay_s, peer, name, text=generate_text(random, BASE_TEXTS))
-            elif kind < 0.90:
-                add_send(at_s, peer, name, text=generate_text(random, BASE_TEXTS))
-            else:
-                pool = self._teams[team_index] if kind < 0.96 else names
-                peers = [n for n in pool if n != name] or [n for n in names if n != name]
-                add_send(at_s, name, random.choice(peers), text=generate_text(random, FIELD_TEXTS))
-        if self._options.trackers:
-            return [event for event in events if "text" in event] + self._generate_tracker_sends(
-                team_coordinators
-            )
-        return events
 
     def _generate_faults(self) -> list[JsonObject]:
         random, relays, handhelds = self._random, list(self._relays), list(self._handhelds)
@@ -311,29 +345,32 @@ class _Generator:
         return events
 
 
+def apply_settings(document: JsonObject, options: GeneratorOptions) -> JsonObject:
+    """Return the scenario `document` with the seed, times, radio and uplinks that `options` select."""
+    times = {"warmup_s": options.warmup, "duration_s": options.duration, "drain_s": options.drain}
+    header = {"format": FORMAT_VERSION, "seed": options.seed, **times}
+    document = header | document | header
+    if options.duty_cycle != 100:
+        document["radio"] = document["radio"] | {"duty_cycle_percent": options.duty_cycle}
+    if options.modem:
+        document["modem"] = options.modem
+    if options.has_fading:
+        document["fading"] = FIELD_FADING._asdict()
+    for key in "state_budget_bytes", "nodes", "links", "events":  # The long lists stay at the file's end.
+        document[key] = document.pop(key)
+    return add_best_uplinks(document, options.extra_uplinks)
+
+
 def generate_scenario(options: GeneratorOptions) -> JsonObject:
     """Return the contents of a scenario file."""
     generator = _Generator(options)
-    settings = deepcopy(DEFAULT_SETTINGS)
-    state_budget_bytes = settings.pop("state_budget_bytes")
-    if options.duty_cycle != 100:
-        settings["radio"]["duty_cycle_percent"] = options.duty_cycle
-    if options.modem:
-        settings["modem"] = options.modem
     document = {
-        "format": FORMAT_VERSION,
-        "seed": options.seed,
-        "warmup_s": options.warmup,
-        "duration_s": options.duration,
-        "drain_s": options.drain,
-        **settings,
-        **({"fading": FIELD_FADING._asdict()} if options.has_fading else {}),
-        "state_budget_bytes": state_budget_bytes,
+        **deepcopy(DEFAULT_SETTINGS),
         "nodes": generator.list_nodes(),
         "links": generator.compute_links(),
         "events": generator.generate_events(),
     }
-    return add_best_uplinks(document, options.extra_uplinks)
+    return apply_settings(document, options)
 
 
 def create_unbounded_scenario(

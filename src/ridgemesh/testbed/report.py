@@ -20,6 +20,7 @@ ON_TIME_SHARE_MIN = 0.99
 DISTANT_HOP_COUNT = 3
 TIMELINE_INTERVAL_S = 60
 NEIGHBORHOOD_SAMPLE_COUNT_MIN = 20
+UNLINKED_NEIGHBORHOOD = "(no link)"  # Handhelds that hear no relay or gateway at the start.
 
 
 def compute_time_to_proof_s(record: MessageRecord) -> float:
@@ -133,7 +134,8 @@ def _summarize_callouts(scenario: Scenario, recorder: Recorder) -> list[dict[str
 
 
 def _summarize_neighborhoods(scenario: Scenario, records: Sequence[MessageRecord]) -> dict[str, Any]:
-    routers = assign_neighborhoods(scenario)
+    routers = dict.fromkeys(scenario.get_names(Role.HANDHELD), UNLINKED_NEIGHBORHOOD)
+    routers |= assign_neighborhoods(scenario)
     groups = defaultdict(list)
     for record in records:
         for router in {
@@ -142,7 +144,11 @@ def _summarize_neighborhoods(scenario: Scenario, records: Sequence[MessageRecord
             groups[router].append(record)
     summaries = {router: summarize_group(group) for router, group in groups.items()}
     names = sorted(summaries, key=lambda name: (summaries[name]["on_time_share"], name))
-    sampled_names = (name for name in names if len(groups[name]) >= NEIGHBORHOOD_SAMPLE_COUNT_MIN)
+    sampled_names = (
+        name
+        for name in names
+        if len(groups[name]) >= NEIGHBORHOOD_SAMPLE_COUNT_MIN or name == UNLINKED_NEIGHBORHOOD
+    )
     return {
         "neighborhoods": {name: summaries[name] for name in names},
         "worst_neighborhood": next(sampled_names, None),

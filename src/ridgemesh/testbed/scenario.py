@@ -13,6 +13,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
 from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, ROUTER_ROLES, UPLINK_ROLES
+from ridgemesh.node.files import convert_storage_errors
 from ridgemesh.testbed.battery import Battery
 from ridgemesh.testbed.fading import FadingParameters
 from ridgemesh.testbed.json_reader import ObjectReader
@@ -303,13 +304,24 @@ def parse_scenario(document: object, modem: str | None = None) -> Scenario:
 
 
 def load_scenario(path: Path, modem: str | None = None) -> Scenario:
-    """Read a `.json` or `.json.gz` scenario file."""
+    return load_document(path, modem)[1]
+
+
+def save_document(path: Path, document: object) -> None:
+    data = json.dumps(document, separators=(",", ":")).encode()
+    with convert_storage_errors(f"write {path}"):
+        path.write_bytes(gzip.compress(data, mtime=0) if path.suffix.lower() == ".gz" else data)
+
+
+def load_document(path: Path, modem: str | None = None) -> tuple[dict[str, Any], Scenario]:
+    """Read a `.json` or `.json.gz` scenario file, and return it both as JSON and parsed."""
     try:
         with gzip.open(path) if path.suffix.lower() == ".gz" else path.open("rb") as file:
             data = file.read(FILE_BYTES_MAX + 1)
         if len(data) > FILE_BYTES_MAX:
             raise InputError(f"scenario exceeds {FILE_BYTES_MAX} bytes")
-        return parse_scenario(json.loads(data), modem)
+        document = json.loads(data)
+        return document, parse_scenario(document, modem)
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
     except (ValueError, RecursionError) as error:

@@ -38,6 +38,14 @@ _PLOTS: tuple[tuple[str, str, _ValueGetter, float], ...] = (
 )
 
 
+def format_next_uplink(next_uplink: dict[str, Any] | None) -> str:
+    if next_uplink is None:
+        return "not simulated"
+    if next_uplink["relay"] is None:
+        return f"no gain at {', '.join(next_uplink['trials'])}"
+    return "{relay}, +{gain} to {capacity} messages/h".format_map(next_uplink)
+
+
 def render_capacity_page(summary: str, results: list[dict[str, Any]]) -> str:
     """Render the `results` of `find_capacity`, one for each seed."""
     plots = []
@@ -56,13 +64,14 @@ def render_capacity_page(summary: str, results: list[dict[str, Any]]) -> str:
             str(result["seed"]),
             f"{result['capacity']:,}",
             str(sum(len(t["report"]["violations"]) for t in result["trials"])),
+            format_next_uplink(result["next_uplink"]),
         )
         for result in results
     )
     return render_page(
         "Capacity",
         summary,
-        create_table(("Seed", "Capacity (messages/h)", "Violations"), rows),
+        create_table(("Seed", "Capacity (messages/h)", "Violations", "Best next uplink"), rows),
         create_element("div", *plots, class_="grid"),
         create_section(
             "Time at the busiest radio",

@@ -13,7 +13,7 @@ from ridgemesh.testbed.report import assign_neighborhoods
 from ridgemesh.testbed.scenario import Scenario
 
 _KM_PER_DEGREE = 111.2
-_WIDTH, _HEIGHT_MAX, _MARGIN = 1000, 850, 45
+MAP_WIDTH_PX, _HEIGHT_MAX, _MARGIN = 1000, 850, 45
 _BUSY_SHARE_LIMITS = 0.25, 0.5, 0.75
 _BUSY_COLORS = {
     "busy under 25%": "#eef5fb",
@@ -41,10 +41,10 @@ class _Projection:
         left_km, top_km = min(xs_km), min(ys_km)
         width_km, height_km = max(xs_km) - left_km, max(ys_km) - top_km
         self.km_per_px = max(
-            width_km / (_WIDTH - 2 * _MARGIN), height_km / (_HEIGHT_MAX - 2 * _MARGIN), 0.001
+            width_km / (MAP_WIDTH_PX - 2 * _MARGIN), height_km / (_HEIGHT_MAX - 2 * _MARGIN), 0.001
         )
         self.height_px = height_km / self.km_per_px + 2 * _MARGIN
-        left_px = (_WIDTH - width_km / self.km_per_px) / 2
+        left_px = (MAP_WIDTH_PX - width_km / self.km_per_px) / 2
         self.pixels = {
             name: (left_px + (x_km - left_km) / self.km_per_px, _MARGIN + (y_km - top_km) / self.km_per_px)
             for name, x_km, y_km in zip(coordinates, xs_km, ys_km, strict=True)
@@ -58,12 +58,13 @@ class _Projection:
         )
         return create_element("path", d="".join(segments), stroke=color)
 
-    def draw_scale_bar(self) -> list[Element]:
-        length_km, y = compute_tick_step(self.km_per_px * _WIDTH / 2), self.height_px - 10
-        return [
-            create_element("line", x1=12, x2=12 + length_km / self.km_per_px, y1=y, y2=y, stroke="#333"),
-            create_element("text", text=f"{length_km:g} km; north is up", x=12, y=y - 5),
-        ]
+
+def draw_scale_bar(km_per_px: float, height_px: float) -> list[Element]:
+    length_km, y = compute_tick_step(km_per_px * MAP_WIDTH_PX / 2), height_px - 10
+    return [
+        create_element("line", x1=12, x2=12 + length_km / km_per_px, y1=y, y2=y, stroke="#333"),
+        create_element("text", text=f"{length_km:g} km; north is up", x=12, y=y - 5),
+    ]
 
 
 def create_district_map(scenario: Scenario, report: dict[str, Any]) -> Element:
@@ -81,13 +82,19 @@ def create_district_map(scenario: Scenario, report: dict[str, Any]) -> Element:
     ]
     for name, (x, y) in sorted(projection.pixels.items(), key=lambda item: item[0] in routers):
         if name in routers:
-            elements += _draw_router(name, scenario.roles[name], x, y, compute_busy_share(routers[name]))
+            elements += _draw_busy_router(name, scenario.roles[name], x, y, compute_busy_share(routers[name]))
         elif scenario.roles[name] is Role.HANDHELD:
             elements.append(_draw_handheld(name, x, y, report["late_messages"].get(name, 0)))
-    view_box = f"0 0 {_WIDTH} {projection.height_px:.0f}"
+    view_box = f"0 0 {MAP_WIDTH_PX} {projection.height_px:.0f}"
     return create_element(
         "div",
-        create_element("svg", *elements, *projection.draw_scale_bar(), viewBox=view_box, class_="map"),
+        create_element(
+            "svg",
+            *elements,
+            *draw_scale_bar(projection.km_per_px, projection.height_px),
+            viewBox=view_box,
+            class_="map",
+        ),
         create_legend(
             _BUSY_COLORS | {"handheld": _ON_TIME_COLOR, "handheld with late messages": _LATE_COLOR}
         ),
@@ -100,17 +107,22 @@ def _draw_handheld(name: str, x: float, y: float, late_count: int) -> Element:
     return create_element("circle", tooltip, cx=x, cy=y, r=radius, fill=color, fill_opacity=0.6)
 
 
-def _draw_router(name: str, role: Role, x: float, y: float, busy_share: float) -> list[Element]:
+def _draw_busy_router(name: str, role: Role, x: float, y: float, busy_share: float) -> list[Element]:
+    color = list(_BUSY_COLORS.values())[bisect_right(_BUSY_SHARE_LIMITS, busy_share)]
+    return draw_router(name, role, x, y, color, f"channel {busy_share:.0%} busy")
+
+
+def draw_router(name: str, role: Role, x: float, y: float, color: str, detail: str) -> list[Element]:
     size, corner_radius = (20, 0) if role is Role.GATEWAY else (14, 7)
     marker = create_element(
         "rect",
-        create_tooltip(f"{name}: channel {busy_share:.0%} busy"),
+        create_tooltip(f"{name}: {detail}"),
         x=x - size / 2,
         y=y - size / 2,
         width=size,
         height=size,
         rx=corner_radius,
-        fill=list(_BUSY_COLORS.values())[bisect_right(_BUSY_SHARE_LIMITS, busy_share)],
+        fill=color,
         stroke="#1c2430",
     )
     return [marker, create_element("text", text=name, x=x, y=y - size / 2 - 4, text_anchor="middle")]

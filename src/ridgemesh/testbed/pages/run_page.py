@@ -53,7 +53,7 @@ def _create_neighborhood_table(scenario: Scenario, report: dict[str, Any]) -> El
             f"{groups[name]['measured']:,}",
             f"{late_counts[name]:,}",
             f"{groups[name]['on_time_share']:.1%}",
-            f"{compute_busy_share(report['radio_time_s'][name]):.0%}",
+            f"{compute_busy_share(report['radio_time_s'][name]):.0%}" if name in scenario.roles else "",
         )
         for name in names[:_ROW_COUNT_MAX]
     )
