@@ -137,6 +137,19 @@ def test_sos_is_open_again_if_its_sender_returns_after_the_acknowledgement_faile
     assert list_states(sender) == ["acknowledged"]
 
 
+def test_coordinator_that_missed_the_cancellation_learns_of_it_when_it_acknowledges(network, sender, base):
+    notice_id = send_alert(sender)
+    network.advance_time(10)
+    backup = base.database.serialize()
+    call_service(sender, SosService.cancel_alert, notice_id)
+    network.advance_time(600)
+    base.database.deserialize(backup)
+    base.restart_messenger()
+    assert call_service(base, SosService.acknowledge_alert, notice_id).state == "acknowledged"
+    network.advance_time(10)
+    assert list_states(base) == ["cancelled"]
+
+
 def test_only_a_coordinator_closes_an_sos(network, sender, recipient):
     notice_id = send_alert(sender, recipients=[recipient.identity.address])
     network.advance_time(10)

@@ -99,6 +99,8 @@ class NodeService:
             mailbox = self._create_mailbox(context)
             if mailbox is not None:
                 self._create_integrations(mailbox)
+                for warning in mailbox.messenger.list_warnings():
+                    _logger.warning("%s", warning)
                 server.register_deferred_routes = partial(self._register_incident_routes, server, mailbox)
             NodeApi(server, self._collect_status, mailbox, self._broker)
             register_membership_routes(server, self._driver)

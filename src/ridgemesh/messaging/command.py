@@ -82,9 +82,13 @@ class CommandKeys:
         for private_key in self._get_private_keys(self._context.roster.get_fingerprint()):
             yield self._get_key(private_key, sender.public_key, sender.address, COMMAND_RECIPIENT)
 
-    def get_order_key(self, peer: Member, recipient: bytes) -> MessageKey:
-        """Return the key of a message from `command` to `recipient`, which is this node or `peer`."""
-        return self._get_key(self._own_key, peer.public_key, COMMAND_RECIPIENT, recipient)
+    def get_outbound_key(self, recipient: Member) -> MessageKey:
+        """Return the key with which this coordinator transmits a message from `command`."""
+        return self._get_key(self._own_key, recipient.public_key, COMMAND_RECIPIENT, recipient.address)
+
+    def get_inbound_key(self, coordinator: Member) -> MessageKey:
+        """Return the key with which `coordinator` transmits a message from `command` to this node."""
+        return self._get_key(self._own_key, coordinator.public_key, COMMAND_RECIPIENT, self._own_address)
 
     def _get_send_key(self, public_key: bytes) -> MessageKey:
         return self._get_key(self._own_key, public_key, self._own_address, COMMAND_RECIPIENT)

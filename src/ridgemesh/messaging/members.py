@@ -168,7 +168,7 @@ class MemberExchange:
         ]
 
     def create_repetition(self, recipient: bytes, record: MessageRecord, repeat_count: int) -> list[Packet]:
-        """Return routine packets with the SOS `record`, which `recipient` saves but does not prove."""
+        """Return routine packets with `record`, which `recipient` saves but does not prove."""
         destination = self.find_destination(recipient)
         if destination is None:
             return []
@@ -187,10 +187,12 @@ class MemberExchange:
         signature = identity.sign(signed_bytes)
         return StoredProof(signature, signed_bytes, identity.public_key[KEY_BYTES:], identity.address)
 
-    def receive_envelope(self, packet: Packet, now_s: float) -> None:
-        """Handle a MESSAGE packet. The reply to one for `command` is sent before this call returns."""
-        if reply := self._receive_record(self._decrypt_packet(packet, now_s), now_s):
+    def receive_envelope(self, packet: Packet, now_s: float) -> Record:
+        """Handle a MESSAGE packet, and return its record. A reply to one for `command` is sent at once."""
+        reception = self._decrypt_packet(packet, now_s)
+        if reply := self._receive_record(reception, now_s):
             self._send_reply(reply, now_s)
+        return reception.record
 
     def receive_proof(self, packet: Packet, now_s: float) -> None:
         if aggregate := parse_aggregate_proof(packet):
@@ -215,7 +217,7 @@ class MemberExchange:
             assert author is not None  # Nobody gets the lease of an unknown author.
             header = EnvelopeHeader(0 if author.address == context.identity.address else author.short_address)
             recipient = context.roster.read_record(transfer.destination)
-            return [(self.command_keys.get_order_key(recipient, recipient.address), header.encode())]
+            return [(self.command_keys.get_outbound_key(recipient), header.encode())]
         search_index = transfer.unanswered_count - (not message.is_emergency)
         keys = self._list_send_keys(message.recipient, search_index if search_index >= 0 else None)
         salt_header = EnvelopeHeader(salt=transfer.salt or b"").encode()
@@ -230,7 +232,7 @@ class MemberExchange:
             return
         yield self._context.get_pairwise_keys(sender.address).receive_key, False
         if sender.role is Role.COORDINATOR:
-            yield self.command_keys.get_order_key(sender, self._context.identity.address), True
+            yield self.command_keys.get_inbound_key(sender), True
 
     def _decrypt_packet(self, packet: Packet, now_s: float) -> _Reception:
         sender = self._context.get_member(packet.source)

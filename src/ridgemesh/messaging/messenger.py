@@ -31,7 +31,7 @@ from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.outbox import Outbox
 from ridgemesh.messaging.outsiders import OutsiderExchange
 from ridgemesh.messaging.quota import QuotaError
-from ridgemesh.messaging.records import CREATED_AT_S_MAX
+from ridgemesh.messaging.records import CREATED_AT_S_MAX, MessageRecord
 from ridgemesh.messaging.shared_outbox import SharedOutbox
 from ridgemesh.messaging.sharing import is_message_shared
 from ridgemesh.messaging.sos_repeats import SosRepeater
@@ -218,7 +218,9 @@ class Messenger:
             elif packet.kind == PacketKind.GROUP:
                 self.broadcasts.receive_broadcast(packet.payload, now_s)
             else:
-                self._members.receive_envelope(packet, now_s)
+                record = self._members.receive_envelope(packet, now_s)
+                if isinstance(record, MessageRecord) and isinstance(record.content, Notice):
+                    self._sos_repeater.handle_reception(record.content, now_s)
 
     def receive_payload(self, payload: Payload, now_s: float) -> None:
         """Handle LXMF traffic or a gateway's answer. Other payload types are ignored."""
@@ -267,9 +269,12 @@ class Messenger:
         self._outsiders.handle_timer(now_s)
         self._outbox.handle_timer(now_s)
 
+    def list_warnings(self) -> list[str]:
+        return [MISSING_KEY_WARNING] if self._members.command_keys.is_key_missing else []
+
     def get_status(self, now_s: float) -> dict[str, Any]:
         return self._outbox.get_status(now_s) | {
-            "warnings": [MISSING_KEY_WARNING] if self._members.command_keys.is_key_missing else [],
+            "warnings": self.list_warnings(),
             "rejected_packets": self._rejected_count,
             "refused_outsider_messages": self._refused_count,
             **self._damage_counts,

@@ -105,6 +105,16 @@ class SosRepeater:
         elif notice.kind is NoticeKind.SOS_CANCEL and alert:
             alert.repeat_due_s = self.timer_s = now_s
 
+    def handle_reception(self, notice: Notice, now_s: float) -> None:
+        """Repeat a cancellation that the acknowledging coordinator has evidently missed."""
+        if notice.kind is not NoticeKind.SOS_ACK:
+            return
+        for copy in self._list_copies(NoticeKind.SOS_CANCEL, notice.notice_id):
+            if copy.recipient == COMMAND_RECIPIENT and copy.status is not MessageStatus.PENDING:
+                for packet in self._members.create_repetition(copy.recipient, self._create_record(copy), 0):
+                    self._context.offer_packet(packet, now_s)
+                return
+
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
@@ -224,7 +234,7 @@ class SosRepeater:
         alert.nearby_due_s = now_s + self._draw_delay_s(interval_s)
 
     def _create_record(self, message: OutboxMessage) -> MessageRecord:
-        """Return the record of the SOS `message`, with as much of its text as fits one packet."""
+        """Return the record of the notice `message`, with as much of its text as fits one packet."""
         record = self._members.records.restore_record(message)
         while len(encode_record(record)) > _RECORD_BYTES_MAX:
             notice = record.content
