@@ -18,7 +18,8 @@ def test_text_to_command_names_the_coordinator_that_signed(start_node, hub_port,
     send_text(sender, "Helicopter is ready")
     expect(sender.locator(".message")).to_contain_text("Deliveredto Base")
     click_link(recipient, "Air Desk")
-    expect(recipient.locator(".message")).to_contain_text("To commandHelicopter is ready")
+    expect(recipient.locator(".audience")).to_contain_text("All coordinators see this")
+    expect(recipient.locator(".message")).to_contain_text("Helicopter is ready")
 
 
 def test_point_of_interest_is_in_the_conversation_and_moves_no_marker(

@@ -65,7 +65,7 @@ def test_text_is_delivered_and_stays_text(cluster, open_console, save_screenshot
     expect(phone.locator("#link-state")).to_have_text("Connected")
 
     expect(laptop.locator("#unread-count")).to_have_text("1")
-    click_link(laptop, "Gully 1")
+    click_link(laptop, "Gully 1 Private")
     expect(laptop.locator(".message .text")).to_have_text(text)
     expect(laptop.locator("main img")).to_have_count(0)
     expect(laptop.locator("#unread-count")).to_be_hidden()
@@ -113,7 +113,7 @@ def test_callout_alerts_the_team_and_lists_the_missing_member(cluster, open_cons
     save_screenshot(laptop, "laptop-callout")
     assert not any("notice" in message for message in cluster.clients["Gully 1"].list_inbox())
 
-    expect(phone.locator("#alerts")).to_contain_text("Call-out to Ridge from Base")
+    expect(phone.locator("#alerts")).to_contain_text("Call-out to Ridge from command (Base)")
     save_screenshot(phone, "phone-callout")
     click_button(phone, "Read")
     expect(phone.locator(".message").first).to_contain_text("Missing hiker")
@@ -148,7 +148,7 @@ def test_sos_alerts_until_acknowledged_and_can_be_cancelled(cluster, open_consol
     click_button(base, "Acknowledge")
     for page in base, air_desk:
         expect(page.locator(".alarm")).to_have_count(0)
-    expect(phone.locator("#alerts")).to_have_text("Your SOS was acknowledged by Base")
+    expect(phone.locator("#alerts")).to_have_text("Your SOS was acknowledged by Base.")
     save_screenshot(phone, "phone-sos")
 
     phone.once("dialog", lambda dialog: dialog.accept())

@@ -57,7 +57,7 @@ def test_acknowledgement_is_undelivered_until_the_sender_returns(start_node, hub
     process.kill()
     process.wait()
     click_button(page, "Acknowledge")
-    expect(page.locator("#alerts")).to_have_text("Your acknowledgement has not reached Air Desk yet.")
+    expect(page.locator("#alerts")).to_have_text("The SOS acknowledgement has not reached Air Desk yet.")
     expect(page.locator("article .chip").first).to_have_text("Sender not told yet")
     start_node("Air Desk")
     expect(page.locator("article .chip")).to_have_text(["Acknowledged", "Delivered"])

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect
-from support.browser import LAPTOP, PHONE
+from support.browser import LAPTOP, PHONE, click_button, click_link
 from support.commands import run_directory, run_line
 from support.processes import reserve_port, start_command
 
@@ -15,7 +15,7 @@ pytestmark = pytest.mark.browser
 def district(tmp_path, monkeypatch, hub_port):
     monkeypatch.chdir(tmp_path)
     Path("roster.csv").write_text(
-        "call sign,role\nEast,coordinator\nWest,coordinator\nLost,handheld\nNorth,gateway\n"
+        "call sign,role\nEast,coordinator\nWest,coordinator\nLost,handheld\nNear,handheld\nNorth,gateway\n"
     )
     with reserve_port() as port, start_command("channel", "--listen", f"127.0.0.1:{port}"):
         run_line(f"provision roster.csv d --hub 127.0.0.1:{hub_port} --modem kiss+tcp://127.0.0.1:{port}")
@@ -32,6 +32,50 @@ def test_handheld_that_is_revoked_over_the_radio_does_not_say_connected(open_con
             expect(page.locator("#link-state")).to_have_text("Revoked")
             expect(page.locator("#warnings")).to_contain_text("This device was revoked")
         save_screenshot(pages[0], "phone-revoked")
+
+
+def test_revoked_handheld_refuses_an_sos_and_a_coordinator_closes_its_earlier_one(
+    open_console, device, save_screenshot
+):
+    with run_directory("north"), run_directory("lost") as handheld, run_directory("east") as east:
+        phone, page = open_console(handheld, device), open_console(east, device)
+        handheld.send_sos({})
+        expect(page.locator(".alarm")).to_be_visible()
+        run_line("district revoke d lost")
+        run_line("publish d/district.update -n d/nodes/north")
+        expect(phone.locator("#alerts")).to_have_text("This device is revoked, so your SOS reaches nobody.")
+        click_link(phone, "SOS")
+        phone.get_by_label("What happened?").fill("Rockfall")
+        phone.locator(".sos-button").click()
+        expect(phone.get_by_role("dialog")).to_contain_text("Your SOS was not sent. this device is revoked")
+        click_link(page, "SOS")
+        page.once("dialog", lambda dialog: dialog.accept())
+        click_button(page, "Close SOS")
+        expect(page.locator("article")).to_contain_text("closed by East")
+        expect(page.locator("#alerts")).to_be_empty()
+        save_screenshot(page, f"closed-sos-{page.viewport_size['width']}")
+
+
+def test_sos_without_an_uplink_alerts_a_handheld_in_range(open_console, save_screenshot):
+    with run_directory("lost") as sender, run_directory("near") as neighbor:
+        phone, page = open_console(sender, PHONE), open_console(neighbor, PHONE)
+        click_link(phone, "SOS")
+        click_button(phone, "Send SOS")
+        expect(page.locator(".alarm")).to_contain_text("SOS from Lost")
+        click_button(page, "Acknowledge")
+        expect(phone.locator("#alerts .warning")).to_have_text(
+            "Your SOS was acknowledged by Near. It has not reached command yet."
+        )
+        save_screenshot(phone, "phone-nearby-sos")
+
+
+def test_revoked_coordinator_says_so(open_console, device):
+    with run_directory("east") as east, run_directory("west"), run_directory("north"):
+        page = open_console(east, device)
+        expect(page.locator("#link-state")).to_have_text("Connected")
+        run_line("district revoke d east")
+        run_line("publish d/district.update -n d/nodes/west")
+        expect(page.locator("#link-state")).to_have_text("Revoked")
 
 
 def test_forked_roster_is_a_banner(open_console, device):

@@ -67,8 +67,10 @@ def test_callout_is_answered_and_tallied_by_commands(directories):
     ):
         assert "your answer" in invoke_command(air_desk, "group", "answer", notice_id, *option).stdout
         wait_until(lambda text=expected_text: text in invoke_command(base, "group", "list").stdout)
-    for directory in base, air_desk:
-        assert "Air Desk: not available" in invoke_command(directory, "group", "show", notice_id).stdout
+    assert "Air Desk: not available" in invoke_command(base, "group", "show", notice_id).stdout
+    wait_until(
+        lambda: "Air Desk: not available" in invoke_command(air_desk, "group", "show", notice_id).stdout
+    )
     assert "[call-out answer]  Coming in 30 min" in invoke_command(base, "inbox").stdout
     assert send_request(air_desk, "GET", "/urgent")[1] == {"messages": []}
 

@@ -181,3 +181,12 @@ def test_team_is_overdue_while_a_member_with_an_sos_is_silent(simulation):
         assert team.state == expected_state
         states = {status.member.address: status.state for status in statuses}
         assert (states[silent.address], states[reporting.address]) == ("overdue", "active")
+
+
+def test_only_coordinator_puts_a_marker_on_its_own_map():
+    simulation = create_simulation(backbone={"announces_per_s": 0.1})
+    (coordinator,), marker = simulation.coordinators, Marker(MarkerKind.HAZARD, Location(46.5, 7.5))
+    message = call_node(coordinator, coordinator.node.messenger.send_message, COMMAND_RECIPIENT, marker)
+    simulation.advance_time(10)
+    assert message.status == "delivered" and message.proof.verify_signature()
+    assert [report.marker for report in list_markers(coordinator.store, coordinator.address, 0)] == [marker]

@@ -181,9 +181,13 @@ class MemberExchange:
 
     def accept_logged_message(self, message_id: bytes, author: bytes, plaintext: bytes) -> StoredProof:
         """Save and prove a message to this coordinator, which has taken over sending it."""
-        identity, signed_bytes = self._context.identity, get_signed_bytes(message_id)
         record = parse_message_record(plaintext)
         self._context.accept_record(message_id, author, record, Label.DELAYED, is_from_command=True)
+        return self.sign_own_proof(message_id)
+
+    def sign_own_proof(self, message_id: bytes) -> StoredProof:
+        """Return this node's proof of a saved message that it both sends and receives."""
+        identity, signed_bytes = self._context.identity, get_signed_bytes(message_id)
         signature = identity.sign(signed_bytes)
         return StoredProof(signature, signed_bytes, identity.public_key[KEY_BYTES:], identity.address)
 

@@ -103,7 +103,11 @@ class Messenger:
         Raises `InputError` for an invalid argument, and `StorageError` if the message was not saved.
         """
         self._check_membership()
-        is_lxmf = self._validate_recipient(recipient)
+        # A coordinator's marker for `command` is on command's map once it is in this node's incident log.
+        is_own_marker = bool(
+            isinstance(content, Marker) and recipient == COMMAND_RECIPIENT and self.context.incident_log
+        )
+        is_lxmf = not is_own_marker and self._validate_recipient(recipient)
         if is_lxmf and isinstance(content, Marker):
             content = _describe_point(content.location, content.kind.capitalize(), content.text)
         if isinstance(content, str | Marker):
@@ -155,6 +159,11 @@ class Messenger:
         self._outbox.add_message(
             message, exchange.create_transfer(message, encoded.plaintext), expiry_s, now_s
         )
+        if is_own_marker:
+            self._outbox.complete_message(
+                message.message_id, self._members.sign_own_proof(message.message_id), now_s
+            )
+            return self.store.get_outbox_message(message.message_id) or message
         return message
 
     def send_notice(

@@ -12,22 +12,24 @@ export function isAlertCurrent(alert) {
   return alert.state === "open" || (alert.state === "acknowledged" && isAlertRecent(alert));
 }
 
+export const hasAlertEnded = ({ state }) => state === "cancelled" || state === "closed";
+
 export function isAlertRecent(alert) {
   return getAgeS(alert.received_at_s ?? alert.created_at_s) < ACKNOWLEDGED_ALERT_LIFETIME_S;
 }
 
-/** Return a tone and a text while this node's cancellation or acknowledgement has no proof, or null. */
+/** Return a tone and a text while the cancellation or the acknowledgement has no proof, or null. */
 export function describeUndeliveredUpdate(alert) {
-  if (!alert.is_own && alert.state === "cancelled") return null;
+  if (!alert.is_own && hasAlertEnded(alert)) return null;
   const deliveries = alert.update_deliveries.filter(
     (delivery) => !delivery.proven_at_s && (alert.is_own || delivery.address === alert.address),
   );
   if (!deliveries.length) return null;
-  const update = alert.is_own ? "SOS cancellation" : "acknowledgement";
+  const update = alert.is_own ? "Your SOS cancellation" : "The SOS acknowledgement";
   const names = deliveries.map(formatName).join(", ");
   return deliveries.some(({ status }) => status === "pending")
-    ? ["warning", `Your ${update} has not reached ${names} yet.`]
-    : ["danger", `Your ${update} did not reach ${names}. Resend it.`];
+    ? ["warning", `${update} has not reached ${names} yet.`]
+    : ["danger", `${update} did not reach ${names}. Resend it.`];
 }
 
 export function createAlertPosition(alert) {
@@ -45,12 +47,20 @@ export function createAlertActions(alert) {
   ];
 }
 
-export function describeOwnAlert({ acknowledgements, deliveries }) {
-  if (acknowledgements.length)
-    return ["success", `Your SOS was acknowledged by ${acknowledgements.map(formatName).join(", ")}`];
+/** A teammate's acknowledgement or proof does not mean that a coordinator has the SOS. */
+export function describeOwnAlert({ acknowledgements, deliveries }, { status, command }) {
+  if (status.membership?.is_revoked) return ["danger", "This device is revoked, so your SOS reaches nobody."];
+  const isCommandMissing = deliveries.some(
+    (delivery) => delivery.address === command?.address && !delivery.proven_at_s,
+  );
+  const note = isCommandMissing ? " It has not reached command yet." : "";
+  if (acknowledgements.length) {
+    const text = `Your SOS was acknowledged by ${acknowledgements.map(formatName).join(", ")}.`;
+    return [isCommandMissing ? "warning" : "success", text + note];
+  }
   const signers = deliveries.map((delivery) => delivery.proven_by).filter(Boolean);
   if (signers.length)
-    return ["warning", `Your SOS reached ${signers.join(", ")}. Nobody has acknowledged it yet.`];
+    return ["warning", `Your SOS reached ${signers.join(", ")}. Nobody has acknowledged it yet.${note}`];
   if (deliveries.some(({ status }) => status === "pending"))
     return ["warning", "Sending your SOS. It has reached nobody yet."];
   return ["danger", "Your SOS failed. Send it again."];

@@ -10,12 +10,14 @@ import {
 } from "./alerts.js";
 import { createAnswerButtons } from "./answers.js";
 import { postJson } from "./api.js";
+import { getReplyRoute } from "./conversations.js";
 import { getCoordinateFormat } from "./coordinates.js";
 import { createAge, createButton, createElement, renderList } from "./dom.js";
-import { formatLabel, formatName } from "./format.js";
+import { formatLabel, formatName, formatSender, getAgeS } from "./format.js";
 import { discardUnsavedAlert, listUnsavedAlerts } from "./sos_queue.js";
 
 const HEADING_HEIGHT_PX = 32;
+const CLOSURE_BANNER_LIFETIME_S = 3600;
 
 const area = document.querySelector("#banners");
 const moreButton = document.querySelector("#more-banners");
@@ -56,13 +58,13 @@ function createStatusBanner([tone, text]) {
 function createUrgentBanner(message) {
   const openMessage = async () => {
     await postJson(`/urgent/${message.message_id}/dismiss`);
-    const viewName = "text" in message || message.is_point_of_interest ? "messages" : "map";
-    location.hash = `${viewName}/${message.sender}`;
+    location.hash =
+      "text" in message || message.is_point_of_interest ? getReplyRoute(message) : `map/${message.sender}`;
   };
   const readButton = createButton("button", "Read", openMessage);
   return createBanner(
     message.is_emergency ? "danger" : "warning",
-    `${formatLabel(message)} from ${formatName(message)}`,
+    `${formatLabel(message)} from ${formatSender(message)}`,
     [createBannerText(message.text), createAge(message.created_at_s)],
     message.notice?.kind === "callout"
       ? createAnswerButtons(message.notice.notice_id, readButton)
@@ -71,12 +73,20 @@ function createUrgentBanner(message) {
 }
 
 /** Return [function that creates a banner, its argument] pairs, most urgent first. */
-function listBanners({ alerts = [], urgentMessages = [] }) {
+function listBanners(state) {
+  const { alerts = [], urgentMessages = [] } = state;
   // Oldest first, so that a new SOS never takes the position of the button that a person is about to press.
   const openAlerts = alerts.filter((alert) => !alert.is_own && alert.state === "open").reverse();
   const ownAlert = alerts.find((alert) => alert.is_own && isAlertCurrent(alert));
+  const closedAlert = [alerts.find((alert) => alert.is_own)].find(
+    (alert) => alert?.state === "closed" && getAgeS(alert.closed_at_s) < CLOSURE_BANNER_LIFETIME_S,
+  );
   const statuses = [
-    ownAlert && describeOwnAlert(ownAlert),
+    ownAlert && describeOwnAlert(ownAlert, state),
+    closedAlert && [
+      "warning",
+      `${closedAlert.closed_by} closed your SOS. Send another if you still need help.`,
+    ],
     ...alerts.filter(isAlertRecent).map(describeUndeliveredUpdate),
   ].filter(Boolean);
   return [

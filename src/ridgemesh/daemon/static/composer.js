@@ -20,8 +20,7 @@ function submitOnEnter(event) {
   event.currentTarget.form.requestSubmit();
 }
 
-/** `canBePrivate` offers to keep a coordinator's message out of the incident log. */
-export function createComposer(address, canBePrivate, handleSent) {
+export function createComposer({ key, address, is_private: isPrivate }, handleSent) {
   const text = createElement("textarea", {
     rows: 1,
     placeholder: "Message",
@@ -34,18 +33,16 @@ export function createComposer(address, canBePrivate, handleSent) {
   const expiry = createElement("select", { "aria-label": "Expiry" }, ...expiryOptions);
   expiry.value = EXPIRY_DEFAULT_S;
   const emergency = createElement("input", { type: "checkbox" });
-  const privacy = createElement("input", { type: "checkbox" });
-  const draft = new Draft(address, { text, expiry, emergency, privacy });
+  const draft = new Draft(key, { text, expiry, emergency });
   const options = createElement(
     "div.toolbar.composer",
     {},
     expiry,
     createElement("label.line", {}, emergency, "Emergency"),
-    canBePrivate && createElement("label.line", {}, privacy, "Private"),
   );
   /** An option that differs from its default stays visible. */
   const showOptions = (isRequested) => {
-    const isChanged = emergency.checked || privacy.checked || Number(expiry.value) !== EXPIRY_DEFAULT_S;
+    const isChanged = emergency.checked || Number(expiry.value) !== EXPIRY_DEFAULT_S;
     options.hidden = !isRequested && !isChanged;
   };
   const submitMessage = async () => {
@@ -55,14 +52,14 @@ export function createComposer(address, canBePrivate, handleSent) {
       text: text.value,
       expiry_s: Number(expiry.value),
       is_emergency: emergency.checked,
-      ...(privacy.checked && { is_private: true }),
+      is_private: isPrivate,
     });
     showOptions(false);
     handleSent();
   };
   const label = "Send a marker";
   const markerLink = createElement("a.button.add", {
-    href: `#map/new_${address}`,
+    href: `#map/new_${key}`,
     "aria-label": label,
     title: label,
   });

@@ -49,7 +49,7 @@ export function isUnresolvedFailure(delivery) {
 
 /** Return a Resend button, or null if `delivery` cannot or need not be resent. */
 export function createResendButton(delivery) {
-  if (!isUnresolvedFailure(delivery) || delivery.is_point_of_interest || delivery.sent_by) return null;
+  if (!isUnresolvedFailure(delivery) || delivery.is_point_of_interest) return null;
   return createButton("button", "Resend", () => postJson(`/outbox/${delivery.message_id}/resend`));
 }
 

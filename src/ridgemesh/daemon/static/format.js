@@ -40,6 +40,12 @@ export function formatName(record) {
   return record.call_sign ?? `Outsider ${getAddress(record).slice(0, 12)}`;
 }
 
+/** Name the author of an inbox message from command, and say if a message is private. */
+export function formatSender(message) {
+  const detail = message.sent_by ?? (message.is_private && "private");
+  return formatName(message) + (detail ? ` (${detail})` : "");
+}
+
 export const compareNames = new Intl.Collator([], { numeric: true }).compare;
 
 export function normalizeName(name) {
@@ -60,7 +66,12 @@ export function formatGroupTitle(isCallout, team) {
 
 export const MARKER_LABELS = { clue: "Clue", hazard: "Hazard", waypoint: "Waypoint" };
 
-const SOS_LABELS = { sos: "SOS", sos_ack: "SOS acknowledgement", sos_cancel: "SOS cancellation" };
+const SOS_LABELS = {
+  sos: "SOS",
+  sos_ack: "SOS acknowledgement",
+  sos_cancel: "SOS cancellation",
+  sos_close: "SOS closed",
+};
 
 /** Return the label that distinguishes `message` from a routine text, or null. */
 export function formatLabel(message) {

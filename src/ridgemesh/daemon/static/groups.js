@@ -2,6 +2,7 @@
 
 import { createAnswerButtons, createAnswerChip, formatTally } from "./answers.js";
 import { getJson, postJson, requestRefresh } from "./api.js";
+import { getReplyRoute } from "./conversations.js";
 import { createDeliveryRow, createDeliveryState, createResendButton } from "./delivery.js";
 import {
   createAge,
@@ -21,6 +22,7 @@ import {
   formatGroupTitle,
   formatLabel,
   formatName,
+  formatSender,
   formatTime,
   matchesQuery,
 } from "./format.js";
@@ -98,9 +100,7 @@ function createSummary({ group, failedCount, isRecipient }) {
     group.is_callout && createElement("strong", { id: "tally" }, formatTally(group)),
     group.is_callout && isRecipient && createAnswerButtons(group.notice_id),
     group.sent_by && createElement("small", {}, `Sent by ${group.sent_by}`),
-    failedCount > 1 &&
-      !group.sent_by &&
-      createButton("button.primary", `Resend to all ${failedCount} failed`, resendMessage),
+    failedCount > 1 && createButton("button.primary", `Resend to all ${failedCount} failed`, resendMessage),
   );
 }
 
@@ -142,7 +142,6 @@ function createProgress(noticeId, state) {
       deliveries = records
         .map((record) => ({
           ...record,
-          sent_by: group.sent_by,
           answer: answersByAddress.get(record.address),
         }))
         .sort(
@@ -175,13 +174,13 @@ function createReceivedDetail(noticeId) {
       "div.card.stack",
       {},
       createLine(
-        createElement("h2", {}, `${formatLabel(message)} from ${formatName(message)}`),
+        createElement("h2", {}, `${formatLabel(message)} from ${formatSender(message)}`),
         createElement("small", {}, formatTime(message.created_at_s)),
       ),
       createElement("p.text", {}, message.text),
       message.own_answer && createOwnAnswer(message.own_answer),
       message.notice.kind === "callout" && createAnswerButtons(noticeId),
-      createElement("a.button", { href: `#messages/${message.sender}` }, "Reply"),
+      createElement("a.button", { href: `#${getReplyRoute(message)}` }, "Reply"),
     );
   return {
     elements: [createDetailToolbar("#groups", "Received"), createElement("div.scroll", {}, page)],
@@ -193,7 +192,8 @@ function createReceivedDetail(noticeId) {
 
 function describeGroup(group) {
   if (group.own_answer) return [formatLabel(group), createAnswerChip(group.own_answer.answer)];
-  if (group.notice) return [formatLabel(group), createChip("info", `From ${formatName(group)}`)];
+  if (group.notice)
+    return [formatLabel(group), createChip("info", `From ${group.sent_by ?? formatName(group)}`)];
   const missingCount = group.member_count - group.proven_count;
   return [
     formatGroupTitle(group.is_callout, group.team),

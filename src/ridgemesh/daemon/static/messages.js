@@ -2,6 +2,7 @@
 
 import { getJson, postJson, requestRefresh } from "./api.js";
 import { createComposer } from "./composer.js";
+import { createAudienceBar, getConversation, getConversationKey } from "./conversations.js";
 import { formatCoordinates } from "./coordinates.js";
 import { createDeliveryState, createResendButton } from "./delivery.js";
 import {
@@ -22,11 +23,6 @@ import { ReadMarker } from "./unread.js";
 const PAGE_SIZE = 50;
 const DELAY_NOTE_MIN_S = 120;
 
-function describeAudience(message) {
-  if (message.sent_by) return `Sent by ${message.sent_by}`;
-  return message.is_to_command ? "To command" : message.is_shared && "Visible to all coordinators";
-}
-
 function createViewLink({
   marker_kind: markerKind,
   message_id: messageId,
@@ -43,7 +39,9 @@ function createViewLink({
 
 function createMessage(message, heading) {
   const isSent = "recipient" in message;
-  const label = [heading, describeAudience(message), formatLabel(message)].filter(Boolean).join(" · ");
+  const label = [heading, message.sent_by && `Sent by ${message.sent_by}`, formatLabel(message)]
+    .filter(Boolean)
+    .join(" · ");
   let time = formatTime(message.created_at_s);
   if (message.is_late || message.received_at_s - message.created_at_s > DELAY_NOTE_MIN_S) {
     time = `Written ${time}, arrived ${formatTime(message.received_at_s)}`;
@@ -71,10 +69,10 @@ function createMessage(message, heading) {
 }
 
 /** Return the newest `pageCount` pages of a conversation, newest first, and the row ids of all unread messages. */
-async function fetchConversation(address, pageCount) {
+async function fetchConversation({ address, is_private: isPrivate }, pageCount) {
   const messages = [];
   let unreadRowIds = null;
-  const parameters = new URLSearchParams({ limit: PAGE_SIZE });
+  const parameters = new URLSearchParams({ limit: PAGE_SIZE, is_private: Number(isPrivate) });
   for (let index = 0; index < pageCount && messages.length === index * PAGE_SIZE; index++) {
     const page = await getJson(`/conversations/${address}?${parameters}`);
     unreadRowIds ??= page.unread_row_ids;
@@ -86,8 +84,7 @@ async function fetchConversation(address, pageCount) {
   return { messages, unreadRowIds };
 }
 
-function createConversation(address, state) {
-  const peer = listContacts(state, address)[0] ?? { address };
+function createConversation(conversation, state) {
   let pageCount = 1;
   const thread = createElement("div.thread");
   /** Return whether there are any. */
@@ -100,19 +97,14 @@ function createConversation(address, state) {
   const olderButton = createButton("button", "Show older messages", loadOlderMessages);
   olderButton.hidden = true;
   const scroller = createElement("div.scroll.thread", {}, thread, olderButton);
-  const canBePrivate =
-    state.status.role === "coordinator" &&
-    state.members.some((member) => member.address === address && member.role === "handheld");
-  const { form, options, optionsButton } = createComposer(address, canBePrivate, () =>
-    scroller.scrollTo(0, 0),
-  );
-  const readMarker = new ReadMarker(address, scroller, loadOlderMessages);
-  const toolbar = createDetailToolbar("#messages", formatName(peer), optionsButton);
+  const { form, options, optionsButton } = createComposer(conversation, () => scroller.scrollTo(0, 0));
+  const readMarker = new ReadMarker(conversation, scroller, loadOlderMessages);
+  const toolbar = createDetailToolbar("#messages", conversation.title, optionsButton);
   return {
-    elements: [toolbar, readMarker.element, scroller, options, form],
+    elements: [toolbar, createAudienceBar(conversation, state), readMarker.element, scroller, options, form],
     async refreshView() {
       const expectedCount = pageCount * PAGE_SIZE;
-      const { messages, unreadRowIds } = await fetchConversation(address, pageCount);
+      const { messages, unreadRowIds } = await fetchConversation(conversation, pageCount);
       thread.dataset.empty = "No messages yet.";
       renderList(thread, messages, createMessage);
       olderButton.hidden = messages.length < expectedCount;
@@ -128,7 +120,9 @@ function createUndeliveredList(state) {
     async refreshView() {
       const pending = (await getJson("/outbox?status=pending")).messages;
       const messages = [...pending, ...state.failures].sort((left, right) => right.row_id - left.row_id);
-      renderList(list, messages, (message) => createMessage(message, `To ${formatName(message)}`));
+      renderList(list, messages, (message) =>
+        createMessage(message, `To ${formatName(message)}${message.is_private ? " (private)" : ""}`),
+      );
       if (list.isConnected && !document.hidden && countNewFailures(state.failures)) {
         markFailuresListed(state.failures);
         requestRefresh();
@@ -138,19 +132,21 @@ function createUndeliveredList(state) {
 }
 
 /** `contact` is a conversation, or a member or an address with no recent conversation. */
-function createContactRow(contact, selectedAddress) {
+function createContactRow(contact, selectedKey) {
+  const key = getConversationKey(contact);
   const message = contact.last_message;
   const previewParts = message ? [formatLabel(message), message.text] : [contact.team, contact.role];
-  const author = message?.recipient && `${message.sent_by ?? "You"}: `;
+  const author = message?.sent_by ?? (message?.recipient && "You");
   return createElement(
     "a.row",
-    { href: `#messages/${contact.address}`, "aria-current": contact.address === selectedAddress },
+    { href: `#messages/${key}`, "aria-current": key === selectedKey },
     createLine(
       createElement("strong", {}, formatName(contact)),
+      contact.is_private && createChip("neutral", "Private"),
       message && createElement("small", {}, createAge(message.received_at_s ?? message.created_at_s)),
     ),
     createLine(
-      createElement("p.preview", {}, author, previewParts.filter(Boolean).join(" · ")),
+      createElement("p.preview", {}, author && `${author}: `, previewParts.filter(Boolean).join(" · ")),
       ["pending", "failed"].includes(message?.status) && createDeliveryState(message)[0],
       contact.unread_count && createElement("b.count", {}, contact.unread_count),
     ),
@@ -160,9 +156,13 @@ function createContactRow(contact, selectedAddress) {
 /** Return the recent conversations, then command and the other members, coordinators first. */
 function listContacts(state, query) {
   const typedAddress = query.toLowerCase().replace(/[\s:<>-]/g, "");
-  const recentAddresses = new Set(state.conversations.map(({ address }) => address));
-  const members = [...state.members].sort((left, right) => compareNames(left.role, right.role));
-  const others = [state.command, ...members].filter((peer) => peer && !recentAddresses.has(peer.address));
+  const recentKeys = new Set(state.conversations.map(getConversationKey));
+  const members = state.members
+    .map((member) => ({ ...member, is_private: member.role === "coordinator" }))
+    .sort((left, right) => compareNames(left.role, right.role));
+  const others = [state.command, ...members].filter(
+    (peer) => peer && !recentKeys.has(getConversationKey(peer)),
+  );
   const contacts = [...state.conversations, ...others];
   if (/^[0-9a-f]{32}$/.test(typedAddress)) {
     return [contacts.find(({ address }) => address === typedAddress) ?? { address: typedAddress }];
@@ -174,7 +174,7 @@ function listContacts(state, query) {
 
 function createDetail(selection, state) {
   if (selection === "undelivered") return createUndeliveredList(state);
-  if (selection) return createConversation(selection, state);
+  if (selection) return createConversation(getConversation(selection, state), state);
   return {
     elements: [createElement("div.pane", { "data-empty": "Choose a conversation." })],
     refreshView() {},
@@ -182,11 +182,12 @@ function createDetail(selection, state) {
 }
 
 export function createView(selection, state) {
+  const selectedKey = getConversation(selection, state).key;
   const list = createElement("div", { "data-empty": "No call sign matches." });
   const undeliveredLink = createElement("div");
   const renderContacts = () =>
     renderTruncatedList(list, listContacts(state, search.value), (contact) =>
-      createContactRow(contact, selection),
+      createContactRow(contact, selectedKey),
     );
   const createUndeliveredRow = ([pendingCount, failedCount]) =>
     createElement(

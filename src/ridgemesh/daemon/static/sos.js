@@ -4,6 +4,7 @@ import {
   createAlertActions,
   createAlertPosition,
   describeUndeliveredUpdate,
+  hasAlertEnded,
   isAlertCurrent,
 } from "./alerts.js";
 import { getJson, postJson } from "./api.js";
@@ -21,6 +22,7 @@ const STATE_CHIPS = {
   open: ["danger", "Not acknowledged"],
   acknowledged: ["success", "Acknowledged"],
   cancelled: ["neutral", "Cancelled"],
+  closed: ["neutral", "Closed"],
 };
 
 function createStateChip(alert) {
@@ -30,11 +32,15 @@ function createStateChip(alert) {
 }
 
 function createUpdateDeliveries({ is_own: isOwn, update_deliveries: deliveries }) {
-  const heading = createElement("small", {}, isOwn ? "Your cancellation" : "Your acknowledgement");
+  const heading = createElement("small", {}, isOwn ? "Your cancellation" : "Acknowledgement");
   return deliveries.length && createElement("div.update", {}, heading, ...deliveries.map(createDeliveryRow));
 }
 
-function createAlertCard(alert) {
+function createAlertCard(alert, isCoordinator) {
+  const closeAlert = () =>
+    confirm(
+      `End the SOS from ${formatName(alert)} for all coordinators? Do so only if you know that no help is needed.`,
+    ) && postJson(`/sos/${alert.notice_id}/close`);
   const cancelAlert = () =>
     confirm("Tell the recipients that you no longer need help?") &&
     postJson(`/sos/${alert.notice_id}/cancel`);
@@ -44,6 +50,7 @@ function createAlertCard(alert) {
       (record) => `acknowledged by ${formatName(record)} ${formatTime(record.acknowledged_at_s)}`,
     ),
     alert.cancelled_at_s && `cancelled ${formatTime(alert.cancelled_at_s)}`,
+    alert.closed_at_s && `closed by ${alert.closed_by} ${formatTime(alert.closed_at_s)}`,
   ];
   return createElement(
     "article.card.stack",
@@ -55,11 +62,20 @@ function createAlertCard(alert) {
     createElement("p.text", {}, alert.text),
     createAlertPosition(alert),
     createElement("small", {}, history.filter(Boolean).join(" · ")),
+    alert.heard_at_s &&
+      !hasAlertEnded(alert) &&
+      createElement("small", {}, "Sender last heard ", createAge(alert.heard_at_s)),
+    alert.is_nearby_alerted &&
+      createElement("small", {}, "Also sent to your team and to handhelds in range."),
     alert.is_own
       ? createElement("div", {}, ...alert.deliveries.map(createDeliveryRow))
       : createElement("div.line.wrap", {}, ...createAlertActions(alert)),
     createUpdateDeliveries(alert),
-    alert.is_own && alert.state !== "cancelled" && createButton("button", "Cancel SOS", cancelAlert),
+    alert.is_own && !hasAlertEnded(alert) && createButton("button", "Cancel SOS", cancelAlert),
+    !alert.is_own &&
+      isCoordinator &&
+      !hasAlertEnded(alert) &&
+      createButton("button", "Close SOS", closeAlert),
   );
 }
 
@@ -80,7 +96,7 @@ export function createView(selection, state) {
         ({ is_own: isOwn, notice_id: id }) => isOwn && (!lastAlert || id === lastAlert.notice_id),
       ) ?? lastAlert;
     const isRecent = alert && Math.abs(getAgeS(alert.created_at_s)) < REPEAT_INTERVAL_MIN_S;
-    return listUnsavedAlerts().length > 0 || (isRecent && alert.state !== "cancelled");
+    return listUnsavedAlerts().length > 0 || (isRecent && !hasAlertEnded(alert));
   }
 
   async function sendAlert() {
@@ -115,7 +131,7 @@ export function createView(selection, state) {
       const isRepeat = state.alerts.some((alert) => alert.is_own && isAlertCurrent(alert));
       sendButton.textContent = isRepeat ? "Send another SOS" : "Send SOS";
       sendButton.classList.toggle("repeat", isRepeat);
-      renderList(list, state.alerts, createAlertCard);
+      renderList(list, state.alerts, (alert) => createAlertCard(alert, state.status.role === "coordinator"));
       const { positions } = await getJson("/positions");
       const { address, role } = state.status;
       ownPosition.updatePosition(positions, address, list.isConnected && role === "handheld");

@@ -10,7 +10,7 @@ const READABLE_HEIGHT_MIN_PX = 32;
  * so the mark stops before the first message that has not been visible. `element` counts such messages.
  */
 export class ReadMarker {
-  #path;
+  #postMark;
   #scroller;
   #loadOlderMessages;
   #unreadRowIds = [];
@@ -18,8 +18,9 @@ export class ReadMarker {
   #isSeeking = false;
   #label = createElement("p");
 
-  constructor(address, scroller, loadOlderMessages) {
-    this.#path = `/conversations/${address}/read`;
+  constructor({ address, is_private: isPrivate }, scroller, loadOlderMessages) {
+    this.#postMark = (rowId) =>
+      postJson(`/conversations/${address}/read`, { row_id: rowId, is_private: isPrivate });
     this.#scroller = scroller;
     this.#loadOlderMessages = loadOlderMessages;
     this.element = createElement(
@@ -27,7 +28,7 @@ export class ReadMarker {
       { hidden: "" },
       this.#label,
       createButton("button", "Show", () => this.#showNextMessage()),
-      createButton("button", "Mark read", () => postJson(this.#path, { row_id: this.#unreadRowIds.at(-1) })),
+      createButton("button", "Mark read", () => this.#postMark(this.#unreadRowIds.at(-1))),
     );
     scroller.addEventListener("scroll", () => this.#recordDisplayedMessages() && requestRefresh());
   }
@@ -42,7 +43,7 @@ export class ReadMarker {
     this.#label.textContent = `${hiddenRowIds.length} unread`;
     this.element.hidden = !hiddenRowIds.length;
     const rowId = unreadRowIds.findLast((candidate) => candidate < (hiddenRowIds[0] ?? Infinity));
-    if (rowId) await postJson(this.#path, { row_id: rowId });
+    if (rowId) await this.#postMark(rowId);
   }
 
   #listHiddenRowIds() {
