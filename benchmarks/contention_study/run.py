@@ -57,7 +57,9 @@ def export_scenario(seed):
 def compile_model():
     path = CACHE_DIRECTORY / f"model-{hashlib.sha256(MODEL_PATH.read_bytes()).hexdigest()[:16]}"
     if not path.exists():
-        subprocess.run(["g++", "-O3", "-march=native", "-ffast-math", "-std=c++20", "-o", path, MODEL_PATH], check=True)
+        subprocess.run(
+            ["g++", "-O3", "-march=native", "-ffast-math", "-std=c++20", "-o", path, MODEL_PATH], check=True
+        )
     return path
 
 

@@ -35,7 +35,9 @@ def main(parameters, common_options, generation_count, job_count):
                 prefix = [model_path, path, f"seed={random.randrange(100, 10**6)}", *common_options.split()]
                 steps.append(step)
                 for sign in (1, -1):
-                    commands.append(prefix + [f"{n}={v * math.exp(sign * step[n])}" for n, v in values.items()])
+                    commands.append(
+                        prefix + [f"{n}={v * math.exp(sign * step[n])}" for n, v in values.items()]
+                    )
             costs = [math.log(run["late_share"] + LATE_SHARE_OFFSET) for run in pool.map(run_model, commands)]
             differences = [plus - minus for plus, minus in zip(costs[::2], costs[1::2], strict=True)]
             rate = LEARNING_RATE * (1 - 0.7 * generation / generation_count) / statistics.stdev(differences)
@@ -43,7 +45,9 @@ def main(parameters, common_options, generation_count, job_count):
                 slope = statistics.fmean(d * step[name] for d, step in zip(differences, steps, strict=True))
                 values[name] *= math.exp(-rate * slope)
             late_share = math.exp(statistics.fmean(costs)) - LATE_SHARE_OFFSET
-            click.echo(f"{late_share:.2%} " + " ".join(f"{name}={value:.3g}" for name, value in values.items()))
+            click.echo(
+                f"{late_share:.2%} " + " ".join(f"{name}={value:.3g}" for name, value in values.items())
+            )
 
 
 if __name__ == "__main__":
