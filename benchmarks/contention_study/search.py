@@ -1,7 +1,7 @@
 """Tune the model's options with an evolution strategy that minimizes the logarithm of the late share.
 
-Each PARAMETER is NAME=VALUE, with a positive initial value. Each pair of runs shares a district and its traffic,
-and multiplies and divides the values by the same random factors. The difference estimates the gradient.
+Each PARAMETER is NAME=VALUE, with a positive initial value. Two runs share a district and its traffic, and
+multiply and divide the values by the same random factors. Their difference estimates the gradient.
 """
 
 import math
