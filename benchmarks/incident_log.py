@@ -1,6 +1,7 @@
 """Catch-up time and propagation delay of the incident log, on real processes.
 
-Usage: incident_log.py [COORDINATOR_COUNT]
+Usage: incident_log.py [COORDINATOR_COUNT [LATENCY_S]]
+LATENCY_S delays each direction of each coordinator's connection to the hub.
 """
 
 import os
@@ -30,10 +31,10 @@ def measure_delay_s(coordinators, index, text):
     return time.monotonic() - start_s
 
 
-def main(coordinator_count=20):
+def main(coordinator_count=20, latency_s=None):
     with tempfile.TemporaryDirectory() as directory, ExitStack() as resources:
         coordinators, senders = provision_coordinators(
-            Path(directory), resources, coordinator_count, HANDHELD_COUNT
+            Path(directory), resources, coordinator_count, HANDHELD_COUNT, latency_s
         )
         utc_s = int(time.time())
         history = create_position_entries(senders, range(utc_s - 12 * 3600, utc_s, 600))
@@ -49,7 +50,7 @@ def main(coordinator_count=20):
         for coordinator in absent:
             start_s = time.monotonic()
             coordinator.start_node()
-            wait_for_equal_logs([online[0], coordinator])
+            wait_for_equal_logs([online[0], coordinator], timeout_s=900)
             print(f"{len(history)} entries: current {time.monotonic() - start_s:.1f} s after the start")
             assert coordinator.client.list_positions() == online[0].client.list_positions()
         for first_index, text in (0, "Search segment 4"), (ITEM_COUNT, os.urandom(1000).hex()):
@@ -76,4 +77,4 @@ def main(coordinator_count=20):
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    main(*map(int, sys.argv[1:2]), *map(float, sys.argv[2:]))

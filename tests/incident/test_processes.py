@@ -5,12 +5,22 @@ import select
 import shutil
 import signal
 import time
+from collections import Counter
 from contextlib import ExitStack
+from copy import copy
+from random import Random
 
 import pytest
 from support.api import invoke_command
+from support.commands import run_hub
 from support.coordinators import create_position_entries, provision_coordinators, wait_for_equal_logs
-from support.processes import bind_socket, wait_until
+from support.processes import bind_socket, create_identity, wait_until
+
+from ridgemesh.crypto.roster import encode_revocation
+from ridgemesh.messaging.snapshot import open_snapshot
+from ridgemesh.node.backup import back_up_node, restore_node
+from ridgemesh.node.config import parse_tcp_address
+from ridgemesh.node.directory import load_node
 
 pytestmark = pytest.mark.slow
 
@@ -74,6 +84,83 @@ def test_log_behind_a_slow_uplink_catches_up_and_is_not_current_before(tmp_path,
     absent.start_node()
     status = wait_until(lambda: (status := absent.get_log_status())["state"] == "current" and status)
     assert status["entry_count"] == 1000
+
+
+def list_shared_texts(coordinator):
+    """Return what it has received for `command`, and what any coordinator has written to a handheld."""
+    client = coordinator.client
+    messages = client.list_inbox() + client.list_conversation_messages("handheld0", limit=200)
+    messages += [message for message in client.list_outbox() if message["call_sign"] == "command"]
+    return Counter(message["text"] for message in messages)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_logs_converge_through_random_kills_pauses_partitions_and_disk_losses(tmp_path, resources, seed):
+    """A disk is lost only while the first coordinator, which keeps its own, has a copy of the same log."""
+    coordinators, _ = provision_coordinators(tmp_path, resources, 4, 1, latency_s=0.02)
+    hub_addresses = [parse_tcp_address(resources.enter_context(run_hub())) for _ in range(2)]
+    random, texts = Random(seed), []
+
+    def set_sides(sides):
+        for coordinator, side in zip(coordinators, sides, strict=True):
+            coordinator.proxy.set_target(hub_addresses[side])
+
+    def write_texts(authors):
+        for author in random.choices(authors, k=8):
+            texts.append(f"Confidential text {len(texts)}")
+            recipient = random.choice(["command", "handheld0"])
+            author.client.send_message({"to": recipient, "text": texts[-1], "is_private": False})
+            time.sleep(random.uniform(0, 0.5))
+
+    set_sides([0] * 4)
+    for coordinator in coordinators:
+        coordinator.start_node()
+    for fault in random.sample(["kill", "pause", "partition", "empty", "old"] * 2, k=10):
+        victim, backup_directory = random.choice(coordinators[1:]), tmp_path / f"backup{len(texts)}"
+        others = [coordinator for coordinator in coordinators if coordinator is not victim]
+        back_up_node(victim.layout.directory, backup_directory)
+        if fault == "partition":
+            set_sides(random.sample([0, 0, 1, 1], k=4))
+        write_texts(coordinators)
+        if fault == "pause":
+            victim.process.send_signal(signal.SIGSTOP)
+            write_texts(others)
+            victim.process.send_signal(signal.SIGCONT)
+            continue
+        if fault in ("empty", "old"):
+            set_sides([0] * 4)
+            wait_for_equal_logs([coordinators[0], victim])
+        victim.kill_node()
+        write_texts(others)
+        if fault == "empty":
+            shutil.rmtree(victim.layout.state_directory)
+        elif fault == "old":
+            restore_node(backup_directory, victim.layout.directory)
+        victim.start_node()
+    set_sides([0] * 4)
+    wait_for_equal_logs(coordinators)
+    assert [list_shared_texts(coordinator) for coordinator in coordinators] == [Counter(texts)] * 4
+
+    base, peer, _, revoked = coordinators
+    node = load_node(base.layout.directory)
+    roster = copy(node.membership.roster)
+    roster.sign_change(create_identity("authority"), encode_revocation(4))
+    base.client.apply_membership_item("update", roster.get_update(roster.number))
+    wait_until(
+        lambda: all(c.client.get_status()["membership"]["roster_number"] == 2 for c in coordinators[:3])
+    )
+    base.client.send_message({"to": "handheld0", "text": "After the revocation", "is_private": False})
+    wait_until(lambda: list_shared_texts(peer)["After the revocation"])
+    revoked.kill_node()
+    revoked.start_node()
+    wait_until(lambda: revoked.get_log_status()["state"] == "alone")
+    assert list_shared_texts(revoked) == Counter(texts)
+    traffic = b"".join(coordinator.proxy.traffic for coordinator in coordinators)
+    with open_snapshot(node.layout.database) as database:
+        bodies = [body for (body,) in database.execute("SELECT body FROM incident_log")]
+    assert b"Confidential" not in traffic and not any(
+        body[-28:-16] in traffic for body in bodies if len(body) > 60
+    )
 
 
 def test_one_coordinator_feeds_a_shared_server_and_another_takes_over(tmp_path, resources):

@@ -1,13 +1,13 @@
 """A hub and coordinators as real processes, with a roster of handhelds whose history can be generated."""
 
-import re
 import subprocess
 import time
 from contextlib import closing
 from random import Random
 
+from support.commands import run_hub
 from support.delay_proxy import run_delay_proxy
-from support.processes import create_identity, start_command, wait_until
+from support.processes import TIMEOUT_S, create_identity, start_command, wait_until
 
 from ridgemesh.crypto.roster import Role, create_member, sign_roster
 from ridgemesh.daemon.client import NodeClient
@@ -17,7 +17,7 @@ from ridgemesh.messaging.log_entries import MessageEntry
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.records import MessageRecord, encode_record
 from ridgemesh.messaging.store import MessageStore
-from ridgemesh.node.config import NodeConfig, TcpAddress
+from ridgemesh.node.config import NodeConfig, parse_tcp_address
 from ridgemesh.node.directory import DistrictCredentials, provision_node
 from ridgemesh.node.layout import NodeLayout
 
@@ -35,7 +35,8 @@ def create_position_entries(senders, times_s):
 
 
 class CoordinatorProcess:
-    def __init__(self, directory, resources):
+    def __init__(self, directory, resources, proxy=None):
+        self.proxy = proxy
         self.layout, self.client, self._resources = NodeLayout(directory), NodeClient(directory), resources
 
     def start_node(self):
@@ -57,12 +58,14 @@ class CoordinatorProcess:
             IncidentLog(MessageStore(database), b"").merge_entries(bodies, time.time(), 0)
 
 
-def provision_coordinators(directory, resources, coordinator_count, handheld_count, latency_s=0, **settings):
-    """Start a hub that ends with `resources`. Return stopped coordinators and the handhelds' addresses."""
-    hub = resources.enter_context(start_command("hub", "--listen", "127.0.0.1:0", stderr=subprocess.PIPE))
-    hub_address = TcpAddress("127.0.0.1", int(re.search(r"127\.0\.0\.1:(\d+)", hub.stderr.readline())[1]))
-    if latency_s:
-        hub_address = resources.enter_context(run_delay_proxy(hub_address, latency_s))
+def provision_coordinators(
+    directory, resources, coordinator_count, handheld_count, latency_s=None, **settings
+):
+    """Start a hub that ends with `resources`. Return stopped coordinators and the handhelds' addresses.
+
+    With a `latency_s`, each coordinator connects through its own `proxy`.
+    """
+    hub_address = parse_tcp_address(resources.enter_context(run_hub()))
     roles = {f"coordinator{index}": Role.COORDINATOR for index in range(coordinator_count)}
     roles |= {f"handheld{index}": Role.HANDHELD for index in range(handheld_count)}
     members = [
@@ -73,19 +76,22 @@ def provision_coordinators(directory, resources, coordinator_count, handheld_cou
     credentials = DistrictCredentials(
         authority.public_key, bytes(range(32)), sign_roster(authority, 1, members), bytes(range(32, 64))
     )
-    config = NodeConfig(Role.COORDINATOR, hubs=(hub_address,), **settings)
-    names = list(roles)[:coordinator_count]
-    for name in names:
+    coordinators = []
+    for name in list(roles)[:coordinator_count]:
+        proxy = (
+            None if latency_s is None else resources.enter_context(run_delay_proxy(hub_address, latency_s))
+        )
+        config = NodeConfig(Role.COORDINATOR, hubs=(proxy.address if proxy else hub_address,), **settings)
         provision_node(directory / name, config, create_identity(name), credentials)
-    coordinators = [CoordinatorProcess(directory / name, resources) for name in names]
+        coordinators.append(CoordinatorProcess(directory / name, resources, proxy))
     return coordinators, [member.address for member in members[coordinator_count:]]
 
 
-def wait_for_equal_logs(coordinators):
+def wait_for_equal_logs(coordinators, timeout_s=TIMEOUT_S):
     def are_logs_equal():
         statuses = [coordinator.get_log_status() for coordinator in coordinators]
         return {(status["state"], status["digest"]) for status in statuses} == {
             ("current", statuses[0]["digest"])
         }
 
-    wait_until(are_logs_equal)
+    wait_until(are_logs_equal, timeout_s)

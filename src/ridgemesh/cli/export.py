@@ -1,15 +1,13 @@
 """`ridgemesh export`."""
 
 import math
-from collections.abc import Iterable
 from dataclasses import replace
-from datetime import datetime
 from functools import partial
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 import click
 
+from ridgemesh.cli.export_files import parse_time, select_format, write_parts
 from ridgemesh.cli.node_options import node_option
 from ridgemesh.core.errors import InputError
 from ridgemesh.feeds.geojson import generate_geojson
@@ -19,34 +17,10 @@ from ridgemesh.messaging.positions import is_position_source
 from ridgemesh.messaging.snapshot import open_current_snapshot
 from ridgemesh.messaging.store import MessageStore
 from ridgemesh.node.directory import load_node
-from ridgemesh.node.files import convert_storage_errors
 from ridgemesh.node.names import format_call_sign, resolve_all_addresses
 
 _GENERATORS = {"gpx": generate_gpx, "geojson": generate_geojson}
 _FORMATS_BY_SUFFIX = {".gpx": "gpx", ".geojson": "geojson", ".json": "geojson"}
-
-
-def _parse_time(option: str, text: str) -> float:
-    try:
-        return datetime.fromisoformat(text.strip().upper()).timestamp()
-    except (ValueError, OverflowError) as error:
-        raise InputError(
-            f"{option} is {text!r}, expected a time such as 2027-01-08 or '2027-01-08 14:30'"
-        ) from error
-
-
-def _write_parts(parts: Iterable[str], path: Path | None) -> None:
-    """Write to standard output or `path`. A regular file is replaced only by a complete export."""
-    if path is None or (path.exists() and not path.is_file()):
-        with click.open_file(path or "-", "w", encoding="utf-8") as stream:
-            stream.writelines(parts)
-        return
-    path = path.resolve()
-    with TemporaryDirectory(prefix=".export.", dir=path.parent) as staging_directory:
-        staging_path = Path(staging_directory, path.name)
-        with staging_path.open("w", encoding="utf-8") as file:
-            file.writelines(parts)
-        staging_path.replace(path)
 
 
 @click.command("export")
@@ -81,13 +55,9 @@ def command(
 
     The node may be running or stopped.
     """
-    format_name = format_name or (
-        _FORMATS_BY_SUFFIX.get(output_path.suffix.lower()) if output_path else "gpx"
-    )
-    if format_name is None:
-        raise InputError(f"{output_path} does not end in {' or '.join(_FORMATS_BY_SUFFIX)}; pass --format")
-    since_s = -math.inf if since is None else _parse_time("--since", since)
-    until_s = math.inf if until is None else _parse_time("--until", until)
+    format_name = select_format(format_name, output_path, _FORMATS_BY_SUFFIX) or "gpx"
+    since_s = -math.inf if since is None else parse_time("--since", since)
+    until_s = math.inf if until is None else parse_time("--until", until)
     if since_s >= until_s:
         raise InputError(f"--since {since!r} is not before --until {until!r}")
     node = load_node(directory)
@@ -106,8 +76,7 @@ def command(
             until_s,
             node.identity.address,
         )
-        with convert_storage_errors(f"write {output_path or 'standard output'}"):
-            _write_parts(_GENERATORS[format_name](query), output_path)
+        write_parts(_GENERATORS[format_name](query), output_path)
         for member, senders in addresses.items():
             if not any(replace(query, senders=senders).generate_waypoints()):
                 click.echo(f"Warning: the export has no position of {member}.", err=True)

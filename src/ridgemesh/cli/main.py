@@ -30,6 +30,7 @@ SUBCOMMAND_NAMES = (
     "group",
     "sos",
     "status",
+    "incident",
     "export",
     "backup",
     "restore",

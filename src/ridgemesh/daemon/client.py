@@ -18,6 +18,7 @@ from ridgemesh.daemon.incident_schema import (
     GroupRecord,
     GroupRequest,
     GroupSummaryRecord,
+    IncidentRecord,
     MemberRecord,
     PositionRecord,
     SosRecord,
@@ -243,6 +244,20 @@ class NodeClient:
     def list_sos_alerts(self) -> list[SosRecord]:
         """Return all open alerts and the recent ones, newest first."""
         return self._get_list("/sos", "alerts")
+
+    def list_incidents(self) -> list[IncidentRecord]:
+        return self._get_list("/incidents", "incidents")
+
+    def open_incident(self, name: str, opened_at_s: float | None = None) -> IncidentRecord:
+        return cast(IncidentRecord, self._post_json("/incidents", {"name": name, "opened_at_s": opened_at_s}))
+
+    def close_incident(self, incident_id: str, closed_at_s: float | None = None) -> IncidentRecord:
+        path = _join_path("incidents", incident_id, "close")
+        return cast(IncidentRecord, self._post_json(path, {"closed_at_s": closed_at_s}))
+
+    def list_timeline_events(self, incident_id: str, **parameters: str | int) -> list[dict[str, Any]]:
+        """Return one page, oldest first. docs/incident-record.md has the `parameters`."""
+        return self._get_list(_join_path("incidents", incident_id, "timeline"), "events", **parameters)
 
     def wait_for_outcome(self, message: OutboxRecord, timeout_s: float | None = None) -> OutboxRecord:
         """Return `message` once it is final, or as last seen at `timeout_s`.

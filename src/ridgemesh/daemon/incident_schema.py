@@ -112,3 +112,13 @@ class SosRecord(PeerRecord):
     closed_by: str | None
     heard_at_s: float | None
     is_nearby_alerted: bool
+
+
+class IncidentRecord(TypedDict):
+    incident_id: str
+    name: str
+    opened_at_s: float
+    opened_by: str | None
+    closed_at_s: float | None
+    closed_by: str | None
+    archived_at_s: float | None  # On this node.

@@ -207,10 +207,12 @@ class NodeService:
         from ridgemesh.daemon.field_api import FieldApi
         from ridgemesh.daemon.incident_api import IncidentApi
         from ridgemesh.daemon.team_api import TeamApi
+        from ridgemesh.daemon.timeline_api import TimelineApi
 
         Console(server, self._provisioned.config, self._provisioned.layout.directory)
         tracker = cast("PositionTracker | None", self._integrations.get("gpsd"))
         incident_api = IncidentApi(server, mailbox, lambda: tracker.get_fix() if tracker else None)
+        TimelineApi(server, mailbox, self._provisioned.layout.database)
         FieldApi(server, mailbox, incident_api.find_own_position)
         TeamApi(server, mailbox, self._provisioned.config.overdue_after_s)
 

@@ -171,6 +171,8 @@ class MessagingContext:
             message = replace(message, sender=COMMAND_RECIPIENT, author=author)
         with self.store.open_transaction():
             if is_to_command and self.incident_log:
+                if self.incident_log.is_archived(message):
+                    return False
                 copies, plaintext = [(message_id, COMMAND_RECIPIENT)], encode_record(record)
                 self.incident_log.append_entry(
                     MessageEntry(author, copies, plaintext, message.received_at_s, is_prompt=order.is_prompt)

@@ -329,6 +329,10 @@ _MIGRATIONS = (
         INSERT INTO contacts (address, is_contacted) VALUES (NEW.recipient, 1)
             ON CONFLICT DO UPDATE SET is_contacted = 1;
     END;
+    CREATE TABLE incidents (
+        incident_id BLOB PRIMARY KEY, name TEXT NOT NULL, opened_at_s REAL NOT NULL, opened_by BLOB NOT NULL,
+        closed_at_s REAL, closed_by BLOB, archived_at_s REAL
+    ) WITHOUT ROWID;
     -- Schema 3 gave no key to the last own fix from schema 2. A resent SOS has an old one, and is skipped.
     UPDATE outbox SET fix_order_key = CAST(fixed_at_s * 2048 AS INT), written_at_s = created_at_s
     WHERE row_id = (

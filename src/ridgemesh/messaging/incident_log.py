@@ -19,11 +19,14 @@ from ridgemesh.messaging.inbox_order import (
     is_duplicate,
 )
 from ridgemesh.messaging.log_entries import (
+    ArchivedEntry,
     ContactEntry,
+    IncidentEntry,
     LogEntry,
     MessageEntry,
     OpaqueEntry,
     OutcomeEntry,
+    compute_message_key,
     list_outcome_keys,
     parse_entry,
 )
@@ -74,7 +77,8 @@ class IncidentLog:
         key, head = entry.compute_key(), self.read_head()
         digest = (head.digest + int.from_bytes(key)) % _DIGEST_MODULUS
         statement = "INSERT OR IGNORE INTO incident_log VALUES (?, ?, ?, ?) RETURNING 1"
-        is_new = bool(self._store.execute_statement(statement, head.row_id + 1, key, digest, entry.encode()))
+        body = b"" if isinstance(entry, ArchivedEntry) else entry.encode()
+        is_new = bool(self._store.execute_statement(statement, head.row_id + 1, key, digest, body))
         self.change_count += is_new
         return is_new
 
@@ -119,6 +123,14 @@ class IncidentLog:
     def compute_key(body: bytes) -> bytes:
         return _parse_any_entry(body).compute_key()
 
+    def is_archived(self, message: InboxMessage) -> bool:
+        """Only a position report can be, so a peer cannot suppress a text or an SOS in this way."""
+        query = "SELECT 1 FROM incident_log WHERE key = ? AND body = x''"
+        is_routine = is_position_report(message) and not message.is_emergency
+        return is_routine and bool(
+            self._store.execute_statement(query, compute_message_key(message.message_id))
+        )
+
     def count_rejected_entries(self) -> int:
         return self._store.get_counter(_REJECTION_COUNTER)
 
@@ -158,10 +170,11 @@ class IncidentLog:
 
     def read_batch(self, start: LogPosition, end: LogPosition, size_bytes_max: int) -> LogBatch:
         """Return entries after `start` and up to `end`. Only the first may exceed `size_bytes_max`."""
-        query = "SELECT row_id, digest, body FROM incident_log WHERE row_id > ? AND row_id <= ? ORDER BY 1"
+        query = "SELECT * FROM incident_log WHERE row_id > ? AND row_id <= ? ORDER BY row_id"
         last_row_id = min(end.row_id, start.row_id + _READ_ROW_COUNT_MAX)
         bodies: list[bytes] = []
-        for row_id, digest, body in self._store.execute_statement(query, start.row_id, last_row_id):
+        for row_id, key, digest, body in self._store.execute_statement(query, start.row_id, last_row_id):
+            body = body or ArchivedEntry(key).encode()
             size_bytes_max -= len(body) + 3  # With its length prefix.
             if bodies and size_bytes_max < 0:
                 break
@@ -184,6 +197,13 @@ class IncidentLog:
                 self._apply_outcome(entry, utc_s, clock_offset_s)
             case ContactEntry():
                 self._store.record_contact(entry.address, min(entry.heard_at_s, utc_s), clock_offset_s)
+            case IncidentEntry():  # Of two closures, the later one prevails.
+                self._store.execute_statement(
+                    "INSERT INTO incidents VALUES (?, ?, ?, ?, ?, ?, NULL) ON CONFLICT DO UPDATE"
+                    " SET (closed_at_s, closed_by) = (?5, ?6)"
+                    " WHERE closed_by IS NULL OR (closed_at_s, closed_by) < (?5, ?6)",
+                    *entry,
+                )
             case OpaqueEntry():
                 raise MalformedPacketError(f"log entry of {len(entry.body)} bytes has an unknown layout")
         return []
@@ -219,7 +239,7 @@ class IncidentLog:
         """An outcome precedes its message if the announcement of the message was lost."""
         query = "SELECT body FROM incident_log WHERE key IN (?, ?, ?)"
         for (body,) in self._store.execute_statement(query, *list_outcome_keys(message_id)):
-            if isinstance(outcome := parse_entry(body), OutcomeEntry):
+            if isinstance(outcome := _parse_any_entry(body), OutcomeEntry):
                 self._apply_outcome(outcome, utc_s, clock_offset_s)
 
     def _add_inbox_message(

@@ -10,7 +10,7 @@ from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
-_MESSAGE_TYPE, _OUTCOME_TYPE, _CONTACT_TYPE = range(3)
+_MESSAGE_TYPE, _OUTCOME_TYPE, _CONTACT_TYPE, _INCIDENT_TYPE, _ARCHIVED_TYPE = range(5)
 _KEY_BYTES = 16
 _TIME_S_MAX = 2**33
 
@@ -27,7 +27,7 @@ class MessageEntry(NamedTuple):
 
     def compute_key(self) -> bytes:
         """Return the same value at every coordinator that logs this message independently."""
-        return sha256(self.copies[0][0]).digest()[:_KEY_BYTES]
+        return compute_message_key(self.copies[0][0])
 
     def encode(self) -> bytes:
         copies = [(key, b"" if address == COMMAND_RECIPIENT else address) for key, address in self.copies]
@@ -62,6 +62,35 @@ class ContactEntry(NamedTuple):
         return pack_value([_CONTACT_TYPE, *self])
 
 
+class IncidentEntry(NamedTuple):
+    """The opening of an incident or, with `closed_by`, its closure. Each is complete without the other."""
+
+    incident_id: bytes
+    name: str
+    opened_at_s: float
+    opened_by: bytes
+    closed_at_s: float | None = None
+    closed_by: bytes | None = None
+
+    def compute_key(self) -> bytes:
+        return sha256(self.encode()).digest()[:_KEY_BYTES]
+
+    def encode(self) -> bytes:
+        return pack_value([_INCIDENT_TYPE, *self])
+
+
+class ArchivedEntry(NamedTuple):
+    """What remains of a position report that a coordinator has archived. It is stored with an empty body."""
+
+    key: bytes
+
+    def compute_key(self) -> bytes:
+        return self.key
+
+    def encode(self) -> bytes:
+        return pack_value([_ARCHIVED_TYPE, self.key])
+
+
 class OpaqueEntry(NamedTuple):
     """An entry that this release cannot parse. It is kept so that the logs converge."""
 
@@ -74,7 +103,11 @@ class OpaqueEntry(NamedTuple):
         return self.body
 
 
-LogEntry = MessageEntry | OutcomeEntry | ContactEntry
+LogEntry = MessageEntry | OutcomeEntry | ContactEntry | IncidentEntry | ArchivedEntry
+
+
+def compute_message_key(message_id: bytes) -> bytes:
+    return sha256(message_id).digest()[:_KEY_BYTES]
 
 
 def list_outcome_keys(message_id: bytes) -> list[bytes]:
@@ -95,6 +128,15 @@ def parse_entry(data: bytes) -> LogEntry:
         case [code, bytes(address), int(heard_at_s)]:
             if code == _CONTACT_TYPE and len(address) == ADDRESS_BYTES and _is_time(heard_at_s):
                 return ContactEntry(address, heard_at_s)
+        case [code, bytes(key), str(name), float(start_s), bytes(opener), None, None]:
+            if code == _INCIDENT_TYPE and _is_time(start_s):
+                return IncidentEntry(key, name, start_s, opener)
+        case [code, bytes(key), str(name), float(start_s), bytes(opener), float(end_s), bytes(closer)]:
+            if code == _INCIDENT_TYPE and _is_time(start_s, end_s):
+                return IncidentEntry(key, name, start_s, opener, end_s, closer)
+        case [code, bytes(key)]:
+            if code == _ARCHIVED_TYPE and len(key) == _KEY_BYTES:
+                return ArchivedEntry(key)
     raise MalformedPacketError(f"log entry of {len(data)} bytes has an unknown layout")
 
 

@@ -16,6 +16,7 @@ from ridgemesh.messaging.damage import (
 )
 from ridgemesh.messaging.database import SCHEMA_VERSION, upgrade_schema
 from ridgemesh.messaging.incident_log import IncidentLog
+from ridgemesh.messaging.log_entries import ArchivedEntry
 from ridgemesh.messaging.store import (
     LOST_MESSAGE_COUNTER,
     LOST_MESSAGE_TEXT,
@@ -114,6 +115,7 @@ class Salvager:
         log = IncidentLog(store, self._own_address, self._roster)
         offsets = store.execute_statement("SELECT clock_offset_s FROM inbox ORDER BY row_id DESC LIMIT 1")
         for _, key, body in self._read_rows("incident_log", ["row_id", "key", "body"]):
+            body = body or ArchivedEntry(key).encode()
             if isinstance(body, bytes) and log.compute_key(body) == key:
                 log.merge_entries([body], math.inf, offsets[0][0] if offsets else 0.0)
 
