@@ -20,6 +20,13 @@ def send_upward(gateway, source, destination=COORDINATOR, kind=PacketKind.MESSAG
     return payload
 
 
+def send_first_announces(gateway, *handhelds):
+    """A real handheld sends one unasked. Without it, a long test would see the gateway's request."""
+    for handheld in handhelds:
+        gateway.deliver_payload(handheld, gateway.rig.sign_announce(handheld))
+    gateway.rig.advance_time(12)
+
+
 def pop_transmissions(rig):
     transmissions = [
         (gateway, packet.payload) for gateway in rig.gateways for packet in gateway.radio_packets
@@ -38,6 +45,7 @@ def disconnect_uplink(gateway):
 def test_only_proofs_and_messages_are_transmitted_to_an_alternating_handheld(gateway_count):
     rig = Rig(gateway_count)
     handheld, rig.coordinator.proves_messages = rig.handhelds[0], True
+    send_first_announces(rig.gateways[0], handheld)
     for index in 0, 1, 0, 2, 1, 1, 2, 0:
         gateway = rig.gateways[index]
         payload = send_upward(gateway, handheld)
@@ -54,6 +62,7 @@ def test_only_proofs_and_messages_are_transmitted_to_an_alternating_handheld(gat
 def test_handhelds_exchange_packets_while_both_change_gateways(gateway_count):
     rig = Rig(gateway_count)
     sender, recipient = rig.handhelds[:2]
+    send_first_announces(rig.gateways[1], sender, recipient)
     send_upward(rig.gateways[1], recipient)
     for step in range(30):
         kind = (PacketKind.MESSAGE, PacketKind.PROOF)[step % 2]
@@ -93,6 +102,8 @@ def test_sender_whose_location_names_a_dead_gateway_searches():
 
 
 def test_retry_corrects_a_gateway_that_missed_the_move(monkeypatch):
+    # The probes of a hub path would correct it first.
+    monkeypatch.setattr("ridgemesh.gateway.paths.SHORT_HOLDOFF_S", 900)
     rig = Rig()
     (stale, server, _), handheld = rig.gateways, rig.handhelds[0]
     send_upward(server, handheld)
@@ -173,6 +184,7 @@ def test_each_copy_of_a_message_for_command_reaches_every_coordinator_and_gets_o
     gateway, handheld = rig.gateways[0], rig.handhelds[0]
     for coordinator in rig.coordinators:
         coordinator.proves_messages = True
+    send_first_announces(gateway, handheld)
     packet = Packet(PacketKind.MESSAGE, handheld, COMMAND_ADDRESS, b"sos", True)
     for _ in range(6):
         gateway.deliver_packet(packet)

@@ -161,8 +161,7 @@ def test_outsider_gets_proofs_and_link_traffic_through_the_hub(server_index):
 @pytest.mark.parametrize(
     "seed", [*range(10), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(10, 300))]
 )
-def test_random_moves_and_crashes_converge(seed, monkeypatch):
-    monkeypatch.setattr("ridgemesh.gateway.paths.IDLE_HOLDOFF_S", 0)  # Every copy of an announce can be lost.
+def test_random_moves_and_crashes_converge(seed):
     rig = Rig(gateway_count=4, handheld_count=6, seed=seed)
     random = rig.random
     stale_disks = {}
@@ -184,7 +183,7 @@ def test_random_moves_and_crashes_converge(seed, monkeypatch):
         rig.advance_time(random.choice([2, 2, 5, 15]))
     rig.advance_time(90)
     for handheld in rig.locations:
-        rig.assert_reachable(handheld, timeout_s=3)
+        rig.assert_reachable(handheld)
         rig.assert_reachable_by_outsider(handheld)
 
 

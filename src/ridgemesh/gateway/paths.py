@@ -37,6 +37,9 @@ REQUEST_INTERVAL_S = 10.0
 # A handheld sends its first announce unasked, at low priority. An idle one has this long after the
 # gateway's boot, and after its own first packet, before it is asked.
 IDLE_HOLDOFF_S = 900.0
+# So few handhelds without a path are no mass power-on. Every copy of their announces may have been lost.
+SHORT_HOLDOFF_S = 45.0
+_SHORT_HOLDOFF_COUNT_MAX = 4
 
 _PROBES_PER_SWEEP_MAX = 100
 _REPROBE_SWEEPS = 16  # How often a path that is missing, or owned by another gateway, is probed.
@@ -81,7 +84,8 @@ class PathKeeper:
         self._sweep_count = 0
         self._sweep_time_s = self._announce_time_s = math.inf
         self._request_allowed_s = now_s
-        self._holdoff_end_s = now_s + IDLE_HOLDOFF_S
+        self._booted_at_s = now_s
+        self._holdoff_s = IDLE_HOLDOFF_S
 
     def start_sweeps(self, now_s: float) -> None:
         """Probe every attached handheld at the next sweep. The handhelds' tunnel must be open."""
@@ -223,7 +227,7 @@ class PathKeeper:
             self._announce_time_s = math.inf
             self._send_next_announce(now_s)
         if now_s >= self._publication.timer_s:
-            self._publication.handle_timer(now_s < self._holdoff_end_s, now_s)
+            self._publication.handle_timer(now_s < self._booted_at_s + IDLE_HOLDOFF_S, now_s)
 
     def _confirm_path(self, address: bytes, entry: LocalEntry, owner: int, now_s: float) -> None:
         entry.peer, entry.needs_path, entry.request_count = owner, False, 0
@@ -236,7 +240,7 @@ class PathKeeper:
     def _sweep_entries(self, now_s: float) -> None:
         self._sweep_count += 1
         is_full_check, self._is_full_check_due = self._is_full_check_due, False
-        probe_count = 0
+        probe_count = pathless_count = 0
         candidates = []
         for address, entry in self._whitelist.iterate_locals(-1 if is_full_check else _PENDING_WORK_MASK):
             if entry.is_path_requested:
@@ -244,6 +248,7 @@ class PathKeeper:
             if not entry.is_attached or not (entry.path_state or entry.peer or is_full_check):
                 continue
             self.schedule_sweep(now_s)
+            pathless_count += entry.path_state != PathState.CONFIRMED
             is_reprobe_due = is_full_check or (self._sweep_count + address[0]) % _REPROBE_SWEEPS == 0
             if not is_reprobe_due and self._is_waiting(entry, now_s):
                 continue  # This saves the roster lookup.
@@ -258,6 +263,9 @@ class PathKeeper:
                 self._set_state(address, entry, state, now_s)
             if state == PathState.REQUEST_DUE and self._is_request_due(handheld, entry, now_s):
                 candidates.append((handheld, entry))
+        self._holdoff_s = (
+            SHORT_HOLDOFF_S if 0 < pathless_count <= _SHORT_HOLDOFF_COUNT_MAX else IDLE_HOLDOFF_S
+        )
         if candidates:
             self._request_announce(
                 *min(candidates, key=lambda item: (not _is_urgent(item[1]), item[1].request_count)), now_s
@@ -293,7 +301,8 @@ class PathKeeper:
         """Return whether `entry` has no next step but its periodic probe."""
         if entry.path_state != PathState.REQUEST_DUE:
             return entry.path_state == PathState.CONFIRMED
-        return now_s < self._request_allowed_s or (now_s < self._holdoff_end_s and not _is_urgent(entry))
+        is_held_off = now_s < self._booted_at_s + self._holdoff_s and not _is_urgent(entry)
+        return now_s < self._request_allowed_s or is_held_off
 
     def _is_request_due(self, handheld: Member, entry: LocalEntry, now_s: float) -> bool:
         if self._is_waiting(entry, now_s):
@@ -301,7 +310,7 @@ class PathKeeper:
         age_s = self._cache.get_age_s(Fact.ANNOUNCE_REQUEST, handheld.short_address, now_s, math.inf)
         if entry.request_count and age_s < _REQUEST_BACKOFF_S * 2 ** (entry.request_count - 1):
             return False
-        return _is_urgent(entry) or not (age_s < IDLE_HOLDOFF_S or self._attachments.is_radio_congested())
+        return _is_urgent(entry) or not (age_s < self._holdoff_s or self._attachments.is_radio_congested())
 
     def _request_announce(self, handheld: Member, entry: LocalEntry, now_s: float) -> None:
         # A relay that has just failed over would take an identical request for a duplicate.
