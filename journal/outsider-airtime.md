@@ -44,6 +44,18 @@ In one simulated run (seed 901, `--field`, 2,000/h, 20 measured minutes, on the 
 | A proof renews the address prefix, as a lookup does. | 12 bytes, in a conversation of over 25 minutes |
 | A backbone endpoint adds 4 s for each announced hop to its timeout, as a stock client does with 6 s. | An outsider's first retry to a handheld comes after about 125 s instead of 55 s. Each avoided one saves 216 bytes, and its proof 80. |
 
+All three together, on a development version of contention: seed 901, `--field`, 4,000/h, 30 measured minutes, one simulated run each.
+Both runs had P4 reports, which were not investigated here. One run cannot rank the late counts, but a lost incoming packet is now late.
+
+| | before | after |
+| --- | --- | --- |
+| outsiders' transmitted payload bytes, over all hops and repeats | 85,000 | 68,900 |
+| distinct packets for 28 incoming and 51 outgoing messages | 33 and 52 | 29 and 52 |
+| late, of 79 outsiders' messages and of all 1,984 | 0 and 2 | 2 and 8 |
+| announces after the warm-up | 0 | 0 |
+
+Announces were therefore left alone. Each handheld sent one at its boot, and 64 of its 69 bytes are the signature.
+
 ## Not built
 
 | Option | Gain | Reason |
