@@ -315,8 +315,11 @@ class Roster:
         return next((signer_id for signer_id, key in keys if key.short_address == short_address), None)
 
     def find_proof_key(self, short_address: int) -> ProofKey | None:
-        indexes = (index for index, owner in self._enumerate_key_owners() if owner == short_address)
-        return next(map(self._read_proof_key, indexes), None)
+        start, step = self._proof_key_offset, _PROOF_KEY.size
+        low_bytes = self._data[start + 1 : start + self.proof_key_count * step : step]  # Of each owner.
+        matches = re.finditer(re.escape(bytes([short_address & 0xFF])), low_bytes)
+        keys = (self._read_proof_key(match.start()) for match in matches)
+        return next((key for key in keys if key.short_address == short_address), None)
 
     def list_proof_keys(self) -> list[ProofKey]:
         return list(map(self._read_proof_key, range(self.proof_key_count)))

@@ -160,7 +160,7 @@ class ReplyChecker:
 
     def _find_content(self, plaintext: bytes) -> bytes:
         """Return the pending content that `plaintext` carries, or an empty one."""
-        return next((content for content in self._pending if content in plaintext), b"")
+        return next(filter(plaintext.__contains__, self._pending), b"")
 
     def _judge_reply(self, content: bytes) -> None:
         """Record the outcome of the reply with `content`, unless a gateway can still transmit it."""

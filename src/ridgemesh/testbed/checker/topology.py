@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from ridgemesh.node.config import ROUTER_ROLES
@@ -55,19 +55,20 @@ class TopologyHistory:
             times_s.update(interval.end_s for _, interval in self._links[name])
             times_s.update(interval.start_s for interval in self._downtimes[name])
         return all(
-            gateway in self._find_reachable_nodes(handheld, time_s)
+            gateway in self._iterate_reachable_nodes(handheld, time_s)
             for time_s in times_s
             if start_s <= time_s <= end_s
         )
 
-    def _find_reachable_nodes(self, source: str, time_s: float) -> set[str]:
-        reached, pending = set(), [source]
-        while pending:
-            name = pending.pop()
-            if name not in reached and not any(time_s in interval for interval in self._downtimes[name]):
-                pending += [router for router, interval in self._links[name] if time_s in interval]
-            reached.add(name)
-        return reached
+    def _iterate_reachable_nodes(self, source: str, time_s: float) -> Iterator[str]:
+        """Yield the nearest nodes first, so that a search for a gateway does not cover a whole region."""
+        reached, pending = {source}, [source]
+        for name in pending:
+            yield name
+            if not any(time_s in interval for interval in self._downtimes[name]):
+                routers = {router for router, interval in self._links[name] if time_s in interval} - reached
+                reached |= routers
+                pending += routers
 
     def _add_links(self, links: Iterable[Link], now_s: float) -> None:
         directions = index_links(links)
