@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 import pytest
 from playwright.sync_api import expect
-from support.browser import LAPTOP, PHONE, launch_chromium
+from support.browser import LAPTOP, LISTEN_HOST, PHONE, launch_chromium
 from support.commands import run_hub
 from support.processes import (
     TIMEOUT_S,
@@ -157,7 +157,8 @@ def open_console(browser):
             page.on(
                 "console", lambda entry: "Content Security Policy" in entry.text and errors.append(entry.text)
             )
-            page.goto(client.list_console_urls()[-1])
+            local_url, *listen_urls = client.list_console_urls()
+            page.goto(listen_urls[0].replace("127.0.0.1", LISTEN_HOST) if listen_urls else local_url)
             return page
 
         yield open_page

@@ -5,8 +5,11 @@ import time
 
 import pytest
 from playwright.sync_api import expect
-from support.browser import click_button, click_link
+from support.browser import PHONE, click_button, click_link, drop_responses
+from support.inboxes import add_inbox_messages
 from support.processes import wait_until
+
+from ridgemesh.messaging.model import Notice, NoticeKind
 
 pytestmark = pytest.mark.browser
 
@@ -24,6 +27,7 @@ def test_searcher_sends_markers_from_each_source_and_every_coordinator_sees_them
     base, air_desk = district.start_member("Base"), district.start_member("Air Desk")
     handheld.send_message({"to": "command", "location": SUMMIT, "fix_time_s": time.time()})
     page = open_console(handheld, device)
+    assert not page.evaluate("isSecureContext")
     click_link(page, "Map")
     expect(page.locator("a.row")).to_have_count(1)
     for kind, note in ("Clue", "Red <b>glove</b>"), ("Hazard", "Loose cornice"), ("Waypoint", "Landing site"):
@@ -56,6 +60,10 @@ def test_searcher_sends_markers_from_each_source_and_every_coordinator_sees_them
     page.get_by_title("Hazard: Loose cornice").click()
     expect(page.locator("a.row[aria-current=true]")).to_contain_text("Loose cornice")
     save_screenshot(page, f"markers-{get_width(page)}")
+    page.once("dialog", lambda dialog: dialog.accept())
+    click_button(page, "Remove")
+    expect(page.locator(".pin")).to_have_count(2)
+    wait_until(lambda: len(handheld.list_markers()) == 2)
 
 
 def test_each_displayed_format_can_be_typed_and_a_wrong_one_loses_nothing(start_node, open_console, device):
@@ -139,3 +147,30 @@ def test_team_is_formed_on_one_console_and_disbanded_on_another(
     click_button(second, "Disband")
     expect(first.locator("summary h2")).to_have_text(["Team 1"])
     expect(phone.locator("#own-team")).to_have_count(0)
+
+
+def test_marker_at_the_position_of_a_browser_moves_no_position(start_node, open_console):
+    _, client = start_node("Team 1")
+    fix = {"latitude": SUMMIT["lat"], "longitude": SUMMIT["lon"], "accuracy": 5}
+    page = open_console(client, PHONE, geolocation=fix, permissions=["geolocation"])
+    click_link(page, "Map")
+    click_link(page, "New marker")
+    click_button(page, "My position")
+    expect(page.get_by_label("Coordinates")).to_have_value("32T MS 10719 56742")
+    drop_responses(page, "markers")
+    click_button(page, "Send")
+    click_button(page, "Close")
+    page.unroute_all(behavior="wait")
+    click_button(page, "Send")
+    expect(page.locator("a.row")).to_contain_text("Clue from Team 1")
+    assert (len(client.list_outbox()), client.list_positions()) == (1, [])
+
+
+def test_silent_member_with_an_sos_is_named_on_its_team(start_node, open_console, device, tmp_path):
+    _, client = start_node("Base")
+    add_inbox_messages(tmp_path / "Base", [("Team 1", time.time() - 3600, Notice(NoticeKind.SOS))])
+    page = open_console(client, device)
+    click_link(page, "Teams")
+    expect(page.locator("summary .chip")).to_have_text(["Overdue", "SOS from Team 1"])
+    page.locator("summary").click()
+    expect(page.locator("details .row")).to_contain_text("Last heard 60 min agoSOSSilent")

@@ -154,4 +154,4 @@ def test_sos_alerts_until_acknowledged_and_can_be_cancelled(cluster, open_consol
     phone.once("dialog", lambda dialog: dialog.accept())
     click_button(phone, "Cancel SOS")
     click_link(air_desk, "SOS")
-    expect(air_desk.locator("article .chip")).to_have_text("Cancelled")
+    expect(air_desk.locator("article .chip").first).to_have_text("Cancelled")

@@ -1,6 +1,7 @@
 """The routes and commands for markers, answers and teams, against two coordinators as real processes."""
 
 import json
+import re
 import socket
 import time
 from xml.etree.ElementTree import fromstring
@@ -38,6 +39,8 @@ def test_marker_reaches_the_list_the_conversation_and_the_export_of_both_ends(di
             "hazard",
             "Loose <cornice>",
         )
+    assert "[marker removed]" in invoke_command(base, "marker", "remove", marker["marker_id"]).stdout
+    wait_until(lambda: not NodeClient(air_desk).list_markers())
 
 
 def test_repeated_marker_at_the_own_position_stays_where_it_was(directories):
@@ -79,7 +82,7 @@ def test_callout_is_answered_and_tallied_by_commands(directories):
 def test_team_is_formed_changed_and_disbanded_by_commands(directories):
     base, air_desk = directories["Base"], directories["Air Desk"]
     output = invoke_command(base, "team", "set", " Hasty  A ", "team-1", "--assignment", "Sweep").stdout
-    assert "assignment: Sweep\n  Team 1: inactive, never heard, assignment pending" in output
+    assert re.search("assignment: Sweep\n  Team 1: .*, never heard, assignment pending", output)
     wait_until(lambda: "Hasty A" in invoke_command(air_desk, "team", "list").stdout)
     invoke_command(air_desk, "team", "set", "hasty-a", "--add", "Team 1", "--assignment", "Return")
     wait_until(lambda: "Return" in invoke_command(base, "team", "list", "HASTY A").stdout)

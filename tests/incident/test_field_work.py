@@ -9,7 +9,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import create_member
 from ridgemesh.incident.accountability import Accountability
 from ridgemesh.incident.callouts import answer_callout, list_answers, list_received_group_messages
-from ridgemesh.incident.markers import list_markers
+from ridgemesh.incident.markers import list_markers, remove_marker
 from ridgemesh.incident.teams import TeamService, get_assignment_status
 from ridgemesh.messaging.assignments import list_assigned_members, list_teammates, read_assignments
 from ridgemesh.messaging.groups import GroupService
@@ -71,6 +71,21 @@ def test_markers_of_both_sides_have_the_same_ids_at_each_coordinator(simulation)
         second.address,
         handheld.address,
     ]
+
+
+@pytest.mark.parametrize("author_name", ["handheld0", "coordinator0"])
+@pytest.mark.parametrize("remover_name", ["handheld0", "coordinator1"])
+def test_removed_marker_leaves_every_map(simulation, author_name, remover_name):
+    author, remover, handheld = (simulation.nodes[name] for name in (author_name, remover_name, "handheld0"))
+    recipient = COMMAND_RECIPIENT if author is handheld else handheld.address
+    for kind in MarkerKind.CLUE, MarkerKind.HAZARD:
+        call_node(author, author.node.messenger.send_message, recipient, Marker(kind, Location(46.5, 7.5)))
+    wait_for_proofs(simulation)
+    removed, kept = list_markers(remover.store, remover.address, 0)
+    call_node(remover, remove_marker, remover.node.messenger, removed.marker_id)
+    wait_for_proofs(simulation)
+    for node in handheld, *simulation.coordinators:
+        assert [report.marker_id for report in list_markers(node.store, node.address, 0)] == [kept.marker_id]
 
 
 def test_last_written_answer_counts_at_every_coordinator(simulation):

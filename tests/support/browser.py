@@ -7,6 +7,7 @@ from playwright.sync_api import sync_playwright
 
 PHONE = {"viewport": {"width": 390, "height": 760}, "is_mobile": True, "has_touch": True}
 LAPTOP = {"viewport": {"width": 1280, "height": 760}}
+LISTEN_HOST = "node.test"  # It maps to loopback, but like an address on Wi-Fi it is no secure context.
 
 
 @contextmanager
@@ -17,7 +18,7 @@ def launch_chromium():
         "--disable-gpu",
         "--disable-quic",
         "--no-proxy-server",
-        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        f"--host-resolver-rules=MAP {LISTEN_HOST} 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
     ]
     with (
         sync_playwright() as playwright,

@@ -29,7 +29,7 @@ def _format_marker(marker: MarkerRecord) -> str:
 
 @click.group("marker")
 def command() -> None:
-    """Send or list clues, hazards and waypoints."""
+    """Send, list or remove clues, hazards and waypoints."""
 
 
 @command.command("send")
@@ -72,3 +72,12 @@ def list_markers(directory: Path, should_list_all: bool, as_json: bool) -> None:
     """List the sent and received markers, newest first."""
     markers = NodeClient(directory).list_markers(0 if should_list_all else None)
     print_records(markers, _format_marker, as_json, "No markers.")
+
+
+@command.command("remove")
+@click.argument("marker_id", metavar="ID")
+@node_option
+@json_option
+def remove_marker(marker_id: str, directory: Path, as_json: bool) -> None:
+    """Remove a marker from the maps of its sender and its recipients."""
+    print_record(NodeClient(directory).remove_marker(marker_id), format_outbox_message, as_json)

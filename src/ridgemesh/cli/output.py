@@ -20,6 +20,7 @@ _NOTICE_LABELS = {
     "sos": "[SOS]",
     "sos_ack": "[SOS acknowledged]",
     "sos_cancel": "[SOS cancelled]",
+    "marker_removal": "[marker removed]",
     "sos_close": "[SOS closed]",
 }
 

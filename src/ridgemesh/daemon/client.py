@@ -163,6 +163,9 @@ class NodeClient:
     def send_marker(self, request: MarkerRequest) -> OutboxRecord:
         return cast(OutboxRecord, self._post_json("/markers", request))
 
+    def remove_marker(self, marker_id: str) -> OutboxRecord:
+        return cast(OutboxRecord, self._request_json("POST", _join_path("markers", marker_id, "remove")))
+
     def list_markers(self, since_s: int | None = None) -> list[MarkerRecord]:
         """Return the markers from Unix time `since_s` on, or those of the last 72 hours, newest first."""
         return self._get_list("/markers", "markers", since_s=since_s)

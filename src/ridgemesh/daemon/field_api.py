@@ -20,7 +20,7 @@ from ridgemesh.daemon.validation import (
 )
 from ridgemesh.incident import callouts
 from ridgemesh.incident.coordinates import parse_coordinates
-from ridgemesh.incident.markers import MARKER_LIFETIME_S, MarkerReport, list_markers
+from ridgemesh.incident.markers import MARKER_LIFETIME_S, MarkerReport, list_markers, remove_marker
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
     InboxMessage,
@@ -48,6 +48,7 @@ class FieldApi:
         for method, path, handler in (
             ("GET", "/markers", self._list_markers),
             ("POST", "/markers", self._send_marker),
+            ("POST", "/markers/<marker_id>/remove", self._remove_marker),
             ("GET", "/coordinates", self._parse_coordinates),
             ("GET", "/received-groups", self._list_received_group_messages),
             ("GET", "/received-groups/<notice_id>", self._get_received_group_message),
@@ -85,6 +86,11 @@ class FieldApi:
         marker = Marker(MarkerKind(kind), Location(location.lat, location.lon), values.pop("text", ""))
         with self._mailbox.open_submission() as now_s:
             message = self._mailbox.messenger.send_message(recipient, marker, now_s, **values)
+        return self._mailbox.format_outbox_message(message)
+
+    async def _remove_marker(self, request: Request, marker_id: str) -> OutboxRecord:
+        with self._mailbox.open_submission() as now_s:
+            message = remove_marker(self._mailbox.messenger, parse_hexadecimal("marker_id", marker_id), now_s)
         return self._mailbox.format_outbox_message(message)
 
     def _get_own_location(self, idempotency_key: str | None) -> Location:

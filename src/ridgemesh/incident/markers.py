@@ -3,13 +3,25 @@
 from hashlib import sha256
 from typing import NamedTuple
 
+from ridgemesh.core.errors import NotFoundError
+from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.field_records import encode_marker
-from ridgemesh.messaging.model import InboxMessage, Marker, MarkerKind, OutboxMessage
+from ridgemesh.messaging.messenger import Messenger
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    NOTICE_ID_BYTES,
+    InboxMessage,
+    Marker,
+    MarkerKind,
+    Notice,
+    NoticeKind,
+    OutboxMessage,
+)
 from ridgemesh.messaging.store import MessageStore
 
 MARKER_LIFETIME_S = 72 * 3600  # On maps and in live feeds.
+REMOVAL_EXPIRY_S = 12 * 3600
 
-_MARKER_ID_BYTES = 8
 _MARKER_ROWS = f"WHERE notice_kind IN ({', '.join(repr(kind.value) for kind in MarkerKind)})"
 
 
@@ -39,15 +51,37 @@ def _create_report(message: InboxMessage | OutboxMessage, own_address: bytes) ->
             message.created_at_s,
         )
     marker_id = sha256(author + int(written_at_s).to_bytes(8) + encode_marker(marker, None)).digest()
-    return MarkerReport(marker_id[:_MARKER_ID_BYTES], author, marker, min(written_at_s, saved_at_s), message)
+    return MarkerReport(marker_id[:NOTICE_ID_BYTES], author, marker, min(written_at_s, saved_at_s), message)
 
 
 def list_markers(store: MessageStore, own_address: bytes, since_s: float) -> list[MarkerReport]:
-    """Return the markers that were saved from Unix time `since_s` on, newest first."""
+    """Return the markers that were saved from Unix time `since_s` on and not removed, newest first."""
     messages: list[InboxMessage | OutboxMessage] = [
         *store.select_inbox(f"{_MARKER_ROWS} AND received_at_s >= ?", since_s),
         *store.select_outbox(f"{_MARKER_ROWS} AND created_at_s >= ? ORDER BY +row_id", since_s),
     ]
     reports = (_create_report(message, own_address) for message in messages)
-    unique_reports = {report.marker_id: report for report in reports}.values()
+    query = " UNION ".join(
+        f"SELECT notice_id FROM {table} WHERE notice_kind = ?1" for table in ("inbox", "outbox")
+    )
+    removed_ids = {marker_id for (marker_id,) in store.execute_statement(query, NoticeKind.MARKER_REMOVAL)}
+    unique_reports = {r.marker_id: r for r in reports if r.marker_id not in removed_ids}.values()
     return sorted(unique_reports, key=lambda report: (report.created_at_s, report.marker_id), reverse=True)
+
+
+def remove_marker(messenger: Messenger, marker_id: bytes, now_s: float) -> OutboxMessage:
+    """Remove a marker here, and send the removal in the conversation that has the marker."""
+    context = messenger.context
+    reports = list_markers(context.store, context.identity.address, 0)
+    report = next((report for report in reports if report.marker_id == marker_id), None)
+    if report is None:
+        raise NotFoundError(f"no marker has the id {marker_id.hex():.80}, or it was removed")
+    message = report.message
+    peer = message.sender if isinstance(message, InboxMessage) else message.recipient
+    member = context.find_member(peer)
+    if message.is_shared and not (member and member.role is Role.HANDHELD):
+        peer = COMMAND_RECIPIENT
+    notice = Notice(NoticeKind.MARKER_REMOVAL, marker_id, report.marker.kind.value)
+    return messenger.send_message(
+        peer, notice, now_s, expiry_s=REMOVAL_EXPIRY_S, is_private=not message.is_shared
+    )

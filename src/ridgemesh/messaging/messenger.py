@@ -19,7 +19,7 @@ from ridgemesh.messaging.model import (
     DEFAULT_EXPIRY_S,
     EXPIRY_S_MAX,
     TEXT_BYTES_MAX,
-    Answer,
+    Content,
     Location,
     Marker,
     Notice,
@@ -78,7 +78,7 @@ class Messenger:
     def send_message(
         self,
         recipient: bytes,
-        content: str | Location | Marker | Answer,
+        content: Content,
         now_s: float,
         *,
         expiry_s: float = DEFAULT_EXPIRY_S,
@@ -104,9 +104,10 @@ class Messenger:
         """
         self._check_membership()
         # A coordinator's marker for `command` is on command's map once it is in this node's incident log.
-        is_own_marker = bool(
-            isinstance(content, Marker) and recipient == COMMAND_RECIPIENT and self.context.incident_log
+        is_map_change = isinstance(content, Marker) or (
+            isinstance(content, Notice) and content.kind is NoticeKind.MARKER_REMOVAL
         )
+        is_own_marker = bool(is_map_change and recipient == COMMAND_RECIPIENT and self.context.incident_log)
         is_lxmf = not is_own_marker and self._validate_recipient(recipient)
         if is_lxmf and isinstance(content, Marker):
             content = _describe_point(content.location, content.kind.capitalize(), content.text)

@@ -121,6 +121,15 @@ export function createSearchInput(label, input) {
   return createElement("input", { type: "search", placeholder: label, "aria-label": label, input });
 }
 
+/** Return a sidebar with `control` above `lists`, and the pane of `detail`. A phone shows one of the two. */
+export function createPanes(control, lists, detail) {
+  const toolbar = createElement("div.toolbar", {}, createElement("div.pane", {}, control));
+  return [
+    createElement("section.pane.sidebar", {}, toolbar, createElement("div.scroll", {}, ...lists)),
+    createElement("section.pane.detail", {}, ...detail.elements),
+  ];
+}
+
 export function createDetailToolbar(backHref, title, ...actions) {
   const back = createElement("a.button.back", { href: backHref }, "‹ Back");
   return createElement("div.toolbar", {}, back, createElement("h1", {}, title), ...actions);

@@ -66,11 +66,12 @@ export function formatGroupTitle(isCallout, team) {
 
 export const MARKER_LABELS = { clue: "Clue", hazard: "Hazard", waypoint: "Waypoint" };
 
-const SOS_LABELS = {
+const NOTICE_LABELS = {
   sos: "SOS",
   sos_ack: "SOS acknowledgement",
   sos_cancel: "SOS cancellation",
   sos_close: "SOS closed",
+  marker_removal: "Marker removed",
 };
 
 /** Return the label that distinguishes `message` from a routine text, or null. */
@@ -80,7 +81,7 @@ export function formatLabel(message) {
   if (message.answer) return "Call-out answer";
   if (notice?.kind === "team")
     return notice.team ? `Assigned to team ${notice.team}` : "Released from the team of the day";
-  if (notice) return SOS_LABELS[notice.kind] ?? formatGroupTitle(notice.kind === "callout", notice.team);
+  if (notice) return NOTICE_LABELS[notice.kind] ?? formatGroupTitle(notice.kind === "callout", notice.team);
   if (message.is_emergency) return "Emergency";
   if (message.is_point_of_interest) return "Point of interest";
   return message.location ? "Position report" : null;

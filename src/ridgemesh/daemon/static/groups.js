@@ -12,6 +12,7 @@ import {
   createElement,
   createForm,
   createLine,
+  createPanes,
   createSearchInput,
   renderList,
   renderTruncatedList,
@@ -253,15 +254,7 @@ export function createView(selection, state) {
   });
   olderButton.hidden = true;
   return {
-    elements: [
-      createElement(
-        "section.pane.sidebar",
-        {},
-        createElement("div.toolbar", {}, createElement("div.pane", {}, newLink)),
-        createElement("div.scroll", {}, list, olderButton),
-      ),
-      createElement("section.pane.detail", {}, ...detail.elements),
-    ],
+    elements: createPanes(newLink, [list, olderButton], detail),
     async refreshView() {
       const [groups] = await Promise.all([fetchGroups(), detail.refreshView()]);
       olderButton.hidden = groups.length < pageCount * PAGE_SIZE;

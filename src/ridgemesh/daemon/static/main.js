@@ -11,6 +11,7 @@ import { createChip, createElement, createForm, updateAges } from "./dom.js";
 import { countNewFailures, fetchFailures } from "./failures.js";
 import { compareNames, formatName, setNodeTime } from "./format.js";
 import * as groups from "./groups.js";
+import * as incidents from "./incidents.js";
 import * as map from "./map.js";
 import * as messages from "./messages.js";
 import * as network from "./network.js";
@@ -19,7 +20,7 @@ import { retryUnsavedAlerts } from "./sos_queue.js";
 import * as teams from "./teams.js";
 import { renderWarnings } from "./warnings.js";
 
-const VIEW_MODULES = new Map(Object.entries({ messages, map, teams, groups, network, sos }));
+const VIEW_MODULES = new Map(Object.entries({ messages, map, teams, groups, incidents, network, sos }));
 const POLL_INTERVAL_MS = 3000; // Pending reasons and overdue states change without an event.
 
 const state = {};
@@ -137,7 +138,7 @@ function renderHeader() {
   document.querySelector("#failed-count").textContent = countNewFailures(state.failures) || "";
   document.querySelector("#unread-count").textContent = unreadCount > 99 ? "99+" : unreadCount || "";
   document.querySelector("#overdue-count").textContent = overdueCount || "";
-  document.querySelector('nav a[href="#network"]').hidden = status.role !== "coordinator";
+  document.querySelector("nav").classList.toggle("coordinator", status.role === "coordinator");
   document.querySelector("nav").hidden = false;
 }
 

@@ -1,7 +1,7 @@
 // The Map view: each member's newest position with its age, the selected member's track, and the markers.
 
 import { isAlertCurrent } from "./alerts.js";
-import { getJson, requestRefresh } from "./api.js";
+import { getJson, postJson, requestRefresh } from "./api.js";
 import { addGraticule, addTiles, L, ZOOM_MAX } from "./basemap.js";
 import { getConversation } from "./conversations.js";
 import {
@@ -87,9 +87,15 @@ function moveToFront(items, key) {
   return [...items].sort((left, right) => (right.key === key) - (left.key === key));
 }
 
-function createCoordinateBar(text) {
+function createCoordinateBar([text, markerId]) {
   const coordinates = createElement("p", {}, text);
-  return createElement("div.toolbar.line", {}, coordinates, createCopyButton(coordinates));
+  const removeMarker = async () => {
+    if (!confirm("Remove this marker for everyone who has it?")) return;
+    await postJson(`/markers/${markerId}/remove`);
+    location.hash = "map";
+  };
+  const removeButton = markerId && createButton("button", "Remove", removeMarker);
+  return createElement("div.toolbar.line", {}, coordinates, createCopyButton(coordinates), removeButton);
 }
 
 function createPositionRowContent(position) {
@@ -219,7 +225,7 @@ class MapView {
     this.#markerLayer.renderMarkers(this.#markers, !this.#form);
     renderList(
       this.#coordinateBar,
-      selected ? [formatCoordinates(selected.location)] : [],
+      selected ? [[formatCoordinates(selected.location), selected.marker_id]] : [],
       createCoordinateBar,
     );
     this.#renderRows();

@@ -12,6 +12,7 @@ import {
   createDetailToolbar,
   createElement,
   createLine,
+  createPanes,
   createSearchInput,
   renderList,
   renderTruncatedList,
@@ -212,15 +213,7 @@ export function createView(selection, state) {
   const detail = createDetail(selection, state);
   renderSidebar();
   return {
-    elements: [
-      createElement(
-        "section.pane.sidebar",
-        {},
-        createElement("div.toolbar", {}, search),
-        createElement("div.scroll", {}, undeliveredLink, list),
-      ),
-      createElement("section.pane.detail", {}, ...detail.elements),
-    ],
+    elements: createPanes(search, [undeliveredLink, list], detail),
     refreshView() {
       renderSidebar();
       return detail.refreshView();

@@ -1,0 +1,202 @@
+// The Record view: a coordinator opens and closes incidents, and searches and downloads their timelines.
+
+import { getJson, postJson, requestRefresh, sendRequest } from "./api.js";
+import { formatCoordinates } from "./coordinates.js";
+import {
+  createButton,
+  createChip,
+  createDetailToolbar,
+  createElement,
+  createForm,
+  createLine,
+  createPanes,
+  createSearchInput,
+  renderList,
+} from "./dom.js";
+import { Draft } from "./drafts.js";
+import { formatTime } from "./format.js";
+
+const PAGE_SIZE = 200;
+const UPDATE_INTERVAL_MIN_MS = 3000;
+const IDLE_TIME_RATIO = 20; // The node reads its whole database for a timeline.
+
+const sendSlowRequest = (path) => sendRequest(path, { signal: null }); // Without the usual timeout.
+
+function createStateChip({ closed_at_s: closedAtS, archived_at_s: archivedAtS }) {
+  return closedAtS
+    ? createChip("neutral", archivedAtS ? "Archived" : "Closed")
+    : createChip("success", "Open");
+}
+
+function describePeriod(incident) {
+  const closure = incident.closed_at_s
+    ? `, closed by ${incident.closed_by} ${formatTime(incident.closed_at_s)}`
+    : "";
+  return `Opened by ${incident.opened_by} ${formatTime(incident.opened_at_s)}${closure}`;
+}
+
+function createOpeningForm() {
+  const text = createElement("input", { required: "", placeholder: "Name", "aria-label": "Name" });
+  const start = createElement("input", { type: "datetime-local" });
+  const draft = new Draft("incident", { text, start });
+  const openIncident = async () => {
+    const openedAtS = start.value ? new Date(start.value).getTime() / 1000 : null;
+    const incident = await postJson("/incidents", { name: text.value, opened_at_s: openedAtS });
+    draft.reset(text.value);
+    location.hash = `incidents/${incident.incident_id}`;
+  };
+  const form = createForm(
+    "form.page.stack",
+    openIncident,
+    text,
+    createElement("label.stack", {}, "Start, if it was earlier than now", start),
+    createElement("button.primary", {}, "Open incident"),
+  );
+  return {
+    elements: [createDetailToolbar("#incidents", "New incident"), createElement("div.scroll", {}, form)],
+    refreshView() {},
+  };
+}
+
+function createEventRow(event) {
+  const parties = [event.sender, event.recipient].filter(Boolean).join(" → ");
+  const kind = event.kind.replace("_", " ").replace("sos", "SOS");
+  const details = [
+    event.lat !== null && formatCoordinates(event),
+    event.delivery,
+    event.is_private && "private",
+  ];
+  return createElement(
+    "div.row",
+    {},
+    createLine(
+      createElement("strong", {}, parties),
+      createChip(["sos", "emergency"].includes(event.kind) ? "danger" : "neutral", kind),
+      createElement("small", {}, formatTime(event.time_s)),
+    ),
+    createElement("p.text", {}, event.text),
+    createElement("small", {}, details.filter(Boolean).join(" · ")),
+  );
+}
+
+/** A link cannot carry the token, so the file is fetched first. */
+async function downloadFile(path, fileName) {
+  const href = URL.createObjectURL(await (await sendSlowRequest(path)).blob());
+  createElement("a", { href, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
+function createTimeline(incidentId) {
+  const path = `/incidents/${incidentId}`;
+  let pageCount = 1;
+  let loadedKey = null;
+  let isLoading = false;
+  let updateDueMs = 0;
+  const search = createSearchInput("Search the timeline", requestRefresh);
+  const privacy = createElement("input", { type: "checkbox", change: requestRefresh });
+  const getQuery = () => new URLSearchParams({ search: search.value, has_private: Number(privacy.checked) });
+  const moreButton = createButton("button.more", "Show later events", () => {
+    pageCount++;
+    requestRefresh();
+  });
+  moreButton.hidden = true;
+
+  function createSummary(incident) {
+    const closeIncident = () =>
+      confirm(`Close ${incident.name} for all coordinators?`) && postJson(`${path}/close`);
+    const createDownloadButton = (label, format) =>
+      createButton("button", label, () =>
+        downloadFile(`${path}/timeline/${format}?${getQuery()}`, `${incident.name}.${format}`),
+      );
+    return createElement(
+      "div.card.stack",
+      {},
+      createLine(createElement("h2", {}, incident.name), createStateChip(incident)),
+      createElement("small", {}, describePeriod(incident)),
+      createElement(
+        "div.line.wrap",
+        {},
+        createDownloadButton("CSV", "csv"),
+        createDownloadButton("Printable page", "html"),
+        !incident.closed_at_s && createButton("button", "Close incident", closeIncident),
+      ),
+    );
+  }
+
+  async function loadEvents() {
+    const [query, events] = [getQuery(), []];
+    let eventCount = Infinity;
+    for (let index = 0; index < pageCount && events.length < eventCount; index++) {
+      const page = await (
+        await sendSlowRequest(`${path}/timeline?${query}&limit=${PAGE_SIZE}&offset=${events.length}`)
+      ).json();
+      events.push(...page.events);
+      eventCount = page.event_count;
+    }
+    list.dataset.empty = "No event matches.";
+    renderList(list, events, createEventRow);
+    moreButton.hidden = events.length >= eventCount;
+  }
+
+  /** The events load in the background, because the refresh loop also shows each new SOS. */
+  function refreshView(incidents) {
+    const matches = incidents.filter((incident) => incident.incident_id === incidentId);
+    renderList(summary, matches, createSummary);
+    const [key, startMs] = [JSON.stringify([String(getQuery()), pageCount, matches]), performance.now()];
+    if (isLoading || (key === loadedKey && startMs < updateDueMs)) return;
+    [isLoading, loadedKey] = [true, key];
+    loadEvents()
+      .then(
+        () => "",
+        (error) => `This timeline is not up to date. ${error.message}`,
+      )
+      .then((errorText) => {
+        errorBanner.textContent = errorText;
+        updateDueMs =
+          startMs + Math.max(UPDATE_INTERVAL_MIN_MS, IDLE_TIME_RATIO * (performance.now() - startMs));
+        isLoading = false;
+        requestRefresh();
+      });
+  }
+
+  const errorBanner = createElement("p.banner.warning");
+  const summary = createElement("div");
+  const list = createElement("div", { id: "timeline", "data-empty": "Loading…" });
+  const page = createElement(
+    "div.page.stack",
+    {},
+    summary,
+    errorBanner,
+    search,
+    createElement("label.line", {}, privacy, "Include this coordinator's private messages"),
+    createElement("div", {}, list, moreButton),
+  );
+  return {
+    elements: [createDetailToolbar("#incidents", "Timeline"), createElement("div.scroll", {}, page)],
+    refreshView,
+  };
+}
+
+export function createView(selection) {
+  const createIncidentRow = (incident) =>
+    createElement(
+      "a.row",
+      { href: `#incidents/${incident.incident_id}`, "aria-current": incident.incident_id === selection },
+      createLine(createElement("strong", {}, incident.name), createStateChip(incident)),
+      createElement("small", {}, describePeriod(incident)),
+    );
+  const list = createElement("div", { "data-empty": "No incident has been opened." });
+  const detail = selection && selection !== "new" ? createTimeline(selection) : createOpeningForm();
+  return {
+    elements: createPanes(
+      createElement("a.button.primary", { href: "#incidents/new" }, "New incident"),
+      [list],
+      detail,
+    ),
+    async refreshView() {
+      const { incidents } = await getJson("/incidents");
+      renderList(list, incidents, createIncidentRow);
+      await detail.refreshView(incidents);
+    },
+  };
+}
