@@ -42,7 +42,11 @@ def send_text(page, text):
 
 def drop_responses(page, path):
     """Drop the response to each POST to `path` after the node has executed it, until `page.unroute_all`."""
-    page.route(
-        f"**/api/v1/{path}",
-        lambda route: route.fetch() and route.abort() if route.request.method == "POST" else route.fallback(),
-    )
+
+    def handle_route(route):
+        if route.request.method != "POST":
+            return route.fallback()
+        route.fetch(url=route.request.url.replace(LISTEN_HOST, "127.0.0.1"))  # Only Chromium maps the name.
+        return route.abort()
+
+    page.route(f"**/api/v1/{path}", handle_route)
