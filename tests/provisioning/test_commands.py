@@ -196,11 +196,11 @@ def test_changes_spread_between_real_processes(tmp_path):
             join_by_card("guest", "coordinator", f"--hub {hub_address}")
             run_line("district revoke d lost")
             for _ in range(2):
-                assert "roster 5 and key epoch 1" in run_line("publish d/district.update -n d/nodes/base")
+                assert "roster 6 and key epoch 1" in run_line("publish d/district.update -n d/nodes/base")
             wait_for_key(gateway)
             wait_until(lambda: lost.get_status()["membership"]["is_revoked"])
-            message = lost.send_message({"to": "base", "text": "after", "expiry_s": 15})
-            assert lost.wait_for_outcome(message)["status"] == "failed"
+            with pytest.raises(InputError, match="this device is revoked"):
+                lost.send_message({"to": "base", "text": "after"})
             assert lost.get_status()["membership"]["key_epoch"] == 0
             with pytest.raises(InputError, match="revoked"):
                 base.send_message({"to": "lost", "text": "after"})

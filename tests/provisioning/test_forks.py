@@ -81,7 +81,7 @@ def test_fork_is_reported_and_repaired_between_real_processes():
     Path("roster.csv").write_text(
         "call sign,role\nEast,coordinator\nWest,coordinator\nLost,coordinator\nNorth,gateway\n"
     )
-    Path("new.csv").write_text("call sign,role\nNew,coordinator\n")  # Two changes, with its proof key.
+    Path("new.csv").write_text("call sign,role\nNew,coordinator\n")  # Three changes, with its keys.
     with ExitStack() as stack:
         hub_address = f"127.0.0.1:{stack.enter_context(reserve_port())}"
         modem_url = f"kiss+tcp://127.0.0.1:{stack.enter_context(reserve_port())}"
@@ -93,8 +93,8 @@ def test_fork_is_reported_and_repaired_between_real_processes():
         log_file = stack.enter_context(Path("west.log").open("w"))
         east = stack.enter_context(run_directory("east"))
         west = stack.enter_context(run_directory("west", stderr=log_file))
-        assert "roster 3" in run_line("publish d/district.update -n d/nodes/east")
-        assert "roster 3" in run_line("publish backup/district.update -n d/nodes/west")
+        assert "roster 4" in run_line("publish d/district.update -n d/nodes/east")
+        assert "roster 4" in run_line("publish backup/district.update -n d/nodes/west")
         stack.enter_context(start_command("hub", "--listen", hub_address))
         gateway = stack.enter_context(run_directory("north"))
         wait_until(lambda: all(get_membership(client)["alerts"] for client in (east, west)))

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from ridgemesh.daemon.driver import Driver
 from ridgemesh.daemon.service import serve_nodes
+from ridgemesh.node.directory import load_node
 
 
 def execute_command():
@@ -38,7 +39,7 @@ def execute_command():
 
 async def serve_gateway():
     asyncio.get_running_loop().add_reader(sys.stdin, execute_command)
-    await serve_nodes([Path(sys.argv[1])])
+    await serve_nodes([load_node(Path(sys.argv[1]))])
 
 
 if __name__ == "__main__":
