@@ -1,7 +1,8 @@
 """Run the frame-level model in model.cpp on generated field districts, once for each OPTIONS argument.
 
-OPTIONS is a list of assignments such as 'load=5000 ack_delay_s=0'; model.cpp lists the names. Needs g++.
-A run takes about a second. The first use also generates the districts, in 20 s of CPU time each.
+OPTIONS is a list of assignments such as 'load=5000 ack_delay_s=0'; options.h lists the names. Needs g++.
+A run takes about a second. The first use also generates the districts, in 10 s of CPU time each.
+The ratio compares the geometric mean of the late shares with that of the first OPTIONS.
 """
 
 import hashlib
@@ -10,28 +11,39 @@ import statistics
 import subprocess
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import click
 
 from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.uplinks import add_best_uplinks
 
 MODEL_PATH = Path(__file__).with_name("model.cpp")
 CACHE_DIRECTORY = Path(tempfile.gettempdir()) / "ridgemesh-contention-study"
 ROLES = ["gateway", "relay", "handheld", "coordinator", "outsider"]
 BYTES_PER_CHARACTER = 0.37
+TUNING_SEEDS = 825, 848
 SCENARIO_LOAD = 16000  # The model thins this traffic to its `load` option.
 LATE_SHARE_OFFSET = 1e-3  # Keeps a run without late messages from zeroing the geometric mean.
 
 
-def export_scenario(seed):
+class Run(NamedTuple):
+    late_share: float
+    p50_s: float
+    airtime_per_message_s: float
+
+
+def export_scenario(seed, uplink_count):
     """Write the district of `seed` in the model's input format, unless it is cached. Return its path."""
-    path = CACHE_DIRECTORY / f"{seed}.txt"
+    path = CACHE_DIRECTORY / f"{seed}-{uplink_count}.txt"
     if path.exists():
         return path
     scenario = generate_scenario(
         GeneratorOptions(seed=seed, field=True, load=SCENARIO_LOAD, warmup=1200, duration=3600, drain=130)
     )
+    scenario = add_best_uplinks(scenario, uplink_count)
     indices = {node["name"]: index for index, node in enumerate(scenario["nodes"])}
 
     def format_links(links):
@@ -54,67 +66,54 @@ def export_scenario(seed):
     return partial_path.replace(path)
 
 
+def export_scenarios(pool, seeds=TUNING_SEEDS, uplink_count=0):
+    CACHE_DIRECTORY.mkdir(exist_ok=True)
+    return list(pool.map(partial(export_scenario, uplink_count=uplink_count), range(seeds[0], seeds[1] + 1)))
+
+
 def compile_model():
-    path = CACHE_DIRECTORY / f"model-{hashlib.sha256(MODEL_PATH.read_bytes()).hexdigest()[:16]}"
+    source = b"".join(path.read_bytes() for path in [MODEL_PATH, *sorted(MODEL_PATH.parent.glob("*.h"))])
+    path = CACHE_DIRECTORY / f"model-{hashlib.sha256(source).hexdigest()[:16]}"
     if not path.exists():
-        subprocess.run(
-            ["g++", "-O3", "-march=native", "-ffast-math", "-std=c++20", "-o", path, MODEL_PATH], check=True
-        )
+        subprocess.run(["g++", "-O3", "-ffast-math", "-std=c++20", "-o", path, MODEL_PATH], check=True)
     return path
 
 
 def run_model(command):
-    """Return the figures that one run prints, by name."""
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode:
         raise click.ClickException(f"the model exited with {result.returncode}: {result.stderr.strip()}")
-    return {name: float(value) for name, value in map(str.split, result.stdout.splitlines())}
-
-
-def measure_options(pool, model_path, scenario_paths, options, repeat_count):
-    commands = [
-        [model_path, path, f"seed={seed}", *options.split()]
-        for path in scenario_paths
-        for seed in range(repeat_count)
-    ]
-    return list(pool.map(run_model, commands))
-
-
-def compute_mean_late_share(runs):
-    return (
-        statistics.geometric_mean(run["late_share"] + LATE_SHARE_OFFSET for run in runs) - LATE_SHARE_OFFSET
-    )
+    return Run(*map(float, result.stdout.split()))
 
 
 @click.command(help=__doc__)
 @click.argument("option_sets", metavar="OPTIONS...", nargs=-1)
-@click.option(
-    "--seeds", type=(int, int), default=(825, 848), show_default=True, help="First and last district."
-)
+@click.option("--seeds", type=(int, int), default=TUNING_SEEDS, show_default=True, help="First and last.")
 @click.option("--repeats", "repeat_count", type=click.IntRange(1), default=4, help="Runs of each district.")
+@click.option("--uplinks", "uplink_count", type=click.IntRange(0), default=0, help="Additional gateways.")
 @click.option("--jobs", "job_count", type=click.IntRange(1), help="Processes. Default: one per core.")
 @click.option("--common", "common_options", default="", help="Assignments that precede each OPTIONS.")
-@click.option("--details", "has_details", is_flag=True, help="Print the mean of every figure of the model.")
-def main(option_sets, seeds, repeat_count, job_count, common_options, has_details):
-    CACHE_DIRECTORY.mkdir(exist_ok=True)
-    model_path, reference_share = compile_model(), None
+def main(option_sets, seeds, repeat_count, uplink_count, job_count, common_options):
     with ProcessPoolExecutor(job_count) as pool:
-        scenario_paths = list(pool.map(export_scenario, range(seeds[0], seeds[1] + 1)))
+        scenario_paths = export_scenarios(pool, seeds, uplink_count)
+        model_path, reference_share = compile_model(), None
         for options in option_sets or [""]:
-            runs = measure_options(
-                pool, model_path, scenario_paths, f"{common_options} {options}", repeat_count
-            )
-            late_shares, mean_share = [run["late_share"] for run in runs], compute_mean_late_share(runs)
+            commands = [
+                [model_path, path, f"seed={seed}", *common_options.split(), *options.split()]
+                for path in scenario_paths
+                for seed in range(repeat_count)
+            ]
+            late_shares, medians_s, airtimes_s = zip(*pool.map(run_model, commands), strict=True)
+            mean_share = statistics.geometric_mean(share + LATE_SHARE_OFFSET for share in late_shares)
+            mean_share -= LATE_SHARE_OFFSET
             reference_share = reference_share or mean_share
             click.echo(
                 f"late: ratio {mean_share / reference_share:4.2f}, geometric mean {mean_share:6.2%}, "
                 f"median {statistics.median(late_shares):6.2%}, worst {max(late_shares):5.1%}; "
-                f"{sum(share <= 0.01 for share in late_shares):3} of {len(runs)} at 99%; "
-                f"p50 {statistics.median(run['p50_s'] for run in runs):4.1f} s | {options}"
+                f"{sum(share <= 0.01 for share in late_shares):3} of {len(commands)} at 99%; "
+                f"p50 {statistics.median(medians_s):4.1f} s; airtime {statistics.median(airtimes_s):.2f} s "
+                f"| {options}"
             )
-            if has_details:
-                for name in sorted({name for run in runs for name in run}):
-                    click.echo(f"  {name:48}{statistics.fmean(run.get(name, 0) for run in runs):10.4f}")
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from random import Random
 
 import click
-from run import CACHE_DIRECTORY, compile_model, export_scenario, run_model
+from run import compile_model, export_scenarios, run_model
 
 LOG_DEVIATION = 0.25
 LEARNING_RATE = 1.5
@@ -23,11 +23,10 @@ LATE_SHARE_OFFSET = 0.004  # Districts far below the 1% limit count less.
 @click.option("--generations", "generation_count", type=click.IntRange(1), default=30, show_default=True)
 @click.option("--jobs", "job_count", type=click.IntRange(1), help="Processes. Default: one per core.")
 def main(parameters, common_options, generation_count, job_count):
-    CACHE_DIRECTORY.mkdir(exist_ok=True)
-    model_path, random = compile_model(), Random(0)
     values = {name: float(value) for name, value in (parameter.split("=") for parameter in parameters)}
     with ProcessPoolExecutor(job_count) as pool:
-        scenario_paths = list(pool.map(export_scenario, range(825, 849))) * 2
+        scenario_paths = export_scenarios(pool) * 2
+        model_path, random = compile_model(), Random(0)
         for generation in range(generation_count):
             steps, commands = [], []
             for path in scenario_paths:
@@ -38,7 +37,7 @@ def main(parameters, common_options, generation_count, job_count):
                     commands.append(
                         prefix + [f"{n}={v * math.exp(sign * step[n])}" for n, v in values.items()]
                     )
-            costs = [math.log(run["late_share"] + LATE_SHARE_OFFSET) for run in pool.map(run_model, commands)]
+            costs = [math.log(run.late_share + LATE_SHARE_OFFSET) for run in pool.map(run_model, commands)]
             differences = [plus - minus for plus, minus in zip(costs[::2], costs[1::2], strict=True)]
             rate = LEARNING_RATE * (1 - 0.7 * generation / generation_count) / statistics.stdev(differences)
             for name in values:
