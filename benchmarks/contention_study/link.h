@@ -62,6 +62,13 @@ bool accept_items(int index, const Frame& frame) {
     } else if (is_relay(next_hop)) {
       if (!is_relay(frame.sender)) packet.relay = next_hop;
       bool is_taken = is_inquiry ? next_hop == index : is_taken_by(index, packet, next_hop);
+      bool is_standby = option::standby_s && !is_taken && !is_inquiry && packet.is_upward && frame.is_retry && node.role == RELAY && packet.kind != UPDATE &&
+          nodes[frame.sender].parent != index && node.parent != frame.sender && nodes[frame.sender].role == HANDHELD && node.cost < nodes[next_hop].cost + option::standby_cost;
+      if (is_standby && !node.seen_s.contains(packet.get_id() * RELAY_COUNT + packet.relay)) {
+        node.seen_s[packet.get_id() * RELAY_COUNT + packet.relay] = now_s;
+        auto entry = node.queue.emplace_back(std::make_shared<Entry>(packet, now_s, now_s + option::standby_s));
+        entry->next_hop = node.parent, entry->attempts.push_back({frame.id, next_hop});
+      }
       bool has_room =
           node.role == GATEWAY || !packet.is_upward || is_inquiry || queued_bytes < option::queue_max;
       if (is_taken && has_room)
@@ -97,6 +104,7 @@ void receive_frame(int index, const Frame& frame, double level_db) {
     node.acks.push_back({frame.id, !is_relay(index) ? 1
                                    : is_from_relay  ? option::ack_copies
                                                     : option::handheld_ack_copies});
+  if (is_accepted && option::omit_implied_ack) node.acknowledged_items[frame.id] = frame.items;
   if (is_accepted && is_addressed)
     node.ack_due_s =
         min(node.ack_due_s, now_s + (is_from_relay ? option::ack_delay_s : option::handheld_ack_delay_s));
@@ -250,6 +258,16 @@ void handle_timer(int index) {
   frame->size = (is_relay(index) ? option::relay_header : option::handheld_header) +
                 option::ack * frame->acks.size() + frame->notices.size();
   add_packets(index, *frame);
+  if (option::omit_implied_ack)
+    frame->size -= option::ack * std::erase_if(frame->acks, [&](long id) {
+      return std::ranges::all_of(node.acknowledged_items[id], [&](auto& item) {
+        Entry entry{item.packet};
+        entry.next_hop = item.next_hop;
+        if (!is_relay(frame->sender) && !item.packet.is_request()) return false;
+        if (item.packet.is_upward && item.packet.relay < 0) entry.packet.relay = item.next_hop;
+        return !item.is_inquiry && is_acknowledged(0, entry, *frame);
+      });
+    });
   if (frame->items.size()) {
     int next_hop = frame->items[0].next_hop;
     node.retry_share =

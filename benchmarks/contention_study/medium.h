@@ -42,6 +42,22 @@ bool is_received(const Frame& frame, int receiver, const vector<Frame*>& overlap
 
 void start_access(int index, bool is_burst);
 
+// A gateway passes a frame of another tree to its root, which uses it unless it has decoded the frame itself.
+void pass_to_root(int gateway, shared_ptr<Frame> frame) {
+  int relay = is_relay(frame->sender) ? frame->sender : frame->items.size() ? frame->items[0].next_hop : gateway;
+  if (!is_relay(relay)) return;
+  int root = nodes[relay].root;
+  frame->is_at_root |= root == gateway || root == frame->sender;
+  call_at(now_s + 0.42, [=] {
+    if (std::exchange(frame->is_at_root, true)) return;
+    bool is_upward = std::ranges::any_of(frame->items, [&](auto& item) { return item.next_hop == root; });
+    if (option::pass_frames && is_upward)
+      receive_frame(root, *frame, nodes[root].neighbors[relay].level_db);
+    else if (option::pass_feedback)
+      process_feedback(root, *frame, false), set_timer(root, now_s);
+  });
+}
+
 void finish_frame(shared_ptr<Frame> frame) {
   vector<Frame*> overlapping;
   for (auto& other : recent_frames)
@@ -63,6 +79,7 @@ void finish_frame(shared_ptr<Frame> frame) {
         node.interference += (!is_decoded - node.interference) / 50;
     }
     if (!is_decoded) continue;
+    if (node.role == GATEWAY) pass_to_root(index, frame);
     auto deliver = [=, level_db = get_level_db(*frame, index)] { receive_frame(index, *frame, level_db); };
     is_active
         ? call_at(now_s + (is_lora() ? 0.015 + 0.01 * draw_uniform() : 0.2 + 0.1 * draw_uniform()), deliver)

@@ -36,7 +36,8 @@
   /* Routing. overhearing: 0 none, 1 within a tree, 2 also by other trees' gateways. */ \
   X(overhearing, 2) X(weak_cost, 30) X(weak_scale_db, 2) X(etx_cost, 1.8) X(load_cost, 0.017) \
   X(handheld_weak_cost, 23) X(handheld_weak_scale_db, 2.9) X(interference_cost, 22) X(failure_cost, 0.15) \
-  X(hysteresis, 0.42) X(direct_db, 9) X(direct_memory_s, 1e9) X(direct_attempts, 3) X(blind_attempts, 0)
+  X(hysteresis, 0.42) X(direct_db, 9) X(direct_memory_s, 1800) X(direct_attempts, 3) X(blind_attempts, 1) \
+  X(omit_implied_ack, 0) X(pass_frames, 1) X(pass_feedback, 0) X(handheld_overhearing, 0) X(standby_s, 0) X(standby_cost, 0.3)
 #define DECLARE_OPTION(name, value) double name = value;
 #define LIST_OPTION(name, value) {#name, &name},
 // clang-format on

@@ -8,6 +8,7 @@
 #include <memory>
 #include <random>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "options.h"
@@ -54,7 +55,7 @@ struct Frame {
   long id;
   int sender, size;
   double queued_s, start_s, end_s, congestion, interference;
-  bool is_retry;
+  bool is_retry, is_at_root;
   vector<Item> items;
   vector<long> acks, notices;
 };
@@ -74,6 +75,7 @@ struct Node {
   std::deque<shared_ptr<Frame>> modem_queue, sent_frames;
   vector<std::pair<long, int>> acks, notices;  // Each with its remaining copies.
   std::unordered_map<long, double> seen_s;
+  std::unordered_map<long, vector<Item>> acknowledged_items;
   std::map<int, std::pair<Packet, double>> retained;
 } nodes[NODE_COUNT_MAX];
 
