@@ -76,3 +76,23 @@ Relays are still slow: each hop needs three requests and answers, and a chunk ne
   as a repeat of the one it sent at boot, and it never updated. Bodies now carry a salt.
 - On real processes, a district's only gateway waited about 90 s after a wipe for a coordinator's poll, because it
   asked only other gateways. It now asks coordinators too.
+
+## A call-out right after a revocation
+
+The sender encrypts it under the new key at once, but handhelds of a large roster spread their requests for that key over 15 minutes. They dropped
+the broadcast, and the first repetition came after 10 minutes. Sending it under the old key would be prompt, but the revoked radio could read it.
+
+A handheld now keeps what it cannot verify, and takes it as the signal to ask sooner. `benchmarks/callout_after_revocation.py 7` was simulated once
+for each row. The contention rows used a development version of that channel access. The last column includes the cost of the call-out's proofs.
+
+| Channel access | Change | Of 600, shown in 3, 5 and 10 minutes | Other messages on time |
+| --- | --- | --- | --- |
+| schedule | none (8669a8f) | 2, 3, 3 | 90% |
+| schedule | keep it, and ask within 45 s | 37, 75, 285 | 69% |
+| contention | keep it only | 75, 163, 421 | 71% |
+| contention | ask within 100 s, with linear backoff | 288, 468, 575 | 61% |
+| contention | ask within 45 s, with linear backoff | 318, 446, 558 | 58% |
+| contention | ask within 45 s; chosen | 363, 488, 586 | 50% |
+
+The 600 grants cost the same airtime in every row, so speed is paid for with other messages. A call-out was judged more urgent than they are.
+Keys that revoke one member without a grant for each other member, as in a subset cover, would avoid the cost, but need new keys on every device.

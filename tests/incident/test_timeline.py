@@ -3,7 +3,8 @@
 import csv
 import json
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 
 import gpxpy
 import pytest
@@ -22,6 +23,7 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, Marke
 from ridgemesh.messaging.notices import get_notice
 from ridgemesh.messaging.positions import list_track
 from ridgemesh.messaging.sos import SosService
+from ridgemesh.node.layout import read_api_token
 
 TEXT = '=cmd() Süd <b>"ridge"</b>,\nsecond line'
 
@@ -141,6 +143,14 @@ def test_archived_position_is_proven_and_not_shown_again_and_other_incidents_kee
     assert [position.location.lat for position in list_track(day.store, handheld.address)] == [2, 3]
 
 
+def download_file(node, path):
+    with closing(HTTPConnection("127.0.0.1", int(node.layout.api_port.read_text()))) as connection:
+        connection.request(
+            "GET", f"/api/v1{path}", headers={"Authorization": f"Bearer {read_api_token(node.layout)}"}
+        )
+        return connection.getresponse().read()
+
+
 @pytest.mark.slow
 def test_commands_export_and_archive_an_incident_and_the_logs_still_converge(tmp_path):
     def run_incident(node, *arguments, expected_status=0):
@@ -162,6 +172,11 @@ def test_commands_export_and_archive_an_incident_and_the_logs_still_converge(tmp
         path = f"/incidents/{incident_id}/timeline?has_positions=1&offset=1&limit=1"
         _, page = send_request(second.layout.directory, "GET", path)
         assert (page["event_count"], [event["kind"] for event in page["events"]]) == (2002, ["position"])
+        for format_name in "csv", "html":
+            run_incident(second, "timeline", "-o", path := tmp_path / f"record.{format_name}")
+            assert (
+                download_file(second, f"/incidents/{incident_id}/timeline/{format_name}") == path.read_bytes()
+            )
         run_incident(second, "close")
         wait_until(lambda: first.client.list_incidents()[0]["closed_by"] == "coordinator1")
         archive_arguments = "archive", incident_id, tmp_path / "archive"

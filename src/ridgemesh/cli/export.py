@@ -7,7 +7,7 @@ from pathlib import Path
 
 import click
 
-from ridgemesh.cli.export_files import parse_time, select_format, write_parts
+from ridgemesh.cli.export_files import create_output_options, parse_time, select_format, write_parts
 from ridgemesh.cli.node_options import node_option
 from ridgemesh.core.errors import InputError
 from ridgemesh.feeds.geojson import generate_geojson
@@ -25,19 +25,7 @@ _FORMATS_BY_SUFFIX = {".gpx": "gpx", ".geojson": "geojson", ".json": "geojson"}
 
 @click.command("export")
 @node_option
-@click.option(
-    "-o",
-    "--output",
-    "output_path",
-    type=click.Path(dir_okay=False, path_type=Path),
-    help="Write to this .gpx or .geojson file instead of standard output.",
-)
-@click.option(
-    "--format",
-    "format_name",
-    type=click.Choice(list(_GENERATORS), case_sensitive=False),
-    help="Default: by the output file's suffix, or gpx on standard output.",
-)
+@create_output_options(_GENERATORS, "gpx")
 @click.option("--member", "members", multiple=True, help="Only this call sign or address; repeatable.")
 @click.option(
     "--since", metavar="TIME", help="Only fixes from this ISO 8601 time on; local unless it has a zone."

@@ -1,15 +1,34 @@
 """What the commands that write exports share."""
 
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from datetime import datetime
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Any
 
 import click
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.node.files import convert_storage_errors, sync_directory
+
+
+def create_output_options(format_names: Collection[str], default: str) -> Callable[[Any], Any]:
+    """Return a decorator that passes `output_path` and `format_name`. `default` is for standard output."""
+    output_option = click.option(
+        "-o",
+        "--output",
+        "output_path",
+        type=click.Path(dir_okay=False, path_type=Path),
+        help=f"Write to this .{' or .'.join(format_names)} file instead of standard output.",
+    )
+    format_option = click.option(
+        "--format",
+        "format_name",
+        type=click.Choice(list(format_names), case_sensitive=False),
+        help=f"Default: by the output file's suffix, or {default} on standard output.",
+    )
+    return lambda command: output_option(format_option(command))
 
 
 def parse_time(option: str, text: str) -> float:

@@ -10,7 +10,7 @@ from typing import Any
 
 import click
 
-from ridgemesh.cli.export_files import parse_time, select_format, write_parts
+from ridgemesh.cli.export_files import create_output_options, parse_time, select_format, write_parts
 from ridgemesh.cli.node_options import json_option, node_option
 from ridgemesh.cli.output import escape_text, format_time, print_json, print_record, print_records
 from ridgemesh.core.errors import InputError
@@ -119,19 +119,7 @@ def list_incidents(directory: Path, as_json: bool) -> None:
 @click.option("--search", default="", metavar="WORDS", help="Only events that contain all of these words.")
 @click.option("--positions", "has_positions", is_flag=True, help="Include routine position reports.")
 @click.option("--private", "has_private", is_flag=True, help="Include what only this coordinator has.")
-@click.option(
-    "-o",
-    "--output",
-    "output_path",
-    type=click.Path(dir_okay=False, path_type=Path),
-    help="Write to this .csv or .html file instead of standard output.",
-)
-@click.option(
-    "--format",
-    "format_name",
-    type=click.Choice(list(TIMELINE_GENERATORS), case_sensitive=False),
-    help="Default: by the output file's suffix, or plain text on standard output.",
-)
+@create_output_options(TIMELINE_GENERATORS, "plain text")
 @json_option
 def print_timeline(
     name: str | None,
