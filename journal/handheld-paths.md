@@ -89,3 +89,16 @@ gateways, and half of them go to a random handheld anywhere, which nearly always
   `test_random_moves_and_crashes_converge` failed. Adjacent gateways are now asked too. If every copy is lost, an idle handheld
   stays unreachable for outsiders until the holdoff ends. With the holdoff set to 0, all 300 seeds pass.
 - Not restoring the tunnel in a boot loop lost contacted outsiders' replies. It is now restored if any is awaited.
+
+## Lost announces and the holdoff
+
+With the shipped holdoff of 900 s and a limit of 1.5 s, 27 of the 300 seeds of `test_random_moves_and_crashes_converge` failed. In
+each, an outsider could not reach a handheld that had no hub path. Members always got through in 1.5 s, so the 3 s limit had
+not been needed.
+
+| Attempt | Failing seeds |
+| --- | --- |
+| Send a restarted gateway the announces again for which it is a home | 18. In most of them no running gateway had a copy left. Dropped. |
+| **Ask after 45 s while at most four handhelds of the gateway lack a path** | 0 |
+
+The holdoff protects a mass power-on, in which many handhelds lack a path at once, so a small count is no such case.

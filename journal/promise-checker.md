@@ -75,3 +75,32 @@ For P3, both drivers now walk the node's objects and check absolute sizes. A gat
 objects. To find the bytes in use, asking every table would have trusted the node again. The last nonzero byte of each buffer failed:
 a gateway with 11 handhelds showed 33 KB, because not every buffer fills from the front. Leaving out runs of zeros gives 15-19 KB for
 the busiest gateway in three districts at 2,000 to 4,000 messages/h.
+
+## The excuses covered almost everything
+
+At 4,000 messages/h, `congested` held for 99% of arrivals although no queue was half full, and 108 planted drops gave 3
+violations. A busy channel is normal at that load, and any counted loss could explain any reply. A gateway that connected 90 s after
+a restart, or forgot remote entries after 10 minutes, gave no violation, because the check saw only replies that arrived.
+
+| Idea | Result |
+| --- | --- |
+| Infer the queue from the wires: a packet was queued from its arrival to its last transmission | Not built. It needs no hook, but merged proofs, hand-overs and headers make it only a loose lower bound. |
+| The radio reports each discard | Not needed. A gateway now never discards a packet before its first transmission, so no discard is excused. |
+| The status lists the handhelds with a waiting packet, and the checksums of refused packets | Chosen. It is still the gateway's word, but it now names the packet, and a silent drop contradicts it. |
+| Read that list with each status, every 60 s | 43 of 50 planted drops were reported in a district of three gateways at the load of 4,000/h. Drops in the first minute after a restart passed, because the retry came before a status. |
+| Read it every 5 s in the simulator | Those are reported too. |
+
+Two rules need no arriving reply. Both tunnels must be open 60 s after a restart, and the tables must count at least as many
+rows as the gateway has sent packets to outsiders. A first version of the second rule counted roster updates as such packets.
+
+`backbone_down` and `unreachable` used to accept a fault at any time in three or four minutes. They now need one at the moment
+of the hand-over, or of the arrival or loss. A hand-over no longer resets a reply's time. `targeted_flood` ends after 60 s of
+silence, which the gateway could not meet: only one junk packet in 19 has a valid size, so it waited 110 s. It now counts the malformed
+ones as a sign that the flood continues, and waits 55 s. The price is that a sender of valid junk who pauses can take 16 s of idle
+airtime every 55 s, and not every 110 s. With these rules, fault schedules 1 to 259 had no violation on the radio of 8669a8f.
+
+## Two leaks that were none
+
+`--seed 741 --field --faults --load 4000` reported two P4 violations at 4,258 s. The trace shows that gateway17, whose uplink had been
+down, had relayed gateway18's aggregate proof for handhelds 84 and 600. When 600 asked for it again, gateway17 resent it with the
+shares in the other order. The checker compared whole payloads, so it took the proof for a backbone packet. It now compares the shares.

@@ -2,13 +2,17 @@
 
 from itertools import combinations
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from support.simulation import create_chain, create_simulation
-from support.traffic import assert_delivered, reboot_nodes
+from support.traffic import assert_delivered, is_proven, reboot_nodes
 
+from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.sos import SosService
 from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.testbed.field.cases import CASES, STABILITY_CASES
+from ridgemesh.testbed.field.overloads import build_sos_burst
 from ridgemesh.testbed.field.runs import simulate_variant
 from ridgemesh.testbed.generator import GeneratorOptions
 
@@ -28,6 +32,7 @@ KNOWN_FAILURES = {
         for flag in (False, True)
     ),
     "no_gateway_is_shown_in_time[uplink_outage-clique-True]",
+    *(f"twelve_sos_to_command[{seed}-{flag}]" for seed in SEEDS for flag in (False, True)),
     "wiped_gateway_recovers_idle_handhelds[0]",
     "wiped_gateway_recovers_idle_handhelds[2]",
 } - {"case[long-texts-None]"}
@@ -59,6 +64,47 @@ def list_missed_targets(name, load, modem):
 def test_case(name, modem):
     (load,) = CASES[name].loads or [1]
     assert list_missed_targets(name, load, modem) == {}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_plain_tnc", [False, True])
+@pytest.mark.parametrize("seed", SEEDS)
+def test_twelve_sos_to_command(seed, is_plain_tnc):
+    """A scenario has no SOS event, and an SOS differs from an emergency text in its size and repetitions."""
+    document = build_sos_burst(GeneratorOptions(seed=seed, field=True), 12, is_emergency=True)
+    simulation = create_simulation(
+        seed,
+        links=document["links"],
+        fading=document["fading"],
+        coordinator_count=20,
+        startup_s=0,
+        is_plain_tnc=is_plain_tnc,
+        backbone=IDLE_BACKBONE,
+    )
+    scheduler, command = simulation.scheduler, SosService(simulation.coordinators[0].node.messenger)
+    late_steps = []
+
+    def send_alert(handheld):
+        position = SimpleNamespace(
+            location=Location(46.5, 7.5, 2000, 5), fixed_at_s=handheld.host.get_utc_s()
+        )
+        alert = SosService(handheld.node.messenger).send_alert(position, handheld.host.now_s)
+        handheld.host.schedule_timer()
+        scheduler.call_at(scheduler.now_s + 120, check_showing, handheld)
+        scheduler.call_at(scheduler.now_s + 300, check_proof, handheld, alert.message.message_id)
+
+    def check_showing(handheld):
+        if handheld.address not in [alert.message.sender for alert in command.list_alerts()]:
+            late_steps.append((handheld.name, "shown"))
+
+    def check_proof(handheld, message_id):
+        if not is_proven(handheld, message_id):
+            late_steps.append((handheld.name, "proven"))
+
+    for event in document["events"]:
+        scheduler.call_at(event["at_s"], send_alert, simulation.nodes[event["from"]])
+    scheduler.run_until(document["events"][-1]["at_s"] + 301)
+    assert late_steps == []
 
 
 @pytest.mark.slow
