@@ -62,6 +62,9 @@ def main(coordinator_count=20, latency_s=None):
             {"text": "Meet at base", "is_to_everyone": True, "is_callout": True}
         )
         for coordinator in coordinators:
+            wait_until(coordinator.client.list_group_messages)
+        print(f"call-out: {time.monotonic() - start_s:.2f} s")
+        for coordinator in coordinators:
             wait_until(
                 lambda client=coordinator.client: any(
                     group["member_count"] == HANDHELD_COUNT + coordinator_count - 1

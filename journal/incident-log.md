@@ -53,6 +53,9 @@ counted as confirmation and only a transfer at its largest batch size counted as
 | A window that grows until a loss | Not built. The loss would be a full socket buffer, which drops proofs too. |
 | A window that grows while it takes less than a round trip | Chosen. It is at most twice what the path holds, and stays at one batch on loopback. |
 
+Catching up on 43,200 entries took 26 to 28 s on loopback (28 to 34 s before), and 48 to 49 s with 0.3 s of latency, where 200 round trips would
+take 240 s. Concurrent responses share a burst, so that 19 requesters each get a small first batch: a call-out was listed at all 20 after 0.85 s.
+
 One entry that violated a constraint rolled back its whole batch, and so did every retry. Dropping such an entry would leave the
 digests different for good. It is now kept, and its effects are rolled back to a savepoint.
 

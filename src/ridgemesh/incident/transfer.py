@@ -73,7 +73,9 @@ class BatchServer:
             end = log.read_head()
         digests = request.held_digests
         while True:
-            size_bytes_max = min(request.window_size, _BURST_SIZE) * DATA_BYTES_MAX
+            # Concurrent responses share a burst, so that each requester soon has a whole batch to show.
+            share = max(_BURST_SIZE // (1 + len(self._responses)), _WINDOW_SIZE_MIN)
+            size_bytes_max = min(request.window_size, share) * DATA_BYTES_MAX
             batch = log.read_batch(log.find_longest_prefix(digests), end, size_bytes_max)
             data, digests = encode_message(batch), [batch.digest]
             while data:
