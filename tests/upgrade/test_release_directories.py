@@ -53,9 +53,10 @@ def test_every_directory_loads_and_keeps_its_messages(district):
 
 def test_export_reads_a_backup_without_upgrading_it(district):
     version = query_database("base", "PRAGMA user_version")
-    features = json.loads(run_line("export --node district/nodes/base --format geojson"))["features"]
+    run_line("backup district/nodes/backup --node district/nodes/base")
+    features = json.loads(run_line("export --node district/nodes/backup --format geojson"))["features"]
     assert features[0]["geometry"]["coordinates"] == [7.2, 46.2]
-    assert query_database("base", "PRAGMA user_version") == version
+    assert [query_database(name, "PRAGMA user_version") for name in ("base", "backup")] == [version] * 2
 
 
 def test_export_of_a_call_sign_includes_its_replaced_radio(district):
