@@ -69,3 +69,76 @@ coordinator, in packets of six. One handheld behind one relay, four simulated se
 Retries have all slots. Until one arrives, a coordinator without a slot shows who sent an emergency that it cannot read.
 Fetching every handheld's key in advance was not built: it would cost 600 radio exchanges even where nobody writes to `command`.
 A coordinator that was offline catches up from the [incident log](incident-log.md).
+
+# Second design: `command` is one party
+
+Everything above was replaced. Its code is in commit 8669a8f.
+
+## What was wrong with it
+
+`command` was only a recipient. Replies, retries and privacy still belonged to single coordinators, and the sender's key needed three
+mechanisms: requests, wrapped keys and key pages. Each of these was reproduced on 8669a8f.
+
+- An order stopped with its author, and stayed pending forever at the others.
+- A reply to a message for `command` came from a named coordinator, so the answer to it was private without a sign.
+- An SOS could be held unreadable, also after its key had arrived in a key page.
+- A wrapped key with generation 65,535 made a coordinator try 65,536 keys for each later packet of that sender.
+- The generation was the count of revoked coordinators, which a merge can lower. A later revocation then reused a key that its target held.
+
+The table above rejected a key pair from the authority because it needs a fallback and a new public key after each revocation. That was
+the wrong guess: both together are less code than the three mechanisms, and neither has an unreadable state.
+
+## Getting the private key to coordinators
+
+Sizes are counted from the formats. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| In the update file alone | `publish` runs on one node. The other 19 would each need a visit. |
+| From peers, as the district key travels | The night coordinator starts alone, and could not read an SOS. |
+| In the roster, one update for each coordinator | A replacement would flood 20 updates, each with a 64-byte signature. |
+| In the roster, as 16-byte seeds, seven to an update | Chosen. A replacement for 19 coordinators is three updates of at most 225 bytes. |
+
+The seeds form a hash chain. Without it, the replacement for a stolen laptop could not read handhelds whose roster is still the old one,
+for the half hour in which an update spreads. The generation is stored in the record, and a merge takes one above both histories'.
+
+## Orders do not use the command key
+
+The obvious design encrypts orders with the command key too. Then every order is unreadable from the revocation of a coordinator until
+the handheld has the roster, and the id of a pending order changes with the key. Instead, the transmitter uses its own pairwise
+secret under the address of `command`, and the id is salted by the author's pairwise key, which the handheld can derive.
+
+The author's own attempts take no extra byte, and another coordinator's take three. Orders that 8669a8f left pending keep their ids. Any
+coordinator can name any author, as it could with a shared key.
+
+A message to `command` does depend on the key. If the key changes while it is pending, it is sent under the new one with its old salt,
+33 bytes more. The same header carries the ids of 8669a8f across the upgrade. The salt is not stored: the sender tries its few known keys
+against the id. After a restart, a message that was written under the key of an abandoned fork has no match. It is then shown but fails.
+
+## A roster without the key
+
+| Option | Why not |
+| --- | --- |
+| Refuse, and name the upgrade step | An SOS must not depend on an administrator. |
+| A provisional key from the group secret | Any captured handheld would read every position, by default. |
+| One outbox entry for each coordinator | It is the problem at the top of this file. |
+| The key of one coordinator after another, addressed to `command` | Chosen. It is the ordinary envelope with the salt header. |
+
+Positions are not abbreviated in that state. A test found that a new coordinator which lacks the reference position cannot reject the
+packet, because to it every other coordinator's packet looks the same.
+
+## One sender at a time
+
+Every coordinator holds each pending message in its `Outbox`, on standby. Proofs, pending reasons and counts then need no second path.
+The sender is chosen for each author with the leases of the map feeds, at a third of their rate. Choosing by message would have needed 600
+claims for one call-out, and a single sender for all authors would have delayed every order by a replication.
+
+Only the sender expires a message, and an author ignores another's failure. Otherwise one coordinator with a clock two hours ahead would
+fail every order at once. A verified delivery overrides a failure everywhere, so a failure of a shared message is final only once the
+logs have met. A resend has a new id for the same reason that a failure is not undone by a late proof, and the handheld recognizes it by its order key.
+
+## Sharing that a member was heard
+
+A private message or a proof adds an entry of about 25 bytes to the log, at most one a minute for each member. The default scenario's
+traffic is all private, so its simulation took 73.5 s of CPU instead of 61.0 s (seed 3, 2,000 messages an hour, 22 simulated minutes, one run
+each). Traffic to `command` has always cost a log entry, and none of this uses airtime.
