@@ -3,7 +3,7 @@
 Of a frame, the checks read only the sender, the packets and their next hops. They know no acknowledgements.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from contextlib import suppress
 from typing import Any
 
@@ -29,11 +29,14 @@ from ridgemesh.testbed.checker.replies import ReplyChecker
 from ridgemesh.testbed.load import compute_marker
 from ridgemesh.testbed.scenario import FloodEvent
 
+_RECENT_FRAME_COUNT = 256  # Far more than one gateway decodes while a frame crosses the backbone.
+
 
 class _GatewayObserver:
     def __init__(self, context: CheckContext, name: str, reply_addresses: ReplyAddresses) -> None:
         self.leaks = LeakChecker(context, name, reply_addresses)
         self.readiness = ReadinessChecker(context, name)
+        self.recent_frames: deque[bytes] = deque(maxlen=_RECENT_FRAME_COUNT)
         self.received_fragments = FragmentCollector()
         self.transmitted_fragments = FragmentCollector()
 
@@ -51,6 +54,9 @@ class BoundaryChecker:
         self._gateways = {
             name: _GatewayObserver(context, name, self._reply_addresses)
             for name in context.scenario.get_names(Role.GATEWAY)
+        }
+        self._gateways_by_address = {
+            context.district.short_addresses[name]: gateway for name, gateway in self._gateways.items()
         }
         self._load_targets: dict[bytes, str | None] = {compute_marker(None): None}  # By marker.
         # By frame of a gateway: the destination and content of each packet that it completes.
@@ -80,6 +86,10 @@ class BoundaryChecker:
             self._shares.record_packet(decoded.member_packet)
             self._gateways[name].leaks.record_inbound_packet(packet.destination, decoded)
             self._replies.record_inbound_packet(name, packet, decoded)
+            # A frame that a peer has overheard and passed on is as good a mention as one heard here.
+            if peer := self._gateways_by_address.get(decoded.origin):
+                for frame in filter(decoded.plaintext.endswith, peer.recent_frames):
+                    self._record_mentions(name, frame)
 
     def record_reception(self, name: str, frame: bytes) -> None:
         address = self._context.district.short_addresses[name]
@@ -92,6 +102,7 @@ class BoundaryChecker:
         if name in self._gateways:
             with suppress(MalformedPacketError):
                 self._record_mentions(name, frame)
+                self._gateways[name].recent_frames.append(frame)
 
     def record_transmission(self, name: str, frame: bytes) -> None:
         context = self._context

@@ -27,6 +27,7 @@ class ChannelPacket(NamedTuple):
     alternative_id: int | None = None
     delivery_id: int | None = None  # Shared by a sender's repetitions on the backbone, but not by a retry.
     result: DeliveryResult | None = None
+    origin: int = 0  # The sender of a message that is neither a delivery nor its result.
 
 
 class MemberChannelDecoder:
@@ -55,4 +56,4 @@ class MemberChannelDecoder:
             return ChannelPacket(plaintext, is_tagged=True, delivery_id=delivery.delivery_id)
         if stamp.body_type == BodyType.MESSAGE and plaintext[:1] == bytes([MessageType.DELIVERY_RESULT]):
             return ChannelPacket(plaintext, is_tagged=True, result=parse_result(plaintext[1:]))
-        return ChannelPacket(plaintext, is_tagged=True)
+        return ChannelPacket(plaintext, is_tagged=True, origin=stamp.origin)
