@@ -125,10 +125,11 @@ def test_called_out_team_that_never_reports_becomes_overdue(district):
 @pytest.mark.xfail(strict=True, reason="the radio does not deliver packets for NEARBY_ADDRESS yet")
 def test_sos_without_an_uplink_reaches_the_handhelds_in_range(tmp_path, resources):
     names = [f"h{index}" for index in range(12)]
-    roster = "call sign,role,team\nnorth,gateway,\nday,coordinator,\n"
+    roster = "call sign,role,team\nsaddle,relay,\nday,coordinator,\n"
     roster += "".join(f"{name},handheld,T{index // 3}\n" for index, name in enumerate(names))
     district = ProcessDistrict(tmp_path, resources, roster)
-    district.start_nodes(*names)
+    district.start_nodes("saddle", *names)
+    wait_until(lambda: all(district.get(name, "/status")["radio"]["neighbors"] for name in names), 240)
     path = f"/sos/{district.post('h0', '/sos', text='Avalanche')['notice_id']}"
     # A handheld that misses the first broadcast gets the second, two minutes later.
     wait_until(lambda: all(district.list_alert_states(name) == ["open"] for name in names), timeout_s=180)

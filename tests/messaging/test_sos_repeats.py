@@ -121,6 +121,22 @@ def test_team_is_alerted_only_without_a_proof(network, sender, base, has_uplink,
     assert list_states(teammate) == ["cancelled"]
 
 
+def test_repetitions_and_the_team_wait_during_a_burst():
+    network = MemberNetwork(6, overrides={0: {"team": "A"}, 1: {"team": "A"}, 5: {"role": Role.COORDINATOR}})
+    sender, teammate, *neighbors, base = network.endpoints
+    send_alert(sender)
+    for neighbor in neighbors:
+        call_service(neighbor, SosService.send_alert, None, recipients=[sender.identity.address])
+    network.advance_time(10)
+    assert not measure_repetitions(network, 580) and measure_repetitions(network, 160)
+    base.is_online = False
+    send_alert(sender)
+    network.advance_time(900)
+    assert not teammate.events
+    network.advance_time(1200)
+    assert list_states(teammate) == ["open"]
+
+
 def test_sos_is_open_again_if_its_sender_returns_after_the_acknowledgement_failed(network, sender, base):
     notice_id = send_alert(sender)
     network.advance_time(10)

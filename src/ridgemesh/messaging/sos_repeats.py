@@ -37,6 +37,8 @@ TEAMMATE_COUNT_MAX = 12
 _JITTER_RANGE = (0.75, 1.0)
 _AGE_SHARE = 0.1  # The interval grows with the age of an SOS that is acknowledged, or is this old:
 _STALE_AGE_S = 72 * 3600
+# This many other alerts in this time are a burst, in which repetitions yield to the alerts without a proof.
+_BURST_ALERT_COUNT, _BURST_DURATION_S = 3, 600.0
 _RECIPIENT_COUNT_MAX = 2  # Of one repetition. More named recipients take turns.
 _FULL_RATE_ALERT_COUNT = 2  # More alerts of one node share the airtime of this many.
 # A repetition that is still queued after this time is slow. A lost acknowledgement can cause one,
@@ -66,7 +68,7 @@ def _get_counter_name(notice_id: bytes) -> str:
 @dataclass(slots=True)
 class _Alert:
     notice_id: bytes
-    started_s: float
+    nearby_start_s: float  # The time of the last broadcast, or else of the start.
     repeat_due_s: float
     nearby_due_s: float
     nearby_count: int = 0  # The broadcasts of the SOS or, once it has ended, of its cancellation.
@@ -159,6 +161,8 @@ class SosRepeater:
             return
         pending_recipients = {copy.recipient for copy in copies if copy.status is MessageStatus.PENDING}
         recipients = sorted({copy.recipient for copy in copies} - pending_recipients)
+        if self._count_other_alerts(_BURST_DURATION_S) >= _BURST_ALERT_COUNT:
+            recipients = []
         turn_count = max(1, math.ceil(len(recipients) / _RECIPIENT_COUNT_MAX))
         for recipient in recipients[alert.repeat_count % turn_count :: turn_count]:
             record = self._create_record(copies[0])
@@ -194,16 +198,28 @@ class SosRepeater:
             alert.nearby_due_s = math.inf
             return
         has_uplink = context.network.has_uplink
-        if has_uplink and now_s < alert.started_s + _PROOF_TIMEOUT_S:
+        # In a burst the proof is late because the channel is full, so further broadcasts only delay it.
+        other_count = self._count_other_alerts(_NEARBY_INTERVAL_MAX_S) if has_uplink else 0
+        delay_s = _PROOF_TIMEOUT_S * (other_count + (not alert.nearby_count))
+        if has_uplink and now_s < alert.nearby_start_s + delay_s:
             alert.nearby_due_s = now_s + self._draw_delay_s(_OFFLINE_PROOF_TIMEOUT_S)
             return
         is_sent = self._broadcasts.send_nearby(self._create_record(copies[0]), now_s)
-        is_team_due = not has_uplink or alert.nearby_count > 0  # Their copies cost the most airtime.
+        is_team_due = not has_uplink or (alert.nearby_count > 0 and not other_count)
         self._schedule_nearby(alert, now_s)
         if is_team_due and all(copy.is_emergency for copy in copies):
             is_sent |= self._alert_teammates(copies, now_s)
         if is_sent:
             self._store.advance_counter(_get_counter_name(alert.notice_id), 1)
+
+    def _count_other_alerts(self, duration_s: float) -> int:
+        """Return how many other members' alerts this node has received in the last `duration_s`."""
+        rows = self._store.execute_statement(
+            "SELECT count(DISTINCT sender) FROM inbox WHERE notice_kind = 'sos'"
+            " AND received_at_s - clock_offset_s > ?",
+            self._context.clock.get_steady_s() - duration_s,
+        )
+        return int(rows[0][0])
 
     def _alert_teammates(self, copies: list[OutboxMessage], now_s: float) -> bool:
         """Return whether there are any. Their copies are routine messages, which delay no other SOS."""
@@ -230,7 +246,7 @@ class SosRepeater:
 
     def _schedule_nearby(self, alert: _Alert, now_s: float) -> None:
         interval_s = min(_NEARBY_INTERVAL_MIN_S * 2 ** min(alert.nearby_count, 8), _NEARBY_INTERVAL_MAX_S)
-        alert.nearby_count += 1
+        alert.nearby_count, alert.nearby_start_s = alert.nearby_count + 1, now_s
         alert.nearby_due_s = now_s + self._draw_delay_s(interval_s)
 
     def _create_record(self, message: OutboxMessage) -> MessageRecord:
