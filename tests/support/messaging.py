@@ -21,7 +21,8 @@ from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.messaging.store import MessageStore
-from ridgemesh.radio.payloads import COMMAND_ADDRESS, NEARBY_ADDRESS
+from ridgemesh.radio.packet import NEARBY_ADDRESS
+from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 UTC_ORIGIN_S = 1_800_000_000
 

@@ -344,8 +344,8 @@ class Boundary:
                 self.whitelist.storage_error_count += 1
             self._outbound.release_held_packets(now_s)
             self._advance_phase(now_s)
-        elif message_type == MessageType.SCHEDULE:
-            self._attachments.radio.receive_schedule_message(peer, content, now_s)
+        elif message_type == MessageType.RADIO:
+            self._attachments.radio.receive_peer_message(peer, content, now_s)
         elif message_type == MessageType.SIGHTINGS:
             report = parse_report(content)
             for packet in self._attachments.receive_report(peer, report, self.phase is Phase.ONLINE, now_s):

@@ -22,7 +22,6 @@ _SIGHTINGS_PER_MESSAGE = 64  # Keeps a message within the backbone's MTU.
 
 
 class DeliveryFlag(IntFlag):
-    SCHEDULED = 1  # The packet left a radio network that is slow, and repairs its own losses.
     ALTERNATIVE = 2  # One of several coordinators' replies to a message for command. They share one id.
     SEARCH = 4  # Every gateway gets it, so one that cannot deliver it sends no result.
     NO_FORWARDING = 8

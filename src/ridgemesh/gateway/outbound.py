@@ -18,7 +18,7 @@ from ridgemesh.crypto.token import restore_iv
 from ridgemesh.gateway.attachments import Attachments
 from ridgemesh.gateway.entries import REPLY_LIFETIME_TICKS, EntryKind, LocalEntry, ReplyEntry
 from ridgemesh.gateway.hold_queue import HoldQueue
-from ridgemesh.gateway.messages import MEMBER_KINDS, DeliveryFlag
+from ridgemesh.gateway.messages import MEMBER_KINDS
 from ridgemesh.gateway.paths import ANNOUNCE_HOP_COUNT, PathKeeper
 from ridgemesh.gateway.peers import PeerChannel
 from ridgemesh.gateway.replication import Replicator
@@ -27,7 +27,7 @@ from ridgemesh.gateway.whitelist import Mention, MentionRefusedError, Whitelist
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.translation import create_backbone_packet, create_link_packet
-from ridgemesh.radio.wire.location import parse_addresses
+from ridgemesh.radio.wire.addresses import parse_addresses
 
 _PATH_REQUESTER_COUNT_MAX = 4
 _PATH_REQUEST_RETRY_S = 30
@@ -265,8 +265,7 @@ class OutboundForwarder:
         payload = self._parse_payload(packet)
         match payload:
             case None:
-                flags = DeliveryFlag.SCHEDULED * self._attachments.radio.is_scheduled
-                self._router.dispatcher.send_packet(packet, now_s, flags)
+                self._router.dispatcher.send_packet(packet, now_s)
                 self.forwarded_count += self.is_online
                 return True
             case payloads.LinkData() | payloads.LinkProof():

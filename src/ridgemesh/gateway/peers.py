@@ -1,6 +1,7 @@
 """A gateway's end of the member channel, and its position among the other gateways."""
 
 from bisect import bisect_left
+from collections.abc import Sequence
 from random import Random
 
 from ridgemesh.backbone.member_channel import MemberChannel, MessageType
@@ -69,8 +70,8 @@ class PeerChannel(MemberChannel):
     def add_adjacent_gateway(self, peer: int) -> None:
         self._adjacent_gateways.set_value(peer, b"")
 
-    def send_schedule_message(self, peer: int, content: bytes, now_s: float) -> None:
-        self.send_message(peer, MessageType.SCHEDULE, content, now_s)
+    def send_radio_message(self, peers: Sequence[int], content: bytes, now_s: float) -> None:
+        self.send_to_members(peers, MessageType.RADIO, content, now_s)
 
     def list_home_gateways(self, address: bytes) -> list[int]:
         """Return the two gateways that keep a copy of the announce of the handheld at `address`."""

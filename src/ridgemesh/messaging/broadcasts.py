@@ -33,14 +33,12 @@ from ridgemesh.radio.broadcast import (
     BROADCAST_HEADER_BYTES,
     GROUP_EVERYONE,
     encode_broadcast_header,
-    parse_poll_window_s,
 )
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.radio.payloads import COMMAND_ADDRESS, NEARBY_ADDRESS
+from ridgemesh.radio.packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 # A copy is twice as long as a unicast envelope and a cell gets up to three, so unicast is cheaper below this.
 HANDHELD_COUNT_MIN = 10
-POLLED_HANDHELD_COUNT_MIN = 40
 
 # A repetition reaches members that were off or out of range, sooner than the `RepairQueue` serves them all.
 REPEAT_INTERVAL_S = 600.0
@@ -57,17 +55,11 @@ _PROOF_RANGE = (0.07, 1.0)  # The start of the window is left to the broadcast's
 # Of the window. An earlier repair would mostly duplicate a proof that waits in a busy tree.
 _REPAIR_DELAY_SHARE = 0.75
 _EXPIRY_MIN_S = 2 * _PROOF_WINDOW_BASE_S * (1 + _REPAIR_DELAY_SHARE)
-_POLL_WINDOW_BASE_S = 90.0
-_POLL_INTERVAL_S = 0.375
-_RADIO_POLL_INTERVAL_S = 2.25  # Every proof for a handheld crosses that handheld's cell.
-# In poll windows.
-_UNPOLLED_PROOF_RANGE = (1.3, 1.6)  # For a member of a scheduled cell that no poll has reached.
-_POLLED_REPAIR_RANGE = (1.75, 2.3)
+_PROOF_WINDOW_MAX_S = 450.0  # A large group is spread over many cells, unless a handheld gets the proofs.
 
 
 class Broadcast(NamedTuple):
     packet: Packet
-    repeated_packet: Packet  # Without polls.
     proof_window_s: int
     recipients: frozenset[bytes]  # The handhelds.
     group_key: bytes
@@ -77,34 +69,26 @@ class Broadcast(NamedTuple):
         if message.recipient not in self.recipients:
             return 0.0
         message_id, window_s = message.message_id, self.proof_window_s
-        if parse_poll_window_s(self.packet.payload):
-            return _compute_delay_s(message_id, window_s, _POLLED_REPAIR_RANGE)
-        return _compute_delay_s(message_id, window_s, _PROOF_RANGE) + _REPAIR_DELAY_SHARE * window_s
+        return _compute_delay_s(message_id, window_s) + _REPAIR_DELAY_SHARE * window_s
 
 
-def _compute_delay_s(message_id: bytes, window_s: float, share_range: tuple[float, float]) -> float:
-    """Return the time that `message_id` selects within `share_range` of `window_s`."""
-    start, end = share_range
+def _compute_delay_s(message_id: bytes, window_s: float) -> float:
+    """Return the time that `message_id` selects for its proof within `window_s`."""
+    start, end = _PROOF_RANGE
     return window_s * (start + (end - start) * int.from_bytes(message_id[-2:]) / 2**16)
 
 
-def _compute_windows_s(handheld_count: int, is_from_radio: bool, expiry_s: float) -> tuple[int, float]:
-    """Return the proof window and the poll window. Every repair is due in the first half of `expiry_s`."""
+def _compute_window_s(handheld_count: int, is_from_radio: bool, expiry_s: float) -> int:
+    """Return the proof window. Every repair is due in the first half of `expiry_s`."""
     window_s = _PROOF_WINDOW_BASE_S + handheld_count * _PROOF_INTERVAL_S
-    if handheld_count < POLLED_HANDHELD_COUNT_MIN:
-        return int(min(window_s, expiry_s / 2 / (1 + _REPAIR_DELAY_SHARE))), 0
-    interval_s = _RADIO_POLL_INTERVAL_S if is_from_radio else _POLL_INTERVAL_S
-    poll_window_s = _POLL_WINDOW_BASE_S + handheld_count * interval_s
-    return int(min(window_s, expiry_s / 2)), min(poll_window_s, expiry_s / 2 / _POLLED_REPAIR_RANGE[1])
+    if not is_from_radio:
+        window_s = min(window_s, _PROOF_WINDOW_MAX_S)
+    return int(min(window_s, expiry_s / 2 / (1 + _REPAIR_DELAY_SHARE)))
 
 
 class _HeldProof(NamedTuple):
     due_s: float
-    scheduled_due_s: float
     packet: Packet
-
-    def get_due_s(self, is_scheduled: bool) -> float:
-        return self.scheduled_due_s if is_scheduled else self.due_s
 
 
 @dataclass(slots=True)
@@ -128,7 +112,6 @@ class BroadcastExchange:
         self._signer = ProofSigner(context)
         self._repetitions: dict[Broadcast, _Repetition] = {}
         self._held_proofs: list[_HeldProof] = []  # After a restart, unicast repair replaces these.
-        self._is_scheduled = False
         self._accepted_payload = b""
         self.unverified_payloads: OrderedDict[bytes, None] = OrderedDict()  # A roster update may verify them.
 
@@ -139,7 +122,7 @@ class BroadcastExchange:
         context = self._context
         handhelds = [member for member in members if member.role is Role.HANDHELD]
         group_key = context.group_keys.get_confidential_group_key() if context.group_keys else None
-        window_s, poll_window_s = _compute_windows_s(len(handhelds), context.profile.is_radio, expiry_s)
+        window_s = _compute_window_s(len(handhelds), context.profile.is_radio, expiry_s)
         if group_key is None or len(handhelds) < HANDHELD_COUNT_MIN or expiry_s < _EXPIRY_MIN_S:
             return None
         assert isinstance(record.content, Notice)
@@ -148,14 +131,11 @@ class BroadcastExchange:
             return None  # Relays know only the roster's teams, not those of the day.
         group = handhelds[0].short_address if record.content.team else GROUP_EVERYONE
         envelope = self._create_envelope(record, window_s, group_key)
-        payload = encode_broadcast_header(group, poll_window_s) + envelope
+        payload = encode_broadcast_header(group) + envelope
         if len(payload) > BROADCAST_BYTES_MAX:
             return None
         packet = Packet(PacketKind.GROUP, context.short_address, UPLINK_ADDRESS, payload)
-        repeated_packet = packet._replace(payload=encode_broadcast_header(group, 0) + envelope)
-        return Broadcast(
-            packet, repeated_packet, window_s, frozenset(member.address for member in handhelds), group_key
-        )
+        return Broadcast(packet, window_s, frozenset(member.address for member in handhelds), group_key)
 
     def send_nearby(self, record: MessageRecord, now_s: float) -> bool:
         """Send an SOS or its cancellation to the handhelds in range, which return no proof.
@@ -166,7 +146,7 @@ class BroadcastExchange:
         if context.group_keys is None:
             return False
         envelope = self._create_envelope(record, 0, context.group_keys.list_group_keys()[-1])
-        payload = encode_broadcast_header(GROUP_EVERYONE, 0) + envelope
+        payload = encode_broadcast_header(GROUP_EVERYONE) + envelope
         packet = Packet(PacketKind.GROUP, context.short_address, NEARBY_ADDRESS, payload, True)
         return context.offer_packet(packet, now_s)
 
@@ -219,9 +199,7 @@ class BroadcastExchange:
             # The proof is held for minutes, in which the author's shift may end.
             destination = COMMAND_ADDRESS if is_from_command else source
             packet = Packet(PacketKind.PROOF, context.short_address, destination, proof)
-            due_s = now_s + _compute_delay_s(message_id, window_s, _PROOF_RANGE)
-            delay_s = _compute_delay_s(message_id, parse_poll_window_s(payload), _UNPOLLED_PROOF_RANGE)
-            self._held_proofs.append(_HeldProof(due_s, now_s + delay_s if delay_s else due_s, packet))
+            self._held_proofs.append(_HeldProof(now_s + _compute_delay_s(message_id, window_s), packet))
             self._update_timer()
         self._accepted_payload = payload
 
@@ -231,29 +209,20 @@ class BroadcastExchange:
             with suppress(MalformedPacketError, StorageError):
                 self.receive_broadcast(payload, now_s)
 
-    def observe_schedule(self, is_scheduled: bool, has_granted_slot: bool, now_s: float) -> None:
-        """Release the held proofs for any granted slot, whose frame carries them or requests their slot."""
-        if has_granted_slot or is_scheduled != self._is_scheduled:
-            self._is_scheduled = is_scheduled
-            self._release_proofs(math.inf if has_granted_slot else now_s, now_s)
-
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
         for broadcast, repetition in list(self._repetitions.items()):
             if repetition.due_s <= now_s:
                 self._repeat_broadcast(broadcast, repetition, now_s)
-        self._release_proofs(now_s, now_s)
-
-    def _release_proofs(self, until_s: float, now_s: float) -> None:
         for proof in list(self._held_proofs):
-            if proof.get_due_s(self._is_scheduled) <= until_s:
+            if proof.due_s <= now_s:
                 self._held_proofs.remove(proof)
                 self._send_reply(proof.packet, now_s)
         self._update_timer()
 
     def _update_timer(self) -> None:
-        due_times_s = [proof.get_due_s(self._is_scheduled) for proof in self._held_proofs]
+        due_times_s = [proof.due_s for proof in self._held_proofs]
         due_times_s += [repetition.due_s for repetition in self._repetitions.values()]
         self.timer_s = min(due_times_s, default=math.inf)
 
@@ -266,6 +235,6 @@ class BroadcastExchange:
         ):
             del self._repetitions[broadcast]
             return
-        self._context.offer_packet(broadcast.repeated_packet, now_s)
+        self._context.offer_packet(broadcast.packet, now_s)
         repetition.interval_s *= _REPEAT_INTERVAL_GROWTH
         repetition.due_s = now_s + repetition.interval_s

@@ -27,7 +27,7 @@ from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
 from ridgemesh.messaging.quota import charge_quota
 from ridgemesh.messaging.records import MessageRecord, encode_record
 from ridgemesh.messaging.store import MessageStore
-from ridgemesh.radio.packet import Packet
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet
 
 _KEY_CACHE_SIZE = 1024
 _CONTACT_INTERVAL_S = 60  # The incident log gets at most one contact of a member in this time.
@@ -87,7 +87,7 @@ class MessagingContext:
 
     @property
     def lookup_timeout_s(self) -> float:
-        return max(self.profile.lookup_timeout_s, self.network.retry_timeout_min_s)
+        return max(self.profile.lookup_timeout_s, self.network.get_retry_timeout_s(UPLINK_ADDRESS) / 2)
 
     def find_member(self, address: bytes) -> Member | None:
         return self.roster.find_member(address) if self.roster else None

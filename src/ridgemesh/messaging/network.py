@@ -11,8 +11,8 @@ POLL_INTERVAL_S = 1.0
 class PacketNetwork(Protocol):
     """Best-effort packet delivery: the radio network, or a backbone endpoint's uplink."""
 
-    @property
-    def retry_timeout_min_s(self) -> float: ...
+    def get_retry_timeout_s(self, destination: int) -> float:
+        """Return how long a sender should leave a lost packet to the network's own repair."""
 
     @property
     def has_uplink(self) -> bool: ...
@@ -21,6 +21,9 @@ class PacketNetwork(Protocol):
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:
         """Return False if `packet` was not accepted."""
+
+    def expect_proof(self, packet: Packet) -> None:
+        """Note that a proof answers the queued `packet`, which the caller then cancels."""
 
     def is_queued(self, packet: Packet) -> bool: ...
 
@@ -53,7 +56,7 @@ RADIO_PROFILE = NetworkProfile(
     emergency_window=8,
     reassembly_count_max=32,
     unverified_count_max=4,
-    lookup_timeout_s=28,  # Radio duplicate filters suppress an identical packet for 25 s.
+    lookup_timeout_s=28,
     link_count_max=16,
     is_radio=True,
 )

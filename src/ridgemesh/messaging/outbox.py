@@ -83,7 +83,8 @@ class _Entry:
     has_awaited_route: bool = False
     window: _Window | None = None  # None while waiting.
     unsent_packets: list[Packet] = field(default_factory=list)
-    queued_packets: list[Packet] = field(default_factory=list)
+    sent_packets: list[Packet] = field(default_factory=list)  # Given to the network in this attempt.
+    is_queued: bool = False  # One of those awaits its first hop.
     deadline_s: float = math.inf  # In flight: the next poll of the queue, or the timeout.
     first_sent_at_s: float | None = None
     timeout_count: int = 0
@@ -271,7 +272,7 @@ class Outbox:
                     now_s - entry.first_sent_at_s,
                     is_window_limited,
                     now_s,
-                    self._context.network.retry_timeout_min_s,
+                    self._context.network.get_retry_timeout_s(entry.transfer.destination),
                 )
                 entry.flow.record_proof(now_s - entry.first_sent_at_s, now_s)
             if entry.is_repair and entry.first_sent_at_s is not None:
@@ -317,7 +318,7 @@ class Outbox:
         self.record_contact(address, now_s)
 
     def resume_key_lookups(self, now_s: float) -> None:
-        """Check at once for awaited keys, because a scheduled radio holds a slot for the message."""
+        """Check at once for awaited keys, because the cell is quiet just after the answer."""
         for flow in self._flows.values():
             if flow.reason is PendingReason.AWAITING_KEY:
                 flow.resume_at_s = now_s
@@ -343,7 +344,7 @@ class Outbox:
             return None
         if entry.window is None or entry.flow.reason is PendingReason.REFUSED:
             return entry.flow.reason
-        return PendingReason.TRANSMITTING if entry.queued_packets else PendingReason.AWAITING_PROOF
+        return PendingReason.TRANSMITTING if entry.is_queued else PendingReason.AWAITING_PROOF
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return {
@@ -372,7 +373,7 @@ class Outbox:
         for message_id in self._repairs.take_allowed_repairs(now_s):
             self._release_entry(self._entries[message_id], now_s)
         for entry in [entry for entry in self._in_flight.values() if entry.deadline_s <= now_s]:
-            if entry.queued_packets:
+            if entry.is_queued:
                 self._transmit_packets(entry, now_s)
             else:
                 self._handle_timeout(entry, now_s)
@@ -458,9 +459,11 @@ class Outbox:
         """Queue the rest of the attempt, and start its timeout once all of it has left the queue."""
         network = self._context.network
         while entry.unsent_packets and network.send_packet(entry.unsent_packets[0], now_s):
-            entry.queued_packets.append(entry.unsent_packets.pop(0))
-        entry.queued_packets = list(filter(network.is_queued, entry.queued_packets))
-        if entry.queued_packets:
+            entry.sent_packets.append(entry.unsent_packets.pop(0))
+            if not entry.unsent_packets:
+                network.expect_proof(entry.sent_packets[-1])
+        entry.is_queued = any(map(network.is_queued, entry.sent_packets))
+        if entry.is_queued:
             entry.deadline_s = now_s + POLL_INTERVAL_S
         elif entry.unsent_packets:
             self._detach_entry(entry, now_s)
@@ -470,7 +473,8 @@ class Outbox:
             if entry.first_sent_at_s is None:
                 entry.first_sent_at_s = now_s
             timeout_s = self._congestion.draw_timeout_s(entry.message.is_emergency, now_s)
-            timeout_s = max(timeout_s, network.retry_timeout_min_s / (2 if entry.message.is_emergency else 1))
+            repair_s = network.get_retry_timeout_s(entry.transfer.destination)
+            timeout_s = max(timeout_s, repair_s / (2 if entry.message.is_emergency else 1))
             entry.deadline_s = now_s + timeout_s + entry.transfer.timeout_extension_s
 
     def _handle_timeout(self, entry: _Entry, now_s: float) -> None:
@@ -535,8 +539,9 @@ class Outbox:
             entry.window = None
             entry.flow.in_flight_count -= 1
             del self._in_flight[entry.message.message_id]
-        while entry.queued_packets:
-            self._context.network.cancel_packet(entry.queued_packets.pop())
+        entry.is_queued = False
+        while entry.sent_packets:
+            self._context.network.cancel_packet(entry.sent_packets.pop())
         self.request_dispatch(now_s)
 
     def _remove_entry(self, entry: _Entry, now_s: float) -> None:

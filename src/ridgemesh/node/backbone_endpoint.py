@@ -35,7 +35,7 @@ from ridgemesh.node.health_exchange import HealthExchange
 from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
 from ridgemesh.node.updates.updater import MembershipUpdater
-from ridgemesh.radio.packet import SCHEDULED_RETRY_TIMEOUT_S, Packet, PacketKind
+from ridgemesh.radio.packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.radio.payloads import (
     PREFIX_BYTES,
     InboundData,
@@ -178,9 +178,12 @@ class BackboneEndpointNode(EndpointNode):
     def list_health_records(self, now_s: float) -> list[dict[str, Any]]:
         return self._health.list_records(now_s) if self._health else super().list_health_records(now_s)
 
-    @property
-    def retry_timeout_min_s(self) -> float:
-        return SCHEDULED_RETRY_TIMEOUT_S * self._transport.scheduled_share if self._transport else 0.0
+    def get_retry_timeout_s(self, destination: int) -> float:
+        is_on_radio = self._channel and self._channel.roster.get_role(destination) is Role.HANDHELD
+        return RETRY_TIMEOUT_S if is_on_radio else 0.0
+
+    def expect_proof(self, packet: Packet) -> None:
+        pass
 
     @property
     def has_uplink(self) -> bool:

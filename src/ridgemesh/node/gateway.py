@@ -34,7 +34,7 @@ class GatewayNode(RouterNode):
         )
         super().__init__(context, arena, now_s, self.boundary.channel)
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
-        self.boundary.start_broadcast = self._start_broadcast
+        self.boundary.start_broadcast = self._broadcaster.start_broadcast
         self.boundary.attach_radio(self.radio, now_s)
         self._retransmissions = RetransmissionLimiter(
             self.boundary.airtime_limits, context.radio_parameters, self.radio.stop_retries
@@ -81,16 +81,13 @@ class GatewayNode(RouterNode):
             case PacketKind.GROUP, Role.HANDHELD:
                 gateways = self._roster.list_short_addresses(Role.GATEWAY)
                 self.boundary.send_to_members(gateways, MessageType.GROUP, packet.payload, now_s)
-                self._start_broadcast(packet.payload, now_s)
+                self._broadcaster.start_broadcast(packet.payload, now_s)
             case PacketKind.HEALTH, Role.RELAY if len(packet.payload) in RELAY_REPORT_SIZES:
                 message = encode_health_message(packet.source, packet.payload, [])
                 self.boundary.send_to_members(
                     list_collectors(self._roster), MessageType.HEALTH, message, now_s
                 )
         return True
-
-    def _start_broadcast(self, payload: bytes, now_s: float) -> bool:
-        return self._broadcaster.start_broadcast(payload, now_s, self.radio.expect_proofs)
 
     def _list_broadcast_routes(self) -> list[tuple[int, int]]:
         """Broadcast only for whitelisted handhelds: one that attaches thereby mentions its roster groups."""

@@ -31,12 +31,6 @@ class HandheldNode(RadioNode, EndpointNode):
         self._announced_s = -math.inf
         self._announce_reply: Packet | None = None
 
-    def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
-        radio, broadcasts = self.radio, self.messenger.broadcasts
-        radio.receive_frame(frame, margin_db, now_s)
-        if broadcasts.timer_s < math.inf:
-            broadcasts.observe_schedule(radio.is_scheduled, radio.has_granted_slot, now_s)
-
     def get_timer(self) -> float:
         radio_timer_s, messenger_timer_s = super().get_timer(), self.messenger.get_timer()
         return radio_timer_s if radio_timer_s < messenger_timer_s else messenger_timer_s
@@ -46,7 +40,12 @@ class HandheldNode(RadioNode, EndpointNode):
         super().handle_timer(now_s)
         # The first announce follows the first update, which saves the gateway's request for it.
         radio = self.radio
-        if self._announce_reply is None and radio.is_registered and radio.has_uplink and not radio.is_crowded:
+        if (
+            self._announce_reply is None
+            and radio.is_registered
+            and radio.has_uplink
+            and radio.congestion_level < 2
+        ):
             self._send_announce(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
@@ -70,7 +69,7 @@ class HandheldNode(RadioNode, EndpointNode):
         """Sign an announce that is newer than every earlier one, even if the clock was set back."""
         if self._announce_reply and self.radio.is_queued(self._announce_reply):
             return
-        if now_s < self._announced_s + 2 * self.radio.retry_timeout_min_s:
+        if now_s < self._announced_s + self.radio.get_retry_timeout_s(UPLINK_ADDRESS) / 2:
             return  # The request has crossed the previous announce.
         self._announced_s = now_s
         emission_time_s = max(self._emission_time_s + 1, min(int(self._get_utc_s()), _EMISSION_CLOCK_MAX_S))

@@ -29,7 +29,6 @@ _HELD_REPLY_AGE_S_MAX = 5.0
 _HELD_REPLY_COUNT_MAX = 256
 _CROSSING_TIME_S = 2.0  # A younger message has crossed the report, and is in that gateway's radio queue.
 _DELIVERY_ID_COUNT_MAX = 4096
-_SCHEDULED_SHARE_GAIN = 0.3
 
 
 class MemberTransport:
@@ -47,7 +46,6 @@ class MemberTransport:
         is_catching_up: Callable[[], bool] = lambda: False,
     ) -> None:
         self.dispatcher = Dispatcher(channel, CoordinatorDeliveryState(), random)
-        self.scheduled_share = 0.0  # Of recent members' packets.
         self._channel = channel
         self._random = random
         self._receive_packet = receive_packet
@@ -100,8 +98,6 @@ class MemberTransport:
             return
         insert_bounded(self._delivery_ids, (sender, delivery.delivery_id), None, _DELIVERY_ID_COUNT_MAX)
         self.dispatcher.record_location(packet.source, sender)
-        is_scheduled = bool(delivery.flags & DeliveryFlag.SCHEDULED)
-        self.scheduled_share += _SCHEDULED_SHARE_GAIN * (is_scheduled - self.scheduled_share)
         self._command_delivery = delivery if is_for_command else None
         try:
             self._receive_packet(packet, now_s)

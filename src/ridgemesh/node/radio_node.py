@@ -7,9 +7,9 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.node.base import Node, NodeContext
 from ridgemesh.node.updates.radio_exchange import RadioExchange
 from ridgemesh.node.updates.updater import MembershipUpdater
-from ridgemesh.radio.access.exchange import PeerPort
 from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.radio.packet import Packet
+from ridgemesh.radio.routing.peers import PeerPort
 
 
 class RadioNode(Node):

@@ -5,9 +5,9 @@ from ridgemesh.node.base import NodeContext
 from ridgemesh.node.health import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S, HealthSampler
 from ridgemesh.node.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
 from ridgemesh.node.radio_node import RadioNode
-from ridgemesh.radio.access.exchange import PeerPort
 from ridgemesh.radio.broadcast import CellBroadcaster
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.routing.peers import PeerPort
 
 _REPORT_WAIT_S = RELAY_INTERVAL_MAX_S - RELAY_INTERVAL_MIN_S
 
@@ -28,7 +28,6 @@ class RouterNode(RadioNode):
             context.random,
             self._send_packet,
             self._list_broadcast_routes,
-            self._demand_proof_slot,
         )
         super().__init__(context, arena, self._receive_packet, now_s, peers)
 
@@ -38,9 +37,6 @@ class RouterNode(RadioNode):
     def handle_timer(self, now_s: float) -> None:
         self._broadcaster.handle_timer(now_s)
         super().handle_timer(now_s)
-
-    def _demand_proof_slot(self, handheld: int, now_s: float) -> bool:
-        return self.radio.demand_proof_slot(handheld, now_s)
 
     def _list_broadcast_routes(self) -> list[tuple[int, int]]:
         return self.radio.list_routes()

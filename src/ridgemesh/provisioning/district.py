@@ -44,6 +44,7 @@ from ridgemesh.provisioning.merge import MergeResult, merge_rosters
 from ridgemesh.provisioning.recipients import check_report_recipient
 from ridgemesh.provisioning.spreadsheet import RosterRow
 from ridgemesh.provisioning.update_file import encode_update_file
+from ridgemesh.radio.wire.addresses import get_address_rank
 
 _UNIT_NAMES = ("ridgemesh@.service", "ridgemesh-hub.service")
 _KEY_KIND = "authority-private"
@@ -161,7 +162,9 @@ class District:
         public_keys = {member.public_key for member in self.roster}
         members: list[Member] = []
         identities = {}
-        for row, card_key, _ in applicants:
+        for row, card_key, _ in sorted(
+            applicants, key=lambda applicant: get_address_rank(applicant.row.role)
+        ):
             team = teams.setdefault(normalize_name(row.team), row.team)
             if existing := active.get(normalize_name(row.call_sign)):
                 _check_existing_member(existing, row._replace(team=team), card_key)

@@ -39,7 +39,7 @@ class FrameAuthenticator:
 
     def set_district_keys(self, district_keys: Sequence[bytes]) -> None:
         """Seal with the first of `district_keys`, and accept any of them."""
-        self._keys = [hmac.digest(key, b"ridgemesh radio frame 1", "sha256") for key in district_keys]
+        self._keys = [hmac.digest(key, b"ridgemesh radio frame 2", "sha256") for key in district_keys]
 
     def seal_frame(self, body: bytes, now_s: float) -> bytes:
         period = int(self._clock.get_mesh_time_s(now_s) / self._time_scale // _PERIOD_S)
@@ -49,9 +49,9 @@ class FrameAuthenticator:
         """Seal a frame that nodes of any timebase can verify: a solicitation, or one with a beacon."""
         return body + _compute_tag(self._keys[0], body, None, 0)
 
-    def record_own_frame(self, frame: bytes, now_s: float) -> None:
-        """Make an echo or a recording of `frame` invalid."""
-        self._record_tag(frame[-TAG_BYTES:], now_s)
+    def record_own_frame(self, frame: bytes, now_s: float) -> bool:
+        """Make an echo or a recording of `frame` invalid. Return False if `frame` is itself a repetition."""
+        return self._record_tag(frame[-TAG_BYTES:], now_s) is Freshness.CURRENT
 
     def check_frame(self, frame: bytes, now_s: float) -> Freshness:
         body, tag = frame[:-TAG_BYTES], frame[-TAG_BYTES:]

@@ -1,10 +1,7 @@
 """Distribution of a group message down a gateway's tree.
 
 Each copy is an ordinary acknowledged packet for one neighbor, and every handheld in range reads it. A
-broadcast therefore uses the link layer's slots, retransmission and duty-cycle limit.
-
-The requests for the members' proofs would saturate a scheduled cell's random-access slots, so the relay
-polls its members instead.
+broadcast therefore uses the link layer's backoff, retransmission and duty-cycle limit.
 """
 
 import math
@@ -18,21 +15,13 @@ from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.tables import RecentKeys
 
 # A payload starts with its group: the short address of any member of the team, or GROUP_EVERYONE.
-GROUP_BYTES = 2
 GROUP_EVERYONE = 0
-BROADCAST_HEADER_BYTES = GROUP_BYTES + 1  # With the poll window, which is 0 if members are not polled.
+BROADCAST_HEADER_BYTES = 2
 BROADCAST_BYTES_MAX = 246  # Two fragments.
 CELL_COPY_COUNT_MAX = 3
 
 _COPY_INTERVAL_S = 20.0
 _RELAY_REPEAT_DELAY_S = 50.0  # A copy that is lost between two relays would cost a whole subtree.
-_POLL_WINDOW_STEP_S = 8
-_POLL_DELAY_S = 25.0  # By then most members have a copy.
-_PROMPT_WINDOW_S = 400.0  # A longer poll window shows a busy tree, and stretches the delays above.
-_STRETCH_MAX = 2.5
-_POLL_BATCH_COUNT = 2  # Their proofs share the relay's frame.
-_POLL_RETRY_S = 5.0
-_POLL_OVERRUN_FACTOR = 1.4  # Members that are not polled by then have sent their own requests.
 _RECENT_COUNT = 6
 _RECENT_LIFETIME_S = 400.0  # Less than the interval at which a sender repeats its broadcast.
 
@@ -42,17 +31,13 @@ def is_broadcast_part(packet: Packet) -> bool:
     return kind == PacketKind.GROUP
 
 
-def encode_broadcast_header(group: int, poll_window_s: float) -> bytes:
-    return group.to_bytes(GROUP_BYTES) + min(math.ceil(poll_window_s / _POLL_WINDOW_STEP_S), 255).to_bytes()
-
-
-def parse_poll_window_s(payload: bytes) -> int:
-    return payload[GROUP_BYTES] * _POLL_WINDOW_STEP_S
+def encode_broadcast_header(group: int) -> bytes:
+    return group.to_bytes(BROADCAST_HEADER_BYTES)
 
 
 def is_in_group(roster: Roster, short_address: int, payload: bytes) -> bool:
     """Return whether the broadcast `payload` addresses the member at `short_address`."""
-    group = int.from_bytes(payload[:GROUP_BYTES])
+    group = int.from_bytes(payload[:BROADCAST_HEADER_BYTES])
     member, teammate = roster.get_member(short_address), roster.get_member(group or short_address)
     return member is not None and teammate is not None and member.team == teammate.team
 
@@ -67,13 +52,9 @@ class CellBroadcaster:
         random: Random,
         send_packet: Callable[[Packet, float], bool],
         list_routes: Callable[[], Iterable[tuple[int, int]]],
-        demand_proof_slot: Callable[[int, float], bool],
     ) -> None:
         """`list_routes` returns each handheld that may get a broadcast, with its next hop."""
-        self.timer_s = self._copy_due_s = self._repeat_due_s = self._poll_due_s = math.inf
-        self._poll_interval_s = self._poll_end_s = 0.0
-        self._polled_address = self._polled_count = 0
-        self._demand_proof_slot = demand_proof_slot
+        self.timer_s = self._copy_due_s = self._repeat_due_s = math.inf
         self._roster = roster
         self._random = random
         self._send_packet = send_packet
@@ -85,13 +66,10 @@ class CellBroadcaster:
         )
         self._payload_bytes = self._target_count = 0
 
-    def start_broadcast(
-        self, payload: bytes, now_s: float, expect_proofs: Callable[[int], float] | None = None
-    ) -> bool:
+    def start_broadcast(self, payload: bytes, now_s: float) -> bool:
         """Return False unless a route leads to a group member.
 
-        A new broadcast cancels the polls and copies of the previous one that are not queued yet.
-        If it is polled, `expect_proofs` turns the count of members into the least poll window for this tree.
+        A new broadcast cancels the copies of the previous one that are not queued yet.
         """
         routes = self._list_member_routes(payload)
         if not routes or not BROADCAST_HEADER_BYTES < len(payload) <= BROADCAST_BYTES_MAX:
@@ -101,24 +79,14 @@ class CellBroadcaster:
         if self._recent.contains_key(digest, now_s):
             return True
         self._recent.add_key(digest, now_s)
-        if expect_proofs and parse_poll_window_s(payload):
-            tree_window_s = max(parse_poll_window_s(payload), expect_proofs(len(routes)))
-            payload = encode_broadcast_header(int.from_bytes(payload[:GROUP_BYTES]), tree_window_s) + envelope
         self._payload[: len(payload)], self._payload_bytes = payload, len(payload)
         self._send_relay_copies(routes, now_s)
-        self._repeat_due_s = now_s + self._stretch_delay_s(_RELAY_REPEAT_DELAY_S)
+        self._repeat_due_s = now_s + _RELAY_REPEAT_DELAY_S
         members = [handheld for handheld, next_hop in routes if next_hop == handheld]
         self._target_count = min(len(members), CELL_COPY_COUNT_MAX)
         for index, member in enumerate(self._random.sample(members, self._target_count)):
             self._targets[index] = member
         self._copy_due_s = now_s if members else math.inf
-        self._poll_due_s = math.inf
-        if members and (window_s := parse_poll_window_s(payload)):
-            self._poll_interval_s = window_s / math.ceil(len(members) / _POLL_BATCH_COUNT)
-            start_s = now_s + self._stretch_delay_s(_POLL_DELAY_S)
-            self._poll_due_s = start_s + self._random.uniform(0, self._poll_interval_s)
-            self._poll_end_s = start_s + _POLL_OVERRUN_FACTOR * window_s
-            self._polled_address = self._polled_count = 0
         self.timer_s = now_s
         self.handle_timer(now_s)
         return True
@@ -129,33 +97,13 @@ class CellBroadcaster:
         if now_s >= self._copy_due_s:
             self._target_count -= 1
             self._send_copy(self._targets[self._target_count], now_s)
-            delay_s = self._stretch_delay_s(_COPY_INTERVAL_S) * self._random.uniform(0.5, 1.5)
+            delay_s = _COPY_INTERVAL_S * self._random.uniform(0.5, 1.5)
             self._copy_due_s = now_s + delay_s if self._target_count else math.inf
         if now_s >= self._repeat_due_s:
             self._repeat_due_s = math.inf
             routes = self._list_member_routes(bytes(self._payload[: self._payload_bytes]))
             self._send_relay_copies(routes, now_s)
-        if now_s >= self._poll_due_s:
-            self._poll_members(now_s)
-        poll_timer_s = self._poll_due_s if now_s < self._poll_due_s else now_s + _POLL_RETRY_S
-        self.timer_s = min(self._copy_due_s, self._repeat_due_s, poll_timer_s)
-
-    def _stretch_delay_s(self, delay_s: float) -> float:
-        window_s = parse_poll_window_s(bytes(self._payload[:BROADCAST_HEADER_BYTES]))
-        return delay_s * min(max(window_s / _PROMPT_WINDOW_S, 1), _STRETCH_MAX)
-
-    def _poll_members(self, now_s: float) -> None:
-        routes = (
-            self._list_member_routes(bytes(self._payload[:GROUP_BYTES])) if now_s < self._poll_end_s else []
-        )
-        for handheld, next_hop in sorted(routes):
-            if handheld == next_hop > self._polled_address:
-                if now_s < self._poll_due_s or not self._demand_proof_slot(handheld, now_s):
-                    return
-                self._polled_address, self._polled_count = handheld, self._polled_count + 1
-                if self._polled_count % _POLL_BATCH_COUNT == 0:
-                    self._poll_due_s += self._poll_interval_s
-        self._poll_due_s = math.inf
+        self.timer_s = min(self._copy_due_s, self._repeat_due_s)
 
     def _list_member_routes(self, payload: bytes) -> list[tuple[int, int]]:
         return [route for route in self._list_routes() if is_in_group(self._roster, route[0], payload)]

@@ -7,7 +7,8 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.clock import MeshClock
-from ridgemesh.radio.wire.location import RELAY_ID_COUNT
+
+_ACTIVE_AIRTIME_SHARE = 0.2
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,6 +24,11 @@ class RadioContext:
     random: Random
     time_scale: float
 
+    @property
+    def access_delay_s(self) -> float:
+        """The mean wait that a modem with its own CSMA adds to each frame of a node that is in use."""
+        return sum(self.parameters.get_access_delay_range_s(_ACTIVE_AIRTIME_SHARE)) / 2
+
     def draw_delay_s(self, minimum_s: float, maximum_s: float) -> float:
         return self.random.uniform(minimum_s, maximum_s) * self.time_scale
 
@@ -31,6 +37,3 @@ class RadioContext:
 
     def is_relay(self, address: int) -> bool:
         return self.roster.get_role(address) in (Role.RELAY, Role.GATEWAY)
-
-    def get_relay_id(self, address: int) -> int:
-        return self.roster.get_relay_index(address) % RELAY_ID_COUNT

@@ -5,11 +5,12 @@ from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.radio.frame import Hop
 from ridgemesh.radio.link.queue import PacketQueue, compute_digest
 from ridgemesh.radio.packet import Packet, PacketKind
 
 _HEADER = struct.Struct(">B2sB")  # packet kind, transfer id, index and count - 1 in 4 bits each
-_REASSEMBLY_BYTES = 832  # The largest packet at the smallest MTU, less its last fragment.
+_REASSEMBLY_BYTES = 1024  # The largest packet at the smallest MTU, or the first halves of six others.
 
 
 class Fragment(NamedTuple):
@@ -23,7 +24,7 @@ class Fragment(NamedTuple):
 def _compute_transfer_id(packet: Packet) -> bytes:
     if packet.kind is PacketKind.GROUP:  # Fragments of copies for different neighbors complete each other.
         packet = packet._replace(destination=0)
-    return compute_digest(packet, is_upward=False)[:2]
+    return compute_digest(packet, False)[:2]
 
 
 def fragment_packet(packet: Packet, payload_bytes_max: int) -> list[Packet]:
@@ -82,7 +83,7 @@ class Reassembler:
         elif not is_stored:
             while not self._fragments.has_room([packet]):
                 self._fragments.remove_entries(self._fragments.list_entries()[:1])
-            self._fragments.append_packet(packet, is_upward=False, now_s=0)
+            self._fragments.append_hop(Hop(packet, 0, False), now_s=0)
         return None
 
     def discard_transfer(self, packet: Packet) -> None:

@@ -9,13 +9,9 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.ports import ModemPort, RadioParameters
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.radio.access.base import AccessParts, ChannelAccess
-from ridgemesh.radio.access.contention import ContentionAccess
-from ridgemesh.radio.access.exchange import PeerPort
-from ridgemesh.radio.access.gateway import GatewayAccess
-from ridgemesh.radio.access.handheld import HandheldAccess
+from ridgemesh.radio.access.congestion import CongestionControl
+from ridgemesh.radio.access.contention import ChannelAccess
 from ridgemesh.radio.access.modem import Modem
-from ridgemesh.radio.access.relay import RelayAccess
 from ridgemesh.radio.authentication import FrameAuthenticator
 from ridgemesh.radio.clock import MeshClock, compute_time_scale
 from ridgemesh.radio.context import RadioContext
@@ -23,26 +19,18 @@ from ridgemesh.radio.duty_cycle import DutyCycleLimiter
 from ridgemesh.radio.fragments import fragment_packet
 from ridgemesh.radio.frame import ITEM_PAYLOAD_BYTES_MAX, PACKET_OVERHEAD_BYTES_MAX, parse_frame
 from ridgemesh.radio.link.layer import LinkLayer
-from ridgemesh.radio.link.queue import NO_FRAME_ID, EntryState, QueueEntry, compute_digest
-from ridgemesh.radio.packet import (
-    PAYLOAD_BYTES_MAX,
-    SCHEDULED_RETRY_TIMEOUT_S,
-    UPLINK_ADDRESS,
-    Packet,
-    PacketKind,
-)
+from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_digest
+from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.forwarder import Forwarder
 from ridgemesh.radio.routing.handheld import HandheldRouter
-from ridgemesh.radio.routing.liveness import PeerLiveness
 from ridgemesh.radio.routing.locations import Presence
+from ridgemesh.radio.routing.peers import PeerGateways, PeerPort
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 from ridgemesh.radio.wire.routing_items import parse_relay_report
 
 MTU_BYTES_MIN = 96  # The longest roster update.
-
-_DUPLICATE_SHARE = 0.8  # Of the retry timeout; an identical packet that comes later is a sender's retry.
 
 
 class RadioNetwork:
@@ -86,52 +74,25 @@ class RadioNetwork:
         router = self._router = (
             HandheldRouter(context, now_s) if self._is_handheld else RelayRouter(context, now_s)
         )
-        link = self._link = LinkLayer(context, router)
-        self._forwarder = Forwarder(context, router, link, self._deliver_packet)
+        congestion = self._congestion = CongestionControl(context, now_s)
+        link = self._link = LinkLayer(context, router, congestion)
+        self._peers = PeerGateways(context, self._get_relay_router(), peers, now_s) if peers else None
+        self._forwarder = Forwarder(context, router, link, self._peers, self._deliver_packet)
         self._transceiver = Transceiver(context, router, link, authenticator, updates, now_s)
         is_limited = parameters.duty_cycle_percent < 100
         limiter = DutyCycleLimiter(parameters, lambda: link.emergency_due_s, now_s) if is_limited else None
-        self._modem = Modem(context, modem, limiter, self._handle_sent_frame)
-        parts = AccessParts(context, link, self._transceiver, self._modem)
-        self._gateway: GatewayAccess | None = None
-        self._schedule: ChannelAccess
-        if isinstance(router, HandheldRouter):
-            self._schedule = HandheldAccess(parts, router)
-        elif peers:
-            self._schedule = self._gateway = GatewayAccess(parts, router, peers, now_s)
-        else:
-            self._schedule = RelayAccess(parts, router)
-        self._contention = ContentionAccess(parts, router)
-        self._access: ChannelAccess = self._contention
+        self._modem = Modem(context, modem, limiter)
+        self._access = ChannelAccess(context, link, self._transceiver, self._modem, congestion)
         self._parent = 0
-        self._liveness = PeerLiveness(arena) if peers else None
+
+    def get_retry_timeout_s(self, destination: int) -> float:
+        """Return how long a sender should leave a lost packet to the network's own repair."""
+        return self._congestion.retry_timeout_s
 
     @property
-    def retry_timeout_min_s(self) -> float:
-        """How long a sender should leave a lost packet to the network's own repair."""
-        is_slow = (
-            self.is_scheduled
-            or self._router.neighbors.is_dense
-            or (self._is_handheld and self.parent != 0 and self._router.is_detour())
-        )
-        return SCHEDULED_RETRY_TIMEOUT_S * self._context.time_scale * is_slow
-
-    @property
-    def is_scheduled(self) -> bool:
-        return self._access is self._schedule
-
-    @property
-    def has_granted_slot(self) -> bool:
-        return isinstance(self._access, HandheldAccess) and self._access.has_granted_slot
-
-    def expect_proofs(self, proof_count: int) -> float:
-        """Have a gateway's schedule start before a broadcast's proofs do, and return the time they need."""
-        assert self._gateway is not None
-        return self._gateway.expect_proofs(proof_count)
-
-    def demand_proof_slot(self, handheld: int, now_s: float) -> bool:
-        """Poll a handheld of this node's cell. Return False under contention, and while the cell is busy."""
-        return isinstance(self._access, RelayAccess) and self._access.demand_proof_slot(handheld, now_s)
+    def congestion_level(self) -> float:
+        """From 0 to 7.5, as of the last frame. Each step doubles the backoff."""
+        return self._congestion.last_level
 
     @property
     def parent(self) -> int:
@@ -141,10 +102,6 @@ class RadioNetwork:
     def is_registered(self) -> bool:
         """Whether a handheld has told a relay where it is."""
         return isinstance(self._router, HandheldRouter) and self._router.registered_relay != 0
-
-    @property
-    def is_crowded(self) -> bool:
-        return self._contention.compute_crowding() > 1
 
     @property
     def has_uplink(self) -> bool:
@@ -165,15 +122,24 @@ class RadioNetwork:
             return False
         fragments = fragment_packet(packet, self._payload_bytes_max)
         is_upward = self._is_handheld or packet.destination == UPLINK_ADDRESS
-        return self._link.enqueue_packets(fragments, is_upward, now_s)
+        return self._forwarder.send_packets(fragments, is_upward, now_s)
+
+    def expect_proof(self, packet: Packet) -> None:
+        """Have the queued `packet` repeated on its first hop, if its proof seems lost, until it is cancelled."""
+        if packet.kind is PacketKind.MESSAGE:
+            self._link.expect_proof(compute_digest(packet, True))
 
     def list_waiting_packets(self) -> list[Packet]:
-        """Return the downward packets that have never been transmitted."""
-        queue = self._link.queue
-        return [queue.read_packet(e) for e in queue.list_entries() if not (e.attempt_count or e.is_upward)]
+        """Return the downward packets and fragments that have never been transmitted."""
+        entries = self._link.list_entries(EntryState.WAITING)
+        return [
+            self._link.queue.read_packet(entry)
+            for entry in entries
+            if not (entry.attempt_count or entry.is_upward)
+        ]
 
     def find_last_relay(self, handheld: int) -> int:
-        return self._get_relay_router().find_path(handheld)[-2]
+        return self._get_relay_router().find_relay(handheld)
 
     def is_queued(self, packet: Packet) -> bool:
         """Return whether any part of `packet` still awaits the first hop's acknowledgement."""
@@ -186,7 +152,7 @@ class RadioNetwork:
         self._link.stop_retries(self._find_entries(packet))
 
     def set_frame_observer(self, observe_frame: Callable[[bytes, float], None]) -> None:
-        """Have `observe_frame` called with each frame that is about to be sent. It may stop retries."""
+        """Have `observe_frame` called with each frame that is given to the modem. It may stop retries."""
         self._observe_frame = observe_frame
 
     def _find_entries(self, packet: Packet) -> list[QueueEntry]:
@@ -194,7 +160,7 @@ class RadioNetwork:
             compute_digest(part, self._is_handheld)
             for part in fragment_packet(packet, self._payload_bytes_max)
         )
-        return [entry for digest in digests for entry in self._link.queue.find_entries(digest)]
+        return list(filter(None, map(self._link.queue.find_entry, digests)))
 
     def can_reach(self, destination: int, now_s: float) -> bool:
         """Return whether a route may exist. A handheld that hears no relay then solicits a beacon."""
@@ -204,7 +170,7 @@ class RadioNetwork:
         self._get_relay_router().set_uplink_available(is_available, now_s)
         if is_available:
             self._forwarder.deliver_waiting_packets(now_s)
-        self._select_access(now_s)
+        self._follow_parent(now_s)
 
     def has_route(self, short_address: int) -> bool:
         return self._get_relay_router().has_route(short_address)
@@ -238,45 +204,29 @@ class RadioNetwork:
         assert isinstance(self._router, RelayRouter)
         return self._router
 
-    def receive_schedule_message(self, peer: int, content: bytes, now_s: float) -> None:
-        assert self._gateway and self._liveness
-        self._liveness.record_message(peer, now_s)
-        self._gateway.receive_message(peer, content, now_s)
+    def receive_peer_message(self, peer: int, content: bytes, now_s: float) -> None:
+        """May raise `MalformedPacketError` or `struct.error`."""
+        assert self._peers is not None
+        if data := self._peers.receive_message(peer, content, now_s):
+            self._forwarder.receive_passed_frame(parse_frame(data), now_s)
 
     def receive_frame(self, data: bytes, margin_db: float | None, now_s: float) -> None:
-        self._modem.record_reception(len(data))
+        parameters, router = self._context.parameters, self._router
+        airtime_s = parameters.get_airtime_s(len(data))
+        self._modem.record_reception(airtime_s)
         frame = self._transceiver.receive_frame(data, margin_db, now_s)
         if frame is None:
             return
-        router = self._router
-        gap_count = router.neighbors.count_missed_frames(frame) if self._link.queue.used_bytes else 0
+        if isinstance(router, RelayRouter):
+            router.beacons.record_airtime(airtime_s, now_s)
         router.observe_frame(frame, margin_db, now_s)
-        if frame.sender == router.parent or router.parent != self._parent:
-            self._select_access(now_s)
-        if frame.acks and self._link.queue.used_bytes:
-            self._link.receive_acks(frame, now_s)
-        if frame.acks and frame.sender == router.parent and not self._is_handheld:
-            self._link.acks.observe_acks(frame.acks)
-        if (
-            frame.request
-            and frame.request.is_inquiry
-            and (
-                self._link.resend_proofs(frame.sender, 0, now_s)
-                or frame.request.location.relay == self._context.own_address
-            )
-        ):
-            self._link.acks.add_ack(frame.sender, frame.frame_id, False, now_s)
+        if router.parent != self._parent:
+            self._follow_parent(now_s)
+        self._access.observe_frame(frame, router.parent, now_s)
         if frame.hops:
-            self._forwarder.receive_hops(frame, margin_db, _DUPLICATE_SHARE * self.retry_timeout_min_s, now_s)
-        if self._is_handheld:
-            self._link.inquiry.observe_frame(frame, gap_count, now_s)
-        elif self._gateway and self._can_schedule():
-            self._gateway.measure_frame(frame, margin_db)
-        self._access.observe_frame(frame, len(data), now_s)
-
-    def _can_schedule(self) -> bool:
-        """Contention admits more handhelds to a lone cell, and slots cannot overlap in a dense district."""
-        return len(self._router.neighbors) > 0 and not self._router.neighbors.is_dense
+            self._forwarder.receive_hops(frame, data, now_s)
+        if self._link.queue.used_bytes:
+            self._link.receive_feedback(frame, now_s - parameters.latency_s - airtime_s, now_s)
 
     def _deliver_packet(self, packet: Packet, now_s: float) -> bool:
         if packet.kind is not PacketKind.ROUTING:
@@ -287,32 +237,19 @@ class RadioNetwork:
             except MalformedPacketError:
                 return True
             self._router.page_handhelds(report.lost_handhelds)
-            if self._gateway:
-                self._gateway.receive_report(packet.source, report, now_s)
+            if self._peers and report.lost_handhelds:
+                self._peers.send_heartbeat(self._forwarder.accepts_messages, report.lost_handhelds, now_s)
         return True
 
-    def _handle_sent_frame(self, data: bytes, now_s: float) -> None:
-        if self._gateway and self._can_schedule():
-            self._gateway.measure_frame(parse_frame(data), None)
-        if self._observe_frame:
-            self._observe_frame(data, now_s)
-
-    def _select_access(self, now_s: float) -> None:
-        """Follow the parent's method, unless the modem cannot time its frames."""
-        router = self._router
-        if parent := router.neighbors.get_neighbor(router.parent):
-            is_scheduled = parent.is_scheduled and self._modem.reports_ready is not False
-        else:
-            is_scheduled = self._gateway is not None and self._gateway.is_engaged and router.has_uplink
-        self._access = self._schedule if is_scheduled else self._contention
-        if router.parent != self._parent:
-            if not self._is_handheld:
-                self._link.redirect_entries(self._parent, now_s)
-            self._parent = router.parent
+    def _follow_parent(self, now_s: float) -> None:
+        if self._is_handheld:
             self._link.update_timers(now_s)
+        else:
+            self._link.redirect_entries(self._parent, now_s)
+        self._parent = self._router.parent
 
     def handle_modem_ready(self, now_s: float) -> None:
-        self._modem.finish_frame(True, now_s)
+        self._modem.finish_frame(True)
         self._access.handle_frame_end(now_s)
 
     def get_timer(self) -> float:
@@ -322,32 +259,27 @@ class RadioNetwork:
             if self._modem.limiter:
                 due_s = self._modem.limiter.defer_timer(due_s)
         return min(
-            due_s,
-            self._router.timer_s,
-            self._link.timer_s,
-            self._gateway.planning_timer_s if self._gateway else due_s,
+            due_s, self._router.timer_s, self._link.timer_s, self._peers.timer_s if self._peers else due_s
         )
 
     def handle_timer(self, now_s: float) -> None:
-        if now_s < self.get_timer():
-            return
         if now_s >= self._modem.timeout_s:
-            self._modem.finish_frame(False, now_s)
+            self._modem.finish_frame(False)
             self._access.handle_frame_end(now_s)
         if now_s >= self._link.timer_s:
             self._link.handle_timer(now_s)
+        if self._peers and now_s >= self._peers.timer_s:
+            self._peers.handle_timer(self._forwarder.accepts_messages, now_s)
         if now_s >= self._router.timer_s:
-            if self._liveness and (gateways := self._liveness.take_silent_peers(now_s)):
-                self._get_relay_router().page_gateways(gateways)
             self._forwarder.check_dropped_updates(now_s)
             self._forwarder.report_stalled_packets(now_s)
             for packet in self._router.handle_timer(now_s):
-                self._forwarder.route_upward_packet(packet, NO_FRAME_ID, now_s)
-        if self._gateway and now_s >= self._gateway.planning_timer_s:
-            self._gateway.handle_planning_timer(now_s)
-        self._select_access(now_s)
-        if self._modem.timeout_s == math.inf and now_s >= self._access.get_timer():
-            self._access.handle_timer(now_s)
+                self._forwarder.send_packets([packet], True, now_s)
+        if self._router.parent != self._parent:
+            self._follow_parent(now_s)
+        is_due = self._modem.timeout_s == math.inf and now_s >= self._access.get_timer()
+        if is_due and (data := self._access.send_frame(now_s)) and self._observe_frame:
+            self._observe_frame(data, now_s)
 
     def list_neighbors(self, now_s: float) -> list[dict[str, Any]]:
         return [
@@ -355,7 +287,7 @@ class RadioNetwork:
                 "call_sign": self._context.roster.get_call_sign(neighbor.address),
                 "short_address": neighbor.address,
                 "silent_s": round(now_s - neighbor.heard_s),
-                "interval_s": round(neighbor.interval_s),
+                "interval_s": round(neighbor.interval_s * self._context.time_scale),
                 "reception_percent": round(100 * neighbor.reception),
                 "margin_db": None if math.isnan(neighbor.margin_db) else round(neighbor.margin_db, 1),
                 "path_cost": round(self._router.compute_path_cost(neighbor, neighbor.heard_s), 2),
@@ -369,7 +301,7 @@ class RadioNetwork:
             "path": self._router.list_ancestors(),
             "neighbors": self.list_neighbors(now_s),
             "handheld_count": len(self.list_routes()),
-            "is_scheduled": self.is_scheduled,
+            "congestion_level": round(self._congestion.get_level(now_s), 1),
             "queued_bytes": self.queued_bytes,
             "queue_capacity_bytes": self.queue_capacity_bytes,
             "airtime_s": round(self._modem.airtime_s, 2),

@@ -12,7 +12,6 @@ from ridgemesh.crypto.identity import ADDRESS_BYTES, PUBLIC_KEY_BYTES, SIGNATURE
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 COMMAND_ADDRESS = 0x1FFF  # As a destination, every coordinator. No roster assigns this short address.
-NEARBY_ADDRESS = 0x1FFE  # As the destination of a handheld's GROUP packet, every handheld in range.
 PREFIX_BYTES = 4  # Names an address, packet hash or link id that the receiver already holds.
 
 

@@ -1,5 +1,6 @@
 """Fixed-capacity containers over arena buffers."""
 
+import math
 import struct
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
@@ -81,16 +82,20 @@ class RecentKeys:
         self._lifetime_s = lifetime_s
         self._next_offset = 0
 
-    def contains_key(self, key: bytes, now_s: float, lifetime_min_s: float = 0.0) -> bool:
+    def get_age_s(self, key: bytes, now_s: float) -> float:
+        """Return the whole seconds since `key` was added, or infinity."""
         offset = _find_aligned(self._buffer, key, self._RECORD.size, len(self._buffer))
         if offset < 0:
-            return False
-        added_s: int = self._RECORD.unpack_from(self._buffer, offset)[1]
-        if (int(now_s) - added_s) & 0xFFFF <= max(self._lifetime_s, lifetime_min_s):
-            return True
+            return math.inf
+        age_s: int = (int(now_s) - self._RECORD.unpack_from(self._buffer, offset)[1]) & 0xFFFF
+        if age_s <= self._lifetime_s:
+            return age_s
         # Erase the expired record, so that it cannot hide a later record of the same key.
         self._RECORD.pack_into(self._buffer, offset, b"", 0)
-        return False
+        return math.inf
+
+    def contains_key(self, key: bytes, now_s: float) -> bool:
+        return self.get_age_s(key, now_s) < math.inf
 
     def add_key(self, key: bytes, now_s: float) -> None:
         """Add a key for which `contains_key` has just returned False."""

@@ -12,6 +12,7 @@ from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.node.base import Membership
 from ridgemesh.node.config import ENDPOINT_ROLES
 from ridgemesh.node.directory import DistrictCredentials
+from ridgemesh.radio.wire.addresses import get_address_rank
 from ridgemesh.testbed.scenario import Scenario
 
 
@@ -62,6 +63,7 @@ def create_district(scenario: Scenario) -> District:
     member_names = [name for name, role in scenario.roles.items() if role is not Role.OUTSIDER]
     # Scenario files list teammates together; the roster must not reveal who is near whom.
     random.shuffle(member_names)
+    member_names.sort(key=lambda name: get_address_rank(scenario.roles[name]))
     short_addresses = {name: index for index, name in enumerate(member_names, 1)}
     members = [
         create_member(

@@ -15,7 +15,7 @@ from ridgemesh.messaging.model import Content, Location
 from ridgemesh.messaging.records import ENVELOPE_BYTES_MAX, MessageRecord, encode_record
 from ridgemesh.radio import payloads
 from ridgemesh.radio.frame import Hop, encode_hop
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.wire.proofs import AggregateProof, ProofShare, encode_aggregate_proof
 from ridgemesh.testbed.scenario import Scenario, SendEvent
 from ridgemesh.testbed.scheduler import SIMULATED_UTC_ORIGIN_S
@@ -46,7 +46,9 @@ class ExchangeSizer:
         sender = self._addresses[a]
         for offset in range(0, len(packet.payload), ENVELOPE_BYTES_MAX):
             part = packet._replace(payload=packet.payload[offset : offset + ENVELOPE_BYTES_MAX])
-            yield a, b, len(encode_hop(Hop(part, self._addresses[b], packet.source == sender), sender, None))
+            is_from_handheld = self._roles[a] is Role.HANDHELD
+            hop = Hop(part, self._addresses[b], is_from_handheld or packet.destination == UPLINK_ADDRESS)
+            yield a, b, len(encode_hop(hop, sender, is_from_handheld, False))
 
     def _generate_exchanges(self, event: SendEvent) -> Iterator[tuple[Packet, Packet]]:
         content: Content = event.content if isinstance(event.content, str) else Location(**event.content)

@@ -7,20 +7,17 @@ import hmac
 import math
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.crypto.key_chain import WRAPPED_GRANT_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.config import ROUTER_ROLES
-from ridgemesh.node.updates.messages import REQUEST, MessageType, UpdateMessage, parse_message
+from ridgemesh.node.updates.messages import MessageType, UpdateMessage, parse_message
 from ridgemesh.node.updates.updater import KEY_SWITCH_AGE_S, MembershipUpdater
 from ridgemesh.radio.clock import compute_time_scale
-from ridgemesh.radio.frame import TAG_BYTES, ControlType, Frame, encode_control, encode_header
+from ridgemesh.radio.frame import TAG_BYTES, Frame, StandaloneType, encode_standalone_frame
 
 _NO_ADDRESS = 0
 _ADDRESS_BYTES = 2
 _CHUNK_BYTES = 74  # Fills the smallest MTU.
-_FRAME_BYTES_MAX = 96
-_OVERHEAD_BYTES = 18  # The frame of a message without a payload.
 _ADVERTISEMENT_INTERVAL_MIN_S = 8.0
 _ADVERTISEMENT_INTERVAL_MAX_S = 300.0  # An idle handheld with an obsolete key waits for an advertisement.
 _TRANSITION_INTERVAL_S = 120.0  # The longest interval while the old key is still in use.
@@ -74,18 +71,6 @@ class RadioExchange:
         if not self._is_handheld:
             self._handle_change(now_s)
 
-    def measure_frame_bytes(self, now_s: float) -> int:
-        """Each member needs a request and a key grant, so those two take no larger slot than they fill."""
-        if self._pending_request and self._response_due_s <= now_s:
-            _, request = self._pending_request
-            is_key_grant = request.version[0] == self._updater.version[0] and not self._updater.is_forked(
-                request
-            )
-            return _OVERHEAD_BYTES + WRAPPED_GRANT_BYTES if is_key_grant else _FRAME_BYTES_MAX
-        if self._reports_due_s <= now_s < self._request_due_s:
-            return _FRAME_BYTES_MAX
-        return _OVERHEAD_BYTES + REQUEST.size if self.due_s <= now_s else 0
-
     def take_frame(self, now_s: float) -> bytes | None:
         message: UpdateMessage | None
         if self._pending_request and self._response_due_s <= now_s:
@@ -104,7 +89,7 @@ class RadioExchange:
         return message and self._encode_frame(target, message)
 
     def receive_frame(self, frame: Frame, data: bytes, margin_db: float | None, now_s: float) -> None:
-        updater, body = self._updater, frame.controls[ControlType.UPDATE]
+        updater, body = self._updater, frame.update or b""
         if not hmac.compare_digest(data, self._append_tag(data[:-TAG_BYTES])):
             return
         try:
@@ -271,8 +256,10 @@ class RadioExchange:
         )
 
     def _encode_frame(self, target: int, message: UpdateMessage) -> bytes:
-        item = encode_control(ControlType.UPDATE, target.to_bytes(_ADDRESS_BYTES) + message.encode())
-        return self._append_tag(encode_header(self._membership.short_address, 0) + item)
+        body = target.to_bytes(_ADDRESS_BYTES) + message.encode()
+        return self._append_tag(
+            encode_standalone_frame(StandaloneType.UPDATE, self._membership.short_address, body)
+        )
 
     def _append_tag(self, body: bytes) -> bytes:
         return body + self._updater.compute_tag(body)[:TAG_BYTES]

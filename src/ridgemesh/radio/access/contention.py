@@ -1,155 +1,124 @@
-"""Channel access by the modem's carrier sense, with randomized backoff between attempts."""
+"""Channel access: the modem's carrier sense, a gap after each frame, and silence for hidden nodes."""
 
 import math
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.radio.access.base import AccessParts, ChannelAccess
-from ridgemesh.radio.access.cycle import FEEDBACK_TIMEOUT_S
+from ridgemesh.radio.access.congestion import CongestionControl
+from ridgemesh.radio.access.modem import Modem
+from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame
-from ridgemesh.radio.link.queue import QueueEntry
-from ridgemesh.radio.routing.router import Router
+from ridgemesh.radio.link.layer import LinkLayer
+from ridgemesh.radio.packet import PacketKind
+from ridgemesh.radio.transceiver import Transceiver
 
-_CONTENTION_FRAME_BYTES_MAX = 230
-_PERSISTENCE = {Role.HANDHELD: 63, Role.RELAY: 127, Role.GATEWAY: 191}
-_CONTENDER_COUNT_MAX = 12  # Among more contenders, the persistence falls in proportion.
-# A gateway holds an acknowledgement for one backbone round trip, so that the proof shares its frame.
-_GATEWAY_ACK_DELAY_S = 0.45
-_ACK_TIMEOUT_S = 2.5
-_BACKOFF_WINDOW_S = 3.0
-_BACKOFF_EXPONENT_MAX = 3
-_CROWD_BACKOFF_S = 12.0
-_INQUIRY_TIMEOUT_S = 6.0
-_INQUIRY_TIMEOUT_PER_HOP_S = 4.0
-_RESPONSE_BYTES_MIN = 90
-_RESPONSE_SPREAD_S = 1.0
-_FORWARDING_BYTES = 14  # What a relay adds to a frame: addresses and acknowledgements.
-_SILENT_WINDOW_COUNT_MAX = 4
-# In a dense district, any relay's frame breaks most handhelds' frames, so the two start theirs in turns.
-_DENSE_PERIOD_S = 20.0
-_HANDHELD_TURN_S = 0.0, 4.5
-_RELAY_TURN_S = 5.5, 17.0
-_TURN_TOLERANCE_S = 0.5
+_PERSISTENCE = 127
+_GATEWAY_GAP_S = 3.7  # After a frame with packets, while its next hop passes them on.
+_RELAY_GAP_S = 6.0
+_HANDHELD_GAP_S = 2.4
+_LOSS_GAP_S = 9.0  # Added for a handheld, times the square of its share of retries.
+_GAP_WINDOW_SHARE = 0.3
+_RETRY_SHARE_GAIN = 0.25
+_RETRY_SHARE_MEMORY_S = 120.0
+# From the reception of an overheard frame. They cover the answer of a hidden node.
+_RELAY_SILENCE_S = 0.75
+_HANDHELD_SILENCE_S = 1.25
+_SILENCE_SPREAD_S = 0.7
+_ACCESS_SILENCE_COUNT = 0.5
+_SILENCE_MAX_S = 10.0
+_OWN_ATTEMPT_WEIGHT = 0.6
+_OVERHEARD_ATTEMPT_WEIGHT = 0.5
 
 
-class ContentionAccess(ChannelAccess):
-    def __init__(self, parts: AccessParts, router: Router) -> None:
-        super().__init__(parts)
-        self._router = router
-        self._is_handheld = self._context.role is Role.HANDHELD
-        self._ack_delay_s = _GATEWAY_ACK_DELAY_S * (self._context.role is Role.GATEWAY)
-        self._silent_since_s = self._silent_until_s = self._backoff_start_s = self._turn_s = -math.inf
-        self._sent_bytes = 0
-        self._backoff_unit_s = 0.0
-        self._inquiry_timeout_s = _INQUIRY_TIMEOUT_S
+class ChannelAccess:
+    """Decides when a frame leaves."""
+
+    def __init__(
+        self,
+        context: RadioContext,
+        link: LinkLayer,
+        transceiver: Transceiver,
+        modem: Modem,
+        congestion: CongestionControl,
+    ) -> None:
+        self._context = context
+        self._link = link
+        self._transceiver = transceiver
+        self._modem = modem
+        self._congestion = congestion
+        self._is_handheld = context.role is Role.HANDHELD
+        self._gap_end_s = self._silence_start_s = self._silence_end_s = self._sent_s = -math.inf
+        self._has_sent_packets = False
+        self._retry_share = 0.0
+        self._access_silence_s = _ACCESS_SILENCE_COUNT * context.access_delay_s
 
     def get_timer(self) -> float:
-        return max(self._get_due_s(), min(self._turn_s, self._link.emergency_due_s))
-
-    def _get_due_s(self) -> float:
         link = self._link
-        due_s = min(
-            link.due_s,
-            self._transceiver.standalone_due_s,
-            link.inquiry.get_due_s(self._inquiry_timeout_s)
-            if self._is_handheld
-            else self._router.beacon_due_s,
-        )
-        if (ack_since_s := link.acks.urgent_since_s) < math.inf:
-            return min(ack_since_s + self._ack_delay_s, max(due_s, ack_since_s))
-        return max(due_s, self._silent_until_s, self._get_backoff_end_s())
+        due_s = min(max(link.due_s, self._gap_end_s), link.feedback.due_s, self._transceiver.due_s)
+        return due_s if due_s > self._silence_end_s else self._silence_end_s
 
-    def handle_timer(self, now_s: float) -> None:
-        if (
-            self._router.neighbors.is_dense
-            and self._link.emergency_due_s > now_s
-            and self._wait_for_turn(now_s)
-        ):
-            return
-        if limit_bytes := self._modem.request_frame_bytes(_CONTENTION_FRAME_BYTES_MAX, now_s):
-            frame = self._transceiver.take_standalone_frame(now_s)
-            if frame is None and now_s < self._get_due_s():
-                return
-            persistence = int(_PERSISTENCE[self._context.role] / self.compute_crowding())
-            self._modem.transmit_frame(frame or self._build_frame(limit_bytes, now_s), persistence, now_s)
+    def send_frame(self, now_s: float) -> bytes | None:
+        """Send and return the frame that was due at `get_timer()`, unless the duty cycle forbids it."""
+        if not (limit_bytes := self._modem.request_frame_bytes(now_s)):
+            return None
+        self._has_sent_packets = False
+        if not (data := self._transceiver.take_standalone_frame(now_s)):
+            if now_s < self.get_timer():
+                return None
+            data, frame = self._transceiver.build_frame(limit_bytes, self._congestion.get_level(now_s), now_s)
+            if frame.hops:
+                self._record_own_attempt(frame, now_s)
+        self._modem.transmit_frame(data, _PERSISTENCE, now_s)
+        return data
 
-    def _wait_for_turn(self, now_s: float) -> bool:
-        """Return False if this node's turn has come. Either way, select the next one."""
-        time_scale = self._context.time_scale
-        is_waiting = now_s > self._turn_s + _TURN_TOLERANCE_S
-        start_s, end_s = _HANDHELD_TURN_S if self._is_handheld else _RELAY_TURN_S
-        delay_s = (start_s - self._context.clock.get_mesh_time_s(now_s) / time_scale) % _DENSE_PERIOD_S
-        self._turn_s = now_s + self._context.draw_delay_s(delay_s, delay_s + end_s - start_s)
-        return is_waiting
-
-    def _get_backoff_end_s(self) -> float:
-        backoff_s = self._backoff_unit_s * (self.compute_crowding() - 1)
-        return min(self._backoff_start_s + backoff_s, self._link.emergency_due_s)
-
-    def compute_crowding(self) -> float:
-        """Return the factor, at least 1, by which this node lowers its rate of attempts."""
-        return max(self._router.contender_count / _CONTENDER_COUNT_MAX, 1)
-
-    def _build_frame(self, limit_bytes: int, now_s: float) -> bytes:
-        """Take packets for only one neighbor that answers, because two answers would collide."""
-        link, transceiver = self._link, self._transceiver
-        self._router.prepare_frame(now_s)
-        if is_inquiry := now_s >= link.inquiry.get_due_s(self._inquiry_timeout_s):
-            link.resend_messages(self._router.parent, now_s)
-        builder = transceiver.start_frame(limit_bytes, None, now_s)
-        entries = link.list_sendable_entries()
-        neighbor = next((entry.next_hop for entry in entries if link.needs_ack(entry)), 0)
-        if not self._router.neighbors.is_dense:
-            entries = [entry for entry in entries if entry.next_hop == neighbor or not link.needs_ack(entry)]
-        builder.add_packets(entries, builder.feedback_bytes + transceiver.measure_beacon_bytes(now_s))
-        self._sent_bytes = limit_bytes - builder.room_bytes
+    def _record_own_attempt(self, frame: Frame, now_s: float) -> None:
+        self._has_sent_packets = True
         if self._is_handheld:
-            return transceiver.finish_handheld_frame(builder, 0, is_inquiry, now_s)
-        return transceiver.finish_relay_frame(builder, False, None, now_s)
-
-    def observe_frame(self, frame: Frame, size_bytes: int, now_s: float) -> None:
-        """Stay silent while an overheard sender listens for a node that may be hidden from this one."""
-        if (
-            frame.hops
-            and not self._router.neighbors.is_dense
-            and all(hop.next_hop != self._context.own_address for hop in frame.hops)
-        ):
-            window_s = self._draw_response_window_s(size_bytes)
-            if now_s >= self._silent_until_s:
-                self._silent_since_s = now_s
-            if now_s < self._silent_since_s + _SILENT_WINDOW_COUNT_MAX * window_s:
-                self._silent_until_s = max(self._silent_until_s, now_s + window_s)
-
-    def _draw_response_window_s(self, size_bytes: int) -> float:
-        """A fixed window would put a child's next frame on its grandparent's acknowledgement every time."""
-        parameters = self._context.parameters
-        airtime_s = parameters.get_airtime_s(max(size_bytes + _FORWARDING_BYTES, _RESPONSE_BYTES_MIN))
-        return parameters.latency_s + airtime_s + self._context.draw_delay_s(0, _RESPONSE_SPREAD_S)
+            self._retry_share *= math.exp((self._sent_s - now_s) / _RETRY_SHARE_MEMORY_S)
+            self._retry_share += _RETRY_SHARE_GAIN * (frame.is_retry - self._retry_share)
+            self._sent_s = now_s
+        elif self._context.is_relay(frame.hops[0].next_hop):
+            self._congestion.record_attempt(frame.is_retry, _OWN_ATTEMPT_WEIGHT, now_s)
 
     def handle_frame_end(self, now_s: float) -> None:
-        self._silent_since_s, self._silent_until_s = (
-            now_s,
-            now_s + self._draw_response_window_s(self._sent_bytes),
-        )
-        if self._is_handheld:
-            self._backoff_start_s, self._backoff_unit_s = (
-                now_s,
-                self._context.draw_delay_s(0, _CROWD_BACKOFF_S),
+        if self._has_sent_packets:
+            gap_s = _GATEWAY_GAP_S if self._context.role is Role.GATEWAY else _RELAY_GAP_S
+            if self._is_handheld:
+                gap_s = _HANDHELD_GAP_S + _LOSS_GAP_S * self._retry_share**2
+            gap_s = gap_s * self._context.time_scale + _GAP_WINDOW_SHARE * self._congestion.get_window_s(
+                now_s
             )
-        if parent := self._router.neighbors.get_neighbor(self._router.parent):
-            timeout_s = _INQUIRY_TIMEOUT_S + _INQUIRY_TIMEOUT_PER_HOP_S * (1 + parent.cost)
-            self._inquiry_timeout_s = (
-                timeout_s + FEEDBACK_TIMEOUT_S * (parent.is_scheduled + 2 * self._router.neighbors.is_dense)
-            ) * self._context.time_scale
-        super().handle_frame_end(now_s)
+            self._gap_end_s = now_s + gap_s * self._context.random.uniform(0.7, 1.3)
+        self._link.handle_frame_end(now_s)
 
-    def get_ack_timeout_s(self, entry: QueueEntry, now_s: float) -> float:
+    def observe_frame(self, frame: Frame, parent: int, now_s: float) -> None:
+        context, hops = self._context, frame.hops
+        if frame.advertisement:
+            if self._is_handheld:
+                level = frame.advertisement.congestion_level
+                self._congestion.follow_level(level, frame.sender == parent, now_s)
+        elif hops and not self._is_handheld and context.is_relay(hops[0].next_hop):
+            weight = 1 if hops[0].next_hop == context.own_address else _OVERHEARD_ATTEMPT_WEIGHT
+            self._congestion.record_attempt(frame.is_retry, weight, now_s)
+        has_answer = False
+        for hop in hops:
+            if hop.next_hop == context.own_address:
+                self._gap_end_s = -math.inf  # The others in range keep silent for this node's answer.
+                return
+            has_answer = (
+                has_answer
+                or hop.packet.kind is not PacketKind.PROOF
+                or context.roster.get_role(hop.next_hop) is Role.RELAY
+            )
+        if has_answer:
+            self._extend_silence(now_s)
+
+    def _extend_silence(self, now_s: float) -> None:
         context = self._context
-        # A relay's backoff stalls its whole subtree, so it stays shorter than a handheld's.
-        exponent = min(entry.attempt_count - 1, _BACKOFF_EXPONENT_MAX - (not self._is_handheld))
-        window_s = _BACKOFF_WINDOW_S * 2.0 ** (exponent // 2 if entry.is_emergency else exponent)
-        neighbor = self._router.neighbors.get_neighbor(entry.next_hop)
-        wait_s = FEEDBACK_TIMEOUT_S / 2 if neighbor and neighbor.is_scheduled else _ACK_TIMEOUT_S
-        if self._router.neighbors.is_dense and not entry.is_emergency:
-            wait_s, window_s = 1.5 * _DENSE_PERIOD_S, 4 * window_s
-        round_trip_s = 2 * (context.parameters.latency_s + context.parameters.jitter_s)
-        return round_trip_s + context.draw_delay_s(wait_s + 0.3 * window_s, wait_s + window_s)
+        if now_s >= self._silence_end_s:
+            self._silence_start_s = now_s
+        if now_s < self._silence_start_s + _SILENCE_MAX_S * context.time_scale:
+            silence_s = _HANDHELD_SILENCE_S if self._is_handheld else _RELAY_SILENCE_S
+            silence_s = (
+                context.draw_delay_s(silence_s, silence_s + _SILENCE_SPREAD_S) + self._access_silence_s
+            )
+            self._silence_end_s = max(self._silence_end_s, now_s + silence_s)

@@ -1,62 +1,40 @@
-"""Assembly of one frame within a given size."""
+"""Selects the packets of one frame."""
 
-from collections.abc import Collection, Iterable
-
-from ridgemesh.radio.frame import ACK_BYTES, ACK_COUNT_MAX, ControlType, encode_acks, encode_control
-from ridgemesh.radio.link.layer import LinkLayer
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.frame import encode_hop
+from ridgemesh.radio.link.layer import LinkLayer, needs_ack, rank_entry
 from ridgemesh.radio.link.queue import QueueEntry
 
+_PAYLOAD_BYTES_MAX = 140  # A longer frame saves little, and a hidden node is more likely to break it.
+_ANSWERING_HANDHELD_COUNT = 1  # Two answers would collide.
+_RIDE_ALONG = 1
 
-class FrameBuilder:
-    """The frame acknowledges handhelds and `relays`, or all neighbors if that is None."""
 
-    def __init__(
-        self, link: LinkLayer, room_bytes: int, next_hop: int | None, relays: Collection[int] | None
-    ) -> None:
-        self._link = link
-        self._next_hop = next_hop
-        self._acks = link.acks.list_acks(relays)
-        notices = link.list_proof_notices()
-        self._notices = encode_control(ControlType.PROOF_NOTICES, notices) if notices else b""
-        self.room_bytes = room_bytes
-        self.items = b""
-        self.entries: list[QueueEntry] = []
+def _get_group(context: RadioContext, entry: QueueEntry) -> tuple[int, bool]:
+    """Packets of one group can share a frame. Those for a relay's own cell are one group."""
+    is_for_cell = not entry.is_upward and context.is_handheld(entry.next_hop)
+    return 0 if is_for_cell else entry.next_hop, entry.is_upward
 
-    @property
-    def feedback_bytes(self) -> int:
-        """The room that `add_feedback` needs for all acknowledgements and proof notices."""
-        return bool(self._acks) + ACK_BYTES * len(self._acks) + len(self._notices)
 
-    @property
-    def new_feedback_bytes(self) -> int:
-        """The room for the acknowledgements that no frame has carried yet."""
-        ack_count = sum(not ack.sent_count for ack in self._acks)
-        return bool(ack_count) + ACK_BYTES * ack_count
-
-    def add_item(self, item: bytes, reserved_bytes: int = 0) -> bool:
-        if len(item) > self.room_bytes - reserved_bytes:
-            return False
-        self.items += item
-        self.room_bytes -= len(item)
-        return True
-
-    def add_packets(self, entries: Iterable[QueueEntry], reserved_bytes: int) -> list[QueueEntry]:
-        """Add each of `entries` that leaves `reserved_bytes` free, and return the others."""
-        remaining_entries = []
-        for entry in entries:
-            if self.add_item(self._link.encode_entry(entry, self._next_hop), reserved_bytes):
-                self._next_hop = entry.next_hop
-                self.entries.append(entry)
-            else:
-                remaining_entries.append(entry)
-        return remaining_entries
-
-    def add_feedback(self) -> bool:
-        """Add acknowledgements and proof notices, and return whether all had room."""
-        if has_notices := self.add_item(self._notices, self.new_feedback_bytes):
-            self._link.record_proof_notices()
-        acks = self._acks[: max(min((self.room_bytes - 1) // ACK_BYTES, ACK_COUNT_MAX), 0)]
-        if acks:
-            self.add_item(encode_acks([ack.frame_id for ack in acks]))
-        self._link.acks.record_sent(acks)
-        return has_notices and len(acks) == len(self._acks)
+def select_entries(context: RadioContext, link: LinkLayer, room_bytes: int, now_s: float) -> list[QueueEntry]:
+    """Return the first due entry, and those that may share its frame, with their next hops."""
+    entries = link.list_sendable_entries()
+    entries.sort(key=lambda entry: (entry.due_s > now_s, rank_entry(entry)))
+    if not entries or entries[0].due_s > now_s:
+        return []
+    selected_entries: list[QueueEntry] = []
+    answering_nodes: set[int] = set()
+    group, is_handheld = _get_group(context, entries[0]), context.is_handheld(context.own_address)
+    used_bytes = 0
+    for entry in entries:
+        if _get_group(context, entry) != group or (
+            entry.due_s > now_s and entry.attempt_count and not _RIDE_ALONG
+        ):
+            continue
+        size_bytes = len(encode_hop(link.queue.read_hop(entry), context.own_address, is_handheld, True))
+        limit_bytes = min(room_bytes, _PAYLOAD_BYTES_MAX) if selected_entries else room_bytes
+        nodes = answering_nodes | {entry.next_hop} if needs_ack(entry) else answering_nodes
+        if used_bytes + size_bytes <= limit_bytes and len(nodes) <= _ANSWERING_HANDHELD_COUNT:
+            selected_entries.append(entry)
+            used_bytes, answering_nodes = used_bytes + size_bytes, nodes
+    return selected_entries

@@ -1,24 +1,30 @@
 """Every state transition of a queued packet.
 
-waiting -> (reserved) -> in modem -> sent -> removed, when its frame is acknowledged
-   ^                         |        |
-   |                         v        | timeout, or a later frame without the acknowledgement
-   +------- inquiry ----- retained    |
-   +----------------------------------+
+    waiting -> in modem -> sent -> removed, when it is acknowledged or has had its last attempt
+       ^          |         | |
+       |          v         | +-> accepted, if it is a handheld's message that awaits a proof
+       +----- retained      |        |
+       +--------------------+--------+
+
+A sent packet waits again when a frame of its next hop lacks the acknowledgement, and otherwise at a timeout.
+
+An acknowledgement would cost half as much as a proof, so a routine proof's last hop gets none. The relay
+retains the proof and names the handheld in its next frames. A handheld that is named, or that has waited
+long, sends its message again, and the relay answers that duplicate with the proof.
 """
 
 import math
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from typing import Protocol
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.frame import Frame, Hop, encode_hop
-from ridgemesh.radio.link.acks import AckList
-from ridgemesh.radio.link.inquiry import NOTICE_COUNT, RETENTION_S, ProofInquiry, create_notice
+from ridgemesh.radio.frame import ACK_BYTES, SEQUENCE_MODULUS, Frame, Hop
+from ridgemesh.radio.link.feedback import NOTICE_COPY_COUNT, Feedback, create_notice
 from ridgemesh.radio.link.queue import (
-    NO_FRAME_ID,
+    AWAITS_PROOF_FLAG,
+    FRAME_IDS_BYTES,
     EntryState,
     PacketQueue,
     QueueEntry,
@@ -26,91 +32,121 @@ from ridgemesh.radio.link.queue import (
     compute_digest,
     create_stamp,
 )
-from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.radio.wire.location import Location
+from ridgemesh.radio.packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.wire.proofs import list_recipients, readdress_proof
 
-_QUEUE_BYTES = {
-    Role.HANDHELD: 5000,
-    Role.RELAY: 5000,
-    Role.GATEWAY: 2900,
-}  # More would outlast the packets' lifetime.
+_QUEUE_BYTES = {Role.HANDHELD: 5000, Role.RELAY: 6000, Role.GATEWAY: 5000}
 # A full queue refuses new work first, and so pushes the backlog toward the senders' outboxes.
 _UPWARD_SHARE = 0.5
-_DOWNWARD_SHARE = 0.75
+_DOWNWARD_SHARE = 0.8
 _PROOF_SHARE = 0.93
-_FORWARDED_LIFETIME_S = 150.0
-_OWN_LIFETIME_S = 600.0
-_ATTEMPT_COUNT_MAX = 10
-_EARLY_ATTEMPT_COUNT = 5
+_FORWARDED_LIFETIME_S = 300.0
+_OWN_LIFETIME_S = 900.0
+_RETENTION_S = 150.0
 _RESEND_COUNT = 2
-_LAST_HOP_ATTEMPT_COUNT_MAX = 5
+_RANKS: dict[int, int] = {
+    PacketKind.PROOF: 1,
+    PacketKind.OUTSIDER_PROOF: 1,
+    PacketKind.ATTACH: 3,
+    PacketKind.HEALTH: 3,
+}
+_ATTEMPT_COUNT_MAX = 20
+_LAST_HOP_ATTEMPT_COUNT_MAX = 8
 
 
 class Routes(Protocol):
     """What the link layer asks of routing, and reports to it."""
 
-    @property
-    def root(self) -> int: ...
-
     def get_next_hop(self, entry: QueueEntry) -> int:
         """Return 0 if there is no route now."""
 
-    def get_location(self, entry: QueueEntry) -> Location | None: ...
+    def is_further_along(self, node: int, entry: QueueEntry) -> bool:
+        """Return whether a packet that `node` has taken needs no further attempt from this node."""
 
     def is_unreachable(self, handheld: int) -> bool: ...
 
-    def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None: ...
+    def record_ack(self, next_hop: int, acknowledger: int, now_s: float) -> None: ...
+
+    def record_failure(self, next_hop: int, now_s: float) -> None: ...
 
     def record_unreachable(self, handheld: int, now_s: float) -> None: ...
 
 
-class LinkLayer:
-    """`due_s` is the time since which a packet has waited to be sent; likewise for emergencies alone."""
+class Timing(Protocol):
+    """What the link layer asks of channel access."""
 
-    def __init__(self, context: RadioContext, routes: Routes) -> None:
+    feedback_delay_s: float  # A frame that starts this long after another has ended can acknowledge it.
+
+    def draw_first_delay_s(self, packet: Packet, now_s: float) -> float: ...
+
+    def draw_backoff_s(self, entry: QueueEntry, now_s: float) -> float: ...
+
+    def get_ack_delay_s(self, is_emergency: bool, sender: int) -> float: ...
+
+    def get_ack_timeout_s(self, is_emergency: bool, next_hop: int) -> float: ...
+
+    def draw_proof_timeout_s(self, is_emergency: bool, now_s: float) -> float: ...
+
+
+def _has_frame_id(entry: QueueEntry, frame_ids: Sequence[bytes]) -> bool:
+    own_ids = entry.frame_ids
+    return any(own_ids[index : index + ACK_BYTES] in frame_ids for index in range(0, len(own_ids), ACK_BYTES))
+
+
+def rank_entry(entry: QueueEntry) -> int:
+    """Emergencies go first, then answers, which finish work that has already cost airtime."""
+    return 0 if entry.is_emergency else _RANKS.get(entry.kind, 2)
+
+
+def needs_ack(entry: QueueEntry) -> bool:
+    """Return False for a routine proof on its last hop, and for a packet to all handhelds in range."""
+    is_routine_proof = entry.kind == PacketKind.PROOF and not entry.is_emergency
+    return entry.next_hop != entry.destination or not (is_routine_proof or entry.next_hop == NEARBY_ADDRESS)
+
+
+class LinkLayer:
+    """`due_s` is the time from which a packet may be sent; likewise for emergencies alone."""
+
+    def __init__(self, context: RadioContext, routes: Routes, timing: Timing) -> None:
         self._context = context
         self._routes = routes
-        is_handheld = context.role is Role.HANDHELD
-        self._lifetime_s = (_OWN_LIFETIME_S if is_handheld else _FORWARDED_LIFETIME_S) * context.time_scale
-        self.acks = AckList(context)
-        self.inquiry = ProofInquiry(context.own_address, context.time_scale)
+        self._timing = timing
+        self._is_handheld = context.role is Role.HANDHELD
+        lifetime_s = _OWN_LIFETIME_S if self._is_handheld else _FORWARDED_LIFETIME_S
+        self._lifetime_s = lifetime_s * context.time_scale
+        self.feedback = Feedback(context)
         self.queue = PacketQueue(context.arena, "radio_queue", _QUEUE_BYTES[context.role])
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
+        self._answered_frame = 0, 0, -math.inf  # The sender, sequence and time of the last proof or notice.
         self._updated_s = 0.0
         self.retransmission_count = self.drop_count = 0
 
-    def enqueue_packets(
-        self,
-        packets: list[Packet],
-        is_upward: bool,
-        now_s: float,
-        frame_id: bytes = NO_FRAME_ID,
-        attempt_count: int = 0,
-    ) -> bool:
-        """Queue all of `packets` or none. One that is already queued gets a new lifetime and new attempts."""
-        new_packets = []
-        for packet in packets:
-            entries = self.queue.find_entries(compute_digest(packet, is_upward))
-            new_packets += [] if entries else [packet]
-            for entry in entries:
-                entry = entry._replace(queued_stamp=create_stamp(now_s), attempt_count=0)
-                self.queue.store_entry(entry)
-                if entry.state >= EntryState.RETAINED:
-                    self._release_entry(entry._replace(attempt_count=1), now_s)
-        has_room = not new_packets or self._make_room(new_packets, is_upward)
-        for packet in new_packets if has_room else ():
-            self.queue.append_packet(packet, is_upward, now_s, frame_id, attempt_count)
+    def enqueue_hops(self, hops: list[Hop], now_s: float, frame_id: bytes = b"") -> bool:
+        """Queue the packets of all `hops` or of none. One that is still unacknowledged is not added twice."""
+        new_hops = []
+        for hop in hops:
+            entry = self.queue.find_entry(compute_digest(hop.packet, hop.is_upward))
+            if entry and entry.state < EntryState.RETAINED:
+                frame_ids = (entry.frame_ids + frame_id)[-FRAME_IDS_BYTES:]
+                self.queue.store_entry(entry._replace(relay=hop.relay or entry.relay, frame_ids=frame_ids))
+            else:
+                self.queue.remove_entries([entry] if entry else [])
+                new_hops.append(hop)
+        if has_room := not new_hops or self._make_room(new_hops):
+            for hop in new_hops:
+                self.queue.append_hop(
+                    hop, now_s, self._timing.draw_first_delay_s(hop.packet, now_s), frame_id
+                )
         self.update_timers(now_s)
         return has_room
 
-    def _make_room(self, packets: list[Packet], is_upward: bool) -> bool:
-        share = _UPWARD_SHARE if is_upward else _DOWNWARD_SHARE
-        if packets[0].is_emergency:
+    def _make_room(self, hops: list[Hop]) -> bool:
+        share = _UPWARD_SHARE if hops[0].is_upward else _DOWNWARD_SHARE
+        if hops[0].packet.is_emergency:
             share = 1.0
-        elif packets[0].kind in (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF, PacketKind.ROUTING):
+        elif hops[0].packet.kind in (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF, PacketKind.ROUTING):
             share = _PROOF_SHARE
-        while not self.queue.has_room(packets, share):
+        while not self.queue.has_room((hop.packet for hop in hops), share):
             if not (retained_entries := self.list_entries(EntryState.RETAINED)):
                 return False
             self.queue.remove_entries(retained_entries[:1])
@@ -119,167 +155,175 @@ class LinkLayer:
     def list_entries(self, state: EntryState) -> list[QueueEntry]:
         return [entry for entry in self.queue.list_entries() if entry.state == state]
 
-    def list_sendable_entries(self, state: EntryState = EntryState.WAITING) -> list[QueueEntry]:
-        """Return the entries in `state` that have a route, with their next hops. Emergencies are first."""
-        entries = [
+    def list_sendable_entries(self) -> list[QueueEntry]:
+        """Return the waiting entries that have a route, with their next hops."""
+        return [
             entry._replace(next_hop=next_hop)
-            for entry in self.list_entries(state)
+            for entry in self.list_entries(EntryState.WAITING)
             if (next_hop := self._routes.get_next_hop(entry))
         ]
-        return sorted(
-            entries,
-            key=lambda entry: (not entry.is_emergency, entry.kind in (PacketKind.ATTACH, PacketKind.HEALTH)),
-        )
-
-    def encode_entry(self, entry: QueueEntry, previous_next_hop: int | None) -> bytes:
-        hop = Hop(
-            self.queue.read_packet(entry), entry.next_hop, entry.is_upward, self._routes.get_location(entry)
-        )
-        return encode_hop(hop, self._context.own_address, previous_next_hop)
-
-    def measure_entries(self, entries: Iterable[QueueEntry]) -> int:
-        """Return the bytes that `entries` take in a frame, without their next hops."""
-        return sum(len(self.encode_entry(entry, entry.next_hop)) for entry in entries)
-
-    def list_recipients(self, entry: QueueEntry) -> list[int]:
-        return list_recipients(self.queue.read_packet(entry))
-
-    def _list_noticed_entries(self) -> list[QueueEntry]:
-        """A retained proof's attempt count continues with each frame that names its handhelds."""
-        entries = self.list_entries(EntryState.RETAINED)
-        return [entry for entry in entries if not entry.is_upward and entry.attempt_count <= NOTICE_COUNT]
-
-    def list_proof_notices(self) -> bytes:
-        handhelds = (
-            handheld for entry in self._list_noticed_entries() for handheld in self.list_recipients(entry)
-        )
-        return bytes(set(map(create_notice, handhelds)))[:255]
-
-    def record_proof_notices(self) -> None:
-        for entry in self._list_noticed_entries():
-            self.queue.store_entry(entry._replace(attempt_count=entry.attempt_count + 1))
-
-    def reserve_entries(self, entries: Iterable[QueueEntry], until_s: float, now_s: float) -> None:
-        for entry in entries:
-            self.queue.store_entry(entry._replace(state=EntryState.RESERVED, due_s=until_s))
-        self.update_timers(now_s)
 
     def record_transmission(self, entries: Iterable[QueueEntry], frame_id: bytes, now_s: float) -> None:
+        self.feedback.record_frame()
         for entry in entries:
             self.retransmission_count += entry.attempt_count > 0
-            if not self.needs_ack(entry):
-                self.acks.remove_sent_acks(entry.next_hop)
-            entry = entry._replace(attempt_count=entry.attempt_count + 1, frame_id=frame_id)
-            self.queue.store_entry(entry._replace(state=EntryState.IN_MODEM, due_s=math.inf))
-        self.update_timers(now_s)
-
-    def start_ack_timers(self, get_timeout_s: Callable[[QueueEntry, float], float], now_s: float) -> None:
-        """Handle the end of the frame that was in the modem. A neighbor's packets time out together."""
-        timeouts_s: dict[int, float] = {}
-        for entry in self.list_entries(EntryState.IN_MODEM):
-            if self.needs_ack(entry._replace(attempt_count=max(entry.attempt_count - 1, 0))):
-                state, timeout_s = (
-                    EntryState.SENT,
-                    timeouts_s.setdefault(entry.next_hop, get_timeout_s(entry, now_s)),
-                )
-            else:
-                state, timeout_s = EntryState.RETAINED, RETENTION_S * self._context.time_scale
-            self.queue.store_entry(
-                entry._replace(state=state, due_s=now_s + timeout_s, sent_stamp=create_stamp(now_s))
-            )
-        self.update_timers(now_s)
-
-    @staticmethod
-    def needs_ack(entry: QueueEntry) -> bool:
-        """Return False for the first attempt of a routine proof on its last hop."""
-        is_routine_proof = entry.kind == PacketKind.PROOF and not entry.is_emergency
-        return not is_routine_proof or entry.next_hop != entry.destination or entry.attempt_count > 0
-
-    def receive_acks(self, frame: Frame, now_s: float) -> None:
-        """Remove what `frame` acknowledges. An ancestor that overheard a packet spares this node its hop."""
-        entries = [
-            entry
-            for entry in self.queue.list_entries()
-            if entry.frame_id in frame.acks
-            and entry.state != EntryState.ACCEPTED
-            and (entry.frame_id != NO_FRAME_ID or entry.attempt_count)
-            and (
-                self._context.role is Role.HANDHELD
-                or frame.sender
-                in (entry.next_hop or self._routes.get_next_hop(entry), entry.is_upward and self._routes.root)
-            )
-        ]
-        if not entries:
-            return
-        is_handheld = self._context.role is Role.HANDHELD
-        messages = [entry for entry in entries if is_handheld and entry.kind == PacketKind.MESSAGE]
-        for entry in messages:
-            self.inquiry.expect_proof(entry.next_hop, now_s)
+            if entry.kind == PacketKind.PROOF and not (needs_ack(entry) or self._is_handheld):
+                for handheld in list_recipients(self.queue.read_packet(entry)):
+                    self.feedback.add_notice(handheld)
             self.queue.store_entry(
                 entry._replace(
-                    state=EntryState.ACCEPTED, due_s=now_s + 2 * RETENTION_S * self._context.time_scale
+                    state=EntryState.IN_MODEM,
+                    due_s=math.inf,
+                    attempt_count=min(entry.attempt_count + 1, _ATTEMPT_COUNT_MAX),
+                    frame_ids=(entry.frame_ids + frame_id)[-FRAME_IDS_BYTES:],
                 )
             )
-        self.remove_entries([entry for entry in entries if entry not in messages], now_s)
-        if entries[0].next_hop:
-            self._routes.record_outcome(entries[0].next_hop, True, now_s)
+        self.update_timers(now_s)
 
-    def resend_messages(self, relay: int, now_s: float) -> None:
-        """Send a handheld's unproven messages again if it can no longer use the relay that accepted them."""
-        for entry in self.list_entries(EntryState.ACCEPTED)[::-1][: self.inquiry.expected_count]:
-            if entry.next_hop not in (relay, entry.destination):
-                self._release_entry(entry, now_s)
+    def handle_frame_end(self, now_s: float) -> None:
+        """Start the timeouts of the packets that were in the modem."""
+        entries = self.list_entries(EntryState.IN_MODEM)
+        is_emergency = any(entry.is_emergency for entry in entries)
+        for entry in entries:
+            state, due_s = (
+                EntryState.SENT,
+                now_s + self._timing.get_ack_timeout_s(is_emergency, entry.next_hop),
+            )
+            if not needs_ack(entry):
+                state, due_s = EntryState.RETAINED, now_s + _RETENTION_S * self._context.time_scale
+            self.queue.store_entry(entry._replace(state=state, due_s=due_s, sent_stamp=create_stamp(now_s)))
+        self.update_timers(now_s)
 
-    def detect_losses(self, neighbor: int, age_min_s: float, now_s: float) -> None:
-        """Fail the frames older than `age_min_s`, since `neighbor` has sent all its acknowledgements."""
-        entries = [
-            entry
-            for entry in self.list_entries(EntryState.SENT)
-            if entry.next_hop == neighbor and compute_age_s(entry.sent_stamp, now_s) > age_min_s
-        ]
-        if entries:
-            self._fail_entries(entries, now_s)
+    def acknowledge_frame(self, frame: Frame, now_s: float) -> None:
+        """Only the next hop owes a frame. A node that merely overheard `frame` waits for one of its own."""
+        hops = [hop for hop in frame.hops if hop.next_hop == self._context.own_address]
+        is_emergency = any(hop.packet.is_emergency for hop in hops)
+        due_s = now_s + self._timing.get_ack_delay_s(is_emergency, frame.sender) if hops else math.inf
+        self.feedback.add_ack(frame.sender, frame.frame_id, due_s)
 
-    def resend_proofs(self, handheld: int, age_min_s: float, now_s: float) -> bool:
-        """Return whether any proof was retained for `handheld`."""
-        packets = [
-            self.queue.read_packet(entry)
+    def receive_feedback(self, frame: Frame, start_s: float, now_s: float) -> None:
+        """Apply what `frame`, which began at `start_s`, shows about the queued packets."""
+        queue, sender = self.queue, frame.sender
+        digests = [compute_digest(hop.packet, hop.is_upward) for hop in frame.hops]
+        taken_entries, lost_entries = [], []
+        for entry in queue.list_entries():
+            if entry.state >= EntryState.RETAINED:
+                continue
+            is_taken = entry.digest in digests or (frame.acks and _has_frame_id(entry, frame.acks))
+            if is_taken and self._routes.is_further_along(sender, entry):
+                taken_entries.append(entry)
+            elif entry.state == EntryState.SENT and entry.next_hop == sender:
+                sent_s = now_s - compute_age_s(entry.sent_stamp, now_s)
+                lost_entries += [entry] * (start_s - sent_s >= self._timing.feedback_delay_s)
+        if self._is_handheld and frame.advertisement:
+            self._receive_notices(frame, now_s)
+        if taken_entries or lost_entries:
+            finished_entries = self._accept_entries(taken_entries, sender, now_s)
+            is_addressed = any(hop.next_hop == self._context.own_address for hop in frame.hops)
+            self.remove_entries(
+                finished_entries + self._fail_entries(lost_entries, is_addressed, now_s), now_s
+            )
+
+    def _accept_entries(self, entries: list[QueueEntry], acknowledger: int, now_s: float) -> list[QueueEntry]:
+        """Return those of the acknowledged `entries` that are finished."""
+        for next_hop in {entry.next_hop for entry in entries if entry.next_hop}:
+            self._routes.record_ack(next_hop, acknowledger, now_s)
+        for entry in entries:
+            if entry.flags & AWAITS_PROOF_FLAG:
+                due_s = now_s + self._timing.draw_proof_timeout_s(entry.is_emergency, now_s)
+                self.queue.store_entry(
+                    entry._replace(state=EntryState.ACCEPTED, due_s=due_s, attempt_count=0, frame_ids=b"")
+                )
+        return [entry for entry in entries if not entry.flags & AWAITS_PROOF_FLAG]
+
+    def record_proof(self, frame: Frame, now_s: float) -> None:
+        """Note that `frame` had a proof for this handheld, so that its notices are no sign of a loss."""
+        self._answered_frame = frame.sender, frame.sequence, now_s
+
+    def _receive_notices(self, frame: Frame, now_s: float) -> None:
+        if create_notice(self._context.own_address) not in frame.notices:
+            return
+        sender, sequence, answered_s = self._answered_frame
+        is_recent = sender == frame.sender and now_s - answered_s < _RETENTION_S * self._context.time_scale
+        if is_recent and (frame.sequence - sequence) % SEQUENCE_MODULUS <= NOTICE_COPY_COUNT:
+            return
+        if entries := self.list_entries(EntryState.ACCEPTED):
+            self.record_proof(frame, now_s)
+            delay_s = self._timing.draw_backoff_s(entries[0], now_s)
+            self._release_entry(entries[0], now_s + delay_s)
+            self.update_timers(now_s)
+
+    def expect_proof(self, digest: bytes) -> None:
+        if entry := self.queue.find_entry(digest):
+            self.queue.store_entry(entry._replace(flags=entry.flags | AWAITS_PROOF_FLAG))
+
+    def resend_proofs(self, handheld: int, age_max_s: float, now_s: float) -> None:
+        """Queue again the retained proofs for `handheld` that were first queued in the last `age_max_s`."""
+        hops = [
+            self.queue.read_hop(entry)
             for entry in self.list_entries(EntryState.RETAINED)
-            if compute_age_s(entry.sent_stamp, now_s) >= age_min_s
+            if compute_age_s(entry.queued_stamp, now_s) <= age_max_s
         ]
-        packets = [
-            readdress_proof(packet, handheld) for packet in packets if handheld in list_recipients(packet)
-        ][-_RESEND_COUNT:]
-        if packets:
-            self.enqueue_packets(packets, self._context.role is Role.HANDHELD, now_s, attempt_count=1)
-        return bool(packets)
+        hops = [hop for hop in hops if handheld in list_recipients(hop.packet)][:_RESEND_COUNT]
+        if hops:
+            self.enqueue_hops(
+                [hop._replace(packet=readdress_proof(hop.packet, handheld)) for hop in hops], now_s
+            )
+
+    def redirect_packets(self, handheld: int, relay: int, now_s: float) -> None:
+        """Send the downward packets for `handheld` alone toward `relay`, where it has just been heard."""
+        if not self.queue.contains_bytes(handheld.to_bytes(2)):
+            return
+        for entry in self.queue.list_entries():
+            is_stale = entry.destination == handheld and entry.relay != relay and not entry.is_upward
+            if is_stale and set(list_recipients(self.queue.read_packet(entry))) == {handheld}:
+                entry = entry._replace(relay=relay, attempt_count=min(entry.attempt_count, 1))
+                self.queue.store_entry(entry)
+                if entry.state == EntryState.SENT:
+                    self._release_entry(entry, now_s)
+        self.update_timers(now_s)
+
+    def redirect_entries(self, previous_parent: int, now_s: float) -> None:
+        """Stop waiting for the acknowledgements of `previous_parent`."""
+        for entry in self.list_entries(EntryState.SENT):
+            if entry.next_hop == previous_parent:
+                self._release_entry(entry._replace(attempt_count=1), now_s)
+        self.update_timers(now_s)
 
     def handle_timer(self, now_s: float) -> None:
-        self._fail_entries(
-            [entry for entry in self.list_entries(EntryState.SENT) if entry.due_s <= now_s], now_s
-        )
-        expired_entries = []
+        lost_entries, expired_entries = [], []
         for entry in self.queue.list_entries():
-            if entry.state >= EntryState.RETAINED:
+            if entry.state == EntryState.RETAINED:
                 expired_entries += [entry] * (entry.due_s <= now_s)
-            elif self._is_unsent_reply(entry):
-                self.queue.store_entry(entry._replace(queued_stamp=create_stamp(now_s)))
-            elif compute_age_s(entry.queued_stamp, now_s) >= self._lifetime_s:
+            elif self._get_expiry_s(entry, now_s) <= now_s:
                 expired_entries.append(entry)
-                self.drop_count += 1
-            elif entry.state == EntryState.RESERVED and entry.due_s <= now_s:
+                self.drop_count += entry.state != EntryState.ACCEPTED
+            elif entry.due_s <= now_s and entry.state == EntryState.SENT:
+                lost_entries.append(entry)
+            elif entry.due_s <= now_s and entry.state == EntryState.ACCEPTED:
                 self._release_entry(entry, now_s)
-        self.remove_entries(expired_entries, now_s)
+        self.remove_entries(expired_entries + self._fail_entries(lost_entries, False, now_s), now_s)
 
-    def _is_unsent_reply(self, entry: QueueEntry) -> bool:
-        """P5: a gateway discards no packet with a route before its first transmission."""
-        is_unsent = entry.state == EntryState.WAITING and not (entry.attempt_count or entry.is_upward)
-        return is_unsent and self._context.role is Role.GATEWAY and bool(self._routes.get_next_hop(entry))
+    def _get_expiry_s(self, entry: QueueEntry, now_s: float) -> float:
+        """A packet that was admitted for the way down is transmitted at least once."""
+        if not (entry.attempt_count or entry.is_upward):
+            return math.inf
+        return now_s + self._lifetime_s - compute_age_s(entry.queued_stamp, now_s)
 
-    def _fail_entries(self, entries: Collection[QueueEntry], now_s: float) -> None:
+    def _fail_entries(
+        self, entries: Collection[QueueEntry], is_addressed: bool, now_s: float
+    ) -> list[QueueEntry]:
+        """Make `entries` wait for another attempt, and return those that get none.
+
+        A node that `is_addressed` by a frame needs no backoff, because the others keep silent for it.
+        """
+        if not entries:
+            return []
+        backoff_s = self._timing.draw_backoff_s(min(entries, key=rank_entry), now_s)
+        due_s = now_s if is_addressed else now_s + backoff_s
         exhausted_entries = []
         for entry in entries:
-            self._release_entry(entry, now_s)
+            self._release_entry(entry, due_s)
             # The route may have changed since this attempt.
             is_current = not entry.is_upward and entry.next_hop == self._routes.get_next_hop(entry)
             is_last_hop = is_current and self._context.is_handheld(entry.next_hop)
@@ -288,35 +332,21 @@ class LinkLayer:
                 exhausted_entries.append(entry)
                 if is_last_hop and not is_broadcast:
                     self._routes.record_unreachable(entry.next_hop, now_s)
-        # An emergency's first attempts go outside the schedule, where a loss says little about the link.
-        for neighbor in {entry.next_hop for entry in entries if not _is_early_emergency(entry)}:
-            self._routes.record_outcome(neighbor, False, now_s)
+        for next_hop in {entry.next_hop for entry in entries}:
+            self._routes.record_failure(next_hop, now_s)
         self.drop_count += len(exhausted_entries)
-        self.remove_entries(exhausted_entries, now_s)
+        return exhausted_entries
 
     def _get_attempt_limit(self, entry: QueueEntry, is_last_hop: bool, is_broadcast: bool) -> int:
-        if entry.is_emergency or not is_last_hop:
+        if not is_last_hop:
             return _ATTEMPT_COUNT_MAX
         if is_broadcast:  # Others in the cell have heard it.
             return 1
-        if self._context.role is Role.GATEWAY and self._routes.get_location(entry) is None:
-            return _ATTEMPT_COUNT_MAX  # After a restart, the route can take a minute.
-        return 1 if self._routes.is_unreachable(entry.next_hop) else _LAST_HOP_ATTEMPT_COUNT_MAX
+        is_hopeless = self._routes.is_unreachable(entry.next_hop) and not entry.is_emergency
+        return 2 if is_hopeless else _LAST_HOP_ATTEMPT_COUNT_MAX
 
-    def _release_entry(self, entry: QueueEntry, now_s: float) -> None:
-        self.queue.store_entry(entry._replace(state=EntryState.WAITING, due_s=now_s))
-
-    def redirect_entries(self, previous_parent: int, now_s: float) -> None:
-        """Stop waiting for the acknowledgements of `previous_parent`."""
-        for entry in self.list_entries(EntryState.SENT):
-            if entry.next_hop == previous_parent:
-                self._release_entry(entry._replace(attempt_count=1), now_s)
-
-    def repeat_emergencies(self, now_s: float) -> None:
-        """Stop waiting for the acknowledgements of upward emergency packets."""
-        for entry in self.list_entries(EntryState.SENT):
-            if entry.is_emergency and entry.is_upward:
-                self._release_entry(entry, now_s)
+    def _release_entry(self, entry: QueueEntry, due_s: float) -> None:
+        self.queue.store_entry(entry._replace(state=EntryState.WAITING, due_s=due_s))
 
     def stop_retries(self, entries: Iterable[QueueEntry]) -> None:
         for entry in entries:
@@ -337,13 +367,8 @@ class LinkLayer:
             if entry.state != EntryState.WAITING:
                 self.timer_s = min(self.timer_s, entry.due_s)
                 continue
-            remaining_s = self._lifetime_s - compute_age_s(entry.queued_stamp, now_s)
-            self.timer_s = min(self.timer_s, now_s + remaining_s + 1)
+            self.timer_s = min(self.timer_s, self._get_expiry_s(entry, now_s) + 1)
             if self._routes.get_next_hop(entry):
                 self.due_s = min(self.due_s, entry.due_s)
                 if entry.is_emergency:
                     self.emergency_due_s = min(self.emergency_due_s, entry.due_s)
-
-
-def _is_early_emergency(entry: QueueEntry) -> bool:
-    return entry.is_emergency and entry.attempt_count <= _EARLY_ATTEMPT_COUNT

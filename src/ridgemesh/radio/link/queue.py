@@ -3,21 +3,28 @@
 import struct
 from collections.abc import Iterable
 from enum import IntEnum
+from functools import partial
 from hashlib import blake2s
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
+from ridgemesh.core.result_cache import cache_in_simulation
+from ridgemesh.radio.frame import ACK_BYTES, Hop
 from ridgemesh.radio.packet import Packet, PacketKind
 
-NO_FRAME_ID = bytes(2)
+FRAME_IDS_BYTES = 3 * ACK_BYTES
 
-_HEADER = struct.Struct(">4sBdHHHB2sBHHB")
-_UPWARD_FLAG = 0x10
-_EMERGENCY_FLAG = 0x20
+_HEADER = struct.Struct(f">4sBdHHHB{FRAME_IDS_BYTES + 1}pBBHHHB")
+_UPWARD_FLAG = 0x01
+_EMERGENCY_FLAG = 0x02
+AWAITS_PROOF_FLAG = 0x04
+_ATTEMPT_ID_SHIFT = 3
 _STAMPS_PER_S = 8
 _STAMP_MODULUS = 2**16
+_KINDS = tuple(PacketKind)
 
 
+@cache_in_simulation(256)
 def compute_digest(packet: Packet, is_upward: bool) -> bytes:
     """Name a packet by its content. One that turns at the root passes a relay once in each direction."""
     header = struct.pack(">B?HH", packet.kind, is_upward, packet.source, packet.destination)
@@ -34,12 +41,11 @@ def compute_age_s(stamp: int, now_s: float) -> float:
 
 
 class EntryState(IntEnum):
-    WAITING = 0  # Since `due_s`.
-    RESERVED = 1  # Has room in a frame that starts before `due_s`.
-    IN_MODEM = 2
-    SENT = 3  # Awaits the acknowledgement of `frame_id` until `due_s`.
-    RETAINED = 4  # A proof that gets no acknowledgement, kept until `due_s` in case its handheld asks for it.
-    ACCEPTED = 5  # A handheld's acknowledged message, kept until `due_s` in case that relay fades.
+    WAITING = 0  # May be sent from `due_s` on.
+    IN_MODEM = 1
+    SENT = 2  # Awaits an acknowledgement until `due_s`.
+    RETAINED = 3  # A proof that gets no acknowledgement, kept until `due_s` in case it was lost.
+    ACCEPTED = 4  # A handheld's acknowledged message, sent again at `due_s` unless its proof comes.
 
 
 class QueueEntry(NamedTuple):
@@ -51,17 +57,15 @@ class QueueEntry(NamedTuple):
     due_s: float
     queued_stamp: int
     sent_stamp: int
-    next_hop: int
+    next_hop: int  # Of the last attempt.
     attempt_count: int
-    frame_id: bytes  # Of the last frame that carried the packet, to or from this node.
+    frame_ids: bytes  # Of the last frames that carried the packet, to or from this node.
+    kind: int
     flags: int
     source: int
     destination: int
+    relay: int
     payload_bytes: int
-
-    @property
-    def kind(self) -> int:
-        return self.flags & 0x0F
 
     @property
     def is_upward(self) -> bool:
@@ -72,43 +76,43 @@ class QueueEntry(NamedTuple):
         return bool(self.flags & _EMERGENCY_FLAG)
 
 
+_create_entry = partial(tuple.__new__, QueueEntry)
+
+
 class PacketQueue:
     def __init__(self, arena: Arena, name: str, capacity_bytes: int) -> None:
         self._buffer = arena.allocate_buffer(name, capacity_bytes)
         self.capacity_bytes = capacity_bytes
         self.used_bytes = 0
 
-    def has_room(self, packets: list[Packet], capacity_share: float = 1.0) -> bool:
+    def has_room(self, packets: Iterable[Packet], capacity_share: float = 1.0) -> bool:
         size_bytes = sum(_HEADER.size + len(packet.payload) for packet in packets)
         return self.used_bytes + size_bytes <= self.capacity_bytes * capacity_share
 
     def measure_backlog_bytes(self) -> int:
-        """Return the bytes in use, less the retained proofs, which give way to any new packet."""
+        """Return the bytes of the packets that are unacknowledged. The others give way to any new packet."""
         entries = (entry for entry in self.list_entries() if entry.state < EntryState.RETAINED)
         return sum(_HEADER.size + entry.payload_bytes for entry in entries)
 
-    def append_packet(
-        self,
-        packet: Packet,
-        is_upward: bool,
-        now_s: float,
-        frame_id: bytes = NO_FRAME_ID,
-        attempt_count: int = 0,
-    ) -> None:
-        """Append `packet`, for which there must be room."""
+    def append_hop(self, hop: Hop, now_s: float, delay_s: float = 0.0, frame_id: bytes = b"") -> None:
+        """Append the packet of `hop`, for which there must be room."""
+        packet = hop.packet
+        flags = _UPWARD_FLAG * hop.is_upward | _EMERGENCY_FLAG * packet.is_emergency
         entry = QueueEntry(
             offset=self.used_bytes,
-            digest=compute_digest(packet, is_upward),
+            digest=compute_digest(packet, hop.is_upward),
             state=EntryState.WAITING,
-            due_s=now_s,
+            due_s=now_s + delay_s,
             queued_stamp=create_stamp(now_s),
             sent_stamp=0,
             next_hop=0,
-            attempt_count=attempt_count,
-            frame_id=frame_id,
-            flags=packet.kind | _UPWARD_FLAG * is_upward | _EMERGENCY_FLAG * packet.is_emergency,
+            attempt_count=0,
+            frame_ids=frame_id,
+            kind=packet.kind,
+            flags=flags | hop.attempt_id << _ATTEMPT_ID_SHIFT,
             source=packet.source,
             destination=packet.destination,
+            relay=hop.relay,
             payload_bytes=len(packet.payload),
         )
         self.store_entry(entry)
@@ -117,22 +121,29 @@ class PacketQueue:
 
     def list_entries(self) -> list[QueueEntry]:
         entries = []
-        offset = 0
-        while offset < self.used_bytes:
-            entry = QueueEntry(offset, *_HEADER.unpack_from(self._buffer, offset))
+        offset, end, buffer = 0, self.used_bytes, self._buffer
+        while offset < end:
+            entry = _create_entry((offset, *_HEADER.unpack_from(buffer, offset)))
             entries.append(entry)
-            offset += _HEADER.size + entry.payload_bytes
+            offset += _HEADER.size + entry[-1]
         return entries
 
-    def find_entries(self, digest: bytes) -> list[QueueEntry]:
-        if self._buffer.find(digest, 0, self.used_bytes) < 0:
-            return []
-        return [entry for entry in self.list_entries() if entry.digest == digest]
+    def contains_bytes(self, key: bytes) -> bool:
+        """Return False if no entry has the digest or frame id `key`. It is quicker than a listing."""
+        return self._buffer.find(key, 0, self.used_bytes) >= 0
+
+    def find_entry(self, digest: bytes) -> QueueEntry | None:
+        entries = self.list_entries() if self.contains_bytes(digest) else ()
+        return next((entry for entry in entries if entry.digest == digest), None)
 
     def read_packet(self, entry: QueueEntry) -> Packet:
         start = entry.offset + _HEADER.size
         payload = bytes(self._buffer[start : start + entry.payload_bytes])
-        return Packet(PacketKind(entry.kind), entry.source, entry.destination, payload, entry.is_emergency)
+        return Packet(_KINDS[entry.kind], entry.source, entry.destination, payload, entry.is_emergency)
+
+    def read_hop(self, entry: QueueEntry) -> Hop:
+        attempt_id = entry.flags >> _ATTEMPT_ID_SHIFT
+        return Hop(self.read_packet(entry), entry.next_hop, entry.is_upward, entry.relay, attempt_id)
 
     def store_entry(self, entry: QueueEntry) -> None:
         _HEADER.pack_into(self._buffer, *entry)

@@ -5,12 +5,16 @@ from typing import NamedTuple, TypeVar
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.estimator import INITIAL_INTERVAL_S, LinkEstimator, compute_beacon_interval_s
+from ridgemesh.radio.link.estimator import LinkEstimator
 from ridgemesh.radio.tables import AddressTable
-from ridgemesh.radio.wire.routing_items import Beacon
+from ridgemesh.radio.wire.routing_items import INTERVAL_MAX_S, Beacon
 
 _BEACON_INTERVAL_MIN_S = 5.0
-_EARLY_SHARE = 0.3  # In this last part of its interval, a beacon joins any frame that is sent.
+_QUIET_INTERVAL_S = 32.0
+_BUSY_INTERVAL_S = 200.0  # Added, times the share of time in which the channel is in use.
+_INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range under 5% of the channel.
+_BUSY_MEMORY_S = 300.0
+_SHARED_INTERVAL_COUNT = 1.5  # A relay that sends frames anyway adds a beacon to one after so many intervals.
 _ANSWER_WINDOW_S = 2.0
 _NONCE_COUNT = 4
 _REQUESTER_COUNT = 3
@@ -20,7 +24,6 @@ _ANSWER_INTERVAL_S = 900.0
 _ADDRESSED_ANSWER_INTERVAL_S = 120.0
 _ANSWER_BURST_COUNT = 4
 _PAGE_INTERVAL_S = 60.0  # Pages bring a beacon forward at most this often.
-_SILENCE_FACTOR = 2.0  # Neighbors expect frames at their recent interval, so that may grow only gradually.
 
 
 class _Requester(NamedTuple):
@@ -51,7 +54,10 @@ def _count_copies(table: AddressTable[_RecordT]) -> None:
 
 
 class BeaconSchedule:
-    """The next beacon joins a frame from `early_s` on, and needs one from `due_s` on."""
+    """The next beacon joins a frame from `early_s` on, and needs one from `due_s` on.
+
+    Beacons are frequent after a change. Later, any frame shows that the relay works, and postpones `due_s`.
+    """
 
     def __init__(self, context: RadioContext, neighbors: LinkEstimator, now_s: float) -> None:
         self._context = context
@@ -59,10 +65,11 @@ class BeaconSchedule:
         self._requesters = AddressTable(context.arena, "radio_requesters", _REQUESTER_COUNT, "d", _Requester)
         self._nonces = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "B4s", _Nonce)
         self._pages = AddressTable(context.arena, "radio_pages", _PAGE_COUNT, "B", _Page)
-        self.boot_id = context.random.randrange(1, 256)
+        self._booted_s = self._measured_s = now_s
+        self._busy_share = 0.0
+        self._is_steady = False
         self._interval_s = _BEACON_INTERVAL_MIN_S
-        self._frame_interval_s = INITIAL_INTERVAL_S * context.time_scale
-        self._frame_s = self._page_allowed_s = self._addressed_allowed_s = now_s
+        self._page_allowed_s = self._addressed_allowed_s = now_s
         # By then a restarted relay has found its parent, and a gateway its uplink and its peers' time.
         has_peers = (
             context.role is Role.GATEWAY and len(context.roster.list_short_addresses(Role.GATEWAY)) > 1
@@ -101,7 +108,7 @@ class BeaconSchedule:
     def _advance_beacon(self, window_s: float, now_s: float) -> None:
         if self.due_s > now_s + window_s * self._context.time_scale:
             self.due_s = max(now_s + self._context.draw_delay_s(0, window_s), self._first_s)
-        self.early_s = min(self.early_s, now_s)
+        self.early_s, self._is_steady = min(self.early_s, now_s), False
 
     def add_page(self, handheld: int) -> None:
         if not self._pages.get_record(handheld):
@@ -109,43 +116,45 @@ class BeaconSchedule:
 
     def advance_pages(self, now_s: float) -> None:
         """Bring the beacon forward if it has a new page."""
-        if self._neighbors.is_dense:
-            return
         if now_s >= self._page_allowed_s and any(count == _COPY_COUNT for _, count in self._pages):
             self._page_allowed_s = now_s + _PAGE_INTERVAL_S * self._context.time_scale
             self._advance_beacon(self.spread_s, now_s)
 
-    def create_beacon(self, path_version: int, start_s: float) -> Beacon:
+    def record_airtime(self, airtime_s: float, now_s: float) -> None:
+        """Count a frame that was sent or heard."""
+        memory_s = _BUSY_MEMORY_S * self._context.time_scale
+        self._busy_share = (
+            self._busy_share * math.exp((self._measured_s - now_s) / memory_s) + airtime_s / memory_s
+        )
+        self._measured_s = now_s
+
+    def _compute_steady_interval_s(self) -> float:
+        interval_s = _QUIET_INTERVAL_S + _BUSY_INTERVAL_S * self._busy_share
+        return min(max(interval_s, _INTERVAL_PER_RELAY_S * (self._neighbors.density + 1)), INTERVAL_MAX_S)
+
+    def create_beacon(self, path_version: int, root: int, path: bytes, now_s: float) -> Beacon:
         clock = self._context.clock
-        nonces = [record.nonce for record in self._nonces]
         return Beacon(
             clock.timebase_id,
-            clock.get_mesh_time_s(start_s),
-            self.boot_id,
+            clock.get_mesh_time_s(now_s),
+            now_s - self._booted_s,
+            self._compute_steady_interval_s(),
             path_version,
+            root,
+            path,
             tuple(page.address for page in self._pages),
-            (*clock.list_handover_nonces(start_s), *nonces),
-            self._neighbors.density,
+            (*clock.list_handover_nonces(now_s), *(record.nonce for record in self._nonces)),
         )
 
-    def record_frame(self, now_s: float) -> None:
-        self._frame_interval_s = self._neighbors.update_interval(
-            self._frame_interval_s, now_s - self._frame_s
-        )
-        self._frame_s = now_s
-
-    @property
-    def silence_limit_s(self) -> float:
-        """The time by which the neighbors expect the next frame."""
-        if self._neighbors.is_dense:
-            return math.inf
-        return self._frame_s + _SILENCE_FACTOR * max(self._frame_interval_s, self.spread_s)
-
-    def record_beacon(self, now_s: float) -> None:
-        """Note that the beacon has been sent, and double the interval to the next."""
-        interval_max_s = compute_beacon_interval_s(self._neighbors.density)
-        self._interval_s = min(2 * self._interval_s, interval_max_s)
-        delay_s = self._context.draw_delay_s(0.8 * self._interval_s, 1.1 * self._interval_s)
-        self.early_s, self.due_s = now_s + (1 - _EARLY_SHARE) * delay_s, now_s + delay_s
-        _count_copies(self._nonces)
-        _count_copies(self._pages)
+    def record_frame(self, has_beacon: bool, now_s: float) -> None:
+        """Note that a frame has been sent. A beacon doubles the interval, up to the steady one."""
+        if has_beacon:
+            steady_interval_s = self._compute_steady_interval_s()
+            self._interval_s = min(2 * self._interval_s, steady_interval_s)
+            _count_copies(self._nonces)
+            _count_copies(self._pages)
+            self._is_steady = self._interval_s == steady_interval_s and not (self._nonces or self._pages)
+            early_count = _SHARED_INTERVAL_COUNT if self._is_steady else 0.5
+            self.early_s = now_s + early_count * self._interval_s * self._context.time_scale
+        if has_beacon or self._is_steady:
+            self.due_s = now_s + self._context.draw_delay_s(0.8 * self._interval_s, self._interval_s)

@@ -4,27 +4,37 @@ import math
 from collections.abc import Callable
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import Reassembler
-from ridgemesh.radio.frame import Frame, Hop
+from ridgemesh.radio.frame import ATTEMPT_ID_COUNT, Frame, Hop
 from ridgemesh.radio.link.layer import LinkLayer
-from ridgemesh.radio.link.queue import NO_FRAME_ID, EntryState, compute_age_s, compute_digest
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.link.queue import compute_age_s, compute_digest
+from ridgemesh.radio.packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.handheld import HandheldRouter
+from ridgemesh.radio.routing.peers import PeerGateways
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import RecentKeys
 from ridgemesh.radio.wire.proofs import list_recipients
 from ridgemesh.radio.wire.routing_items import parse_relay_report
 
-DUPLICATE_LIFETIME_S = 25.0
+DUPLICATE_LIFETIME_S = 200.0
 
-_DUPLICATE_COUNT = 64
+_DUPLICATE_COUNT = {Role.HANDHELD: 64, Role.RELAY: 256, Role.GATEWAY: 160}
 _CONTROL_KINDS = PacketKind.ATTACH, PacketKind.ROUTING
-_CONTROL_DUPLICATE_LIFETIME_S = 50.0
-_BATCH_INTERVAL_S = 15.0
+_NEW_MESSAGE_KINDS = PacketKind.MESSAGE, PacketKind.FRAGMENT, PacketKind.OUTSIDER_DATA
+_RELAY_BACKLOG_BYTES_MAX = 2000  # With more, a node refuses new upward messages, so that replies go first.
+_GATEWAY_BACKLOG_BYTES_MAX = 1200
 _STALLED_AGE_S = 15.0
-_STALLED_SILENCE_S = 60.0
+
+
+def _is_new_message(hop: Hop) -> bool:
+    return hop.is_upward and hop.packet.kind in _NEW_MESSAGE_KINDS and not hop.packet.is_emergency
+
+
+def _compute_key(packet: Packet, is_upward: bool, attempt_id: int, salt: int = 0) -> bytes:
+    return (int.from_bytes(compute_digest(packet, is_upward)) ^ attempt_id << 30 ^ salt).to_bytes(4)
 
 
 class Forwarder:
@@ -35,124 +45,161 @@ class Forwarder:
         context: RadioContext,
         router: HandheldRouter | RelayRouter,
         link: LinkLayer,
+        peers: PeerGateways | None,
         deliver_packet: Callable[[Packet, float], bool],
     ) -> None:
         self._context = context
         self._router = router
         self._link = link
+        self._peers = peers
         self._deliver_packet = deliver_packet
-        self._batch_due_s = -math.inf
         self._had_update, self._drop_count = False, 0  # At the last check.
         self._reassembler = Reassembler(context.arena)
+        lifetime_s = DUPLICATE_LIFETIME_S * context.time_scale
         self._duplicates = RecentKeys(
-            context.arena, "radio_duplicates", _DUPLICATE_COUNT, DUPLICATE_LIFETIME_S
+            context.arena, "radio_duplicates", _DUPLICATE_COUNT[context.role], lifetime_s
         )
 
-    def receive_hops(
-        self, frame: Frame, margin_db: float | None, duplicate_lifetime_s: float, now_s: float
-    ) -> None:
-        """Take this node's packets from `frame`, and acknowledge it unless one of them is refused."""
-        router = self._router
+    @property
+    def accepts_messages(self) -> bool:
+        queue = self._link.queue
+        limit_bytes = _RELAY_BACKLOG_BYTES_MAX if self._router.parent else _GATEWAY_BACKLOG_BYTES_MAX
+        return queue.used_bytes < limit_bytes or queue.measure_backlog_bytes() < limit_bytes
+
+    def send_packets(self, packets: list[Packet], is_upward: bool, now_s: float) -> bool:
+        """Queue all of `packets`, which enter the radio network here, or none."""
+        router, first_id = self._router, self._context.random.randrange(ATTEMPT_ID_COUNT)
+        keys = {
+            attempt_id % ATTEMPT_ID_COUNT: _compute_key(
+                packets[0], is_upward, attempt_id % ATTEMPT_ID_COUNT, 1 << 29
+            )
+            for attempt_id in range(first_id, first_id + ATTEMPT_ID_COUNT)
+        }
+        # The id that this node has used longest ago for the same content passes every duplicate filter.
+        attempt_id = max(keys, key=lambda attempt_id: self._duplicates.get_age_s(keys[attempt_id], now_s))
+        relay = 0
+        if isinstance(router, RelayRouter):
+            relay = self._context.own_address if is_upward else router.find_relay(packets[0].destination)
+        hops = [Hop(packet, 0, is_upward, relay, attempt_id) for packet in packets]
+        if isinstance(router, RelayRouter) and packets[0].kind in _CONTROL_KINDS:
+            is_queued = self._route_upward_packet(router, hops[0], b"", now_s)
+        else:
+            is_queued = self._link.enqueue_hops(hops, now_s)
+        if is_queued and not self._duplicates.contains_key(keys[attempt_id], now_s):
+            self._duplicates.add_key(keys[attempt_id], now_s)
+        return is_queued
+
+    def receive_hops(self, frame: Frame, data: bytes, now_s: float) -> None:
+        """Take this node's packets from `frame`, and acknowledge it if that leaves the sender none."""
+        router, hops = self._router, frame.hops
         if isinstance(router, HandheldRouter):
             self._receive_as_handheld(router, frame, now_s)
             return
-        own_address = self._context.own_address
-        if frame.advertisement and self._link.queue.used_bytes:
-            self._remove_forwarded_packets(frame, now_s)
-        is_anycast = router.accepts_anycast(frame, margin_db)
-        # A parent that overhears a packet for its child takes it, and its acknowledgement tells the child.
-        hops = [
-            hop
-            for hop in frame.hops
-            if hop.next_hop == own_address
-            or (hop.is_upward and router.tree.get_parent(hop.next_hop) == own_address)
-            or (
-                is_anycast
-                and hop.next_hop != hop.packet.destination
-                and hop.packet.kind not in (PacketKind.FRAGMENT, PacketKind.ATTACH)
-            )
-        ]
-        if hops and all([self._accept_hop(router, hop, frame, duplicate_lifetime_s, now_s) for hop in hops]):  # noqa: C419
-            is_addressed = any(hop.next_hop == own_address for hop in hops)
-            self._link.acks.add_ack(
-                frame.sender if is_addressed or is_anycast else hops[0].next_hop,
-                frame.frame_id,
-                is_addressed,
-                now_s,
-            )
+        own_address, next_hop = self._context.own_address, hops[0].next_hop
+        if next_hop == NEARBY_ADDRESS:
+            self._repeat_nearby_packets(router, frame, now_s)
+            return
+        has_new_message = any(map(_is_new_message, hops))
+        if not hops[0].is_upward:
+            own_hops = [hop for hop in hops if hop.next_hop == own_address or self._is_on_route(router, hop)]
+        elif next_hop == own_address or router.tree.find_path(next_hop):
+            is_open = not has_new_message or self.accepts_messages
+            own_hops = [
+                hop for hop in hops if is_open or not _is_new_message(hop) or self._is_duplicate(hop, now_s)
+            ]
+        else:
+            if self._is_whole(frame) and router.has_own_uplink and self._peers:  # noqa: SIM102
+                if self._peers.pass_frame(data, next_hop, has_new_message, now_s):
+                    self._link.acknowledge_frame(frame, now_s)
+            return
+        accepted_count = sum(self._accept_hop(router, hop, frame, now_s) for hop in own_hops)
+        if accepted_count == len(hops) and (next_hop == own_address or self._is_whole(frame)):
+            self._link.acknowledge_frame(frame, now_s)
 
-    def _remove_forwarded_packets(self, frame: Frame, now_s: float) -> None:
-        """A packet that its next hop passes on needs no acknowledgement."""
-        entries = [
-            entry
-            for hop in frame.hops
-            if hop.next_hop != self._context.own_address
-            for entry in self._link.queue.find_entries(compute_digest(hop.packet, hop.is_upward))
-            if entry.next_hop == frame.sender and entry.state in (EntryState.WAITING, EntryState.SENT)
-        ]
-        if entries:
-            self._link.remove_entries(set(entries), now_s)
+    def receive_passed_frame(self, frame: Frame, now_s: float) -> None:
+        """Take the packets of an upward `frame` of this tree, which another gateway has acknowledged."""
+        router = self._router
+        assert isinstance(router, RelayRouter)
+        hops = [hop for hop in frame.hops if hop.is_upward and router.tree.find_path(hop.next_hop)]
+        if hops and all([self._accept_hop(router, hop, frame, now_s) for hop in hops]):  # noqa: C419
+            self._link.feedback.add_ack(frame.sender, frame.frame_id, math.inf)
+
+    @staticmethod
+    def _is_whole(frame: Frame) -> bool:
+        """Return whether the next hop of `frame` may be skipped. Each relay on the way learns from reports."""
+        return not any(hop.packet.kind in _CONTROL_KINDS for hop in frame.hops)
+
+    def _is_on_route(self, router: RelayRouter, hop: Hop) -> bool:
+        """Return whether the downward `hop` is for an ancestor, which would pass it on to this relay."""
+        is_below = hop.relay == self._context.own_address or router.tree.find_path(hop.relay)
+        return (
+            bool(is_below)
+            and hop.next_hop != hop.packet.destination
+            and not router.tree.find_path(hop.next_hop)
+        )
+
+    def _repeat_nearby_packets(self, router: RelayRouter, frame: Frame, now_s: float) -> None:
+        """Without an uplink, the handhelds of the cell are the only ones who can help."""
+        for hop in frame.hops if not router.has_uplink else ():
+            self.send_packets([hop.packet._replace(source=UPLINK_ADDRESS)], False, now_s)
 
     def _receive_as_handheld(self, router: HandheldRouter, frame: Frame, now_s: float) -> None:
         link, own_address = self._link, self._context.own_address
-        has_inquired = link.inquiry.inquiry_count > 0
-        for packet, next_hop, is_upward, _ in frame.hops:
-            if not (share_count := list_recipients(packet).count(own_address)) and (
+        for packet, next_hop, is_upward, _, attempt_id in frame.hops:
+            if packet.kind is PacketKind.PROOF:
+                if own_address not in list_recipients(packet):
+                    continue
+                link.record_proof(frame, now_s)
+            elif packet.destination not in (own_address, NEARBY_ADDRESS) and (
                 is_upward or not is_broadcast_part(packet)
             ):
                 continue
-            digest = compute_digest(packet, False)
-            is_duplicate = self._duplicates.contains_key(digest, now_s)
-            if not is_duplicate:
-                self._duplicates.add_key(digest, now_s)
-                if packet.kind is PacketKind.PROOF:
-                    link.inquiry.record_proof(share_count, now_s)
+            # A teammate's packet is often overheard on its way up, before it comes down with another id.
+            key = _compute_key(packet, False, attempt_id)
+            if (age_s := self._duplicates.get_age_s(key, now_s)) == math.inf:
+                self._duplicates.add_key(key, now_s)
                 self._deliver_whole_packet(packet, now_s)
+            elif next_hop == own_address:
+                link.resend_proofs(frame.sender, age_s + 1, now_s)
             if next_hop != own_address:
                 continue
-            if packet.kind is PacketKind.PROOF and frame.advertisement:
-                router.record_outcome(frame.sender, True, now_s)
-            if is_duplicate:
-                link.resend_proofs(frame.sender, 0, now_s)
-            if packet.kind is not PacketKind.PROOF or packet.is_emergency or has_inquired or is_duplicate:
-                link.acks.add_ack(frame.sender, frame.frame_id, True, now_s)
+            if packet.kind is not PacketKind.PROOF or packet.is_emergency:
+                link.acknowledge_frame(frame, now_s)
+            if frame.advertisement:
+                router.record_ack(0, frame.sender, now_s)
 
-    def _accept_hop(
-        self, router: RelayRouter, hop: Hop, frame: Frame, duplicate_lifetime_s: float, now_s: float
-    ) -> bool:
-        packet = hop.packet
-        is_control = packet.kind in _CONTROL_KINDS
-        if frame.advertisement:
-            record = router.locations.get_record(packet.source)
-            if hop.is_upward and record and hop.location and record.relay != hop.location.relay:
-                duplicate_lifetime_s = 0  # The handheld has lost the relay through which its proof went.
-            router.learn_hop(hop, frame.sender)
-        digest = compute_digest(packet, hop.is_upward)
-        if hop.is_upward:
-            # A packet that went toward a failed root can come back on its way to another.
-            salt = router.path_version
-            if is_control:  # A handheld's updates differ only in their relay.
-                salt |= (hop.location.relay if hop.location else 0) << 8
-                duplicate_lifetime_s = _CONTROL_DUPLICATE_LIFETIME_S
-            digest = (int.from_bytes(digest) ^ salt).to_bytes(len(digest))
-        if self._duplicates.contains_key(digest, now_s, 0 if packet.is_emergency else duplicate_lifetime_s):
-            if hop.is_upward and packet.kind is PacketKind.MESSAGE:
-                self._link.resend_proofs(packet.source, 0 if frame.request else DUPLICATE_LIFETIME_S, now_s)
+    def _compute_hop_key(self, hop: Hop) -> bytes:
+        """A copy that names another relay is new, because the route of its reply differs.
+
+        So is one that went toward a failed root and comes back on its way to another.
+        """
+        assert isinstance(self._router, RelayRouter)
+        salt = hop.relay << 8 | self._router.path_version * hop.is_upward
+        return _compute_key(hop.packet, hop.is_upward, hop.attempt_id, salt)
+
+    def _is_duplicate(self, hop: Hop, now_s: float) -> bool:
+        return self._duplicates.contains_key(self._compute_hop_key(hop), now_s)
+
+    def _accept_hop(self, router: RelayRouter, hop: Hop, frame: Frame, now_s: float) -> bool:
+        packet, key = hop.packet, self._compute_hop_key(hop)
+        if (age_s := self._duplicates.get_age_s(key, now_s)) < math.inf:
+            if packet.kind is PacketKind.MESSAGE and frame.advertisement is None:
+                self._link.resend_proofs(packet.source, age_s + 1, now_s)
             return True
+        for handheld in router.learn_hop(hop, frame.sender):
+            self._link.redirect_packets(handheld, hop.relay, now_s)
         if hop.is_upward:
-            is_accepted = self.route_upward_packet(packet, frame.frame_id, now_s)
+            is_accepted = self._route_upward_packet(router, hop, frame.frame_id, now_s)
         elif packet.destination == self._context.own_address:
             is_accepted = self._deliver_whole_packet(packet, now_s)
         else:
-            is_accepted = self._link.enqueue_packets([packet], False, now_s)
-        if is_accepted and (frame.advertisement or not is_control):
-            self._duplicates.add_key(digest, now_s)
+            is_accepted = self._link.enqueue_hops([hop], now_s, frame.frame_id)
+        if is_accepted:
+            self._duplicates.add_key(key, now_s)
         return is_accepted
 
-    def route_upward_packet(self, packet: Packet, frame_id: bytes, now_s: float) -> bool:
-        router = self._router
-        if isinstance(router, HandheldRouter):
-            return self._link.enqueue_packets([packet], True, now_s)
+    def _route_upward_packet(self, router: RelayRouter, hop: Hop, frame_id: bytes, now_s: float) -> bool:
+        packet = hop.packet
         if packet.kind is PacketKind.ROUTING:
             try:
                 router.learn_report(packet.source, parse_relay_report(packet.payload))
@@ -164,7 +211,8 @@ class Forwarder:
             ]
             self._link.remove_entries(older_reports, now_s)
         if router.can_turn_packet(packet.destination):
-            return self._link.enqueue_packets([packet], False, now_s, NO_FRAME_ID)
+            turned_hop = hop._replace(is_upward=False, relay=router.find_relay(packet.destination))
+            return self._link.enqueue_hops([turned_hop], now_s)
         if router.has_own_uplink:
             return self._deliver_whole_packet(packet, now_s)
         if packet.kind in _CONTROL_KINDS and router.ends_reports(packet.source):
@@ -172,24 +220,7 @@ class Forwarder:
         if not router.parent and self._context.is_handheld(packet.destination):
             router.beacons.add_page(packet.destination)
         # Without a parent, the packet waits for one or for the uplink.
-        is_queued = self._link.enqueue_packets([packet], True, now_s, frame_id)
-        if (
-            packet.kind is PacketKind.ATTACH
-            and router.get_working_relay(packet.source) == self._context.own_address
-        ):
-            self._batch_update(packet, now_s)
-        return is_queued
-
-    def _batch_update(self, packet: Packet, now_s: float) -> None:
-        """Hold a handheld's update that follows another, because a failed relay causes many at once."""
-        parent = self._router.neighbors.get_neighbor(self._router.parent)
-        if parent is None or parent.is_scheduled:
-            return
-        if self._batch_due_s <= now_s:
-            self._batch_due_s = max(self._batch_due_s + _BATCH_INTERVAL_S * self._context.time_scale, now_s)
-        entries = self._link.queue.find_entries(compute_digest(packet, True))
-        if self._batch_due_s > now_s and all(entry.state == EntryState.WAITING for entry in entries):
-            self._link.reserve_entries(entries, self._batch_due_s, now_s)
+        return self._link.enqueue_hops([hop], now_s, frame_id)
 
     def check_dropped_updates(self, now_s: float) -> None:
         """List the cell again if an ATTACH may have been dropped, because no handheld repeats it."""
@@ -208,9 +239,9 @@ class Forwarder:
             child = None if entry.is_upward else neighbors.get_neighbor(entry.next_hop)
             if (
                 child
+                and entry.attempt_count >= 3
                 and self._context.is_handheld(entry.destination)
                 and now_s - child.heard_s > compute_age_s(entry.queued_stamp, now_s) > _STALLED_AGE_S
-                and now_s - child.heard_s > _STALLED_SILENCE_S * self._context.time_scale
             ):
                 self._router.record_unreachable(entry.destination, now_s)
 

@@ -3,44 +3,35 @@
 import math
 from typing import NamedTuple
 
-from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame
-from ridgemesh.radio.link.estimator import DENSITY_MAX, Neighbor
+from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.tables import AddressTable
-from ridgemesh.radio.wire.location import (
-    DISTURBED_BY_HANDHELD,
-    DISTURBS_HANDHELD,
-    FOOTPRINT_COUNT_MAX,
-    Location,
-    encode_addresses,
-)
-from ridgemesh.radio.wire.routing_items import ANY_RELAY, Beacon, Solicitation
+from ridgemesh.radio.wire.addresses import encode_addresses
+from ridgemesh.radio.wire.routing_items import ANY_RELAY, UPTIME_MAX_S, UPTIME_STEP_S, Beacon, Solicitation
 
-_HANDHELD_HYSTERESIS = 0.3
+_HANDHELD_HYSTERESIS = 0.6
+_FRAGMENT_HYSTERESIS = 3.0
 _HANDHELD_CHECK_INTERVAL_S = 15.0
-_UPDATE_LINK_COST = 7.0  # An idle handheld stays with a relay until the link costs more than this.
-_UPDATE_GAIN_MIN = 2.0
+_UPDATE_LINK_COST = 25.0  # An idle handheld stays with a relay until the link costs more than this.
+_UPDATE_GAIN_MIN = 10.0
 _REFRESH_INTERVAL_S = 7200.0  # Renews the gateway's lease.
 _UPDATE_WINDOW_S = 10.0
-_UPDATE_WINDOW_PER_HANDHELD_S = 1.0  # When every handheld has the same reason for an update.
+_UPDATE_WINDOW_PER_MEMBER_S = 1.0  # When every handheld has the same reason for an update.
 _UPDATE_WINDOW_MAX_S = 600.0
 _FAILOVER_WINDOW_S = 120.0  # When a relay is silent although this handheld has not moved.
 _PAGE_INTERVAL_S = 150.0  # An earlier page is a copy of the last.
 _SEARCH_INTERVAL_S = 300.0, 500.0  # Without a relay. A dense district's beacons are rarer.
+_DENSE_INTERVAL_S = 170.0  # Relays with a longer beacon interval have many others in range.
 _ABSENCE_S = 240.0
 _UPLINK_TIMEOUT_S = 45.0  # A relay that has lost its uplink usually finds another within this time.
-_CLEAR_MARGIN_DB = 10.0
-_FOOTPRINT_GUARD_DB = 8.0  # Covers the fading of two links until the relay's answer.
-_DISTURBING_MARGIN_DB = 3.0
-_FOOTPRINT_LIFETIME_S = 600.0
+_CLEAR_MARGIN_DB = 8.0
 _PEER_COUNT = 48
-_CONTENDER_COUNT_MAX = 128
-_CONTENDER_MEMORY_S = 60.0
 _DIRECT_ATTEMPT_COUNT = 2
+_BLIND_BYTES_MAX = 64
 
 
 class _Peer(NamedTuple):
@@ -54,60 +45,49 @@ class HandheldRouter(Router):
         self.registered_relay = 0  # Where the network expects this handheld.
         self.timer_s = now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
         self._start_share = context.random.uniform(0.2, 1)
-        self._frame_count, self._counted_s = 0.0, now_s  # Recent frames of other handhelds.
-        self._failure_count = 0  # Consecutive frames without an acknowledgement.
         self._update_due_s = math.inf
-        self._appearance_s = self._uplink_heard_s = self._page_allowed_s = -math.inf
-
-    @property
-    def contender_count(self) -> float:
-        """Each failure doubles the estimate, because colliding handhelds cannot be counted."""
-        return min((self._frame_count + 2) * 2.0 ** min(self._failure_count, 8), _CONTENDER_COUNT_MAX)
+        self._registered_s = self._appearance_s = self._uplink_heard_s = self._page_allowed_s = -math.inf
 
     def can_reach(self, destination: int, now_s: float) -> bool:
-        if self._peers.get_record(destination):
+        if destination == NEARBY_ADDRESS or self._peers.get_record(destination):
             return True
         if not self.has_uplink:
-            self.prepare_frame(now_s)
+            self.select_relay(now_s)
         if not self.parent:
             self.solicitor.start_soliciting(ANY_RELAY, 1, now_s + self._context.draw_delay_s(1, 4))
         return self.has_uplink or (self.parent != 0 and self._context.is_handheld(destination))
 
-    def prepare_frame(self, now_s: float) -> None:
-        self.use_relay(self._find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s))
+    def select_relay(self, now_s: float, has_fragments: bool = False) -> None:
+        """Fragments are reassembled at the root, so the relay of the first is preferred for the others."""
+        hysteresis = _FRAGMENT_HYSTERESIS if has_fragments else _HANDHELD_HYSTERESIS
+        self.parent = self._find_best_parent(self.neighbors, hysteresis, now_s)
 
     def compute_path_cost(self, neighbor: Neighbor, now_s: float) -> float:
         """Without an uplink, packets rarely go to the root, so only the link counts."""
         return neighbor.cost * neighbor.has_uplink + self.neighbors.compute_link_cost(neighbor, now_s)
 
-    def use_relay(self, relay: int) -> None:
-        if relay != self.parent:
-            self.parent, self._failure_count = relay, 0
-
-    def create_location(self, now_s: float) -> Location:
-        if (parent := self.neighbors.get_neighbor(self.parent)) is None:
-            return Location(0)
-        harmful_db = parent.margin_db - self._context.parameters.capture_db - _FOOTPRINT_GUARD_DB
-        footprint = []
-        for neighbor in sorted(self.neighbors, key=lambda neighbor: -neighbor.margin_db):
-            flags = DISTURBS_HANDHELD * (neighbor.margin_db > harmful_db)
-            flags |= DISTURBED_BY_HANDHELD * (neighbor.margin_db > _DISTURBING_MARGIN_DB)
-            if flags and neighbor.address != self.parent and now_s - neighbor.heard_s < _FOOTPRINT_LIFETIME_S:
-                footprint.append(flags | self._context.get_relay_id(neighbor.address))
-        return Location(self.parent, bytes(footprint[:FOOTPRINT_COUNT_MAX]))
-
     def get_next_hop(self, entry: QueueEntry) -> int:
-        is_direct = entry.attempt_count < _DIRECT_ATTEMPT_COUNT or not self.parent
-        return entry.destination if is_direct and self._peers.get_record(entry.destination) else self.parent
+        if entry.destination == NEARBY_ADDRESS:
+            return NEARBY_ADDRESS
+        # A short message is tried directly once even if its recipient was never heard: teammates are near.
+        is_worth_trying = entry.kind == PacketKind.MESSAGE and entry.payload_bytes <= _BLIND_BYTES_MAX
+        is_worth_trying = (
+            is_worth_trying and self._context.is_handheld(entry.destination) and not entry.is_emergency
+        )
+        if self._peers.get_record(entry.destination):
+            return (
+                entry.destination
+                if entry.attempt_count < _DIRECT_ATTEMPT_COUNT or not self.parent
+                else self.parent
+            )
+        return entry.destination if is_worth_trying and not entry.attempt_count else self.parent
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         sender = frame.sender
-        weight = math.exp((self._counted_s - now_s) / (_CONTENDER_MEMORY_S * self._context.time_scale))
-        self._frame_count = self._frame_count * weight + (frame.advertisement is None)
-        self._counted_s = now_s
         if frame.advertisement is None:
             self._peers.remove_record(sender)
-            if margin_db is None or margin_db >= _CLEAR_MARGIN_DB or not self.parent:
+            is_addressed = bool(frame.hops) and frame.hops[0].next_hop == self._context.own_address
+            if margin_db is None or margin_db >= _CLEAR_MARGIN_DB or is_addressed or not self.parent:
                 self._peers.put_record(_Peer(sender))
             return
         for hop in frame.hops:
@@ -116,8 +96,6 @@ class HandheldRouter(Router):
         known = self.neighbors.get_neighbor(sender)
         if known is None or self.neighbors.is_lost(known, now_s):
             self._appearance_s = now_s
-            if sender == self.registered_relay:  # It may have restarted and drawn the same boot id.
-                self._schedule_update(self._compute_shared_window_s(), now_s)
             if known is None and (margin_db or 0) >= _CLEAR_MARGIN_DB:  # This handheld has moved.
                 self.neighbors.suspect_neighbors(other.address for other in self.neighbors)
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
@@ -125,9 +103,9 @@ class HandheldRouter(Router):
         if not self.parent:
             if absence_s > _ABSENCE_S * self._context.time_scale:
                 self.registered_relay = 0  # Senders have backed off, and an update ends that.
-            self.prepare_frame(now_s)
+            self.select_relay(now_s)
             self.timer_s = now_s
-        if sender == self.registered_relay and frame.advertisement.route.has_uplink:
+        if sender == self.registered_relay and frame.advertisement.has_uplink:
             self._uplink_heard_s = now_s
         if sender == self.parent:
             self.solicitor.stop_soliciting()
@@ -135,7 +113,8 @@ class HandheldRouter(Router):
             if self._context.own_address in beacon.pages and now_s >= self._page_allowed_s:
                 self._page_allowed_s = now_s + _PAGE_INTERVAL_S * self._context.time_scale
                 self._schedule_update(_UPDATE_WINDOW_S, now_s)
-            if sender == self.registered_relay and previous and previous.boot_id not in (0, beacon.boot_id):
+            has_restarted = beacon.uptime_s + UPTIME_STEP_S < min(now_s - self._registered_s, UPTIME_MAX_S)
+            if sender == self.registered_relay and has_restarted:
                 self._schedule_update(self._compute_shared_window_s(), now_s)
 
     def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
@@ -152,27 +131,30 @@ class HandheldRouter(Router):
                 return True
             delay_s = self._context.draw_delay_s(0, self._compute_shared_window_s() / 2)
             self.solicitor.start_soliciting(frame.sender, 2, now_s + delay_s)
-        return frame.advertisement.route.has_uplink >= self.has_uplink and all(
-            neighbor.has_uplink < frame.advertisement.route.has_uplink
-            or self.neighbors.is_overdue(neighbor, now_s, neighbor.address == frame.sender)
+        return frame.advertisement.has_uplink >= self.has_uplink and all(
+            neighbor.has_uplink < frame.advertisement.has_uplink or self.neighbors.is_overdue(neighbor, now_s)
             for neighbor in self.neighbors
         )
 
-    def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None:
-        self.neighbors.record_outcome(neighbor, is_acknowledged)
-        self._failure_count = 0 if is_acknowledged else self._failure_count + 1
-        if is_acknowledged:
-            self.record_registration(neighbor, now_s)
-            self.solicitor.reset_backoff()
-        elif all(
-            self.neighbors.is_overdue(other, now_s) and not other.is_scheduled for other in self.neighbors
-        ):
+    def is_further_along(self, node: int, entry: QueueEntry) -> bool:
+        return node == entry.next_hop or (
+            self._context.is_relay(node) and self._context.is_relay(entry.next_hop)
+        )
+
+    def record_ack(self, next_hop: int, acknowledger: int, now_s: float) -> None:
+        self.neighbors.record_ack(acknowledger)
+        self.record_registration(next_hop, now_s)
+        self.solicitor.reset_backoff()
+
+    def record_failure(self, next_hop: int, now_s: float) -> None:
+        self.neighbors.record_failure(next_hop)
+        if all(self.neighbors.is_lost(other, now_s) for other in self.neighbors):
             self.solicitor.start_soliciting(ANY_RELAY, 1, now_s + self._context.draw_delay_s(2, 8))
 
     def record_registration(self, relay: int, now_s: float) -> None:
         """Note that `relay` has passed a packet of this handheld on."""
         if self._context.is_relay(relay):
-            self.registered_relay = relay
+            self.registered_relay, self._registered_s = relay, now_s
             self._update_due_s = now_s + _REFRESH_INTERVAL_S * self._context.random.uniform(0.7, 1)
 
     def handle_timer(self, now_s: float) -> list[Packet]:
@@ -219,7 +201,8 @@ class HandheldRouter(Router):
 
     def _is_start_deferred(self, now_s: float) -> bool:
         """Spread the first updates of a district that has just started. A dense one shares one channel."""
-        window_s = self._compute_shared_window_s() * max(self.neighbors.advertised_density / DENSITY_MAX, 1)
+        interval_s = min(neighbor.interval_s for neighbor in self.neighbors)
+        window_s = self._compute_shared_window_s() * max(interval_s / _DENSE_INTERVAL_S, 1)
         return (
             self._context.clock.get_mesh_time_s(now_s)
             < self._start_share * window_s * self._context.time_scale
@@ -233,12 +216,12 @@ class HandheldRouter(Router):
             and self._appearance_s <= registered.heard_s
             and self.neighbors.is_overdue(registered, now_s)
         ):
-            return min(self._compute_shared_window_s(), _FAILOVER_WINDOW_S * (1 + registered.is_scheduled))
+            return min(self._compute_shared_window_s(), _FAILOVER_WINDOW_S)
         return _UPDATE_WINDOW_S
 
     def _compute_shared_window_s(self) -> float:
-        handheld_count = len(self._context.roster.list_short_addresses(Role.HANDHELD))
-        return min(_UPDATE_WINDOW_S + handheld_count * _UPDATE_WINDOW_PER_HANDHELD_S, _UPDATE_WINDOW_MAX_S)
+        member_count = len(self._context.roster)
+        return min(_UPDATE_WINDOW_S + member_count * _UPDATE_WINDOW_PER_MEMBER_S, _UPDATE_WINDOW_MAX_S)
 
     def _schedule_update(self, window_s: float, now_s: float) -> None:
         if self._update_due_s > now_s + window_s * self._context.time_scale:

@@ -6,13 +6,11 @@ from typing import NamedTuple
 
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.tables import AddressTable
-from ridgemesh.radio.wire.location import ADDRESS_BITS, ADDRESS_MASK, FOOTPRINT_COUNT_MAX, Location
+from ridgemesh.radio.wire.addresses import ADDRESS_BITS, ADDRESS_MASK
 from ridgemesh.radio.wire.routing_items import DEPTH_MAX
 
 HANDHELD_COUNT_MAX = 600
 RELAY_COUNT_MAX = 64
-
-_FOOTPRINT_CAPACITY = 172
 
 
 class Presence(IntEnum):
@@ -40,11 +38,6 @@ class HandheldRecord(NamedTuple):
         return self.presence < Presence.UNREACHABLE
 
 
-class _Footprint(NamedTuple):
-    address: int
-    padded_footprint: bytes
-
-
 class _TreeLink(NamedTuple):
     address: int
     parent: int
@@ -57,9 +50,6 @@ class LocationTable:
         self._records = AddressTable(
             context.arena, "radio_locations", HANDHELD_COUNT_MAX, "H", HandheldRecord
         )
-        self._footprints = AddressTable(
-            context.arena, "radio_footprints", _FOOTPRINT_CAPACITY, f"{FOOTPRINT_COUNT_MAX}s", _Footprint
-        )
         self.get_record = self._records.get_record
 
     def __iter__(self) -> Iterator[HandheldRecord]:
@@ -68,25 +58,16 @@ class LocationTable:
     def __len__(self) -> int:
         return len(self._records)
 
+    def count_present_handhelds(self) -> int:
+        return sum(packed_relay >> ADDRESS_BITS != Presence.DEPARTED for _, packed_relay in self._records)
+
     def set_relay(self, handheld: int, relay: int) -> None:
         self._records.remove_record(handheld)
         self._records.put_record(HandheldRecord(handheld, relay))
 
-    def set_location(self, handheld: int, location: Location) -> None:
-        self.set_relay(handheld, location.relay)
-        self.set_footprint(handheld, location.footprint)
-
-    def set_footprint(self, handheld: int, footprint: bytes) -> None:
-        self._footprints.remove_record(handheld)
-        self._footprints.put_record(_Footprint(handheld, footprint))
-
     def set_presence(self, handheld: int, presence: int) -> None:
         if record := self._records.get_record(handheld):
             self._records.put_record(HandheldRecord(handheld, presence << ADDRESS_BITS | record.relay))
-
-    def get_footprint(self, handheld: int) -> bytes | None:
-        record = self._footprints.get_record(handheld)
-        return record.padded_footprint.rstrip(b"\0") if record else None
 
 
 class RelayTree:

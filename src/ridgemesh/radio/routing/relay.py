@@ -8,37 +8,31 @@ from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import Frame, Hop
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.beacons import BeaconSchedule
 from ridgemesh.radio.routing.locations import LocationTable, Presence, RelayTree
 from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX, Reporter
 from ridgemesh.radio.routing.router import Router
-from ridgemesh.radio.wire.location import (
-    DISTURBED_BY_HANDHELD,
-    DISTURBS_HANDHELD,
-    RELAY_ID_COUNT,
-    Location,
-    parse_addresses,
-)
+from ridgemesh.radio.wire.addresses import parse_addresses
 from ridgemesh.radio.wire.routing_items import (
     ANY_RELAY,
     DEPTH_MAX,
     PATH_ID_COUNT,
+    Advertisement,
     Beacon,
     RelayReport,
-    Route,
     Solicitation,
 )
 
-_RELAY_HYSTERESIS = 0.5
+_RELAY_HYSTERESIS = 1.0
 _MOVE_MEMORY_S = 200.0
 _RELAY_CHECK_INTERVAL_S = 5.0
-_ANYCAST_MARGIN_DB = 8
+_COST_PER_HANDHELD = 0.018  # Of a root, so that the trees take equal shares of the handhelds between them.
+_ROOT_COST_MEMORY_S = 300.0
 _SOLICITATION_COUNT = 3
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
-_NEW_LINK_REPORT_DELAY_S = 120.0
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
-_PAGE_FAILURE_COUNT = 3
+_PAGE_FAILURE_COUNT = 4
 
 
 class RelayRouter(Router):
@@ -50,7 +44,7 @@ class RelayRouter(Router):
         self.tree = RelayTree(context)
         self.beacons = BeaconSchedule(context, self.neighbors, now_s)
         self.has_own_uplink = False
-        self.root_cost = 0.0
+        self._root_cost = 0.0
         self.path_version = context.random.getrandbits(8)
         self._path_id = self._get_path_id(context.own_address)
         self._position = (0, context.own_address, False)  # parent, root, whether an uplink is reachable
@@ -65,10 +59,6 @@ class RelayRouter(Router):
         return self.has_own_uplink or super().has_uplink
 
     @property
-    def beacon_due_s(self) -> float:
-        return max(min(self.beacons.due_s, self.beacons.silence_limit_s), self.budget.ready_s)
-
-    @property
     def _report_due_s(self) -> float:
         return max(self._reporter.due_s, self.budget.ready_s, self._first_report_s)
 
@@ -76,24 +66,29 @@ class RelayRouter(Router):
         self.has_own_uplink = is_available
         self._update_parent(now_s)
 
-    def create_route(self, now_s: float) -> Route:
-        if (parent := self.neighbors.get_neighbor(self.parent)) is None:
-            return Route(self._context.own_address, self.has_own_uplink, self.root_cost, b"")
-        parent_id = self._get_path_id(parent.address)
-        path = b"" if parent.address == parent.root else parent_id.to_bytes() + parent.path
-        return Route(parent.root, parent.has_uplink, self.compute_path_cost(parent, now_s), path)
+    def create_advertisement(self, congestion_level: float, now_s: float) -> Advertisement:
+        parent = self.neighbors.get_neighbor(self.parent)
+        cost = self.compute_path_cost(parent, now_s) if parent else self._root_cost
+        return Advertisement(self.has_uplink, cost, congestion_level, self.neighbors.interference)
+
+    def create_beacon(self, now_s: float) -> Beacon:
+        path = b""
+        if (parent := self.neighbors.get_neighbor(self.parent)) and parent.address != parent.root:
+            path = self._get_path_id(parent.address).to_bytes() + parent.path
+        return self.beacons.create_beacon(self.path_version, self.root, path, now_s)
 
     def _update_parent(self, now_s: float) -> None:
         own_address = self._context.own_address
         move_count = self._move_count * math.exp((self._moved_s - now_s) / _MOVE_MEMORY_S)
-        hysteresis = _RELAY_HYSTERESIS * (1 + move_count**2 + self.neighbors.is_dense)
+        hysteresis = _RELAY_HYSTERESIS * (1 + move_count**2)
         own_rank = self._rank_root(own_address)
         # A route through a silent neighbor counts only if it was advertised well into that silence.
         silent_neighbors = [other for other in self.neighbors if self.neighbors.is_overdue(other, now_s)]
         candidates = (
             neighbor
             for neighbor in self.neighbors
-            if (
+            if neighbor.root
+            and (
                 neighbor.root != own_address
                 if neighbor.has_uplink
                 else self._rank_root(neighbor.root) < own_rank
@@ -133,68 +128,44 @@ class RelayRouter(Router):
         self.timer_s = min(self.timer_s, self._reporter.due_s)
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
-        sender, own_address = frame.sender, self._context.own_address
-        if frame.request:
-            location = frame.request.location
-            if frame.request.backlog_bytes or any(hop.next_hop == location.relay for hop in frame.hops):
-                if self.tree.find_path(location.relay):
-                    self.locations.set_location(sender, location)
-                elif self.accepts_anycast(frame, margin_db):
-                    named = self.neighbors.get_neighbor(location.relay)
-                    if not (named and named.root == self.root):
-                        entry = (
-                            DISTURBS_HANDHELD
-                            | DISTURBED_BY_HANDHELD
-                            | self._context.get_relay_id(location.relay)
-                        )
-                        others = (
-                            other
-                            for other in location.footprint
-                            if other % RELAY_ID_COUNT != self._path_id % RELAY_ID_COUNT
-                        )
-                        location = Location(own_address, bytes([entry, *others])[:3])
-                    self.locations.set_location(sender, location)
-                elif not self.has_own_uplink:  # A gateway learns over the backbone whether the frame arrived.
-                    self.locations.set_presence(sender, Presence.DEPARTED)
+        sender, own_address, beacon = frame.sender, self._context.own_address, frame.beacon
         if frame.advertisement is None:
+            relay = frame.hops[0].next_hop if frame.hops else 0
+            # A gateway learns over the backbone whether the frame arrived.
+            if not self.has_own_uplink and self._context.is_relay(relay) and not self.tree.find_path(relay):
+                self.locations.set_presence(sender, Presence.DEPARTED)
             return
-        route = frame.advertisement.route
         self.beacons.remove_nonce(sender)  # It has joined this timebase.
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
-        has_moved = previous is None or (previous.root, previous.has_uplink, previous.path) != (
-            route.root,
-            route.has_uplink,
-            route.path,
+        if beacon is None:
+            if frame.hops and frame.hops[0].is_upward:
+                self._observe_child(sender, frame.hops[0].next_hop == own_address)
+            return
+        self._observe_child(
+            sender, beacon.path[0] == self._path_id if beacon.path else beacon.root == own_address
         )
-        if previous is None:
-            self._reporter.schedule_report(_NEW_LINK_REPORT_DELAY_S + 10 * self.beacons.spread_s, now_s)
-        if route.path[0] == self._path_id if route.path else route.root == own_address:
-            self.tree.set_parent(sender, own_address)
-        elif self.tree.get_parent(sender) == own_address:
-            self.tree.remove_relay(sender)
-        if has_moved:
+        route = beacon.root, frame.advertisement.has_uplink, beacon.path
+        if previous is None or (previous.root, previous.has_uplink, previous.path) != route:
             self._update_parent(now_s)
-        if frame.beacon and previous and sender == self.parent:
-            self._observe_parent_beacon(frame.beacon, previous, now_s)
-        if frame.beacon and self.solicitor.is_answer(frame.beacon, now_s):
+        if previous and previous.root and sender == self.parent:
+            self._observe_parent_beacon(beacon, previous, now_s)
+        if self.solicitor.is_answer(beacon, now_s):
             self.solicitor.stop_soliciting()
 
-    def accepts_anycast(self, frame: Frame, margin_db: float | None) -> bool:
-        return bool(
-            frame.request
-            and frame.request.is_anycast
-            and (margin_db or 0) >= _ANYCAST_MARGIN_DB
-            and self.has_uplink
-        )
+    def _observe_child(self, relay: int, is_child: bool) -> None:
+        own_address = self._context.own_address
+        if is_child and relay != self.parent:
+            self.tree.set_parent(relay, own_address)
+        elif self.tree.get_parent(relay) == own_address:
+            self.tree.remove_relay(relay)
 
     def _observe_parent_beacon(self, beacon: Beacon, previous: Neighbor, now_s: float) -> None:
         for handheld in beacon.pages:
             self.beacons.add_page(handheld)
         is_affected = self.has_uplink or self._context.role is not Role.GATEWAY
-        if previous.boot_id and (
-            previous.boot_id != beacon.boot_id
-            or (is_affected and previous.path_version != beacon.path_version)
-        ):
+        parent = self.neighbors.get_neighbor(self.parent)
+        has_restarted = parent is not None and parent.booted_s > previous.booted_s
+        if has_restarted or (is_affected and previous.path_version != beacon.path_version):
             self._handle_path_change(now_s)
 
     def evaluate_timebase(self, frame: Frame, beacon: Beacon, now_s: float) -> bool:
@@ -230,29 +201,29 @@ class RelayRouter(Router):
         if is_addressed or solicitation.target == ANY_RELAY:
             self.beacons.request_beacon(sender, now_s, is_addressed)
 
-    def learn_hop(self, hop: Hop, sender: int) -> None:
-        """Learn the routes that a packet from the relay `sender` shows."""
-        packet, location = hop.packet, hop.location
+    def learn_hop(self, hop: Hop, sender: int) -> list[int]:
+        """Learn the routes that a packet for this node shows, and return the handhelds that it locates."""
+        packet, is_handheld = hop.packet, self._context.is_handheld
         if not hop.is_upward:
             record = self.locations.get_record(packet.destination)
-            is_known = record and location and record.relay == location.relay
-            if location and not is_known and self._context.is_handheld(packet.destination):
-                self.locations.set_relay(packet.destination, location.relay)
+            if is_handheld(packet.destination) and not (record and record.relay == hop.relay):
+                self.locations.set_relay(packet.destination, hop.relay)
             if self.get_working_relay(packet.source):
                 # The source may have left, and no acknowledgement would show that its proof got lost here.
                 self._count_failure(packet.source)
-            return
-        relay = packet.source
-        if location and self._context.is_handheld(packet.source):
-            self.locations.set_location(packet.source, location)
-            relay = location.relay
-        elif packet.kind is PacketKind.ATTACH:
-            for handheld in filter(self._context.is_handheld, parse_addresses(packet.payload)):
-                # The relay cannot know which of its handhelds have left, so a working route is kept.
-                if not self.get_working_relay(handheld):
-                    self.locations.set_relay(handheld, relay)
-        if self._context.is_relay(relay) and not self.tree.find_path(relay):
-            self.tree.attach_branch(relay, sender)
+            return []
+        handhelds = [packet.source] if is_handheld(packet.source) else []
+        if not handhelds and packet.kind is PacketKind.ATTACH:
+            # The relay cannot know which of its handhelds have left, so a working route is kept.
+            listed_handhelds = filter(is_handheld, parse_addresses(packet.payload))
+            handhelds = [handheld for handheld in listed_handhelds if not self.get_working_relay(handheld)]
+        for handheld in handhelds:
+            self.locations.set_relay(handheld, hop.relay)
+        if self._context.is_relay(hop.relay) and not self.tree.find_path(hop.relay):
+            self.tree.attach_branch(
+                hop.relay, sender if hop.next_hop == self._context.own_address else hop.next_hop
+            )
+        return handhelds
 
     def learn_report(self, relay: int, report: RelayReport) -> None:
         self.tree.set_parent(relay, report.parent)
@@ -277,12 +248,6 @@ class RelayRouter(Router):
         """Tell the neighbors of `gateways` that those have left the backbone, unless this one has."""
         for gateway in gateways if self.has_own_uplink else ():
             self.beacons.add_page(gateway)
-
-    def find_path(self, destination: int) -> list[int]:
-        """Return the nodes from this one to `destination`. One without a route may be in range."""
-        if record := self.locations.get_record(destination):
-            return [*(self.tree.find_path(record.relay) or [self._context.own_address]), destination]
-        return self.tree.find_path(destination) or [self._context.own_address, destination]
 
     def has_route(self, handheld: int) -> bool:
         record = self.locations.get_record(handheld)
@@ -318,27 +283,44 @@ class RelayRouter(Router):
             return not self.parent
         return Role.GATEWAY in map(self._context.roster.get_role, self.tree.find_path(source)[1:])
 
+    def find_relay(self, destination: int) -> int:
+        """Return the relay that a downward packet for `destination` names, or 0."""
+        record = self.locations.get_record(destination)
+        return record.relay if record else destination * self._context.is_relay(destination)
+
     def get_next_hop(self, entry: QueueEntry) -> int:
-        return self.parent if entry.is_upward else self.find_path(entry.destination)[:2][-1]
+        """A destination without a route may be in range."""
+        if entry.is_upward:
+            return self.parent
+        if entry.relay == self._context.own_address or entry.destination == NEARBY_ADDRESS:
+            return entry.destination
+        return next(iter(self.tree.find_path(entry.relay)[1:]), entry.destination)
 
-    def get_location(self, entry: QueueEntry) -> Location | None:
-        record = self.locations.get_record(entry.source if entry.is_upward else entry.destination)
-        if record is None:
-            return None
-        footprint = self.locations.get_footprint(record.address) if entry.is_upward else None
-        return Location(record.relay, footprint or b"")
+    def is_further_along(self, node: int, entry: QueueEntry) -> bool:
+        if not entry.is_upward:
+            return node in (entry.destination, entry.next_hop) or node in self.tree.find_path(entry.relay)
+        neighbor = self.neighbors.get_neighbor(node)
+        if neighbor is None or (parent := self.neighbors.get_neighbor(self.parent)) is None:
+            return node == entry.next_hop
+        is_ancestor = (
+            node in (entry.next_hop, self.parent, parent.root) or self._get_path_id(node) in parent.path
+        )
+        return is_ancestor or (neighbor.root == node and neighbor.has_uplink)
 
-    def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None:
-        if neighbor == self.parent:
-            self.neighbors.record_outcome(neighbor, is_acknowledged)
-            if not is_acknowledged:
-                self._update_parent(now_s)
-        elif not is_acknowledged:
-            self._count_failure(neighbor)
-            if (record := self.locations.get_record(neighbor)) and record.presence == _PAGE_FAILURE_COUNT:
-                self._reporter.add_lost_handheld(neighbor, now_s)
-        elif self.has_route(neighbor):
-            self.locations.set_presence(neighbor, Presence.PRESENT)
+    def record_ack(self, next_hop: int, acknowledger: int, now_s: float) -> None:
+        if next_hop == self.parent:
+            self.neighbors.record_ack(next_hop)
+        elif self.has_route(next_hop):
+            self.locations.set_presence(next_hop, Presence.PRESENT)
+
+    def record_failure(self, next_hop: int, now_s: float) -> None:
+        if next_hop == self.parent:
+            self.neighbors.record_failure(next_hop)
+            self._update_parent(now_s)
+        else:
+            self._count_failure(next_hop)
+            if (record := self.locations.get_record(next_hop)) and record.presence == _PAGE_FAILURE_COUNT:
+                self._reporter.add_lost_handheld(next_hop, now_s)
 
     def _count_failure(self, handheld: int) -> None:
         """Count across packets, because each retry of a sender restarts its packet's attempts."""
@@ -359,23 +341,23 @@ class RelayRouter(Router):
     def record_lost_update(self, now_s: float) -> None:
         self._reporter.repeat_list(now_s)
 
-    def create_report(self) -> RelayReport:
-        return self._reporter.create_report(self.parent)
-
     def _check_children(self, now_s: float) -> None:
-        has_silent_child = False
         for child in self.tree.list_children(self._context.own_address):
             neighbor = self.neighbors.get_neighbor(child)
             if neighbor is None or self.neighbors.is_lost(neighbor, now_s):
                 self.tree.remove_relay(child)
-            elif neighbor.is_scheduled:
-                has_silent_child |= self.neighbors.is_overdue(neighbor, now_s, -2)
-        self._reporter.check_children(has_silent_child, now_s)
+        self._reporter.check_children(now_s)
+
+    def _update_root_cost(self) -> None:
+        cost = _COST_PER_HANDHELD * self.locations.count_present_handhelds()
+        self._root_cost += (cost - self._root_cost) * _RELAY_CHECK_INTERVAL_S / _ROOT_COST_MEMORY_S
 
     def handle_timer(self, now_s: float) -> list[Packet]:
         context = self._context
         self.neighbors.remove_silent_neighbors(now_s)
         self._check_children(now_s)
+        if self.has_own_uplink:
+            self._update_root_cost()
         self._update_parent(now_s)
         self.beacons.advance_pages(now_s)
         packets = []

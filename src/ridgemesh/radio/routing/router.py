@@ -12,7 +12,7 @@ from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.budget import ControlBudget
 from ridgemesh.radio.routing.solicitor import Solicitor
-from ridgemesh.radio.wire.location import ADDRESS_MASK, Location
+from ridgemesh.radio.wire.addresses import ADDRESS_MASK
 from ridgemesh.radio.wire.routing_items import Beacon, Solicitation
 
 
@@ -30,21 +30,12 @@ class Router(ABC):
     @property
     def root(self) -> int:
         parent = self.neighbors.get_neighbor(self.parent)
-        return parent.root if parent else self._context.own_address
+        return parent.root or parent.address if parent else self._context.own_address
 
     @property
     def has_uplink(self) -> bool:
         parent = self.neighbors.get_neighbor(self.parent)
         return parent is not None and parent.has_uplink
-
-    @property
-    def beacon_due_s(self) -> float:
-        return math.inf
-
-    @property
-    def contender_count(self) -> float:
-        """An estimate of how many nodes in range wait for the channel together."""
-        return len(self.neighbors)
 
     def list_ancestors(self) -> list[int]:
         """Return the relays from the parent to the root. A shared path id names its first relay."""
@@ -57,16 +48,13 @@ class Router(ABC):
             else []
         )
         between = [relays[path_id] for path_id in parent.path if path_id < len(relays)]
-        return list(dict.fromkeys([parent.address, *between, parent.root]))
+        return list(dict.fromkeys([parent.address, *between, self.root]))
 
     def is_detour(self) -> bool:
         """Return whether no uplink is reachable, or only one beyond a gateway that has lost its own."""
         nodes = self._context.own_address, *self.list_ancestors()
         get_role = self._context.roster.get_role
         return not self.has_uplink or any(get_role(node) is Role.GATEWAY for node in nodes[:-1])
-
-    def prepare_frame(self, now_s: float) -> None:  # noqa: B027
-        """Handle the start of a frame that is not bound to the current parent."""
 
     def compute_path_cost(self, neighbor: Neighbor, now_s: float) -> float:
         return neighbor.cost + self.neighbors.compute_link_cost(neighbor, now_s)
@@ -116,10 +104,13 @@ class Router(ABC):
     def get_next_hop(self, entry: QueueEntry) -> int: ...
 
     @abstractmethod
-    def record_outcome(self, neighbor: int, is_acknowledged: bool, now_s: float) -> None: ...
+    def is_further_along(self, node: int, entry: QueueEntry) -> bool: ...
 
-    def get_location(self, entry: QueueEntry) -> Location | None:
-        return None
+    @abstractmethod
+    def record_ack(self, next_hop: int, acknowledger: int, now_s: float) -> None: ...
+
+    @abstractmethod
+    def record_failure(self, next_hop: int, now_s: float) -> None: ...
 
     def is_unreachable(self, handheld: int) -> bool:
         return False

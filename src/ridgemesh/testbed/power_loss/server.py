@@ -7,7 +7,6 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import Any, cast
 
-from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.connection import open_listener
 from ridgemesh.daemon.tasks import wait_for_stop_signal
 from ridgemesh.node.config import TcpAddress
@@ -15,7 +14,7 @@ from ridgemesh.testbed.cluster.backbone_server import UplinkConnection
 from ridgemesh.testbed.cluster.modem_server import ModemServer
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.driver import Driver
-from ridgemesh.testbed.power_loss.settings import DISTRICT, MODEM_PORTS, SCENARIO, STATUS_PORT, UPLINK_PORTS
+from ridgemesh.testbed.power_loss.settings import DISTRICT, MODEM_PORTS, STATUS_PORT, UPLINK_PORTS
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario import Scenario
 
@@ -29,7 +28,6 @@ class RemoteDriver:
         self.scheduler = RealTimeScheduler(scenario.end_s)
         self.runner = ScenarioRunner(scenario, DISTRICT, self.scheduler, cast(Driver, self))
         self.boot_counts: Counter[str] = Counter()
-        self.access_counts: Counter[str] = Counter()  # Of the gateways' statuses.
         self.peak_resident_bytes = self.peak_resident_growth_bytes = 0
         self._initial_resident_bytes: dict[tuple[str, int], int] = {}  # By name and process id.
 
@@ -53,8 +51,6 @@ class RemoteDriver:
         if growth_bytes > RESIDENT_GROWTH_BYTES_MAX:
             detail = f"resident size grew by over {RESIDENT_GROWTH_BYTES_MAX} bytes after boot"
             self.runner.recorder.record_violation("P3", name, detail)
-        if SCENARIO.roles[name] is Role.GATEWAY:
-            self.access_counts["schedule" if status["radio"]["is_scheduled"] else "contention"] += 1
 
     def create_modem_connection(self, name: str, server: ModemServer) -> asyncio.BaseProtocol:
         self.scheduler.advance_clock()
@@ -82,7 +78,6 @@ async def serve_district(scenario: Scenario, listen_host: str) -> dict[str, Any]
     report = driver.runner.finish_run()
     return {
         "boots": driver.boot_counts,
-        "gateway_statuses": driver.access_counts,
         "peak_resident_bytes": driver.peak_resident_bytes,
         "peak_resident_growth_bytes": driver.peak_resident_growth_bytes,
         "socket_dropped_packets_by_node": driver.runner.backbone.dropped_packet_counts,

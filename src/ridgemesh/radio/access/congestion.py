@@ -1,0 +1,126 @@
+"""Congestion control, and the link layer's timers, which follow from it and from the modem's timing.
+
+A relay integrates the share of frames that are retries into a level, which its frames advertise. The
+handhelds in range follow it, and every backoff window grows as 2**level.
+"""
+
+import math
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.link.queue import QueueEntry
+from ridgemesh.radio.packet import RETRY_TIMEOUT_S, Packet, PacketKind
+from ridgemesh.radio.wire.routing_items import CONGESTION_LEVEL_MAX
+
+_GAIN = 0.4
+_RETRY_SHARE_TARGET = 0.32
+_DECAY_PER_S = 0.01
+_OTHER_RELAY_DISCOUNT = 0.7  # Levels. A handheld disturbs the relays that it does not use, too.
+_HANDHELD_WINDOW_S = 0.85
+_RELAY_WINDOW_S = 0.2
+_RELAY_LEVEL_MAX = 4.4  # A relay's backoff stalls its whole subtree.
+_LEVEL_MAX = 5.0
+# A starved relay advertises no level, so a handheld's backoff also doubles with its own attempts.
+_FREE_ATTEMPT_COUNT = 2
+_ATTEMPT_WINDOW_S = 2.0
+_ATTEMPT_WINDOW_MAX_S = 45.0
+_CONTROL_WINDOW_S = 12.0
+_CONTROL_WINDOW_MAX_S = 300.0
+_FIRST_WINDOW_SHARE = 0.5
+_RETRY_WINDOW_S = 2.0
+_EMERGENCY_SHARE = 0.5  # Of each window. Emergencies have priority inside the control, not an exemption.
+_CELL_ACK_DELAY_S = 3.5
+_ACK_DELAY_S = 12.0  # An acknowledgement waits this long for a frame that is sent anyway.
+_EMERGENCY_ACK_DELAY_S = 0.6
+_HANDHELD_ACK_TIMEOUT_S = 5.0
+_CELL_ACK_TIMEOUT_S = 22.0
+_RELAY_ACK_TIMEOUT_S = 22.0
+_EMERGENCY_ACK_TIMEOUT_S = 5.0
+_FEEDBACK_DELAY_S = 1.1  # A frame waits this long for the channel, and cannot take acknowledgements then.
+_PROOF_TIMEOUT_S = 80.0
+_PROOF_TIMEOUT_WINDOW_COUNT = 2.0
+_ACCESS_TIMEOUT_COUNT = 1.5
+_ACCESS_FEEDBACK_COUNT = 1.7
+_LOOKUP_BYTES = 17  # A path request, for which a message waits.
+_CONTROL_DELAY_S = 10.0  # A relay's control packets wait for traffic whose frame they can share.
+_CONTROL_KINDS = PacketKind.ATTACH, PacketKind.ROUTING, PacketKind.HEALTH
+
+
+class CongestionControl:
+    """Implements the link layer's `Timing`."""
+
+    def __init__(self, context: RadioContext, now_s: float) -> None:
+        self._context = context
+        self._is_handheld = context.role is Role.HANDHELD
+        self.last_level, self._updated_s = 0.0, now_s
+        parameters = context.parameters
+        self._access_delay_s = context.access_delay_s
+        self.feedback_delay_s = (
+            parameters.latency_s + parameters.jitter_s + _FEEDBACK_DELAY_S * context.time_scale
+        )
+        self.feedback_delay_s += _ACCESS_FEEDBACK_COUNT * self._access_delay_s
+
+    @property
+    def retry_timeout_s(self) -> float:
+        """How long a sender should leave a lost packet to the network's own repair."""
+        return RETRY_TIMEOUT_S * self._context.time_scale + 4 * self.get_window_s(self._updated_s)
+
+    def get_level(self, now_s: float) -> float:
+        return max(self.last_level - _DECAY_PER_S * (now_s - self._updated_s) / self._context.time_scale, 0.0)
+
+    def record_attempt(self, is_retry: bool, weight: float, now_s: float) -> None:
+        level = self.get_level(now_s) + weight * _GAIN * (is_retry - _RETRY_SHARE_TARGET)
+        self.last_level, self._updated_s = min(max(level, 0.0), _LEVEL_MAX, CONGESTION_LEVEL_MAX), now_s
+
+    def follow_level(self, level: float, is_own_relay: bool, now_s: float) -> None:
+        """Apply a relay's advertised `level` to this handheld."""
+        own_level = self.get_level(now_s)
+        if is_own_relay:
+            self.last_level = max(level, (own_level + level) / 2)
+        else:
+            self.last_level = max(own_level, level - _OTHER_RELAY_DISCOUNT)
+        self._updated_s = now_s
+
+    def get_window_s(self, now_s: float) -> float:
+        unit_s = _HANDHELD_WINDOW_S if self._is_handheld else _RELAY_WINDOW_S
+        level = self.get_level(now_s) if self._is_handheld else min(self.get_level(now_s), _RELAY_LEVEL_MAX)
+        return (math.exp2(level) - 1) * unit_s * self._context.time_scale
+
+    def draw_first_delay_s(self, packet: Packet, now_s: float) -> float:
+        """A proof follows its message at once, while the neighbors keep silent for it."""
+        if not self._is_handheld:
+            return _CONTROL_DELAY_S * self._context.time_scale * (packet.kind in _CONTROL_KINDS)
+        if packet.is_emergency or packet.kind in (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF):
+            return 0.0
+        return self._context.random.uniform(0, _FIRST_WINDOW_SHARE * self.get_window_s(now_s))
+
+    def draw_backoff_s(self, entry: QueueEntry, now_s: float) -> float:
+        context = self._context
+        backoff_s = context.random.uniform(0, self.get_window_s(now_s)) + context.draw_delay_s(
+            0, _RETRY_WINDOW_S
+        )
+        window_s = 0.0
+        if (
+            entry.kind in (PacketKind.ATTACH, PacketKind.GATEWAY_CONTROL)
+            and entry.payload_bytes != _LOOKUP_BYTES
+        ):
+            window_s = min(_CONTROL_WINDOW_S * 2.0 ** (entry.attempt_count - 1), _CONTROL_WINDOW_MAX_S)
+        elif (exponent := entry.attempt_count - _FREE_ATTEMPT_COUNT) > 0:
+            window_s = min(_ATTEMPT_WINDOW_S * 2.0**exponent, _ATTEMPT_WINDOW_MAX_S)
+        backoff_s += context.draw_delay_s(window_s / 2, window_s) * self._is_handheld
+        return backoff_s * (_EMERGENCY_SHARE if entry.is_emergency else 1)
+
+    def get_ack_delay_s(self, is_emergency: bool, sender: int) -> float:
+        delay_s = _ACK_DELAY_S if self._context.is_relay(sender) else _CELL_ACK_DELAY_S
+        return (_EMERGENCY_ACK_DELAY_S if is_emergency else delay_s) * self._context.time_scale
+
+    def get_ack_timeout_s(self, is_emergency: bool, next_hop: int) -> float:
+        timeout_s = _RELAY_ACK_TIMEOUT_S if self._context.is_relay(next_hop) else _CELL_ACK_TIMEOUT_S
+        timeout_s = _HANDHELD_ACK_TIMEOUT_S if self._is_handheld else timeout_s
+        timeout_s = (_EMERGENCY_ACK_TIMEOUT_S if is_emergency else timeout_s) * self._context.time_scale
+        return timeout_s + _ACCESS_TIMEOUT_COUNT * self._access_delay_s
+
+    def draw_proof_timeout_s(self, is_emergency: bool, now_s: float) -> float:
+        timeout_s = self._context.draw_delay_s(_PROOF_TIMEOUT_S, 1.3 * _PROOF_TIMEOUT_S)
+        timeout_s += _PROOF_TIMEOUT_WINDOW_COUNT * self.get_window_s(now_s)
+        return timeout_s * (_EMERGENCY_SHARE if is_emergency else 1)
