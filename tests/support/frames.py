@@ -1,14 +1,10 @@
 """Radio frames for tests that script what a node transmits."""
 
-from ridgemesh.radio.frame import TAG_BYTES, Hop, encode_header, encode_hop, parse_frame
+from ridgemesh.radio.frame import TAG_BYTES, Frame, Hop, encode_frame
+from ridgemesh.radio.wire.routing_items import Advertisement
 
 
 def encode_packet_frame(sender, next_hop, packets, is_upward):
-    """Return a frame with `packets` and an invalid tag."""
-    items = b"".join(encode_hop(Hop(packet, next_hop, is_upward), sender, None) for packet in packets)
-    return encode_header(sender, 0) + items + bytes(TAG_BYTES)
-
-
-def create_frame(sender, *items, sequence=0, tag=bytes(TAG_BYTES)):
-    """Return the parsed frame that has the encoded `items`."""
-    return parse_frame(encode_header(sender, sequence) + b"".join(items) + tag)
+    """Return a relay's frame with `packets` and an invalid tag."""
+    hops = [Hop(packet, next_hop, is_upward) for packet in packets]
+    return encode_frame(Frame(sender, hops, advertisement=Advertisement())) + bytes(TAG_BYTES)

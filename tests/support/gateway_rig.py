@@ -130,7 +130,6 @@ class Gateway(HubClient):
 
     queued_bytes = 0
     is_queue_stalled = False  # Otherwise only proofs count as waiting.
-    is_scheduled = False
 
     def __init__(self, rig, short_address):
         super().__init__(rig)

@@ -129,7 +129,12 @@ class Endpoint:
     def list_event_contents(self, kind):
         return [event.message.content for event in self.events if event.kind == kind]
 
-    retry_timeout_min_s = 0
+    def get_retry_timeout_s(self, destination):
+        return 0
+
+    def expect_proof(self, packet):
+        pass
+
     has_uplink = True
 
     def can_reach(self, destination, now_s):

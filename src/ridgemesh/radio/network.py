@@ -125,7 +125,7 @@ class RadioNetwork:
         return self._forwarder.send_packets(fragments, is_upward, now_s)
 
     def expect_proof(self, packet: Packet) -> None:
-        """Have the queued `packet` repeated on its first hop, if its proof seems lost, until it is cancelled."""
+        """Repeat the queued `packet` on its first hop if its proof seems lost, until it is cancelled."""
         if packet.kind is PacketKind.MESSAGE:
             self._link.expect_proof(compute_digest(packet, True))
 

@@ -126,7 +126,7 @@ class Forwarder:
 
     @staticmethod
     def _is_whole(frame: Frame) -> bool:
-        """Return whether the next hop of `frame` may be skipped. Each relay on the way learns from reports."""
+        """Return whether the next hop of `frame` may be skipped. Each relay must learn from reports."""
         return not any(hop.packet.kind in _CONTROL_KINDS for hop in frame.hops)
 
     def _is_on_route(self, router: RelayRouter, hop: Hop) -> bool:
