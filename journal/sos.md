@@ -1,0 +1,63 @@
+# The handheld owns its SOS
+
+## Problem
+
+A proof ended an SOS. If the only online coordinator saved it and died, the next one never saw it, although its sender was in range.
+With no uplink, an SOS for `command` reached none of the 11 handhelds around its sender. Both were reproduced on real processes at 8669a8f.
+
+The requirement is that a new coordinator shows each open SOS within 3 minutes, and that 30 alerts two relays out do not overload the channel.
+
+## What is repeated
+
+These costs are estimates for three hops at 1 kbit/s. Only the last option was built.
+
+| Option | Cost | Why not |
+| --- | --- | --- |
+| Resend it as a message | About 5.6 s with the proof, so 30 alerts need more than the whole channel. | It also adds an outbox row each time. |
+| A 15-byte query, which a coordinator answers only if it lacks the SOS | 30% less than the chosen one | Recovery takes three crossings, and fails for a handheld that cannot receive. |
+| A roll call by each new coordinator | A district-wide broadcast at every start | It depends on the broadcast reaching the one handheld that matters. |
+| The SOS itself, at routine priority and with no proof | About 2.4 s | Chosen. A coordinator that has it ignores it, but notes that the sender was heard. |
+
+## Backing off
+
+All runs below are `benchmarks/sos.py`, simulated: 30 alerts in 60 s from one cell of teams of five. They used two development
+versions of the contention radio, so compare figures only within a table. The radio of 8669a8f collapses in this case: in two runs, not all
+alerts had a proof after 30 minutes.
+
+The first rule doubled the interval whenever a repetition was still queued after 15 s. A lost acknowledgement is enough for that, and 2 of
+30 simulated shift changes then missed the 3 minutes with only three alerts open. Now the first slow repetition is free, and the limit is 20 s.
+
+The radio's congestion level looked like the better signal, but 30 open alerts raise it by themselves. Two seeds each:
+
+| Backoff | Airtime of all radios, per second | All 30 shown to an empty log |
+| --- | --- | --- |
+| time in the queue (chosen; seeds 1 and 2) | 0.47, 0.51 | 145, 147 s |
+| doubling for each level above 2 (seeds 2 and 3) | 0.46, 0.44 | 524, 383 s |
+| above 3 | 0.48, 0.54 | 384, 237 s |
+| above 4 | 0.57, 0.64 | 257, 362 s |
+
+## A burst
+
+A late proof can mean that nobody is on duty, or that the channel is full. The first version alerted the neighbors and the team in both
+cases, and so made a burst worse. The figures are the mean time until the last alert is shown.
+
+| Version | Seeds 1 to 6 | Seeds 1 to 12 |
+| --- | --- | --- |
+| no repetitions and no nearby alerts | 687 s | 727 s |
+| repetitions, broadcasts and the team's copies | 1,299 s | |
+| the same without the team's copies | 855 s | |
+| each other SOS that was heard delays the broadcast and holds back the team's copies | 1,001 s | 1,121 s |
+| that, and no repetition after three other alerts in 10 minutes (chosen) | 852 s | 966 s |
+
+Single runs range from 380 to 1,800 s, so only the large differences mean much. The broadcast is the signal of a burst, because it says that
+a neighbor's SOS has no proof. The chosen version still costs a third more time than sending nothing further. The threshold of three keeps
+the 3 minutes for one or two casualties in the same place.
+
+The team's copies are routine messages. As emergencies, 120 of them would compete with the alerts themselves, and each copy to a radio that is
+off would be retried every 35 s.
+
+## Ending an SOS
+
+A closure is a notice from `command` to the sender, not a new kind of log entry. It replicates like an order, and a sender that is alive stops
+repeating. An acknowledgement that expired undelivered does not reopen the SOS by itself, because every dead radio would then sound the alarm
+after six hours. It reopens when the sender is heard again.
