@@ -118,7 +118,7 @@ def measure_console(url, peer_address):
     with launch_chromium() as browser:
         for name, fragment, selector in (
             ("conversation list", "", "a.row .preview"),
-            ("one conversation", f"#messages/{peer_address}", ".message"),
+            ("one conversation", f"#messages/private_{peer_address}", ".message"),
             ("map", "#map", ".leaflet-tooltip"),
             ("map with a track", f"#map/{peer_address}", ".leaflet-tooltip"),
             ("teams", "#teams", "details"),
