@@ -137,7 +137,7 @@ def request_json(layout, path):
     with closing(HTTPConnection("127.0.0.1", int(layout.api_port.read_text()))) as connection:
         connection.request("GET", f"/api/v1{path}", headers=headers)
         response = connection.getresponse()
-        return response.status == 200 and all(json.load(response).values())
+        return response.status == 200 and bool(next(iter(json.load(response).values())))
 
 
 def read_command_output(layout, command):
@@ -196,7 +196,7 @@ def measure_node(layout, process, peer):
     for command in (
         "inbox",
         "outbox",
-        f"send {peer.call_sign} Check",
+        f"send {peer.call_sign} Check --private",
         "conversations",
         "positions",
         "sos list",
@@ -215,7 +215,7 @@ def measure_node(layout, process, peer):
         print_timing(f"`GET {path}`", partial(request_json, layout, path))
     for operation, *arguments in (
         (client.list_inbox, 100),
-        (client.send_message, {"to": peer.call_sign, "text": TEXT}),
+        (client.send_message, {"to": peer.call_sign, "text": TEXT, "is_private": True}),
         (client.list_conversation_messages, peer.call_sign),
         (client.list_track, peer.call_sign),
         (client.get_group_message, client.list_group_messages()[0]["notice_id"]),
