@@ -1,11 +1,10 @@
-"""Small districts with enough traffic to engage the schedule."""
+"""Small districts with steady traffic."""
 
 from itertools import combinations
 from random import Random
 
 from support.simulation import create_chain, create_simulation
 
-from ridgemesh.radio.access.load import LoadMonitor
 from ridgemesh.testbed.report import ON_TIME_LIMIT_S, compute_time_to_proof_s
 
 ROUTERS = ("gateway0", "relay0", "relay1", "gateway1")
@@ -39,29 +38,12 @@ def create_district(seed=1, links=None, startup_s=300, **options):
     )
 
 
-def create_scheduled_district(seed=1, **options):
+def create_busy_district(seed=1, **options):
+    """Return a district whose queues and congestion levels reflect recent traffic."""
     simulation = create_district(seed, **options)
-    engage_schedule(simulation)
+    run_traffic(simulation, 30, 900)
+    run_traffic(simulation, 60, 450)
     return simulation
-
-
-def engage_schedule(simulation, load_per_hour=900):
-    for _ in range(20):
-        run_traffic(simulation, 30, load_per_hour)
-        if is_scheduled(simulation.gateways[0]) and is_scheduled(simulation.relays[0]):
-            run_traffic(simulation, 60, load_per_hour / 2)
-            return
-    raise AssertionError(f"the schedule did not engage at {load_per_hour=}")
-
-
-def force_access_method(monkeypatch, has_schedule):
-    """Make the gateways' choice of the access method independent of the load."""
-    constant = property(lambda self: has_schedule, lambda self, value: None)
-    monkeypatch.setattr(LoadMonitor, "is_schedule_needed", constant, raising=False)
-
-
-def is_scheduled(node):
-    return node.get_node_status()["radio"]["is_scheduled"]
 
 
 def run_traffic(simulation, duration_s, load_per_hour=500):
