@@ -6,6 +6,7 @@ from support.mentions import open_link, request_path, send_data
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.gateway.boundary import RADIO_STATE_BYTES_MIN
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.testbed.flash import SimulatedFlash
@@ -57,7 +58,7 @@ def test_full_tables_refuse_without_eviction_and_survive_each_kind_of_restart():
     gateway.deliver_packet(Packet(PacketKind.MESSAGE, handhelds[0], COORDINATOR, b"help", is_emergency=True))
     rig.advance_time(1.1 + 2 * LATENCY_S)
     assert count_coordinator_packets(gateway) == 1
-    assert gateway.arena.remaining_bytes >= 14_100
+    assert gateway.arena.remaining_bytes >= RADIO_STATE_BYTES_MIN
 
 
 def test_replies_are_admitted_for_thirty_minutes_and_then_expire():
@@ -160,7 +161,7 @@ def test_verified_path_response_reaches_each_requester_once():
 @pytest.mark.parametrize("budget_bytes", [23_000, 32_768, 1_000_000])
 def test_tables_scale_with_budget(budget_bytes):
     rig, gateway, handheld = create_attached_rig(budget_bytes=budget_bytes)
-    assert gateway.arena.remaining_bytes >= 14_100
+    assert gateway.arena.remaining_bytes >= RADIO_STATE_BYTES_MIN
     rig.assert_reachable(handheld)
 
 

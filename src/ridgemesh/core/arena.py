@@ -1,8 +1,23 @@
 """Start-up allocation of all long-lived relay and gateway state from one budget."""
 
+from dataclasses import dataclass
+
 from ridgemesh.core.errors import InputError
 
 DEFAULT_STATE_BUDGET_BYTES = 65_536
+
+
+@dataclass(slots=True)
+class Region:
+    """The start of a `buffer` whose owner lends its unused bytes to a queue.
+
+    The queue keeps its end in `used_bytes`, and appends only up to `limit_bytes`. The owner may lower
+    `limit_bytes` below `used_bytes`, but leaves the used bytes alone.
+    """
+
+    buffer: bytearray
+    limit_bytes: int
+    used_bytes: int = 0
 
 
 class Arena:
@@ -32,6 +47,10 @@ class Arena:
         buffer = bytearray(size_bytes)
         self._views[name] = memoryview(buffer)
         return buffer
+
+    def allocate_region(self, name: str, size_bytes: int) -> Region:
+        """Return a region that borrows nothing."""
+        return Region(self.allocate_buffer(name, size_bytes), size_bytes)
 
     def get_buffer_sizes(self) -> dict[str, int]:
         return {name: len(view) for name, view in self._views.items()}

@@ -21,6 +21,7 @@ from ridgemesh.radio.wire.proofs import (
 _KEY_BYTES = 14  # A record then has exactly two table rows.
 _RECORD_BYTES = _KEY_BYTES + SHARE_ID_BYTES
 _RECORD_COUNT = 64  # As many single shares take 25 s of airtime.
+FIRST_ID_BYTES_MAX = _RECORD_COUNT * _RECORD_BYTES
 
 
 class FirstIdCache:
@@ -43,9 +44,9 @@ class FirstIdCache:
         rows[start:end] = (rows[start:end] + _compute_key(payload) + first_id)[_RECORD_BYTES:]
 
     def _get_bounds(self) -> tuple[int, int]:
-        used_bytes = len(self._table) * self._table.row_bytes
+        used_bytes = self._table.end_offset
         end = max(used_bytes, len(self._table.rows) - FACT_BYTES_MAX)
-        return max(used_bytes, end - _RECORD_COUNT * _RECORD_BYTES), end
+        return max(used_bytes, end - FIRST_ID_BYTES_MAX), end
 
 
 class ProofAggregator:

@@ -18,14 +18,14 @@ from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.core.ports import Flash, RadioParameters, UplinkPort
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.gateway.aggregation import FirstIdCache, ProofAggregator
+from ridgemesh.gateway.aggregation import FIRST_ID_BYTES_MAX, FirstIdCache, ProofAggregator
 from ridgemesh.gateway.announce_store import AnnounceStore
 from ridgemesh.gateway.attachments import Attachments, RadioPort
 from ridgemesh.gateway.backlog import RadioBacklog
 from ridgemesh.gateway.boot_counter import BootCounter
 from ridgemesh.gateway.entries import EntryKind, PathState, Record
 from ridgemesh.gateway.filter import BoundaryFilter, Verdict
-from ridgemesh.gateway.handheld_cache import HandheldCache
+from ridgemesh.gateway.handheld_cache import FACT_BYTES_MAX, HandheldCache
 from ridgemesh.gateway.hold_queue import HoldQueue
 from ridgemesh.gateway.inbound import InboundForwarder
 from ridgemesh.gateway.journal import Journal
@@ -38,7 +38,7 @@ from ridgemesh.gateway.routing import DeliveryRouter
 from ridgemesh.gateway.whitelist import Whitelist
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
-RADIO_STATE_BYTES_MIN = 14_100
+RADIO_STATE_BYTES_MIN = 11_100
 
 # Handhelds' paths have their own tunnel, so that the gateway can reach its peers before it restores them.
 _HANDHELD_TUNNEL_HASH = sha256(b"ridgemesh handhelds").digest()
@@ -114,9 +114,16 @@ class Boundary:
         later_parts = BoundaryFilter, Replicator, HoldQueue, RadioBacklog, DeliveryRouter, InboundForwarder
         reserved_bytes = RADIO_STATE_BYTES_MIN + sum(part.STATE_BYTES for part in later_parts)
         whitelist = Whitelist(
-            arena, reserved_bytes, self._journal, short_address, self._replicate_records, now_s
+            arena,
+            reserved_bytes,
+            FACT_BYTES_MAX + FIRST_ID_BYTES_MAX,
+            self._journal,
+            short_address,
+            self._replicate_records,
+            now_s,
         )
         self.whitelist = whitelist
+        self.queue_region = whitelist.queue_region
         self._filter = BoundaryFilter(arena, whitelist.tables, identity.address, self._receive_packet)
         self._replicator = Replicator(arena, channel, self._journal, whitelist)
         cache, hold_queue = HandheldCache(whitelist.tables[EntryKind.REMOTE]), HoldQueue(arena)

@@ -26,9 +26,7 @@ class HandheldCache:
 
     def __init__(self, table: HashTable) -> None:
         offset_min = len(table.rows) - FACT_BYTES_MAX
-        self._records = RecordCache(
-            table.rows, _VALUE_BYTES, lambda: max(offset_min, len(table) * table.row_bytes)
-        )
+        self._records = RecordCache(table.rows, _VALUE_BYTES, lambda: max(offset_min, table.end_offset))
 
     def get_value(self, fact: Fact, handheld: int) -> int | None:
         value = self._records.get_value(_create_key(fact, handheld))

@@ -17,15 +17,17 @@ from ridgemesh.gateway.entries import (
     ReplyEntry,
 )
 from ridgemesh.gateway.journal import Journal
-from ridgemesh.gateway.table import HashTable, compute_table_bytes
+from ridgemesh.gateway.table import HashTable, LendingHashTable, compute_table_bytes
 from ridgemesh.radio.payloads import RefusalReason
 
 # These are indexed by EntryKind. Capacities apply to the default budget; the reserve comes on top.
 _TABLE_NAMES = ("local_addresses", "remote_addresses", "awaited_proofs", "links")
 _CAPACITIES = (600, 2000, 200, 32)
 _EMERGENCY_RESERVES = (4, 8, 4, 2)
-_SPARE_ROW_COUNTS = (0, 3, 0, 0)  # What remains of the `HandheldCache` when the table is full.
+_QUEUE_ROW_COUNT = 200  # The 3,000 bytes that the radio queue always has.
+_SPARE_ROW_COUNTS = (0, _QUEUE_ROW_COUNT + 3, 0, 0)  # The `HandheldCache` keeps 3 rows of a full table.
 _QUOTA_COSTS = (0, 1, 2, 8)
+_QUEUE_DRAIN_S = 30
 
 # A member's quota applies only to a table that is at least half full.
 _QUOTA_LIMIT = 48
@@ -63,7 +65,7 @@ def _compute_capacities(arena: Arena, reserved_bytes: int) -> list[int]:
     for percent in range(max(percent_max, _CAPACITY_PERCENT_MIN), _CAPACITY_PERCENT_MIN - 1, -1):
         capacities = [_CAPACITIES[kind] * percent // 100 + _EMERGENCY_RESERVES[kind] for kind in EntryKind]
         table_bytes = sum(
-            compute_table_bytes(capacities[kind] + _SPARE_ROW_COUNTS[kind], LAYOUTS[kind].value_bits)
+            compute_table_bytes(capacities[kind], LAYOUTS[kind].value_bits, _SPARE_ROW_COUNTS[kind])
             for kind in EntryKind
         )
         required_bytes = arena.allocated_bytes + table_bytes + reserved_bytes
@@ -75,24 +77,29 @@ def _compute_capacities(arena: Arena, reserved_bytes: int) -> list[int]:
 
 
 class Whitelist:
-    """Restores itself from `journal`. Every durable change goes to flash, then to `replicate_records`."""
+    """Restores itself from `journal`. Every durable change goes to flash, then to `replicate_records`.
+
+    Caches may use the last `cache_bytes` of the remote table, and the radio queue its first rows.
+    """
 
     def __init__(
         self,
         arena: Arena,
         reserved_bytes: int,
+        cache_bytes: int,
         journal: Journal,
         own_short_address: int,
         replicate_records: Callable[[Sequence[Record], float], None],
         now_s: float,
     ) -> None:
         capacities = _compute_capacities(arena, reserved_bytes)
-        self.tables = tuple(
-            HashTable(
-                arena, _TABLE_NAMES[kind], capacities[kind], LAYOUTS[kind].value_bits, _SPARE_ROW_COUNTS[kind]
-            )
+        local, remote, *others = (
+            (arena, _TABLE_NAMES[kind], capacities[kind], LAYOUTS[kind].value_bits, _SPARE_ROW_COUNTS[kind])
             for kind in EntryKind
         )
+        remote_table = LendingHashTable(*remote, own_row_count=_QUEUE_ROW_COUNT, cache_bytes=cache_bytes)
+        self.tables = (HashTable(*local), remote_table, *(HashTable(*arguments) for arguments in others))
+        self.queue_region = remote_table.region
         self.next_tick_s = now_s + TICK_S
         self.storage_error_count = 0
         self._journal = journal
@@ -208,6 +215,9 @@ class Whitelist:
             lifetimes = sorted(value & LAYOUTS[kind].lifetime_max for _, value in table.iterate_items())
             retry_after_s = self.next_tick_s - now_s + (lifetimes[excess_count] - 1) * TICK_S
             raise MentionRefusedError(RefusalReason.TABLE_FULL, retry_after_s, key)
+        # The radio queue has yet to leave the rows that it borrowed. One packet can name two addresses.
+        if not table.has_free_rows(min(2, table.capacity - len(table))):
+            raise MentionRefusedError(RefusalReason.TABLE_FULL, _QUEUE_DRAIN_S, key)
 
     def _charge_quota(
         self, address: bytes, kinds: list[EntryKind], key: bytes, is_emergency: bool, now_s: float
@@ -276,7 +286,7 @@ class Whitelist:
         """Apply `record` to its table, and return the result if the entry changed."""
         layout, table = LAYOUTS[record.kind], self.tables[record.kind]
         value = self._load_value(record.kind, record.key)
-        if value is None and len(table) == table.capacity:
+        if value is None and not table.has_free_rows(1):
             return None
         current = layout.create_record(record.kind, record.key, value or 0)
         lifetime_ticks = max(current.lifetime_ticks, record.lifetime_ticks)

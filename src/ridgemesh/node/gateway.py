@@ -32,7 +32,7 @@ class GatewayNode(RouterNode):
             random=context.random,
             now_s=now_s,
         )
-        super().__init__(context, arena, now_s, self.boundary.channel)
+        super().__init__(context, arena, now_s, self.boundary.channel, self.boundary.queue_region)
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         self.boundary.start_broadcast = self._broadcaster.start_broadcast
         self.boundary.attach_radio(self.radio, now_s)

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from ridgemesh.core.arena import Arena
+from ridgemesh.core.arena import Arena, Region
 from ridgemesh.node.base import Node, NodeContext
 from ridgemesh.node.updates.radio_exchange import RadioExchange
 from ridgemesh.node.updates.updater import MembershipUpdater
@@ -22,6 +22,7 @@ class RadioNode(Node):
         deliver_packet: Callable[[Packet, float], bool],
         now_s: float,
         peers: PeerPort | None = None,
+        queue_region: Region | None = None,
     ) -> None:
         assert context.membership is not None and context.modem is not None
         self.context = context
@@ -40,6 +41,7 @@ class RadioNode(Node):
             now_s=now_s,
             updates=RadioExchange(context, self.updater, now_s),
             peers=peers,
+            queue_region=queue_region,
         )
         self.updater.subscribe_to_keys(self.radio.set_district_keys)
 

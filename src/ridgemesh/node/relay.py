@@ -1,6 +1,6 @@
 """The relay role, and the base class that it shares with the gateway."""
 
-from ridgemesh.core.arena import Arena
+from ridgemesh.core.arena import Arena, Region
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.health import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S, HealthSampler
 from ridgemesh.node.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
@@ -16,7 +16,12 @@ class RouterNode(RadioNode):
     """What relays and gateways share: group broadcasts and health reports."""
 
     def __init__(
-        self, context: NodeContext, arena: Arena, now_s: float, peers: PeerPort | None = None
+        self,
+        context: NodeContext,
+        arena: Arena,
+        now_s: float,
+        peers: PeerPort | None = None,
+        queue_region: Region | None = None,
     ) -> None:
         assert context.membership is not None
         self._roster = context.membership.roster
@@ -29,7 +34,7 @@ class RouterNode(RadioNode):
             self._send_packet,
             self._list_broadcast_routes,
         )
-        super().__init__(context, arena, self._receive_packet, now_s, peers)
+        super().__init__(context, arena, self._receive_packet, now_s, peers, queue_region)
 
     def get_timer(self) -> float:
         return min(super().get_timer(), self._broadcaster.timer_s)

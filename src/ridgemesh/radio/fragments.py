@@ -58,7 +58,7 @@ class Reassembler:
     """Keeps the newest fragments. An evicted one returns with the sender's next attempt."""
 
     def __init__(self, arena: Arena) -> None:
-        self._fragments = PacketQueue(arena, "radio_reassembly", _REASSEMBLY_BYTES)
+        self._fragments = PacketQueue(arena.allocate_region("radio_reassembly", _REASSEMBLY_BYTES))
 
     def add_fragment(self, packet: Packet) -> Packet | None:
         """Store `packet`, or return the whole packet if `packet` completes it.

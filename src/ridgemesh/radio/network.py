@@ -5,7 +5,7 @@ from collections.abc import Callable
 from random import Random
 from typing import Any
 
-from ridgemesh.core.arena import Arena
+from ridgemesh.core.arena import Arena, Region
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.ports import ModemPort, RadioParameters
 from ridgemesh.crypto.roster import Role, Roster
@@ -55,6 +55,7 @@ class RadioNetwork:
         now_s: float,
         updates: UpdateExchange | None = None,
         peers: PeerPort | None = None,
+        queue_region: Region | None = None,
     ) -> None:
         if parameters.mtu_bytes < MTU_BYTES_MIN:
             raise InputError(f"mtu_bytes={parameters.mtu_bytes} is below the minimum of {MTU_BYTES_MIN}")
@@ -75,7 +76,7 @@ class RadioNetwork:
             HandheldRouter(context, now_s) if self._is_handheld else RelayRouter(context, now_s)
         )
         congestion = self._congestion = CongestionControl(context, now_s)
-        link = self._link = LinkLayer(context, router, congestion)
+        link = self._link = LinkLayer(context, router, congestion, queue_region)
         self._peers = PeerGateways(context, self._get_relay_router(), peers, now_s) if peers else None
         self._forwarder = Forwarder(context, router, link, self._peers, self._deliver_packet)
         self._transceiver = Transceiver(context, router, link, authenticator, updates, now_s)

@@ -17,6 +17,7 @@ import math
 from collections.abc import Collection, Iterable, Sequence
 from typing import Protocol
 
+from ridgemesh.core.arena import Region
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
@@ -35,7 +36,7 @@ from ridgemesh.radio.link.queue import (
 from ridgemesh.radio.packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.wire.proofs import list_recipients, readdress_proof
 
-_QUEUE_BYTES = {Role.HANDHELD: 5000, Role.RELAY: 6000, Role.GATEWAY: 5000}
+_QUEUE_BYTES = {Role.HANDHELD: 5000, Role.RELAY: 6000, Role.GATEWAY: 3000}  # A gateway borrows more.
 # A full queue refuses new work first, and so pushes the backlog toward the senders' outboxes.
 _UPWARD_SHARE = 0.5
 _DOWNWARD_SHARE = 0.8
@@ -107,7 +108,9 @@ def needs_ack(entry: QueueEntry) -> bool:
 class LinkLayer:
     """`due_s` is the time from which a packet may be sent; likewise for emergencies alone."""
 
-    def __init__(self, context: RadioContext, routes: Routes, timing: Timing) -> None:
+    def __init__(
+        self, context: RadioContext, routes: Routes, timing: Timing, region: Region | None = None
+    ) -> None:
         self._context = context
         self._routes = routes
         self._timing = timing
@@ -115,7 +118,9 @@ class LinkLayer:
         lifetime_s = _OWN_LIFETIME_S if self._is_handheld else _FORWARDED_LIFETIME_S
         self._lifetime_s = lifetime_s * context.time_scale
         self.feedback = Feedback(context)
-        self.queue = PacketQueue(context.arena, "radio_queue", _QUEUE_BYTES[context.role])
+        self.queue = PacketQueue(
+            region or context.arena.allocate_region("radio_queue", _QUEUE_BYTES[context.role])
+        )
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
         self._answered_frame = 0, 0, -math.inf  # The sender, sequence and time of the last proof or notice.
         self._updated_s = 0.0

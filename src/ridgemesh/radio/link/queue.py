@@ -7,7 +7,7 @@ from functools import partial
 from hashlib import blake2s
 from typing import NamedTuple
 
-from ridgemesh.core.arena import Arena
+from ridgemesh.core.arena import Region
 from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.radio.frame import ACK_BYTES, Hop
 from ridgemesh.radio.packet import Packet, PacketKind
@@ -80,14 +80,21 @@ _create_entry = partial(tuple.__new__, QueueEntry)
 
 
 class PacketQueue:
-    def __init__(self, arena: Arena, name: str, capacity_bytes: int) -> None:
-        self._buffer = arena.allocate_buffer(name, capacity_bytes)
-        self.capacity_bytes = capacity_bytes
-        self.used_bytes = 0
+    def __init__(self, region: Region) -> None:
+        self._region = region
+        self._buffer = region.buffer
+
+    @property
+    def used_bytes(self) -> int:
+        return self._region.used_bytes
+
+    @property
+    def capacity_bytes(self) -> int:
+        return max(self._region.limit_bytes, self.used_bytes)
 
     def has_room(self, packets: Iterable[Packet], capacity_share: float = 1.0) -> bool:
         size_bytes = sum(_HEADER.size + len(packet.payload) for packet in packets)
-        return self.used_bytes + size_bytes <= self.capacity_bytes * capacity_share
+        return self.used_bytes + size_bytes <= self._region.limit_bytes * capacity_share
 
     def measure_backlog_bytes(self) -> int:
         """Return the bytes of the packets that are unacknowledged. The others give way to any new packet."""
@@ -116,7 +123,7 @@ class PacketQueue:
             payload_bytes=len(packet.payload),
         )
         self.store_entry(entry)
-        self.used_bytes += _HEADER.size + entry.payload_bytes
+        self._region.used_bytes += _HEADER.size + entry.payload_bytes
         self._buffer[entry.offset + _HEADER.size : self.used_bytes] = packet.payload
 
     def list_entries(self) -> list[QueueEntry]:
@@ -151,5 +158,5 @@ class PacketQueue:
     def remove_entries(self, entries: Iterable[QueueEntry]) -> None:
         for entry in sorted(entries, reverse=True):
             tail = self._buffer[entry.offset + _HEADER.size + entry.payload_bytes : self.used_bytes]
-            self.used_bytes = entry.offset + len(tail)
+            self._region.used_bytes = entry.offset + len(tail)
             self._buffer[entry.offset : self.used_bytes] = tail

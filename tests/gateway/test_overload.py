@@ -1,0 +1,128 @@
+"""P5 while the radio queue fills: who waits, who is told to retry, and which rows the queue borrows."""
+
+from random import Random
+
+import pytest
+from support.gateway_rig import COORDINATOR, create_attached_rig
+from support.mentions import send_data
+
+from ridgemesh.backbone.packet import BackbonePacket, PacketType
+from ridgemesh.core.arena import Arena
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.gateway.handheld_cache import FACT_BYTES_MAX, Fact, HandheldCache
+from ridgemesh.gateway.table import LendingHashTable
+from ridgemesh.radio import payloads
+from ridgemesh.radio.packet import Packet, PacketKind
+
+
+def test_deferred_message_stays_with_its_sender_until_there_is_room():
+    rig, gateway, handheld = create_attached_rig()
+    packet, dispatcher = (
+        Packet(PacketKind.MESSAGE, COORDINATOR, handheld, b"order"),
+        rig.coordinator.transport.dispatcher,
+    )
+    gateway.queued_bytes = 2500  # 20 s of airtime.
+    sent_count = len(rig.coordinator.sent_packets)
+    dispatcher.send_packet(packet, rig.now_s)
+    rig.advance_time(600)
+    assert dispatcher.is_waiting(packet) and not gateway.list_messages()
+    assert 600 / 30 <= len(rig.coordinator.sent_packets) - sent_count <= 600 / 20 + len(rig.gateways)
+    gateway.queued_bytes = 0
+    rig.advance_time(31)
+    assert gateway.list_messages() == [b"order"] and not dispatcher.is_waiting(packet)
+
+
+@pytest.mark.parametrize(
+    ("queued_bytes", "expected_names"),
+    [
+        (1400, {"message", "proof", "outsider", "emergency"}),
+        (1600, {"proof", "outsider", "emergency"}),
+        (2900, {"outsider", "emergency"}),
+    ],
+)
+def test_senders_that_can_retry_wait_first(queued_bytes, expected_names):
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    send_data(gateway, handheld, generate_identity(rig.random))
+    gateway.queued_bytes = queued_bytes
+    for kind, name in (
+        (PacketKind.MESSAGE, "message"),
+        (PacketKind.PROOF, "proof"),
+        (PacketKind.MESSAGE, "emergency"),
+    ):
+        packet = Packet(kind, COORDINATOR, handheld, name.encode(), name == "emergency")
+        rig.coordinator.transport.send_packet(packet, rig.now_s)
+    rig.advance_time(2)
+    names = {
+        payload.decode() for payload in gateway.list_messages() + gateway.list_messages(PacketKind.PROOF)
+    }
+    replies = (
+        BackbonePacket(PacketType.DATA, rig.identities[handheld].address, rig.random.randbytes(240))
+        for _ in range(7)
+    )
+    names |= (
+        {"outsider"} if all(map(gateway.inject_packet, replies)) else set()
+    )  # Beyond the guaranteed share.
+    assert names == expected_names
+
+
+@pytest.mark.parametrize(("payload_bytes", "expected_count"), [(200, 2), (50, 8)])
+def test_busy_sender_leaves_room_for_a_short_message_of_another(payload_bytes, expected_count):
+    rig, gateway, handheld = create_attached_rig(coordinator_count=2)
+    gateway.is_queue_stalled = True
+    for index in range(20):
+        rig.coordinator.send_message(handheld, bytes([index]) * payload_bytes)
+        rig.advance_time(0.5)
+    rig.coordinators[1].send_message(handheld, b"short")
+    rig.advance_time(2)
+    assert list(map(len, gateway.list_messages())) == [payload_bytes] * expected_count + [5]
+
+
+def test_table_queue_and_cache_share_rows_without_corrupting_each_other():
+    random = Random(1)
+    table = LendingHashTable(
+        Arena(30_000), "table", 1500, 4, 21, own_row_count=20, cache_bytes=FACT_BYTES_MAX
+    )
+    region, cache, entries, facts, queued_data, limits_bytes = (
+        table.region,
+        HandheldCache(table),
+        {},
+        {},
+        b"",
+        set(),
+    )
+    for entry_count in 1500, 0, 700, 200, 1500:
+        while len(entries) != entry_count:
+            if random.random() < 0.01 or not table.has_free_rows(len(entries) < entry_count):
+                queued_data = random.randbytes(random.randint(0, region.limit_bytes))
+                region.buffer[: len(queued_data)], region.used_bytes = queued_data, len(queued_data)
+            elif len(entries) < entry_count:
+                key = random.randbytes(16)
+                table.set_value(key, entries.setdefault(key, random.randrange(16)))
+            else:
+                table.remove_key(entries.popitem()[0])
+            handheld = random.randrange(1, 2000)
+            assert cache.get_value(Fact.LOCATION, handheld) in (None, facts.get(handheld))
+            facts[handheld] = random.randrange(8000)
+            cache.set_value(Fact.LOCATION, handheld, facts[handheld])
+            assert region.buffer.startswith(queued_data)
+            limits_bytes.add(region.limit_bytes)
+        assert dict(table.iterate_items()) == entries
+    assert (min(limits_bytes), max(limits_bytes)) == (300, 12_300)
+
+
+def test_mention_waits_for_rows_that_the_queue_still_uses():
+    rig, gateway, _ = create_attached_rig(gateway_count=1, handheld_count=60)
+    region = gateway.boundary.queue_region
+    region.used_bytes = region.limit_bytes
+    assert region.limit_bytes == 15_000
+
+    def request_paths():
+        for index in range(1300):
+            gateway.deliver_payload(rig.handhelds[index % 60], payloads.PathRequest(rig.random.randbytes(16)))
+        return gateway.get_entry_counts()[1]
+
+    assert 1200 <= request_paths() <= 1208
+    assert region.limit_bytes < 6000 and gateway.list_payloads(payloads.Refusal)[-1].retry_after_s == 30
+    region.used_bytes = 3000
+    assert request_paths() == 2000
+    assert region.limit_bytes == 3000
