@@ -28,14 +28,13 @@ _CONTROL_WINDOW_S = 12.0
 _CONTROL_WINDOW_MAX_S = 300.0
 _FIRST_WINDOW_SHARE = 0.5
 _RETRY_WINDOW_S = 2.0
-_EMERGENCY_SHARE = 0.5  # Of each window. Emergencies have priority inside the control, not an exemption.
+_EMERGENCY_SHARE = 0.25  # Of each delay and timeout, on a clear channel.
+_EMERGENCY_LEVEL_MAX = 4.0
 _CELL_ACK_DELAY_S = 3.5
 _ACK_DELAY_S = 12.0  # An acknowledgement waits this long for a frame that is sent anyway.
-_EMERGENCY_ACK_DELAY_S = 0.6
 _HANDHELD_ACK_TIMEOUT_S = 5.0
 _CELL_ACK_TIMEOUT_S = 22.0
 _RELAY_ACK_TIMEOUT_S = 22.0
-_EMERGENCY_ACK_TIMEOUT_S = 5.0
 _FEEDBACK_DELAY_S = 1.1  # A frame waits this long for the channel, and cannot take acknowledgements then.
 _PROOF_TIMEOUT_S = 80.0
 _PROOF_TIMEOUT_WINDOW_COUNT = 2.0
@@ -107,20 +106,28 @@ class CongestionControl:
             window_s = min(_CONTROL_WINDOW_S * 2.0 ** (entry.attempt_count - 1), _CONTROL_WINDOW_MAX_S)
         elif (exponent := entry.attempt_count - _FREE_ATTEMPT_COUNT) > 0:
             window_s = min(_ATTEMPT_WINDOW_S * 2.0**exponent, _ATTEMPT_WINDOW_MAX_S)
-        backoff_s += context.draw_delay_s(window_s / 2, window_s) * self._is_handheld
-        return backoff_s * (_EMERGENCY_SHARE if entry.is_emergency else 1)
+        backoff_s *= self._get_share(entry.is_emergency)
+        return backoff_s + context.draw_delay_s(window_s / 2, window_s) * self._is_handheld
+
+    def _get_share(self, is_emergency: bool) -> float:
+        """Emergencies get priority inside the control: their advantage ends where they cause the congestion."""
+        if not is_emergency:
+            return 1.0
+        return min(_EMERGENCY_SHARE + (1 - _EMERGENCY_SHARE) * self.last_level / _EMERGENCY_LEVEL_MAX, 1.0)
 
     def get_ack_delay_s(self, is_emergency: bool, sender: int) -> float:
         delay_s = _ACK_DELAY_S if self._context.is_relay(sender) else _CELL_ACK_DELAY_S
-        return (_EMERGENCY_ACK_DELAY_S if is_emergency else delay_s) * self._context.time_scale
+        return delay_s * self._get_share(is_emergency) * self._context.time_scale
 
     def get_ack_timeout_s(self, is_emergency: bool, next_hop: int) -> float:
         timeout_s = _RELAY_ACK_TIMEOUT_S if self._context.is_relay(next_hop) else _CELL_ACK_TIMEOUT_S
         timeout_s = _HANDHELD_ACK_TIMEOUT_S if self._is_handheld else timeout_s
-        timeout_s = (_EMERGENCY_ACK_TIMEOUT_S if is_emergency else timeout_s) * self._context.time_scale
+        timeout_s = (
+            max(timeout_s * self._get_share(is_emergency), _HANDHELD_ACK_TIMEOUT_S) * self._context.time_scale
+        )
         return timeout_s + _ACCESS_TIMEOUT_COUNT * self._access_delay_s
 
     def draw_proof_timeout_s(self, is_emergency: bool, now_s: float) -> float:
         timeout_s = self._context.draw_delay_s(_PROOF_TIMEOUT_S, 1.3 * _PROOF_TIMEOUT_S)
         timeout_s += _PROOF_TIMEOUT_WINDOW_COUNT * self.get_window_s(now_s)
-        return timeout_s * (_EMERGENCY_SHARE if is_emergency else 1)
+        return timeout_s * self._get_share(is_emergency)

@@ -16,6 +16,10 @@ _GATEWAY_GAP_S = 3.7  # After a frame with packets, while its next hop passes th
 _RELAY_GAP_S = 6.0
 _HANDHELD_GAP_S = 2.4
 _LOSS_GAP_S = 9.0  # Added for a handheld, times the square of its share of retries.
+# A relay's pause between frames to other relays, times a power of its share of retries. Unlike the gap,
+# a handheld's frame does not end it: hidden relays would then collide at their parent at their cells' rate.
+_RELAY_PAUSE_S = 40.0
+_PAUSE_EXPONENT = 3.0
 _GAP_WINDOW_SHARE = 0.3
 _RETRY_SHARE_GAIN = 0.25
 _RETRY_SHARE_MEMORY_S = 120.0
@@ -47,7 +51,7 @@ class ChannelAccess:
         self._congestion = congestion
         self._is_handheld = context.role is Role.HANDHELD
         self._gap_end_s = self._silence_start_s = self._silence_end_s = self._sent_s = -math.inf
-        self._has_sent_packets = False
+        self._next_hop = 0  # Of the last frame, if it had packets.
         self._retry_share = 0.0
         self._access_silence_s = _ACCESS_SILENCE_COUNT * context.access_delay_s
 
@@ -60,7 +64,7 @@ class ChannelAccess:
         """Send and return the frame that was due at `get_timer()`, unless the duty cycle forbids it."""
         if not (limit_bytes := self._modem.request_frame_bytes(now_s)):
             return None
-        self._has_sent_packets = False
+        self._next_hop = 0
         if not (data := self._transceiver.take_standalone_frame(now_s)):
             if now_s < self.get_timer():
                 return None
@@ -71,23 +75,25 @@ class ChannelAccess:
         return data
 
     def _record_own_attempt(self, frame: Frame, now_s: float) -> None:
-        self._has_sent_packets = True
-        if self._is_handheld:
+        self._next_hop = frame.hops[0].next_hop
+        if self._is_handheld or self._context.is_relay(self._next_hop):
             self._retry_share *= math.exp((self._sent_s - now_s) / _RETRY_SHARE_MEMORY_S)
             self._retry_share += _RETRY_SHARE_GAIN * (frame.is_retry - self._retry_share)
             self._sent_s = now_s
-        elif self._context.is_relay(frame.hops[0].next_hop):
-            self._congestion.record_attempt(frame.is_retry, _OWN_ATTEMPT_WEIGHT, now_s)
+            if not self._is_handheld:
+                self._congestion.record_attempt(frame.is_retry, _OWN_ATTEMPT_WEIGHT, now_s)
 
     def handle_frame_end(self, now_s: float) -> None:
-        if self._has_sent_packets:
-            gap_s = _GATEWAY_GAP_S if self._context.role is Role.GATEWAY else _RELAY_GAP_S
+        context = self._context
+        if self._next_hop:
+            gap_s = _GATEWAY_GAP_S if context.role is Role.GATEWAY else _RELAY_GAP_S
             if self._is_handheld:
                 gap_s = _HANDHELD_GAP_S + _LOSS_GAP_S * self._retry_share**2
-            gap_s = gap_s * self._context.time_scale + _GAP_WINDOW_SHARE * self._congestion.get_window_s(
-                now_s
-            )
-            self._gap_end_s = now_s + gap_s * self._context.random.uniform(0.7, 1.3)
+            elif context.is_relay(self._next_hop):
+                pause_s = _RELAY_PAUSE_S * self._retry_share**_PAUSE_EXPONENT
+                self._link.relay_pause_end_s = now_s + context.draw_delay_s(0.5 * pause_s, 1.5 * pause_s)
+            gap_s = gap_s * context.time_scale + _GAP_WINDOW_SHARE * self._congestion.get_window_s(now_s)
+            self._gap_end_s = now_s + gap_s * context.random.uniform(0.7, 1.3)
         self._link.handle_frame_end(now_s)
 
     def observe_frame(self, frame: Frame, parent: int, now_s: float) -> None:
@@ -103,6 +109,9 @@ class ChannelAccess:
         for hop in hops:
             if hop.next_hop == context.own_address:
                 self._gap_end_s = -math.inf  # The others in range keep silent for this node's answer.
+                if frame.advertisement and self._link.relay_pause_end_s > now_s:
+                    self._link.relay_pause_end_s = now_s
+                    self._link.update_timers(now_s)
                 return
             has_answer = (
                 has_answer

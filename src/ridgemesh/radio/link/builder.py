@@ -18,7 +18,7 @@ def _get_group(context: RadioContext, entry: QueueEntry) -> tuple[int, bool]:
 
 def select_entries(context: RadioContext, link: LinkLayer, room_bytes: int, now_s: float) -> list[QueueEntry]:
     """Return the first due entry, and those that may share its frame, with their next hops."""
-    entries = link.list_sendable_entries()
+    entries = link.list_sendable_entries(now_s)
     entries.sort(key=lambda entry: (entry.due_s > now_s, rank_entry(entry)))
     if not entries or entries[0].due_s > now_s:
         return []

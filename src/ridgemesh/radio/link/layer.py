@@ -123,6 +123,7 @@ class LinkLayer:
         )
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
         self._answered_frame = 0, 0, -math.inf  # The sender, sequence and time of the last proof or notice.
+        self.relay_pause_end_s = -math.inf  # No packet goes to a relay before this time.
         self._updated_s = 0.0
         self.retransmission_count = self.drop_count = 0
 
@@ -160,13 +161,16 @@ class LinkLayer:
     def list_entries(self, state: EntryState) -> list[QueueEntry]:
         return [entry for entry in self.queue.list_entries() if entry.state == state]
 
-    def list_sendable_entries(self) -> list[QueueEntry]:
+    def list_sendable_entries(self, now_s: float) -> list[QueueEntry]:
         """Return the waiting entries that have a route, with their next hops."""
         return [
             entry._replace(next_hop=next_hop)
             for entry in self.list_entries(EntryState.WAITING)
-            if (next_hop := self._routes.get_next_hop(entry))
+            if (next_hop := self._routes.get_next_hop(entry)) and self._get_pause_end_s(next_hop) <= now_s
         ]
+
+    def _get_pause_end_s(self, next_hop: int) -> float:
+        return self.relay_pause_end_s if self._context.is_relay(next_hop) else -math.inf
 
     def record_transmission(self, entries: Iterable[QueueEntry], frame_id: bytes, now_s: float) -> None:
         self.feedback.record_frame()
@@ -373,7 +377,8 @@ class LinkLayer:
                 self.timer_s = min(self.timer_s, entry.due_s)
                 continue
             self.timer_s = min(self.timer_s, self._get_expiry_s(entry, now_s) + 1)
-            if self._routes.get_next_hop(entry):
-                self.due_s = min(self.due_s, entry.due_s)
+            if next_hop := self._routes.get_next_hop(entry):
+                due_s = max(entry.due_s, self._get_pause_end_s(next_hop))
+                self.due_s = min(self.due_s, due_s)
                 if entry.is_emergency:
-                    self.emergency_due_s = min(self.emergency_due_s, entry.due_s)
+                    self.emergency_due_s = min(self.emergency_due_s, due_s)
