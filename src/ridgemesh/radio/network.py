@@ -92,7 +92,7 @@ class RadioNetwork:
 
     @property
     def congestion_level(self) -> float:
-        """From 0 to 7.5, as of the last frame. Each step doubles the backoff."""
+        """From 0 to 5, as of the last frame. Each step doubles the backoff."""
         return self._congestion.last_level
 
     @property
@@ -242,6 +242,9 @@ class RadioNetwork:
                 self._peers.send_heartbeat(self._forwarder.accepts_messages, report.lost_handhelds, now_s)
         return True
 
+    def _is_full(self) -> bool:
+        return not (self._is_handheld or self._forwarder.accepts_messages)
+
     def _follow_parent(self, now_s: float) -> None:
         if self._is_handheld:
             self._link.update_timers(now_s)
@@ -279,7 +282,7 @@ class RadioNetwork:
         if self._router.parent != self._parent:
             self._follow_parent(now_s)
         is_due = self._modem.timeout_s == math.inf and now_s >= self._access.get_timer()
-        if is_due and (data := self._access.send_frame(now_s)) and self._observe_frame:
+        if is_due and (data := self._access.send_frame(self._is_full(), now_s)) and self._observe_frame:
             self._observe_frame(data, now_s)
 
     def list_neighbors(self, now_s: float) -> list[dict[str, Any]]:

@@ -10,7 +10,6 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import RETRY_TIMEOUT_S, Packet, PacketKind
-from ridgemesh.radio.wire.routing_items import CONGESTION_LEVEL_MAX
 
 _GAIN = 0.4
 _RETRY_SHARE_TARGET = 0.32
@@ -69,11 +68,11 @@ class CongestionControl:
 
     def record_attempt(self, is_retry: bool, weight: float, now_s: float) -> None:
         level = self.get_level(now_s) + weight * _GAIN * (is_retry - _RETRY_SHARE_TARGET)
-        self.last_level, self._updated_s = min(max(level, 0.0), _LEVEL_MAX, CONGESTION_LEVEL_MAX), now_s
+        self.last_level, self._updated_s = min(max(level, 0.0), _LEVEL_MAX), now_s
 
     def follow_level(self, level: float, is_own_relay: bool, now_s: float) -> None:
         """Apply a relay's advertised `level` to this handheld."""
-        own_level = self.get_level(now_s)
+        own_level, level = self.get_level(now_s), min(level, _LEVEL_MAX)
         if is_own_relay:
             self.last_level = max(level, (own_level + level) / 2)
         else:

@@ -10,6 +10,7 @@ from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.transceiver import Transceiver
+from ridgemesh.radio.wire.routing_items import FULL_LEVEL
 
 _PERSISTENCE = 127
 _GATEWAY_GAP_S = 3.7  # After a frame with packets, while its next hop passes them on.
@@ -20,6 +21,7 @@ _LOSS_GAP_S = 9.0  # Added for a handheld, times the square of its share of retr
 # a handheld's frame does not end it: hidden relays would then collide at their parent at their cells' rate.
 _RELAY_PAUSE_S = 40.0
 _PAUSE_EXPONENT = 3.0
+_FULL_PAUSE_S = 40.0  # New messages wait this long for a parent that refuses them, unless it has room sooner.
 _GAP_WINDOW_SHARE = 0.3
 _RETRY_SHARE_GAIN = 0.25
 _RETRY_SHARE_MEMORY_S = 120.0
@@ -53,6 +55,7 @@ class ChannelAccess:
         self._gap_end_s = self._silence_start_s = self._silence_end_s = self._sent_s = -math.inf
         self._next_hop = 0  # Of the last frame, if it had packets.
         self._retry_share = 0.0
+        self._is_parent_full = False
         self._access_silence_s = _ACCESS_SILENCE_COUNT * context.access_delay_s
 
     def get_timer(self) -> float:
@@ -60,7 +63,7 @@ class ChannelAccess:
         due_s = min(max(link.due_s, self._gap_end_s), link.feedback.due_s, self._transceiver.due_s)
         return due_s if due_s > self._silence_end_s else self._silence_end_s
 
-    def send_frame(self, now_s: float) -> bytes | None:
+    def send_frame(self, is_full: bool, now_s: float) -> bytes | None:
         """Send and return the frame that was due at `get_timer()`, unless the duty cycle forbids it."""
         if not (limit_bytes := self._modem.request_frame_bytes(now_s)):
             return None
@@ -68,7 +71,8 @@ class ChannelAccess:
         if not (data := self._transceiver.take_standalone_frame(now_s)):
             if now_s < self.get_timer():
                 return None
-            data, frame = self._transceiver.build_frame(limit_bytes, self._congestion.get_level(now_s), now_s)
+            level = FULL_LEVEL if is_full else self._congestion.get_level(now_s)
+            data, frame = self._transceiver.build_frame(limit_bytes, level, now_s)
             if frame.hops:
                 self._record_own_attempt(frame, now_s)
         self._modem.transmit_frame(data, _PERSISTENCE, now_s)
@@ -99,8 +103,10 @@ class ChannelAccess:
     def observe_frame(self, frame: Frame, parent: int, now_s: float) -> None:
         context, hops = self._context, frame.hops
         if frame.advertisement:
+            level = frame.advertisement.congestion_level
+            if frame.sender == parent and (level == FULL_LEVEL or self._is_parent_full):
+                self._follow_backlog(level == FULL_LEVEL, now_s)
             if self._is_handheld:
-                level = frame.advertisement.congestion_level
                 self._congestion.follow_level(level, frame.sender == parent, now_s)
         elif hops and not self._is_handheld and context.is_relay(hops[0].next_hop):
             weight = 1 if hops[0].next_hop == context.own_address else _OVERHEARD_ATTEMPT_WEIGHT
@@ -120,6 +126,13 @@ class ChannelAccess:
             )
         if has_answer:
             self._extend_silence(now_s)
+
+    def _follow_backlog(self, is_full: bool, now_s: float) -> None:
+        self._is_parent_full = is_full
+        pause_s = self._context.draw_delay_s(_FULL_PAUSE_S, 2 * _FULL_PAUSE_S) if is_full else 0.0
+        pause_s += self._context.random.uniform(0, self._congestion.get_window_s(now_s))
+        self._link.message_pause_end_s = now_s + pause_s
+        self._link.update_timers(now_s)
 
     def _extend_silence(self, now_s: float) -> None:
         context = self._context

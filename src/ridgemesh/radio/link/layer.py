@@ -34,7 +34,7 @@ from ridgemesh.radio.link.queue import (
     create_stamp,
 )
 from ridgemesh.radio.packet import NEARBY_ADDRESS, Packet, PacketKind
-from ridgemesh.radio.wire.proofs import list_recipients, readdress_proof
+from ridgemesh.radio.wire.proofs import list_recipients
 
 _QUEUE_BYTES = {Role.HANDHELD: 5000, Role.RELAY: 6000, Role.GATEWAY: 3000}  # A gateway borrows more.
 # A full queue refuses new work first, and so pushes the backlog toward the senders' outboxes.
@@ -44,7 +44,8 @@ _PROOF_SHARE = 0.93
 _FORWARDED_LIFETIME_S = 300.0
 _OWN_LIFETIME_S = 900.0
 _RETENTION_S = 150.0
-_RESEND_COUNT = 2
+_NEW_MESSAGE_KINDS = PacketKind.MESSAGE, PacketKind.FRAGMENT, PacketKind.OUTSIDER_DATA
+_PROOF_COPY_COUNT_MAX = 4
 _RANKS: dict[int, int] = {
     PacketKind.PROOF: 1,
     PacketKind.OUTSIDER_PROOF: 1,
@@ -94,6 +95,11 @@ def _has_frame_id(entry: QueueEntry, frame_ids: Sequence[bytes]) -> bool:
     return any(own_ids[index : index + ACK_BYTES] in frame_ids for index in range(0, len(own_ids), ACK_BYTES))
 
 
+def is_new_message(kind: int, is_upward: bool, is_emergency: bool) -> bool:
+    """Return whether a packet is routine new work, which a node with a long backlog refuses."""
+    return is_upward and kind in _NEW_MESSAGE_KINDS and not is_emergency
+
+
 def rank_entry(entry: QueueEntry) -> int:
     """Emergencies go first, then answers, which finish work that has already cost airtime."""
     return 0 if entry.is_emergency else _RANKS.get(entry.kind, 2)
@@ -124,6 +130,7 @@ class LinkLayer:
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
         self._answered_frame = 0, 0, -math.inf  # The sender, sequence and time of the last proof or notice.
         self.relay_pause_end_s = -math.inf  # No packet goes to a relay before this time.
+        self.message_pause_end_s = -math.inf  # Likewise for new messages alone.
         self._updated_s = 0.0
         self.retransmission_count = self.drop_count = 0
 
@@ -166,11 +173,16 @@ class LinkLayer:
         return [
             entry._replace(next_hop=next_hop)
             for entry in self.list_entries(EntryState.WAITING)
-            if (next_hop := self._routes.get_next_hop(entry)) and self._get_pause_end_s(next_hop) <= now_s
+            if (next_hop := self._routes.get_next_hop(entry))
+            and self._get_pause_end_s(entry, next_hop) <= now_s
         ]
 
-    def _get_pause_end_s(self, next_hop: int) -> float:
-        return self.relay_pause_end_s if self._context.is_relay(next_hop) else -math.inf
+    def _get_pause_end_s(self, entry: QueueEntry, next_hop: int) -> float:
+        if not self._context.is_relay(next_hop):
+            return -math.inf
+        if is_new_message(entry.kind, entry.is_upward, entry.is_emergency):
+            return max(self.relay_pause_end_s, self.message_pause_end_s)
+        return self.relay_pause_end_s
 
     def record_transmission(self, entries: Iterable[QueueEntry], frame_id: bytes, now_s: float) -> None:
         self.feedback.record_frame()
@@ -266,18 +278,18 @@ class LinkLayer:
         if entry := self.queue.find_entry(digest):
             self.queue.store_entry(entry._replace(flags=entry.flags | AWAITS_PROOF_FLAG))
 
-    def resend_proofs(self, handheld: int, age_max_s: float, now_s: float) -> None:
-        """Queue again the retained proofs for `handheld` that were first queued in the last `age_max_s`."""
-        hops = [
-            self.queue.read_hop(entry)
+    def resend_proof(self, handheld: int, age_max_s: float, now_s: float) -> None:
+        """Send again one retained proof for `handheld` that was queued in the last `age_max_s`."""
+        entries = [
+            entry
             for entry in self.list_entries(EntryState.RETAINED)
             if compute_age_s(entry.queued_stamp, now_s) <= age_max_s
+            and entry.attempt_count < _PROOF_COPY_COUNT_MAX
+            and handheld in list_recipients(self.queue.read_packet(entry))
         ]
-        hops = [hop for hop in hops if handheld in list_recipients(hop.packet)][:_RESEND_COUNT]
-        if hops:
-            self.enqueue_hops(
-                [hop._replace(packet=readdress_proof(hop.packet, handheld)) for hop in hops], now_s
-            )
+        if entries:
+            self._release_entry(min(entries, key=lambda entry: entry.attempt_count), now_s)
+            self.update_timers(now_s)
 
     def redirect_packets(self, handheld: int, relay: int, now_s: float) -> None:
         """Send the downward packets for `handheld` alone toward `relay`, where it has just been heard."""
@@ -378,7 +390,7 @@ class LinkLayer:
                 continue
             self.timer_s = min(self.timer_s, self._get_expiry_s(entry, now_s) + 1)
             if next_hop := self._routes.get_next_hop(entry):
-                due_s = max(entry.due_s, self._get_pause_end_s(next_hop))
+                due_s = max(entry.due_s, self._get_pause_end_s(entry, next_hop))
                 self.due_s = min(self.due_s, due_s)
                 if entry.is_emergency:
                     self.emergency_due_s = min(self.emergency_due_s, due_s)

@@ -9,7 +9,7 @@ from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import Reassembler
 from ridgemesh.radio.frame import ATTEMPT_ID_COUNT, Frame, Hop
-from ridgemesh.radio.link.layer import LinkLayer
+from ridgemesh.radio.link.layer import LinkLayer, is_new_message
 from ridgemesh.radio.link.queue import compute_age_s, compute_digest
 from ridgemesh.radio.packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.handheld import HandheldRouter
@@ -23,14 +23,14 @@ DUPLICATE_LIFETIME_S = 200.0
 
 _DUPLICATE_COUNT = {Role.HANDHELD: 64, Role.RELAY: 256, Role.GATEWAY: 160}
 _CONTROL_KINDS = PacketKind.ATTACH, PacketKind.ROUTING
-_NEW_MESSAGE_KINDS = PacketKind.MESSAGE, PacketKind.FRAGMENT, PacketKind.OUTSIDER_DATA
-_RELAY_BACKLOG_BYTES_MAX = 2000  # With more, a node refuses new upward messages, so that replies go first.
-_GATEWAY_BACKLOG_BYTES_MAX = 1200
+_RELAY_BACKLOG_BYTES_MAX = 1400  # With more, a node refuses new upward messages, so that replies go first.
+_GATEWAY_BACKLOG_BYTES_MAX = 1000
+_OVERRUN_BYTES = 400  # For messages whose senders have not heard yet that the node is full.
 _STALLED_AGE_S = 15.0
 
 
 def _is_new_message(hop: Hop) -> bool:
-    return hop.is_upward and hop.packet.kind in _NEW_MESSAGE_KINDS and not hop.packet.is_emergency
+    return is_new_message(hop.packet.kind, hop.is_upward, hop.packet.is_emergency)
 
 
 def _compute_key(packet: Packet, is_upward: bool, attempt_id: int, salt: int = 0) -> bytes:
@@ -62,8 +62,12 @@ class Forwarder:
 
     @property
     def accepts_messages(self) -> bool:
+        return self._is_backlog_short(0)
+
+    def _is_backlog_short(self, extra_bytes: int) -> bool:
         queue = self._link.queue
         limit_bytes = _RELAY_BACKLOG_BYTES_MAX if self._router.parent else _GATEWAY_BACKLOG_BYTES_MAX
+        limit_bytes += extra_bytes
         return queue.used_bytes < limit_bytes or queue.measure_backlog_bytes() < limit_bytes
 
     def send_packets(self, packets: list[Packet], is_upward: bool, now_s: float) -> bool:
@@ -103,7 +107,7 @@ class Forwarder:
         if not hops[0].is_upward:
             own_hops = [hop for hop in hops if hop.next_hop == own_address or self._is_on_route(router, hop)]
         elif next_hop == own_address or router.tree.find_path(next_hop):
-            is_open = not has_new_message or self.accepts_messages
+            is_open = not has_new_message or self._is_backlog_short(_OVERRUN_BYTES)
             own_hops = [
                 hop for hop in hops if is_open or not _is_new_message(hop) or self._is_duplicate(hop, now_s)
             ]
@@ -160,7 +164,7 @@ class Forwarder:
                 self._duplicates.add_key(key, now_s)
                 self._deliver_whole_packet(packet, now_s)
             elif next_hop == own_address:
-                link.resend_proofs(frame.sender, age_s + 1, now_s)
+                link.resend_proof(frame.sender, age_s + 1, now_s)
             if next_hop != own_address:
                 continue
             if packet.kind is not PacketKind.PROOF or packet.is_emergency:
@@ -184,7 +188,7 @@ class Forwarder:
         packet, key = hop.packet, self._compute_hop_key(hop)
         if (age_s := self._duplicates.get_age_s(key, now_s)) < math.inf:
             if packet.kind is PacketKind.MESSAGE and frame.advertisement is None:
-                self._link.resend_proofs(packet.source, age_s + 1, now_s)
+                self._link.resend_proof(packet.source, age_s + 1, now_s)
             return True
         for handheld in router.learn_hop(hop, frame.sender):
             self._link.redirect_packets(handheld, hop.relay, now_s)
