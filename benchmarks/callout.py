@@ -1,6 +1,6 @@
 """Simulate one call-out on the default district at 1,000 messages an hour, and count health report airtime.
 
-Usage: python benchmarks/callout.py SEED [--text-burst]
+Usage: python benchmarks/callout.py SEED [--field] [--text-burst]
 
 With --text-burst, the coordinator sends a separate text to each handheld instead, and each one replies.
 """
@@ -43,8 +43,8 @@ def sum_airtimes_s(scenario: Scenario, trace: str) -> dict[str, float]:
     return {name: round(total_s, 1) for name, total_s in totals.items()}
 
 
-def run_callout(seed: int) -> None:
-    options = GeneratorOptions(seed=seed, load=1000, duration=900, drain=120)
+def run_callout(seed: int, is_field: bool) -> None:
+    options = GeneratorOptions(seed=seed, load=1000, duration=900, drain=120, field=is_field)
     scenario = parse_scenario(generate_scenario(options))
     sender = scenario.get_names(Role.COORDINATOR)[0]
     scenario.events.append(CalloutEvent(len(scenario.events), scenario.warmup_s, sender, TEXT, 3600))
@@ -54,8 +54,8 @@ def run_callout(seed: int) -> None:
     print(json.dumps({"seed": seed, **result, "airtime_s": sum_airtimes_s(scenario, trace_file.getvalue())}))
 
 
-def run_text_burst(seed: int) -> None:
-    options = GeneratorOptions(seed=seed, load=1000, duration=TEXT_BURST_TARGET_S, drain=300, text_burst=True)
+def run_text_burst(seed: int, is_field: bool) -> None:
+    options = GeneratorOptions(seed=seed, load=1000, duration=TEXT_BURST_TARGET_S, drain=300, text_burst=True, field=is_field)
     document = generate_scenario(options)
     simulator = Simulator(parse_scenario(document))
     violations = simulator.run_scenario()["violations"]
@@ -76,6 +76,7 @@ def run_text_burst(seed: int) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("seed", type=int)
+    parser.add_argument("--field", action="store_true", help="Add fading and walking teams.")
     parser.add_argument("--text-burst", action="store_true")
     arguments = parser.parse_args()
-    (run_text_burst if arguments.text_burst else run_callout)(arguments.seed)
+    (run_text_burst if arguments.text_burst else run_callout)(arguments.seed, arguments.field)

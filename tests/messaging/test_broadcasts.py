@@ -5,28 +5,24 @@ from dataclasses import replace
 from unittest.mock import patch
 
 import pytest
-from support.busy_district import force_access_method, is_scheduled
 from support.membership import revoke_node
 from support.simulation import create_chain, create_simulation
-from support.traffic import assert_delivered, list_radio_packets, list_transmissions
+from support.traffic import assert_delivered, list_radio_packets
 
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, create_member, encode_revocation
 from ridgemesh.messaging.broadcasts import (
     HANDHELD_COUNT_MIN,
-    POLLED_HANDHELD_COUNT_MIN,
     REPEAT_INTERVAL_S,
     REPEAT_UNPROVEN_COUNT_MIN,
-    Broadcast,
     BroadcastExchange,
 )
 from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import MessageStatus, Notice, NoticeKind
 from ridgemesh.messaging.records import MessageRecord
 from ridgemesh.messaging.repairs import REPAIR_BURST_COUNT, REPAIR_INTERVAL_S
-from ridgemesh.radio.access.demands import DemandTable
 from ridgemesh.radio.broadcast import CELL_COPY_COUNT_MAX, CellBroadcaster, is_broadcast_part
-from ridgemesh.radio.frame import extract_packets, parse_frame
-from ridgemesh.radio.packet import UPLINK_ADDRESS
+from ridgemesh.radio.frame import extract_packets
+from ridgemesh.radio.packet import RETRY_TIMEOUT_S, UPLINK_ADDRESS
 from ridgemesh.testbed.authority import publish_changes
 
 TEXT = "Storm front expected by 15:00. Leave the ridge, return to base and confirm by radio."
@@ -217,7 +213,7 @@ def test_absent_members_share_one_allowance_for_attempts(depleted_simulation, ha
     send_callout(simulation)
     if has_restart:
         simulation.apply_event("crash", node=base, duration_s=1)
-    simulation.advance_time(300)
+    simulation.advance_time(300 + RETRY_TIMEOUT_S)  # After a restart, two attempts need no allowance.
     previous_count = count_attempts(simulation)
     simulation.advance_time(1000)
     assert abs(count_attempts(simulation) - previous_count - 1000 / REPAIR_INTERVAL_S) <= REPAIR_BURST_COUNT
@@ -270,62 +266,22 @@ def test_broadcast_is_not_repeated(depleted_simulation, reason):
 
 
 @pytest.fixture
-def polled_simulation():
-    """A gateway and its relay, each with half of the smallest polled group. No handheld hears another."""
+def large_simulation():
+    """A gateway and its relay, each with 20 handhelds. No handheld hears another."""
     links = create_chain("gateway0", "relay0")
-    for index in range(POLLED_HANDHELD_COUNT_MIN):
+    for index in range(40):
         links += create_chain(("gateway0", "relay0")[index % 2], f"handheld{index}")
     return create_simulation(links=links, startup_s=1200, backbone={"announces_per_s": 0.1})
 
 
-@pytest.fixture
-def scheduled_simulation(polled_simulation, monkeypatch):
-    simulation = polled_simulation
-    force_access_method(monkeypatch, has_schedule=True)
-    simulation.advance_time(60)
-    assert all(map(is_scheduled, simulation.handhelds))
-    return simulation
+def test_mutually_hidden_members_of_a_large_group_need_no_repair(large_simulation):
+    send_callout(large_simulation)
+    assert wait_for_outcomes(large_simulation)["delivered"] == len(large_simulation.handhelds)
+    assert count_attempts(large_simulation) == 0
 
 
-def count_requesting_handhelds(simulation, since_s):
-    frames = (parse_frame(item.frame) for item in list_transmissions(simulation, since_s))
-    return len({frame.sender for frame in frames if frame.request and frame.request.backlog_bytes})
-
-
-def test_members_of_a_large_group_are_polled_and_need_no_request(polled_simulation):
-    start_s = polled_simulation.scheduler.now_s
-    send_callout(polled_simulation)
-    assert wait_for_outcomes(polled_simulation)["delivered"] == POLLED_HANDHELD_COUNT_MIN
-    assert count_attempts(polled_simulation) == 0
-    assert count_requesting_handhelds(polled_simulation, start_s) <= POLLED_HANDHELD_COUNT_MIN / 4
-
-
-def test_member_without_a_poll_requests_a_slot_for_its_proof(scheduled_simulation):
-    start_s = scheduled_simulation.scheduler.now_s
-    with (
-        patch.object(CellBroadcaster, "_poll_members"),
-        patch.object(Broadcast, "get_repair_delay_s", return_value=3000),
-    ):
-        send_callout(scheduled_simulation)
-        assert wait_for_outcomes(scheduled_simulation)["delivered"] == POLLED_HANDHELD_COUNT_MIN
-    assert count_attempts(scheduled_simulation) == 0
-    assert count_requesting_handhelds(scheduled_simulation, start_s) > POLLED_HANDHELD_COUNT_MIN / 2
-
-
-def test_unicast_repairs_the_proofs_of_a_scheduled_cell_whose_relay_restarts(scheduled_simulation):
-    send_callout(scheduled_simulation)
-    scheduled_simulation.advance_time(60)
-    scheduled_simulation.apply_event("crash", node="relay0", duration_s=30, disk="empty")
-    assert wait_for_outcomes(scheduled_simulation)["delivered"] == len(scheduled_simulation.handhelds)
-
-
-def test_message_that_waits_for_its_first_slot_does_not_expire_in_the_queue(scheduled_simulation):
-    handheld, base = scheduled_simulation.nodes["handheld0"], scheduled_simulation.coordinators[0]
-    with patch.object(DemandTable, "observe_frame", return_value=False):
-        message_id = handheld.send_text(base.address, bytes(range(30)).hex())
-        scheduled_simulation.advance_time(200)
-    assert handheld.get_node_status()["messages"]["pending_reasons"] == {"transmitting": 1}
-    scheduled_simulation.wait_until(
-        lambda: handheld.get_status(message_id) is MessageStatus.DELIVERED, timeout_s=400
-    )
-    assert handheld.get_node_status()["messages"]["attempts"] == 1
+def test_unicast_repairs_the_proofs_of_a_cell_whose_relay_restarts(large_simulation):
+    send_callout(large_simulation)
+    large_simulation.advance_time(60)
+    large_simulation.apply_event("crash", node="relay0", duration_s=30, disk="empty")
+    assert wait_for_outcomes(large_simulation)["delivered"] == len(large_simulation.handhelds)

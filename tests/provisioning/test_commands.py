@@ -111,10 +111,10 @@ def test_revoked_call_sign_can_be_issued_again_and_its_old_key_opens_nothing(nod
     assert "Already revoked" in run_line("district revoke d lost")
     Path("roster.csv").write_text(ROSTER + "../Запад,relay\n")
     assert run_line("district add d roster.csv").count("Added") == 2
-    old_node, new_node = load_node(nodes_directory / "lost"), load_node(nodes_directory / "lost_5")
+    old_node, new_node = load_node(nodes_directory / "lost"), load_node(nodes_directory / "lost_6")
     assert (new_node.membership.roster.number, new_node.membership.key_epoch) == (6, 1)
     assert old_node.membership.roster.number == 1
-    assert load_node(nodes_directory / "relay").membership.short_address == 6
+    assert load_node(nodes_directory / "relay").membership.short_address == 5
     with pytest.raises(InputError):
         read_update_file(Path("d/district.update")).unwrap_credentials(old_node.identity, 2)
     assert "revokes this node" in run_line("publish d/district.update -n d/nodes/lost", expected_status=2)

@@ -26,14 +26,14 @@ from ridgemesh.node.directory import load_node, provision_node
 from ridgemesh.node.updates.messages import MessageType
 from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S
 from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
-from ridgemesh.radio.frame import ControlType, parse_frame
+from ridgemesh.radio.frame import StandaloneType, encode_standalone_frame, parse_frame
 from ridgemesh.testbed.authority import publish_changes
 
 
 def test_district_without_updates_sends_no_update_frame():
     simulation = create_district()
     assert_text_is_delivered(simulation, simulation.handhelds[0], simulation.coordinators[0])
-    assert not any(ControlType.UPDATE in parse_frame(frame).controls for frame in list_frames(simulation))
+    assert all(parse_frame(frame).update is None for frame in list_frames(simulation))
 
 
 @pytest.mark.parametrize("publisher", ["coordinator0", "handheld0"])
@@ -248,7 +248,7 @@ def test_malformed_update_frames_do_not_block_a_later_update():
             ]
         )
         content = (fields + random.randbytes(80))[: random.choice([12, random.randrange(90)])]
-        body = bytes([0, random.randrange(80), 0xF0 | ControlType.UPDATE, len(content)]) + content
+        body = encode_standalone_frame(StandaloneType.UPDATE, random.randrange(80), content)
         relay.host.receive_frame(body + relay.node.updater.compute_tag(body)[:4], 20)
         simulation.advance_time(0.1)
     assert relay.node.updater.version == (1, 0)

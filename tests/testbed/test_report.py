@@ -1,7 +1,7 @@
 import pytest
 from support.simulation import create_scenario_document, create_simulation
 
-from ridgemesh.radio.frame import TAG_BYTES, Hop, encode_header, encode_hop
+from ridgemesh.radio.frame import TAG_BYTES, Frame, Hop, encode_frame
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.testbed.airtime import TIME_CLASSES, RadioTimeCounter
 from ridgemesh.testbed.pages.run_page import render_run_page
@@ -10,7 +10,7 @@ from ridgemesh.testbed.scenario import parse_scenario
 
 def create_frame(next_hop, kind, payload):
     hop = Hop(Packet(kind, 9, next_hop, payload), next_hop, True)
-    return encode_header(9, 0) + encode_hop(hop, 9, None) + bytes(TAG_BYTES)
+    return encode_frame(Frame(9, [hop])) + bytes(TAG_BYTES)
 
 
 def test_counter_assigns_every_second_to_one_class():

@@ -15,6 +15,7 @@ def publish_changes(district: District, host: SimulatedHost, *changes: bytes) ->
     for change in changes:
         roster.sign_change(district.authority, change)
     roster.sign_command_key(district.authority)
+    district.added_addresses.update(m.address for m in roster if not district.is_member_address(m.address))
     for number in range(updater.membership.roster.number + 1, roster.number + 1):
         updater.apply_update(roster.get_update(number) or b"", host.now_s)
     update_file = parse_update_file(encode_update_file(district.authority, roster))

@@ -1,7 +1,7 @@
 """The keys and the roster of a scenario's district, derived from its seed. For tests only."""
 
 from copy import copy
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 
 from ridgemesh.crypto.bls import BlsKey
@@ -30,6 +30,10 @@ class District:
     roster: Roster
     identities: dict[str, Identity]  # By node name.
     short_addresses: dict[str, int]  # By node name; outsiders have none.
+    added_addresses: set[bytes] = field(default_factory=set)  # Of the members that a run adds to `roster`.
+
+    def is_member_address(self, address: bytes) -> bool:
+        return address in self.added_addresses or self.roster.find_member(address) is not None
 
     def is_signed_by(self, name: str, proof: StoredProof) -> bool:
         """Return whether `proof` is valid, and its public key is that of the node `name`."""

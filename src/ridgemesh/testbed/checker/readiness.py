@@ -27,11 +27,11 @@ class ReadinessChecker:
         self._mention_times_s: defaultdict[str, dict[bytes, float]] = defaultdict(dict)  # By table and key.
 
     def record_outbound_packet(self, packet: BackbonePacket) -> None:
-        roster = self._context.district.roster
+        is_member_address = self._context.district.is_member_address
         if packet.destination == TUNNEL_SYNTHESIS_ADDRESS:
             self.check_deadline()
             self._tunnels.add(packet.body[_TUNNEL_NAME])
-        elif packet.destination_type is DestinationType.SINGLE and not roster.find_member(packet.destination):
+        elif packet.destination_type is DestinationType.SINGLE and not is_member_address(packet.destination):
             now_s = self._context.scheduler.now_s
             if packet.packet_type in (PacketType.DATA, PacketType.LINK_REQUEST):
                 self._mention_times_s["remote_addresses"][packet.destination] = now_s
