@@ -55,7 +55,9 @@ def run_callout(seed: int, is_field: bool) -> None:
 
 
 def run_text_burst(seed: int, is_field: bool) -> None:
-    options = GeneratorOptions(seed=seed, load=1000, duration=TEXT_BURST_TARGET_S, drain=300, text_burst=True, field=is_field)
+    options = GeneratorOptions(
+        seed=seed, load=1000, duration=TEXT_BURST_TARGET_S, drain=300, text_burst=True, field=is_field
+    )
     document = generate_scenario(options)
     simulator = Simulator(parse_scenario(document))
     violations = simulator.run_scenario()["violations"]
