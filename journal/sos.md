@@ -25,7 +25,7 @@ versions of the contention radio, so compare figures only within a table. The ra
 alerts had a proof after 30 minutes.
 
 The first rule doubled the interval whenever a repetition was still queued after 15 s. A lost acknowledgement is enough for that, and 2 of
-30 simulated shift changes then missed the 3 minutes with only three alerts open. Now the first slow repetition is free, and the limit is 20 s.
+30 simulated shift changes then missed the 3 minutes with at most three alerts open. Now the first slow repetition is free, and the limit is 20 s.
 
 The radio's congestion level looked like the better signal, but 30 open alerts raise it by themselves. Two seeds each:
 
@@ -52,6 +52,9 @@ cases, and so made a burst worse. The figures are the mean time until the last a
 Single runs range from 380 to 1,800 s, so only the large differences mean much. The broadcast is the signal of a burst, because it says that
 a neighbor's SOS has no proof. The chosen version still costs a third more time than sending nothing further. The threshold of three keeps
 the 3 minutes for one or two casualties in the same place.
+
+On the radio that was then merged, seeds 21 to 26 gave a mean of 615 s for the chosen version, and 632 s with no repetitions and no nearby alerts.
+Those runs skip the benchmark's idle phase, so they differ from the figures in docs/command.md. The time of a burst is therefore the radio's.
 
 The team's copies are routine messages. As emergencies, 120 of them would compete with the alerts themselves, and each copy to a radio that is
 off would be retried every 35 s.

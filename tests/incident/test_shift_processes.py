@@ -122,7 +122,6 @@ def test_called_out_team_that_never_reports_becomes_overdue(district):
     assert district.get_team_state("night", "Bravo") == "inactive"
 
 
-@pytest.mark.xfail(strict=True, reason="the radio does not deliver packets for NEARBY_ADDRESS yet")
 def test_sos_without_an_uplink_reaches_the_handhelds_in_range(tmp_path, resources):
     names = [f"h{index}" for index in range(12)]
     roster = "call sign,role,team\nsaddle,relay,\nday,coordinator,\n"
