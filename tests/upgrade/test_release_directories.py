@@ -35,7 +35,7 @@ def district(request, tmp_path, monkeypatch):
 
 
 def query_database(name, query):
-    with closing(sqlite3.connect(NODES_DIRECTORY / name / "state/messages.sqlite")) as database:
+    with closing(sqlite3.connect(NODES_DIRECTORY / name / "state/messages.sqlite")) as database, database:
         return database.execute(query).fetchall()
 
 
@@ -83,6 +83,10 @@ def test_card_of_a_coordinator_with_a_team_is_accepted_without_the_team(district
 @pytest.mark.slow
 def test_nodes_deliver_their_pending_messages_and_keep_the_open_sos_and_the_last_fix(district):
     clock_error_s = float(Path("district/recorded_at_s").read_text()) - time.time()
+    # On the boot that made the recording, the uptime since then would expire the pending messages.
+    for name in "alpha-1", "base":
+        if query_database(name, "SELECT 1 FROM sqlite_master WHERE name = 'clock'"):
+            query_database(name, "UPDATE clock SET boot_id = 'previous'")
     with ExitStack() as resources:
         hub_address = resources.enter_context(run_hub())
         channel = resources.enter_context(

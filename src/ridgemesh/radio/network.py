@@ -314,6 +314,7 @@ class RadioNetwork:
             "frames_received": self._transceiver.received_count,
             "frames_rejected": self._transceiver.rejected_count,
             "own_address_frames": self._transceiver.own_address_count,
+            "other_version_frames": self._transceiver.other_version_count,
             "retransmissions": self._link.retransmission_count,
             "packets_dropped": self._link.drop_count,
         }

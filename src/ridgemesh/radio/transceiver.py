@@ -60,6 +60,7 @@ class Transceiver:
         self._authenticator = authenticator
         self._updates = updates
         self.sent_count = self.received_count = self.rejected_count = self.own_address_count = 0
+        self.other_version_count = 0
         self._own_frames_known_s = (
             now_s + authenticator.lifetime_s
         )  # Those of the previous boot have expired.
@@ -134,6 +135,12 @@ class Transceiver:
 
     def receive_frame(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
         """Return the frame if it is authentic and current."""
+        frame = self._authenticate_frame(data, margin_db, now_s)
+        if frame is None:
+            self.other_version_count += self._authenticator.is_other_version(data)
+        return frame
+
+    def _authenticate_frame(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
         try:
             frame = parse_frame(data)
         except MalformedPacketError:

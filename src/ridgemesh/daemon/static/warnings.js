@@ -4,7 +4,7 @@ import { requestRefresh } from "./api.js";
 import { createButton, createElement, renderList } from "./dom.js";
 
 /** A warning with an `occurrence` can be dismissed until that value changes. */
-function listWarnings({ membership, messages, daemon, incident_log: log }) {
+function listWarnings({ membership, messages, radio, daemon, incident_log: log }) {
   const logState = daemon.is_hub_connected && log?.state; // Otherwise the header says "No hub".
   return [
     membership?.is_revoked && {
@@ -27,6 +27,10 @@ function listWarnings({ membership, messages, daemon, incident_log: log }) {
           ? ` Sent messages that were lost: ${messages.lost_outbox_messages}. Check "Not delivered".`
           : ""),
       occurrence: `recovery:${messages.database_recoveries}`,
+    },
+    radio?.other_version_frames && {
+      text: "A radio of this district runs an older release and cannot exchange messages with this one. Upgrade it.",
+      occurrence: `version:${daemon.process_id}`,
     },
     messages.refused_outsider_messages && {
       text: "Messages from outsiders were refused to save disk space. Members' messages have a reserve.",
