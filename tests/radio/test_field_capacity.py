@@ -13,9 +13,8 @@ from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
     [
         (303, 1000, 0.99, 10),
         (303, 2000, 0.985, 25),
-        # A typical district misses the target of 99% at 4,000/h. These limits guard what it reaches.
-        (303, 4000, 0.93, 30),
-        (307, 4000, 0.985, 30),
+        (303, 4000, 0.99, 30),
+        (307, 4000, 0.99, 30),
     ],
 )
 def test_field_district_carries_its_load(seed, load, on_time_share_min, median_max_s):

@@ -1,22 +1,31 @@
 from typing import NamedTuple
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from support.wire_strategies import addresses, advertisements, beacons
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.radio.fragments import Reassembler, fragment_packet
-from ridgemesh.radio.frame import Hop, encode_acks, encode_header, encode_hop, measure_frame, parse_frame
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.frame import (
+    ATTEMPT_ID_COUNT,
+    PACKET_OVERHEAD_BYTES_MAX,
+    SEQUENCE_MODULUS,
+    TAG_BYTES,
+    Frame,
+    Hop,
+    encode_frame,
+    measure_frame,
+    parse_frame,
+)
+from ridgemesh.radio.packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.tables import AddressTable, RecordList
-from ridgemesh.radio.wire.location import Location
 
 seeded = settings(derandomize=True, deadline=None)
-addresses = st.sampled_from([0, 1, 2, 256, 257, 8000])
-packets = st.builds(
-    Packet, st.sampled_from(PacketKind), addresses, addresses, st.binary(max_size=127), st.booleans()
-)
-locations = st.builds(Location, addresses, st.binary(max_size=3))
-ack_lists = st.lists(st.binary(min_size=2, max_size=2), min_size=1, max_size=16)
+table_addresses = st.sampled_from([0, 1, 2, 256, 257, 8000])
+ack_lists = st.lists(st.binary(min_size=2, max_size=2), max_size=16)
+KINDS_WITH_PEER = PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.FRAGMENT
+DIRECTIONS = "from_handheld", "upward", "downward", "to_cell"
 
 
 class Record(NamedTuple):
@@ -24,24 +33,51 @@ class Record(NamedTuple):
     value: int
 
 
-def remove_implied_location(hop, sender):
-    """A location is encoded with its address, which a frame omits for its sender and the next hop."""
-    is_implied = hop.packet.source == sender if hop.is_upward else hop.packet.destination == hop.next_hop
-    return hop._replace(location=None) if is_implied else hop
+@st.composite
+def draw_frame(draw, direction, hop_count_max=4):
+    """Draw a frame as a node builds it. Only some packet kinds can have a peer other than the uplink."""
+    sender, next_hop = draw(addresses), draw(addresses.filter(lambda address: address != NEARBY_ADDRESS))
+    is_upward, hops = direction in ("from_handheld", "upward"), []
+    for _ in range(draw(st.integers(0, hop_count_max))):
+        kind, member, relay = draw(st.sampled_from(PacketKind)), draw(addresses), draw(addresses)
+        peer = draw(st.just(UPLINK_ADDRESS) | addresses) if kind in KINDS_WITH_PEER else UPLINK_ADDRESS
+        if direction == "from_handheld":
+            member, relay = sender, next_hop
+        elif direction == "to_cell":
+            next_hop, relay = member, sender
+        elif member == next_hop:
+            continue
+        endpoints = (member, peer) if is_upward else (peer, member)
+        packet = Packet(kind, *endpoints, draw(st.binary(max_size=127)), draw(st.booleans()))
+        hops.append(Hop(packet, next_hop, is_upward, relay, draw(st.integers(0, ATTEMPT_ID_COUNT - 1))))
+    frame = Frame(sender, hops, draw(ack_lists), draw(st.binary(max_size=16)))
+    if direction == "from_handheld":
+        return frame._replace(is_retry=draw(st.booleans()))
+    return frame._replace(
+        advertisement=draw(advertisements),
+        sequence=draw(st.integers(0, SEQUENCE_MODULUS - 1)),
+        beacon=draw(st.none() | beacons),
+    )
 
 
-@seeded
-@given(
-    addresses, ack_lists, st.lists(st.builds(Hop, packets, addresses, st.booleans(), locations), max_size=5)
-)
-def test_frame_round_trips(sender, acks, hops):
-    data = encode_header(sender, 5) + encode_acks(acks)
-    for index, hop in enumerate(hops):
-        data += encode_hop(hop, sender, hops[index - 1].next_hop if index else None)
-    data += bytes(4)
-    expected_hops = [remove_implied_location(hop, sender) for hop in hops]
-    assert parse_frame(data)[:5] == (sender, 5, {}, acks, expected_hops)
-    assert sum(measure_frame(data).values()) == len(data)
+@pytest.mark.parametrize("direction", DIRECTIONS)
+@settings(seeded, max_examples=60)
+@given(st.data())
+def test_frame_round_trips(direction, data):
+    frame = data.draw(draw_frame(direction))
+    encoded = encode_frame(frame) + b"\1\2\3\4"
+    assert parse_frame(encoded) == frame._replace(frame_id=b"\3\4")
+    sizes = measure_frame(encoded)
+    assert sum(sizes.values()) == len(encoded) and min(sizes.values()) >= 0
+
+
+@pytest.mark.parametrize("direction", DIRECTIONS)
+@settings(seeded, max_examples=30)
+@given(st.data())
+def test_overhead_of_one_packet_stays_within_its_bound(direction, data):
+    frame = data.draw(draw_frame(direction, 1))._replace(acks=(), notices=b"", beacon=None)
+    payload_bytes = sum(len(hop.packet.payload) for hop in frame.hops)
+    assert len(encode_frame(frame)) + TAG_BYTES - payload_bytes <= PACKET_OVERHEAD_BYTES_MAX
 
 
 @seeded
@@ -56,7 +92,7 @@ def test_fragments_reassemble_in_any_order(payload, random):
 
 
 @seeded
-@given(st.lists(st.tuples(addresses, st.none() | addresses)))
+@given(st.lists(st.tuples(table_addresses, st.none() | table_addresses)))
 def test_address_table_matches_a_bounded_dict(operations):
     table, expected = AddressTable(Arena(100), "table", 4, "H", Record), {}
     for address, value in operations:

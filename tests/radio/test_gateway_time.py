@@ -1,6 +1,6 @@
 """Gateways share their mesh time over the backbone."""
 
-from support.busy_district import create_scheduled_district, run_traffic
+from support.busy_district import create_busy_district, run_traffic
 from support.simulation import create_simulation
 from support.traffic import list_transmissions
 
@@ -21,11 +21,11 @@ def test_gateways_out_of_radio_range_join_one_timebase():
 
 
 def test_first_beacon_after_a_restart_continues_the_timebase():
-    simulation = create_scheduled_district()
+    simulation = create_busy_district()
     gateway = simulation.gateways[0]
     earlier = list_beacon_frames(simulation, gateway)
     simulation.apply_event("crash", node=gateway, duration_s=5, disk="empty")
     run_traffic(simulation, 60)
     frame = list_beacon_frames(simulation, gateway)[len(earlier)]
     assert frame.beacon.timebase_id == earlier[-1].beacon.timebase_id
-    assert frame.advertisement.route.has_uplink
+    assert frame.advertisement.has_uplink

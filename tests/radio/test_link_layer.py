@@ -3,89 +3,134 @@
 from unittest.mock import Mock
 
 import pytest
-from support.frames import create_frame
 from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, create_context
 
-from ridgemesh.radio.frame import ACK_COUNT_MAX, encode_acks
-from ridgemesh.radio.link.builder import FrameBuilder
+from ridgemesh.radio.access.congestion import CongestionControl
+from ridgemesh.radio.frame import Frame, Hop
+from ridgemesh.radio.link.builder import select_entries
+from ridgemesh.radio.link.feedback import NOTICE_COPY_COUNT, create_notice
 from ridgemesh.radio.link.layer import LinkLayer
+from ridgemesh.radio.link.queue import compute_digest
 from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.wire.routing_items import Advertisement
 
 CHILD = FIRST_RELAY + 1
 MESSAGE = Packet(PacketKind.MESSAGE, FIRST_HANDHELD + 1, FIRST_HANDHELD, b"reply")
 PROOF = MESSAGE._replace(kind=PacketKind.PROOF)
+ACK_TIMEOUT_S = 1
 
 
-def create_link(next_hop=CHILD):
+def create_link(next_hop=CHILD, own_address=FIRST_RELAY, ack_timeout_s=ACK_TIMEOUT_S):
+    """Without `next_hop`, each packet goes directly to its destination."""
     routes = Mock(
-        root=1,
-        get_next_hop=lambda entry: next_hop,
-        get_location=lambda entry: None,
+        get_next_hop=lambda entry: next_hop or entry.destination,
+        is_further_along=lambda node, entry: node == next_hop,
         is_unreachable=lambda handheld: False,
     )
-    return LinkLayer(create_context(FIRST_RELAY), routes)
+    context = create_context(own_address)
+    timing = CongestionControl(context, 0)
+    timing.get_ack_timeout_s = lambda is_emergency, next_hop: ack_timeout_s
+    return LinkLayer(context, routes, timing)
+
+
+def enqueue_packet(link, packet, now_s=0, is_upward=False):
+    return link.enqueue_hops([Hop(packet, 0, is_upward)], now_s)
 
 
 def list_sendable_packets(link):
     return list(map(link.queue.read_packet, link.list_sendable_entries()))
 
 
-def transmit_packets(link, frame_id, now_s):
-    """Send all waiting packets in one frame, whose acknowledgement times out after 1 s."""
+def start_transmission(link, frame_id, now_s):
+    """Send all waiting packets in one frame."""
     link.record_transmission(link.list_sendable_entries(), frame_id, now_s)
-    link.start_ack_timers(lambda entry, now_s: 1, now_s)
-    link.handle_timer(now_s + 1)
+    link.handle_frame_end(now_s)
 
 
-@pytest.mark.parametrize("arrival_times_s", [[0], [0, 20], [0, 149]], ids=str)
+def transmit_packets(link, frame_id, now_s):
+    """Send all waiting packets in one frame, and let its acknowledgement time out."""
+    start_transmission(link, frame_id, now_s)
+    link.handle_timer(now_s + ACK_TIMEOUT_S)
+
+
+def receive_frame(link, sender, start_s, **fields):
+    link.receive_feedback(Frame(sender, advertisement=Advertisement(), **fields), start_s, start_s + 0.5)
+
+
+def test_downward_packet_does_not_expire_before_its_first_transmission():
+    link = create_link()
+    enqueue_packet(link, MESSAGE)
+    link.handle_timer(1000)
+    assert list_sendable_packets(link) == [MESSAGE]
+
+
+@pytest.mark.parametrize("arrival_times_s", [[0], [0, 20], [0, 299]], ids=str)
 def test_retry_does_not_expire_with_the_queued_copy(arrival_times_s):
     link = create_link()
     for arrival_s in arrival_times_s:
-        assert link.enqueue_packets([MESSAGE], False, arrival_s)
-    link.handle_timer(arrival_times_s[-1] + 149)
+        assert enqueue_packet(link, MESSAGE, arrival_s, is_upward=True)
+    link.handle_timer(arrival_times_s[-1] + 299)
     assert list_sendable_packets(link) == [MESSAGE]
-    assert link.timer_s <= arrival_times_s[-1] + 151
+    assert link.timer_s <= arrival_times_s[-1] + 302
     link.handle_timer(link.timer_s)
     assert not link.queue.list_entries()
 
 
-@pytest.mark.parametrize(("frame_id", "is_queued"), [(b"f0", True), (b"f1", False)])
-def test_late_ack_does_not_cover_a_packet_that_joined_the_retransmission(frame_id, is_queued):
+@pytest.mark.parametrize(("frame_id", "expected"), [(b"f0", [MESSAGE]), (b"f1", [])])
+def test_late_ack_does_not_cover_a_packet_that_joined_the_retransmission(frame_id, expected):
     link = create_link()
     for index, packet in enumerate([PROOF, MESSAGE]):
-        link.enqueue_packets([packet], False, index)
+        enqueue_packet(link, packet, index)
         transmit_packets(link, b"f%d" % index, index)
-    link.receive_acks(create_frame(CHILD, encode_acks([frame_id])), 5)
-    packets = list_sendable_packets(link)
-    assert MESSAGE in packets if is_queued else not packets
+    receive_frame(link, CHILD, 5, acks=[frame_id])
+    assert list_sendable_packets(link) == expected
 
 
-def test_ack_from_another_neighbor_is_ignored():
+def test_ack_from_a_neighbor_off_the_route_is_ignored():
     link = create_link()
-    link.enqueue_packets([MESSAGE], False, 0)
+    enqueue_packet(link, MESSAGE)
     transmit_packets(link, b"f0", 0)
-    link.receive_acks(create_frame(CHILD + 1, encode_acks([b"f0"])), 2)
+    receive_frame(link, CHILD + 1, 2, acks=[b"f0"])
     assert list_sendable_packets(link) == [MESSAGE]
+
+
+def test_forwarding_by_the_next_hop_is_an_acknowledgement():
+    link = create_link()
+    enqueue_packet(link, MESSAGE)
+    transmit_packets(link, b"f0", 0)
+    receive_frame(link, CHILD, 2, hops=[Hop(MESSAGE, FIRST_HANDHELD, False)])
+    assert link.queue.list_entries() == []
+
+
+@pytest.mark.parametrize(
+    ("sender", "start_s", "expected"), [(CHILD, 5, [MESSAGE]), (CHILD, 0.2, []), (CHILD + 1, 5, [])]
+)
+def test_packet_is_retried_when_a_later_frame_of_its_next_hop_lacks_the_ack(sender, start_s, expected):
+    link = create_link(ack_timeout_s=100)
+    enqueue_packet(link, MESSAGE)
+    start_transmission(link, b"f0", 0)
+    receive_frame(link, sender, start_s, acks=[b"xx"])
+    assert list_sendable_packets(link) == expected
+    assert len(link.queue.list_entries()) == 1
 
 
 @pytest.mark.parametrize("packet", [MESSAGE, PROOF], ids=["message", "proof"])
 @pytest.mark.parametrize("next_hop", [CHILD, FIRST_HANDHELD])
 def test_retry_is_sent_whichever_attempt_of_its_copy_it_meets(packet, next_hop):
-    for attempt_count in range(12):
+    for attempt_count in range(22):
         link = create_link(next_hop)
-        link.enqueue_packets([packet], False, 0)
+        enqueue_packet(link, packet)
         for now_s in range(attempt_count):
             transmit_packets(link, b"f0", now_s)
-        link.record_transmission(link.list_sendable_entries(), b"f1", 20)
-        link.start_ack_timers(lambda entry, now_s: 1, 20)
-        assert link.enqueue_packets([packet], False, 20.5)
-        link.handle_timer(22)
+        start_transmission(link, b"f1", 30)
+        assert enqueue_packet(link, packet, 30.5)
+        link.handle_timer(32)
         assert list_sendable_packets(link) == [packet]
 
 
 def test_unacknowledged_packet_is_dropped_after_its_attempts():
     link = create_link()
-    link.enqueue_packets([MESSAGE], False, 0)
+    enqueue_packet(link, MESSAGE)
     for now_s in range(20):
         transmit_packets(link, b"f0", now_s)
     assert (link.queue.list_entries(), link.drop_count) == ([], 1)
@@ -93,20 +138,46 @@ def test_unacknowledged_packet_is_dropped_after_its_attempts():
 
 def test_last_hop_proof_is_repeated_only_on_request():
     link = create_link(FIRST_HANDHELD)
-    link.enqueue_packets([PROOF], False, 0)
+    enqueue_packet(link, PROOF)
     transmit_packets(link, b"f0", 0)
-    assert not link.resend_proofs(FIRST_HANDHELD + 1, 0, 30)
+    link.resend_proofs(FIRST_HANDHELD + 1, 60, 30)
+    link.resend_proofs(FIRST_HANDHELD, 10, 30)  # The proof is older than the handheld's message.
     assert list_sendable_packets(link) == []
-    assert link.resend_proofs(FIRST_HANDHELD, 0, 30)
-    transmit_packets(link, b"f1", 30)
+    link.resend_proofs(FIRST_HANDHELD, 60, 30)
     assert list_sendable_packets(link) == [PROOF]
+
+
+def test_frames_after_a_last_hop_proof_name_its_handheld():
+    link = create_link(FIRST_HANDHELD)
+    enqueue_packet(link, PROOF)
+    transmit_packets(link, b"f0", 0)
+    for now_s in range(NOTICE_COPY_COUNT):
+        assert list(link.feedback.list_notices()) == [create_notice(FIRST_HANDHELD)]
+        transmit_packets(link, b"f1", now_s)
+    assert link.feedback.list_notices() == b""
+
+
+@pytest.mark.parametrize(
+    ("named_handheld", "has_proof", "expected"),
+    [(MESSAGE.source, False, [MESSAGE]), (MESSAGE.source, True, []), (MESSAGE.source + 1, False, [])],
+)
+def test_handheld_repeats_its_message_if_a_notice_shows_a_missed_proof(named_handheld, has_proof, expected):
+    link = create_link(FIRST_RELAY, own_address=MESSAGE.source)
+    enqueue_packet(link, MESSAGE, is_upward=True)
+    link.expect_proof(compute_digest(MESSAGE, True))
+    start_transmission(link, b"f0", 0)
+    receive_frame(link, FIRST_RELAY, 2, acks=[b"f0"])
+    if has_proof:  # Of an earlier message.
+        link.record_proof(Frame(FIRST_RELAY, sequence=1), 5)
+    receive_frame(link, FIRST_RELAY, 9, sequence=2, notices=bytes([create_notice(named_handheld)]))
+    assert list_sendable_packets(link) == expected
 
 
 def test_full_queue_refuses_messages_before_proofs_and_emergencies():
     link, accepted_packets = create_link(), []
     for template in MESSAGE, PROOF, MESSAGE._replace(is_emergency=True, source=0):
         packets = [template._replace(payload=index.to_bytes(60)) for index in range(100)]
-        packets = [packet for packet in packets if link.enqueue_packets([packet], False, 0)]
+        packets = [packet for packet in packets if enqueue_packet(link, packet)]
         assert 0 < len(packets) < 100
         accepted_packets += packets
     assert sorted(list_sendable_packets(link)) == sorted(accepted_packets)
@@ -115,14 +186,17 @@ def test_full_queue_refuses_messages_before_proofs_and_emergencies():
 def test_retained_proofs_do_not_fill_the_queue():
     link = create_link(FIRST_HANDHELD)
     for index in range(80):
-        assert link.enqueue_packets([PROOF._replace(payload=index.to_bytes(65))], False, 0)
+        assert enqueue_packet(link, PROOF._replace(payload=index.to_bytes(65)))
         transmit_packets(link, b"f0", 0)
 
 
-@pytest.mark.parametrize("ack_count", [ACK_COUNT_MAX, ACK_COUNT_MAX + 1, 60])
-def test_frame_is_complete_only_if_it_has_every_acknowledgement(ack_count):
-    link = create_link()
-    for index in range(ack_count):
-        link.acks.add_ack(FIRST_HANDHELD + index, index.to_bytes(2), True, 0)
-    builder = FrameBuilder(link, 400, None, None)
-    assert builder.add_feedback() == (len(create_frame(FIRST_RELAY, builder.items).acks) == ack_count)
+def test_frame_to_a_cell_has_proofs_first_and_only_one_handheld_that_answers():
+    link = create_link(next_hop=0)
+    packets = [
+        packet._replace(destination=FIRST_HANDHELD + index)
+        for index, packet in enumerate([MESSAGE, MESSAGE, PROOF, PROOF])
+    ]
+    for packet in packets:
+        enqueue_packet(link, packet)
+    entries = select_entries(create_context(FIRST_RELAY), link, 200, 0)
+    assert list(map(link.queue.read_packet, entries)) == [*packets[2:], packets[0]]

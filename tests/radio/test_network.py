@@ -1,18 +1,12 @@
 import pytest
-from support.radio_mesh import RadioMesh
+from support.radio_mesh import RadioMesh, create_settled_mesh
 
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.frame import extract_packets
 from ridgemesh.radio.packet import UPLINK_ADDRESS, PacketKind
 from ridgemesh.testbed.medium import Link
 
-LAST_HOP_ATTEMPT_COUNT = 5
-
-
-def create_settled_mesh(chains, duration_s=300, **options):
-    mesh = RadioMesh(chains, **options)
-    mesh.advance_time(duration_s)
-    return mesh
+LAST_HOP_ATTEMPT_COUNT = 8
 
 
 def list_message_senders(mesh):

@@ -15,15 +15,29 @@ from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.locations import HANDHELD_COUNT_MAX, RELAY_COUNT_MAX, LocationTable, RelayTree
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX
-from ridgemesh.radio.wire.location import Location, parse_addresses
-from ridgemesh.radio.wire.routing_items import NO_TIMESTAMP, Advertisement, Route, Solicitation
+from ridgemesh.radio.wire.addresses import parse_addresses
+from ridgemesh.radio.wire.routing_items import (
+    UPTIME_MAX_S,
+    Advertisement,
+    Beacon,
+    Solicitation,
+    parse_relay_report,
+)
 
 GATEWAY = 1
 
 
-def observe_route(router, sender, route, margin_db=20, now_s=0):
-    advertisement = Advertisement(route, False, True, NO_TIMESTAMP)
-    router.observe_frame(Frame(sender, 0, {}, [], [], bytes(2), None, advertisement, None), margin_db, now_s)
+def observe_beacon(router, sender, root=GATEWAY, cost=0, margin_db=20, now_s=0, uptime_s=UPTIME_MAX_S):
+    """Only the tree of GATEWAY has an uplink."""
+    beacon = Beacon(bytes(4), now_s, uptime_s, 32, 0, root, b"")
+    frame = Frame(sender, advertisement=Advertisement(root == GATEWAY, cost), beacon=beacon)
+    router.observe_frame(frame, margin_db, now_s)
+
+
+def collect_payloads(router, kind, times_s):
+    return [
+        packet.payload for now_s in times_s for packet in router.handle_timer(now_s) if packet.kind is kind
+    ]
 
 
 @pytest.mark.parametrize("excess_count", [0, 1, 50])
@@ -31,10 +45,9 @@ def test_full_location_table_forgets_the_handhelds_heard_least_recently(excess_c
     table = LocationTable(create_context(GATEWAY))
     handhelds = range(FIRST_HANDHELD, FIRST_HANDHELD + HANDHELD_COUNT_MAX + excess_count)
     for handheld in handhelds:
-        table.set_location(handhelds[0], Location(GATEWAY))
-        table.set_location(handheld, Location(GATEWAY, b"\x81"))
+        table.set_relay(handhelds[0], GATEWAY)
+        table.set_relay(handheld, GATEWAY)
     assert {record.address for record in table} == {handhelds[0], *handhelds[1 + excess_count :]}
-    assert (table.get_footprint(handhelds[-1]), table.get_footprint(handhelds[100])) == (b"\x81", None)
 
 
 @pytest.mark.parametrize("excess_count", [0, 1, 20])
@@ -51,9 +64,9 @@ def test_full_tree_forgets_the_relays_reported_least_recently(excess_count):
 def test_full_neighbor_table_keeps_the_best_link(own_address, excess_count):
     context = create_context(own_address)
     router = (HandheldRouter if context.role is Role.HANDHELD else RelayRouter)(context, 0)
-    observe_route(router, GATEWAY, Route(GATEWAY, True, 0, b""))
+    observe_beacon(router, GATEWAY)
     for index in range(NEIGHBOR_COUNT_MAX[context.role] - 1 + excess_count):
-        observe_route(router, 10 + index, Route(GATEWAY, True, 1, b""), margin_db=3)
+        observe_beacon(router, 10 + index, cost=1, margin_db=3)
     router.handle_timer(1)
     assert (len(router.neighbors), router.parent) == (NEIGHBOR_COUNT_MAX[context.role], GATEWAY)
 
@@ -62,9 +75,9 @@ def test_full_neighbor_table_keeps_the_best_link(own_address, excess_count):
 def test_full_neighbor_table_keeps_the_only_route_to_an_uplink(own_address):
     context = create_context(own_address)
     router = (HandheldRouter if context.role is Role.HANDHELD else RelayRouter)(context, 0)
-    observe_route(router, GATEWAY, Route(GATEWAY, True, 0, b""), margin_db=5)
+    observe_beacon(router, GATEWAY, margin_db=5)
     for relay in range(10, 70):
-        observe_route(router, relay, Route(relay, False, 0, b""), margin_db=9)
+        observe_beacon(router, relay, root=relay, margin_db=9)
     router.handle_timer(1)
     assert router.has_uplink
 
@@ -73,7 +86,7 @@ def test_full_peer_table_forgets_the_handheld_heard_least_recently():
     router = HandheldRouter(create_context(FIRST_HANDHELD), 0)
     peers = range(FIRST_HANDHELD + 1, FIRST_HANDHELD + 50)
     for peer in peers:
-        router.observe_frame(Frame(peer, 0, {}, [], [], bytes(2), None, None, None), 20, 0)
+        router.observe_frame(Frame(peer), 20, 0)
     assert [peer for peer in peers if not router.can_reach(peer, 0)] == [peers[0]]
 
 
@@ -83,7 +96,7 @@ def test_beacon_has_the_newest_four_pages_and_nonces():
     router.page_handhelds(handhelds)
     for handheld in handhelds:
         router.receive_solicitation(Solicitation(GATEWAY, handheld.to_bytes(4)), handheld, 0)
-    beacon = router.beacons.create_beacon(0, 1)
+    beacon = router.create_beacon(1)
     assert beacon.pages == tuple(map(int.from_bytes, beacon.nonces)) == tuple(handhelds[1:])
 
 
@@ -93,9 +106,8 @@ def test_relay_lists_a_large_cell_in_several_packets(handheld_count):
     handhelds = tuple(range(FIRST_HANDHELD, FIRST_HANDHELD + handheld_count))
     for handheld in handhelds:
         router.locations.set_relay(handheld, FIRST_RELAY)
-    observe_route(router, GATEWAY, Route(GATEWAY, True, 0, b""))
-    packets = [packet for now_s in range(60) for packet in router.handle_timer(now_s)]
-    payloads = [packet.payload for packet in packets if packet.kind is PacketKind.ATTACH]
+    observe_beacon(router, GATEWAY)
+    payloads = collect_payloads(router, PacketKind.ATTACH, range(60))
     assert parse_addresses(b"".join(payloads)) == handhelds
 
 
@@ -105,9 +117,32 @@ def test_report_with_too_many_children_removes_none(child_count):
     root.tree.set_parent(FIRST_RELAY, GATEWAY)
     for child in range(10, 10 + child_count):
         root.tree.set_parent(child, FIRST_RELAY)
-        relay.tree.set_parent(child, FIRST_RELAY)
-    root.learn_report(FIRST_RELAY, relay.create_report()._replace(parent=GATEWAY))
+        observe_beacon(relay, child, root=FIRST_RELAY)
+    report = parse_relay_report(collect_payloads(relay, PacketKind.ROUTING, range(60))[0])
+    assert len(report.children) == REPORT_CHILD_COUNT_MAX
+    root.learn_report(FIRST_RELAY, report._replace(parent=GATEWAY))
     assert len(root.tree.list_relays()) == 1 + child_count
+
+
+@pytest.mark.parametrize(("uptime_s", "update_count"), [(16, 1), (400, 0), (UPTIME_MAX_S, 0)])
+def test_handheld_registers_again_if_its_relay_booted_since(uptime_s, update_count):
+    router = HandheldRouter(create_context(FIRST_HANDHELD), 0)
+    observe_beacon(router, GATEWAY, uptime_s=min(uptime_s, 100))
+    router.record_ack(GATEWAY, GATEWAY, 0)
+    payloads = []
+    for age_s in range(0, 270, 10):
+        observe_beacon(router, GATEWAY, now_s=300 + age_s, uptime_s=min(uptime_s + age_s, UPTIME_MAX_S))
+        payloads += collect_payloads(router, PacketKind.ATTACH, [300 + age_s])
+    assert payloads == [FIRST_HANDHELD.to_bytes(2)] * update_count
+
+
+@pytest.mark.parametrize(("uptime_s", "has_restarted"), [(16, True), (120, False)])
+def test_relay_changes_its_path_version_if_its_parent_restarts(uptime_s, has_restarted):
+    router = RelayRouter(create_context(FIRST_RELAY), 0)
+    observe_beacon(router, GATEWAY, uptime_s=64)
+    path_version = router.path_version
+    observe_beacon(router, GATEWAY, now_s=60, uptime_s=uptime_s)
+    assert (router.path_version != path_version) == has_restarted
 
 
 def test_flapping_uplink_and_replayed_solicitations_stay_within_the_control_budget():

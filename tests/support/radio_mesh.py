@@ -20,6 +20,7 @@ class RadioHost:
         self.mesh, self.name, self.short_address = mesh, name, short_address
         self.modem = mesh.medium.modems[name]
         self.packets = []
+        self.accepts_packets = True
         self.boot()
 
     def get_time_s(self):
@@ -36,7 +37,7 @@ class RadioHost:
             district_key=bytes(32),
             parameters=self.mesh.medium.parameters,
             modem=self.modem,
-            arena=Arena(self.mesh.state_budget_bytes),
+            arena=Arena(65536),
             random=self.mesh.random,
             deliver_packet=self.deliver_packet,
             now_s=self.get_time_s(),
@@ -54,14 +55,19 @@ class RadioHost:
         self.schedule_timer()
 
     def deliver_packet(self, packet, now_s):
-        self.packets.append(packet)
-        return True
+        if self.accepts_packets:
+            self.packets.append(packet)
+        return self.accepts_packets
 
     def list_payloads(self):
         return [packet.payload for packet in self.packets if packet.kind is PacketKind.MESSAGE]
 
     def send_payload(self, destination, payload, is_emergency=False):
-        packet = Packet(PacketKind.MESSAGE, self.short_address, destination, payload, is_emergency)
+        return self.send_packet(
+            Packet(PacketKind.MESSAGE, self.short_address, destination, payload, is_emergency)
+        )
+
+    def send_packet(self, packet):
         is_accepted = self.radio.send_packet(packet, self.get_time_s())
         self.schedule_timer()
         return is_accepted
@@ -90,8 +96,6 @@ class RadioHost:
 
 class RadioMesh:
     """`chains` such as "g0-r1-h2 r1-h3" give the links; a name's first letter gives its role."""
-
-    state_budget_bytes = 14_100
 
     def __init__(self, chains, seed=1, parameters=None, is_plain_tnc=False, loss=0.05):
         self.random = Random(seed)
@@ -131,3 +135,9 @@ class RadioMesh:
         self[sender].send_payload(0 if recipient[0] == "g" else self[recipient].short_address, payload)
         self.advance_time(timeout_s)
         return payload in self[recipient].list_payloads()
+
+
+def create_settled_mesh(chains, duration_s=300, **options):
+    mesh = RadioMesh(chains, **options)
+    mesh.advance_time(duration_s)
+    return mesh

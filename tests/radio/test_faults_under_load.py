@@ -1,4 +1,4 @@
-"""Faults while the schedule is engaged. The checker also reports timer spins and arena growth."""
+"""Faults during steady traffic. The checker also reports timer spins and arena growth."""
 
 from random import Random
 from typing import get_args
@@ -7,15 +7,13 @@ import pytest
 from support.busy_district import (
     ROUTERS,
     compute_on_time_share,
-    create_scheduled_district,
+    create_busy_district,
     run_traffic,
     wait_until_proven,
 )
 from support.simulation import create_chain
 
 from ridgemesh.testbed.scenario import FloodKind
-
-pytestmark = pytest.mark.usefixtures("forced_schedule")
 
 
 def create_fault(event_type, node, duration_s, **fields):
@@ -66,8 +64,8 @@ def assert_recovery(simulation):
 @pytest.mark.parametrize(
     "name", [pytest.param(name, marks=[pytest.mark.slow] * (name not in QUICK_FAULTS)) for name in FAULTS]
 )
-def test_scheduled_district_recovers_from_fault(name):
-    simulation = create_scheduled_district()
+def test_busy_district_recovers_from_fault(name):
+    simulation = create_busy_district()
     for fault in FAULTS[name]:
         simulation.apply_event(**fault)
     assert_recovery(simulation)
@@ -75,9 +73,9 @@ def test_scheduled_district_recovers_from_fault(name):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(1, 61))
-def test_scheduled_district_recovers_from_random_faults(seed):
+def test_busy_district_recovers_from_random_faults(seed):
     random = Random(seed)
-    simulation = create_scheduled_district(seed)
+    simulation = create_busy_district(seed)
     for _ in range(8):
         handheld, gateway = random.choice(simulation.handhelds).name, random.choice(simulation.gateways).name
         router, duration_s = random.choice(ROUTERS), random.choice([1, 5, 30, 100])

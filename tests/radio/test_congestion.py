@@ -1,0 +1,52 @@
+"""The congestion level, and the backoff that follows from it."""
+
+from statistics import mean
+from unittest.mock import Mock
+
+import pytest
+from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, create_context
+
+from ridgemesh.radio.access.congestion import CongestionControl
+from ridgemesh.radio.packet import PacketKind
+from ridgemesh.radio.wire.routing_items import CONGESTION_LEVEL_MAX
+
+
+def measure_backoff_s(level=0, attempt_count=1, is_emergency=False):
+    control = CongestionControl(create_context(FIRST_HANDHELD), 0)
+    control.follow_level(level, True, 0)
+    entry = Mock(kind=PacketKind.MESSAGE, attempt_count=attempt_count, is_emergency=is_emergency)
+    return mean(control.draw_backoff_s(entry, 0) for _ in range(200))
+
+
+@pytest.mark.parametrize(("retry_interval", "is_congested"), [(1, True), (2, True), (10, False)])
+def test_level_rises_only_while_many_frames_are_retries(retry_interval, is_congested):
+    control = CongestionControl(create_context(FIRST_RELAY), 0)
+    for now_s in range(200):
+        control.record_attempt(now_s % retry_interval == 0, 1, now_s)
+    assert (control.get_level(200) > 3) if is_congested else (control.get_level(200) < 0.5)
+    assert control.get_level(200) <= CONGESTION_LEVEL_MAX
+    assert control.get_level(1200) == 0
+
+
+def test_handheld_follows_another_relay_upward_only_and_at_a_discount():
+    control = CongestionControl(create_context(FIRST_HANDHELD), 0)
+    control.follow_level(4, False, 0)
+    level = control.get_level(0)
+    assert 2 < level < 4
+    control.follow_level(0, False, 0)
+    assert control.get_level(0) == level
+    control.follow_level(0, True, 0)
+    assert control.get_level(0) < level
+
+
+def test_backoff_grows_with_the_level():
+    assert measure_backoff_s(level=4) > 3 * measure_backoff_s(level=0)
+
+
+def test_backoff_grows_with_own_attempts_when_the_relay_advertises_nothing():
+    assert measure_backoff_s(attempt_count=8) > 10 * measure_backoff_s(attempt_count=1)
+
+
+def test_emergency_backs_off_too_but_no_longer_than_a_routine_message():
+    congested_backoff_s = measure_backoff_s(level=4, is_emergency=True)
+    assert 2 * measure_backoff_s(is_emergency=True) < congested_backoff_s <= measure_backoff_s(level=4)
