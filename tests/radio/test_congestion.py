@@ -8,7 +8,7 @@ from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, create_context
 
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.packet import PacketKind
-from ridgemesh.radio.wire.routing_items import CONGESTION_LEVEL_MAX
+from ridgemesh.radio.wire.routing_items import FULL_LEVEL
 
 
 def measure_backoff_s(level=0, attempt_count=1, is_emergency=False):
@@ -24,7 +24,7 @@ def test_level_rises_only_while_many_frames_are_retries(retry_interval, is_conge
     for now_s in range(200):
         control.record_attempt(now_s % retry_interval == 0, 1, now_s)
     assert (control.get_level(200) > 3) if is_congested else (control.get_level(200) < 0.5)
-    assert control.get_level(200) <= CONGESTION_LEVEL_MAX
+    assert control.get_level(200) < FULL_LEVEL
     assert control.get_level(1200) == 0
 
 

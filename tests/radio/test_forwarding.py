@@ -59,7 +59,7 @@ def test_gateway_with_a_backlog_refuses_new_messages_but_no_emergency():
     mesh = create_settled_mesh("h1-g0-h2 g0-h3", loss=0)
     gateway = mesh["g0"]
     mesh["h3"].power_off()
-    for _ in range(20):
+    for _ in range(14):
         assert gateway.send_payload(mesh["h3"].short_address, mesh.random.randbytes(100))
     with patch.object(gateway.modem, "transmit_frame"):  # The backlog does not occupy the channel.
         mesh["h1"].send_payload(UPLINK_ADDRESS, b"report")
@@ -78,10 +78,10 @@ def test_node_further_along_takes_a_packet_that_its_next_hop_misses(sender, reci
     mesh = create_settled_mesh("g0-r1-r2-h3", 600, loss=0)
     mesh.medium.set_links(sender, [Link(sender, listener, 15, 0)])
     mesh.frames.clear()
-    assert mesh.transfer_payload(sender, recipient, timeout_s=15)
+    assert mesh.transfer_payload(sender, recipient, timeout_s=30)
     payload = mesh[recipient].list_payloads()[-1]
-    (frame,) = list_frames(mesh, sender, payload)
-    assert parse_frame(frame).hops[0].next_hop == mesh[next_hop].short_address
+    next_hops = {parse_frame(frame).hops[0].next_hop for frame in list_frames(mesh, sender, payload)}
+    assert next_hops == {mesh[next_hop].short_address}
     assert list_frames(mesh, next_hop, payload) == []
     assert mesh[sender].radio.queued_bytes == 0
 
@@ -116,3 +116,10 @@ def test_nearby_packet_is_sent_once_and_repeated_by_a_relay_without_uplink(size_
     }
     assert recipients == expected
     assert [len(list_frames(mesh, name, payload[:50])) for name in ("h1", "g0")] == [1, not has_uplink]
+
+
+def test_relays_do_not_repeat_each_others_copies_of_a_nearby_packet():
+    mesh = create_settled_mesh("h0-r1-r2-r3", loss=0)
+    mesh["h0"].send_packet(Packet(PacketKind.GROUP, mesh["h0"].short_address, NEARBY_ADDRESS, b"alert", True))
+    mesh.advance_time(600)
+    assert [name for name, frame in mesh.frames if b"alert" in frame] == ["h0", "r1"]

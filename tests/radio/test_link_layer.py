@@ -1,5 +1,6 @@
 """Expiry, retransmission and acknowledgement of the packets in a relay's queue."""
 
+import math
 from unittest.mock import Mock
 
 import pytest
@@ -38,12 +39,12 @@ def enqueue_packet(link, packet, now_s=0, is_upward=False):
 
 
 def list_sendable_packets(link):
-    return list(map(link.queue.read_packet, link.list_sendable_entries()))
+    return list(map(link.queue.read_packet, link.list_sendable_entries(math.inf)))
 
 
 def start_transmission(link, frame_id, now_s):
     """Send all waiting packets in one frame."""
-    link.record_transmission(link.list_sendable_entries(), frame_id, now_s)
+    link.record_transmission(link.list_sendable_entries(math.inf), frame_id, now_s)
     link.handle_frame_end(now_s)
 
 
@@ -140,10 +141,10 @@ def test_last_hop_proof_is_repeated_only_on_request():
     link = create_link(FIRST_HANDHELD)
     enqueue_packet(link, PROOF)
     transmit_packets(link, b"f0", 0)
-    link.resend_proofs(FIRST_HANDHELD + 1, 60, 30)
-    link.resend_proofs(FIRST_HANDHELD, 10, 30)  # The proof is older than the handheld's message.
+    link.resend_proof(FIRST_HANDHELD + 1, 60, 30)
+    link.resend_proof(FIRST_HANDHELD, 10, 30)  # The proof is older than the handheld's message.
     assert list_sendable_packets(link) == []
-    link.resend_proofs(FIRST_HANDHELD, 60, 30)
+    link.resend_proof(FIRST_HANDHELD, 60, 30)
     assert list_sendable_packets(link) == [PROOF]
 
 

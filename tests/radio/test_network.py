@@ -6,8 +6,6 @@ from ridgemesh.radio.frame import extract_packets
 from ridgemesh.radio.packet import UPLINK_ADDRESS, PacketKind
 from ridgemesh.testbed.medium import Link
 
-LAST_HOP_ATTEMPT_COUNT = 8
-
 
 def list_message_senders(mesh):
     return {
@@ -140,11 +138,21 @@ def test_emergency_enters_a_full_queue_and_leaves_first():
     assert mesh["g0"].list_payloads()[0] == b"emergency"
 
 
-def test_packet_that_merges_with_an_exhausted_copy_is_transmitted():
+def create_mesh_with_undeliverable_reply():
     mesh = create_settled_mesh("g0-h1", loss=0)
     mesh.medium.set_links("h1", [])
     mesh["g0"].send_payload(mesh["h1"].short_address, b"reply")
-    while sum(b"reply" in frame for _, frame in mesh.frames) < LAST_HOP_ATTEMPT_COUNT:
+    return mesh
+
+
+def count_replies(mesh):
+    return sum(b"reply" in frame for _, frame in mesh.frames)
+
+
+def test_packet_that_merges_with_an_exhausted_copy_is_transmitted():
+    mesh, reference_mesh = create_mesh_with_undeliverable_reply(), create_mesh_with_undeliverable_reply()
+    reference_mesh.advance_time(600)
+    while count_replies(mesh) < count_replies(reference_mesh):
         assert mesh["g0"].radio.queued_bytes
         mesh.advance_time(1)
     mesh.advance_time(2)
