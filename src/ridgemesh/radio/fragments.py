@@ -22,8 +22,8 @@ class Fragment(NamedTuple):
 
 
 def _compute_transfer_id(packet: Packet) -> bytes:
-    if packet.kind is PacketKind.GROUP:  # Fragments of copies for different neighbors complete each other.
-        packet = packet._replace(destination=0)
+    if packet.kind is PacketKind.GROUP:  # Relays change both addresses in their copies.
+        packet = packet._replace(source=0, destination=0)
     return compute_digest(packet, False)[:2]
 
 

@@ -144,7 +144,7 @@ class Forwarder:
 
     def _repeat_nearby_packets(self, router: RelayRouter, frame: Frame, now_s: float) -> None:
         """Without an uplink, the handhelds of the cell are the only ones who can help."""
-        for hop in frame.hops if not router.has_uplink else ():
+        for hop in frame.hops if frame.advertisement is None and not router.has_uplink else ():
             self.send_packets([hop.packet._replace(source=UPLINK_ADDRESS)], False, now_s)
 
     def _receive_as_handheld(self, router: HandheldRouter, frame: Frame, now_s: float) -> None:
