@@ -125,7 +125,7 @@ def deliver_proof(simulation, node):
     """Make `node` send toward its gateway a proof by handheld0 for the coordinator."""
     short_addresses = simulation.district.short_addresses
     proof = Packet(PacketKind.PROOF, short_addresses["handheld0"], short_addresses["coordinator0"], bytes(66))
-    node.node.radio._link.enqueue_packets([proof], True, node.host.now_s)
+    node.node.radio._forwarder.send_packets([proof], True, node.host.now_s)
     node.host.schedule_timer()
     simulation.advance_time(60)
 
@@ -156,7 +156,7 @@ def send_false_report(simulation):
     """Make relay0 report handheld0 as its own."""
     relay, short_addresses = simulation.relays[0], simulation.district.short_addresses
     report = Packet(PacketKind.ATTACH, short_addresses["relay0"], 0, short_addresses["handheld0"].to_bytes(2))
-    relay.node.radio._link.enqueue_packets([report], True, relay.host.now_s)
+    relay.node.radio._forwarder.send_packets([report], True, relay.host.now_s)
     relay.host.schedule_timer()
 
 
