@@ -228,6 +228,11 @@ class RadioNetwork:
             self._forwarder.receive_hops(frame, data, now_s)
         if self._link.queue.used_bytes:
             self._link.receive_feedback(frame, now_s - parameters.latency_s - airtime_s, now_s)
+        self._follow_route(now_s)
+
+    def _follow_route(self, now_s: float) -> None:
+        if isinstance(self._router, HandheldRouter) and self._router.take_route_change():
+            self._forwarder.repeat_accepted_messages(now_s)
 
     def _deliver_packet(self, packet: Packet, now_s: float) -> bool:
         if packet.kind is not PacketKind.ROUTING:
@@ -249,6 +254,8 @@ class RadioNetwork:
         if self._is_handheld:
             self._link.update_timers(now_s)
         else:
+            if self._router.parent != self._parent:  # Such a report would erase the new route.
+                self._forwarder.remove_reports(self._context.own_address, now_s)
             self._link.redirect_entries(self._parent, now_s)
         self._parent = self._router.parent
 
@@ -274,13 +281,17 @@ class RadioNetwork:
             self._link.handle_timer(now_s)
         if self._peers and now_s >= self._peers.timer_s:
             self._peers.handle_timer(self._forwarder.accepts_messages, now_s)
+        packets = []
         if now_s >= self._router.timer_s:
             self._forwarder.check_dropped_updates(now_s)
             self._forwarder.report_stalled_packets(now_s)
-            for packet in self._router.handle_timer(now_s):
-                self._forwarder.send_packets([packet], True, now_s)
+            self._forwarder.return_turned_packets(now_s)
+            packets = self._router.handle_timer(now_s)
         if self._router.parent != self._parent:
             self._follow_parent(now_s)
+        for packet in packets:
+            self._forwarder.send_packets([packet], True, now_s)
+            self._follow_route(now_s)
         is_due = self._modem.timeout_s == math.inf and now_s >= self._access.get_timer()
         if is_due and (data := self._access.send_frame(self._is_full(), now_s)) and self._observe_frame:
             self._observe_frame(data, now_s)

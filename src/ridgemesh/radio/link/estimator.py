@@ -33,6 +33,7 @@ _FAILURE_COUNT_MAX = 20
 _OVERDUE_SUSPICION = 4.6
 _LOST_SUSPICION = 9.2
 _LOST_SILENCE_MIN_S = 60.0
+_JOINT_SILENCE_MIN_S = 145.0
 _RECEPTION_RANGE = 0.4, 0.9
 _PAGE_MISS_COUNT = 3
 # Costs, in perfect hops.
@@ -75,6 +76,10 @@ class Neighbor(NamedTuple):
     path: bytes = b""
 
 
+def _compute_miss_suspicion(neighbor: Neighbor) -> float:
+    return -math.log(1 - min(max(neighbor.reception, _RECEPTION_RANGE[0]), _RECEPTION_RANGE[1]))
+
+
 class LinkEstimator:
     """`interference` is the share of frames that this node misses on strong links."""
 
@@ -98,6 +103,10 @@ class LinkEstimator:
 
     def __len__(self) -> int:
         return len(self._table)
+
+    @property
+    def is_full(self) -> bool:
+        return self._table.is_full
 
     @property
     def density(self) -> int:
@@ -190,11 +199,14 @@ class LinkEstimator:
 
     def _compute_suspicion(self, neighbor: Neighbor, now_s: float) -> float:
         """Silence means failure only as far as this node has been able to hear the neighbor."""
-        miss_count = (now_s - neighbor.heard_s) / (
-            neighbor.interval_s * self._time_scale
-        ) + neighbor.miss_count
-        return -miss_count * math.log(
-            1 - min(max(neighbor.reception, _RECEPTION_RANGE[0]), _RECEPTION_RANGE[1])
+        miss_count = (now_s - neighbor.heard_s) / (neighbor.interval_s * self._time_scale)
+        return (miss_count + neighbor.miss_count) * _compute_miss_suspicion(neighbor)
+
+    def are_all_lost(self, now_s: float) -> bool:
+        """The joint silence of many neighbors is evidence sooner than that of each."""
+        silence_s = (now_s - max((other.heard_s for other in self), default=now_s)) / self._time_scale
+        return silence_s > _JOINT_SILENCE_MIN_S and _LOST_SUSPICION < silence_s * sum(
+            _compute_miss_suspicion(other) / other.interval_s for other in self
         )
 
     def is_overdue(self, neighbor: Neighbor, now_s: float) -> bool:

@@ -13,6 +13,7 @@ _BEACON_INTERVAL_MIN_S = 5.0
 _QUIET_INTERVAL_S = 32.0
 _BUSY_INTERVAL_S = 200.0  # Added, times the share of time in which the channel is in use.
 _INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range under 5% of the channel.
+_INTERVAL_PER_ROOT_S = 30.0  # A few roots can afford more, and their failure matters most.
 _BUSY_MEMORY_S = 300.0
 _SHARED_INTERVAL_COUNT = 1.5  # A relay that sends frames anyway adds a beacon to one after so many intervals.
 _ANSWER_WINDOW_S = 2.0
@@ -67,7 +68,7 @@ class BeaconSchedule:
         self._pages = AddressTable(context.arena, "radio_pages", _PAGE_COUNT, "B", _Page)
         self._booted_s = self._measured_s = now_s
         self._busy_share = 0.0
-        self._is_steady = False
+        self.has_own_uplink = self._is_steady = False
         self._interval_s = _BEACON_INTERVAL_MIN_S
         self._page_allowed_s = self._addressed_allowed_s = now_s
         # By then a restarted relay has found its parent, and a gateway its uplink and its peers' time.
@@ -130,7 +131,13 @@ class BeaconSchedule:
 
     def _compute_steady_interval_s(self) -> float:
         interval_s = _QUIET_INTERVAL_S + _BUSY_INTERVAL_S * self._busy_share
-        return min(max(interval_s, _INTERVAL_PER_RELAY_S * (self._neighbors.density + 1)), INTERVAL_MAX_S)
+        shared_interval_s = _INTERVAL_PER_RELAY_S * (self._neighbors.density + 1)
+        if self.has_own_uplink:
+            # Relays that were only counted, and never verified, may be roots too.
+            root_count = self._neighbors.density + 1
+            root_count -= sum(other.root not in (0, other.address) for other in self._neighbors)
+            shared_interval_s = min(shared_interval_s, _INTERVAL_PER_ROOT_S * root_count)
+        return min(max(interval_s, shared_interval_s), INTERVAL_MAX_S)
 
     def create_beacon(self, path_version: int, root: int, path: bytes, now_s: float) -> Beacon:
         clock = self._context.clock

@@ -10,7 +10,7 @@ from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import Reassembler
 from ridgemesh.radio.frame import ATTEMPT_ID_COUNT, Frame, Hop
 from ridgemesh.radio.link.layer import LinkLayer, is_new_message
-from ridgemesh.radio.link.queue import compute_age_s, compute_digest
+from ridgemesh.radio.link.queue import EntryState, compute_age_s, compute_digest
 from ridgemesh.radio.packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.peers import PeerGateways
@@ -27,6 +27,8 @@ _RELAY_BACKLOG_BYTES_MAX = 1400  # With more, a node refuses new upward messages
 _GATEWAY_BACKLOG_BYTES_MAX = 1000
 _OVERRUN_BYTES = 400  # For messages whose senders have not heard yet that the node is full.
 _STALLED_AGE_S = 15.0
+_STALLED_ATTEMPT_COUNT = 3
+_RETURN_SALT = 1 << 28
 
 
 def _is_new_message(hop: Hop) -> bool:
@@ -209,11 +211,7 @@ class Forwarder:
                 router.learn_report(packet.source, parse_relay_report(packet.payload))
             except MalformedPacketError:
                 return True
-            entries = self._link.queue.list_entries()
-            older_reports = [
-                entry for entry in entries if (entry.kind, entry.source) == (packet.kind, packet.source)
-            ]
-            self._link.remove_entries(older_reports, now_s)
+            self.remove_reports(packet.source, now_s)
         if router.can_turn_packet(packet.destination):
             turned_hop = hop._replace(is_upward=False, relay=router.find_relay(packet.destination))
             return self._link.enqueue_hops([turned_hop], now_s)
@@ -243,11 +241,44 @@ class Forwarder:
             child = None if entry.is_upward else neighbors.get_neighbor(entry.next_hop)
             if (
                 child
-                and entry.attempt_count >= 3
+                and entry.attempt_count >= _STALLED_ATTEMPT_COUNT
                 and self._context.is_handheld(entry.destination)
                 and now_s - child.heard_s > compute_age_s(entry.queued_stamp, now_s) > _STALLED_AGE_S
             ):
                 self._router.record_unreachable(entry.destination, now_s)
+
+    def repeat_accepted_messages(self, now_s: float) -> None:
+        """Start a new attempt for each message that awaits its proof, because its route has been replaced."""
+        entries = self._link.list_entries(EntryState.ACCEPTED)
+        packets = list(map(self._link.queue.read_packet, entries))
+        self._link.remove_entries(entries, now_s)
+        for packet in packets:
+            self.send_packets([packet], True, now_s)
+            self._link.expect_proof(compute_digest(packet, True))
+
+    def remove_reports(self, source: int, now_s: float) -> None:
+        """Discard the queued reports of `source`, which are outdated."""
+        entries = self._link.queue.list_entries()
+        reports = [entry for entry in entries if (entry.kind, entry.source) == (PacketKind.ROUTING, source)]
+        self._link.remove_entries(reports, now_s)
+
+    def return_turned_packets(self, now_s: float) -> None:
+        """Pass a packet between two handhelds of this cell to the root if its recipient seems to have left."""
+        router, queue, own_address = self._router, self._link.queue, self._context.own_address
+        if not (isinstance(router, RelayRouter) and router.parent and router.has_uplink):
+            return
+        hops = [
+            queue.read_hop(entry)._replace(is_upward=True, relay=own_address)
+            for entry in queue.list_entries()
+            if not entry.is_upward
+            and entry.attempt_count >= _STALLED_ATTEMPT_COUNT
+            and entry.relay == own_address == router.find_relay(entry.source)
+            and router.get_failure_count(entry.destination) >= _STALLED_ATTEMPT_COUNT
+        ]
+        for hop in hops:
+            key = _compute_key(hop.packet, True, 0, _RETURN_SALT)
+            if not self._duplicates.contains_key(key, now_s) and self._link.enqueue_hops([hop], now_s):
+                self._duplicates.add_key(key, now_s)
 
     def deliver_waiting_packets(self, now_s: float) -> None:
         """Pass the queued upward packets to the uplink, which has just become available."""

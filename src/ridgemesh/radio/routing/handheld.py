@@ -29,6 +29,9 @@ _DENSE_INTERVAL_S = 170.0  # Relays with a longer beacon interval have many othe
 _ABSENCE_S = 240.0
 _UPLINK_TIMEOUT_S = 45.0  # A relay that has lost its uplink usually finds another within this time.
 _CLEAR_MARGIN_DB = 8.0
+_ABSENCE_INTERVAL_COUNT = 3  # A relay on a clear link is not missed for this many of its intervals.
+_MOVE_SILENCE_S = 25.0  # Of the registered relay, before another relay's appearance counts as a move.
+_TIMEBASE_SOLICITATION_COUNT = 5
 _PEER_COUNT = 48
 _DIRECT_ATTEMPT_COUNT = 2
 _BLIND_BYTES_MAX = 64
@@ -43,6 +46,7 @@ class HandheldRouter(Router):
         super().__init__(context, now_s)
         self._peers = AddressTable(context.arena, "radio_peers", _PEER_COUNT, "", _Peer)
         self.registered_relay = 0  # Where the network expects this handheld.
+        self._has_new_route = False
         self.timer_s = now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
         self._start_share = context.random.uniform(0.2, 1)
         self._update_due_s = math.inf
@@ -94,10 +98,9 @@ class HandheldRouter(Router):
             if hop.next_hop == self._context.own_address:  # Its source has no direct link.
                 self._peers.remove_record(hop.packet.source)
         known = self.neighbors.get_neighbor(sender)
-        if known is None or self.neighbors.is_lost(known, now_s):
+        if self._indicates_move(known, margin_db, now_s):
             self._appearance_s = now_s
-            if known is None and (margin_db or 0) >= _CLEAR_MARGIN_DB:  # This handheld has moved.
-                self.neighbors.suspect_neighbors(other.address for other in self.neighbors)
+            self.neighbors.suspect_neighbors(other.address for other in self.neighbors)
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
         absence_s = now_s - previous.heard_s if previous else math.inf
         if not self.parent:
@@ -105,8 +108,8 @@ class HandheldRouter(Router):
                 self.registered_relay = 0  # Senders have backed off, and an update ends that.
             self.select_relay(now_s)
             self.timer_s = now_s
-        if sender == self.registered_relay and frame.advertisement.has_uplink:
-            self._uplink_heard_s = now_s
+        if sender == self.registered_relay:
+            self._observe_registered_relay(frame, previous, now_s)
         if sender == self.parent:
             self.solicitor.stop_soliciting()
         if beacon := frame.beacon:
@@ -116,6 +119,38 @@ class HandheldRouter(Router):
             has_restarted = beacon.uptime_s + UPTIME_STEP_S < min(now_s - self._registered_s, UPTIME_MAX_S)
             if sender == self.registered_relay and has_restarted:
                 self._schedule_update(self._compute_shared_window_s(), now_s)
+
+    def _indicates_move(self, known: Neighbor | None, margin_db: float | None, now_s: float) -> bool:
+        """Return whether a frame comes from a relay that would have been heard lately at the same site."""
+        neighbors = self.neighbors
+        if margin_db is not None and margin_db < _CLEAR_MARGIN_DB:
+            return False
+        if known and margin_db is None:
+            return neighbors.is_lost(known, now_s)
+        if known:
+            interval_s = known.interval_s * self._context.time_scale
+            return now_s - known.heard_s > _ABSENCE_INTERVAL_COUNT * interval_s
+        # A full table may have evicted the sender, unless it has a much worse link.
+        return not neighbors.is_full or any(
+            neighbors.is_lost(other, now_s) or other.margin_db + _CLEAR_MARGIN_DB < (margin_db or 0)
+            for other in neighbors
+        )
+
+    def _observe_registered_relay(self, frame: Frame, previous: Neighbor | None, now_s: float) -> None:
+        assert frame.advertisement is not None
+        if frame.advertisement.has_uplink:
+            self._uplink_heard_s = now_s
+        if previous and (
+            previous.has_uplink != frame.advertisement.has_uplink
+            or (previous.root and frame.beacon and frame.beacon.path_version != previous.path_version)
+        ):
+            self.select_relay(now_s)
+            self._has_new_route |= self.has_uplink or not previous.has_uplink
+
+    def take_route_change(self) -> bool:
+        """Return whether the route of earlier packets has been replaced since the last call."""
+        has_new_route, self._has_new_route = self._has_new_route, False
+        return has_new_route
 
     def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
         if solicitation.target == ANY_RELAY:
@@ -130,7 +165,7 @@ class HandheldRouter(Router):
             if not self.registered_relay or self.solicitor.is_answer(beacon, now_s):
                 return True
             delay_s = self._context.draw_delay_s(0, self._compute_shared_window_s() / 2)
-            self.solicitor.start_soliciting(frame.sender, 2, now_s + delay_s)
+            self.solicitor.start_soliciting(frame.sender, _TIMEBASE_SOLICITATION_COUNT, now_s + delay_s)
         return frame.advertisement.has_uplink >= self.has_uplink and all(
             neighbor.has_uplink < frame.advertisement.has_uplink or self.neighbors.is_overdue(neighbor, now_s)
             for neighbor in self.neighbors
@@ -161,18 +196,21 @@ class HandheldRouter(Router):
         context = self._context
         self.neighbors.remove_silent_neighbors(now_s)
         best = self._find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s)
-        if not best:
+        if not best or self.neighbors.are_all_lost(now_s):
             if not self.parent:
                 self.solicitor.start_soliciting(ANY_RELAY, 1, now_s)
             self.parent, self.timer_s = 0, now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
             return []
+        parent = self.neighbors.get_neighbor(self.parent)
+        if parent is None or not parent.has_uplink or self.neighbors.is_lost(parent, now_s):
+            self.parent = best
         if not self.registered_relay and self._is_start_deferred(now_s):
             self._update_due_s = math.inf
         elif self._needs_update(best, now_s):
             self._schedule_update(self._select_update_window_s(now_s), now_s)
         packets = []
         if now_s >= max(self._update_due_s, self.budget.ready_s):
-            self.parent = best
+            self.parent, self._has_new_route = best, True
             self.record_registration(best, now_s)
             # Only an acknowledgement postpones the repetition.
             self._update_due_s = now_s + _UPDATE_WINDOW_MAX_S / 2 * context.time_scale
@@ -191,6 +229,10 @@ class HandheldRouter(Router):
             return self._update_due_s > now_s + _UPDATE_WINDOW_MAX_S * self._context.time_scale
         if self.neighbors.is_lost(registered, now_s):
             return True
+        if self._appearance_s > registered.heard_s and best_address != self.registered_relay:
+            silence_s = registered.interval_s if math.isnan(registered.margin_db) else _MOVE_SILENCE_S
+            if now_s - registered.heard_s > silence_s * self._context.time_scale:
+                return True
         if best.has_uplink > registered.has_uplink:
             return best.heard_s > self._uplink_heard_s + registered.interval_s + _UPLINK_TIMEOUT_S
         gain = self.compute_path_cost(registered, now_s) - self.compute_path_cost(best, now_s)

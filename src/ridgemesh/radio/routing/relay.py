@@ -63,7 +63,7 @@ class RelayRouter(Router):
         return max(self._reporter.due_s, self.budget.ready_s, self._first_report_s)
 
     def set_uplink_available(self, is_available: bool, now_s: float) -> None:
-        self.has_own_uplink = is_available
+        self.has_own_uplink = self.beacons.has_own_uplink = is_available
         self._update_parent(now_s)
 
     def create_advertisement(self, congestion_level: float, now_s: float) -> Advertisement:
@@ -319,13 +319,18 @@ class RelayRouter(Router):
             self._update_parent(now_s)
         else:
             self._count_failure(next_hop)
-            if (record := self.locations.get_record(next_hop)) and record.presence == _PAGE_FAILURE_COUNT:
+            if self.get_failure_count(next_hop) == _PAGE_FAILURE_COUNT:
                 self._reporter.add_lost_handheld(next_hop, now_s)
 
     def _count_failure(self, handheld: int) -> None:
         """Count across packets, because each retry of a sender restarts its packet's attempts."""
         if (record := self.locations.get_record(handheld)) and record.is_present:
             self.locations.set_presence(handheld, record.presence + 1)
+
+    def get_failure_count(self, handheld: int) -> int:
+        """Return how many frames for `handheld` have failed since it was last heard."""
+        record = self.locations.get_record(handheld)
+        return record.presence if record else 0
 
     def is_unreachable(self, handheld: int) -> bool:
         record = self.locations.get_record(handheld)
