@@ -7,7 +7,6 @@ from ridgemesh.testbed.simulator import Simulator
 
 CONNECTED_DELAY_MAX_S = 900  # 600 s to find an idle handheld, and 300 s for a long text over six hops.
 QUICK_SEED_COUNT = 2
-KNOWN_FAILURES = {779: "an outsider's message expires while a relay on lossy links alternates between trees"}
 SEEDS = [pytest.param(seed, marks=[pytest.mark.slow] * (seed > QUICK_SEED_COUNT)) for seed in range(1, 1001)]
 
 
@@ -20,11 +19,9 @@ def test_promises_hold_under_random_faults(seed):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_messages_are_proven_when_a_path_exists_long_enough(request, seed):
+def test_messages_are_proven_when_a_path_exists_long_enough(seed):
     """The same faults with fewer sends, because the full load can saturate a lossy relay chain."""
     simulator = Simulator(parse_scenario(create_fault_scenario_document(seed, send_count=12)))
     assert simulator.run_scenario()["violations"] == []
-    if reason := KNOWN_FAILURES.get(seed):
-        request.applymarker(pytest.mark.xfail(reason=reason, strict=True))
     delays_s = measure_connected_delays_s(simulator)
     assert {index: delay_s for index, delay_s in delays_s.items() if delay_s > CONNECTED_DELAY_MAX_S} == {}

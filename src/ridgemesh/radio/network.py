@@ -75,7 +75,7 @@ class RadioNetwork:
         router = self._router = (
             HandheldRouter(context, now_s) if self._is_handheld else RelayRouter(context, now_s)
         )
-        congestion = self._congestion = CongestionControl(context, now_s)
+        congestion = self._congestion = CongestionControl(context, router, now_s)
         link = self._link = LinkLayer(context, router, congestion, queue_region)
         self._peers = PeerGateways(context, self._get_relay_router(), peers, now_s) if peers else None
         self._forwarder = Forwarder(context, router, link, self._peers, self._deliver_packet)
@@ -285,7 +285,6 @@ class RadioNetwork:
         if now_s >= self._router.timer_s:
             self._forwarder.check_dropped_updates(now_s)
             self._forwarder.report_stalled_packets(now_s)
-            self._forwarder.return_turned_packets(now_s)
             packets = self._router.handle_timer(now_s)
         if self._router.parent != self._parent:
             self._follow_parent(now_s)

@@ -10,6 +10,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import RETRY_TIMEOUT_S, Packet, PacketKind
+from ridgemesh.radio.routing.router import Router
 
 _GAIN = 0.4
 _RETRY_SHARE_TARGET = 0.32
@@ -34,6 +35,12 @@ _ACK_DELAY_S = 12.0  # An acknowledgement waits this long for a frame that is se
 _HANDHELD_ACK_TIMEOUT_S = 5.0
 _CELL_ACK_TIMEOUT_S = 22.0
 _RELAY_ACK_TIMEOUT_S = 22.0
+# On a quiet channel, silence soon means a loss, and a needless repetition delays nothing.
+_QUIET_BUSY_SHARE = 0.08
+_LOADED_BUSY_SHARE = 0.2
+_QUIET_CELL_ACK_TIMEOUT_S = 8.0
+_QUIET_RETRY_TIMEOUT_S = 40.0
+_QUIET_RETRY_TIMEOUT_PER_HOP_S = 12.0
 _FEEDBACK_DELAY_S = 1.1  # A frame waits this long for the channel, and cannot take acknowledgements then.
 _PROOF_TIMEOUT_S = 80.0
 _PROOF_TIMEOUT_WINDOW_COUNT = 2.0
@@ -47,8 +54,9 @@ _CONTROL_KINDS = PacketKind.ATTACH, PacketKind.ROUTING, PacketKind.HEALTH
 class CongestionControl:
     """Implements the link layer's `Timing`."""
 
-    def __init__(self, context: RadioContext, now_s: float) -> None:
+    def __init__(self, context: RadioContext, router: Router, now_s: float) -> None:
         self._context = context
+        self._router = router
         self._is_handheld = context.role is Role.HANDHELD
         self.last_level, self._updated_s = 0.0, now_s
         parameters = context.parameters
@@ -61,7 +69,13 @@ class CongestionControl:
     @property
     def retry_timeout_s(self) -> float:
         """How long a sender should leave a lost packet to the network's own repair."""
-        return RETRY_TIMEOUT_S * self._context.time_scale + 4 * self.get_window_s(self._updated_s)
+        quiet_s = _QUIET_RETRY_TIMEOUT_S + _QUIET_RETRY_TIMEOUT_PER_HOP_S * len(self._router.list_ancestors())
+        timeout_s = self._interpolate_timeout_s(min(quiet_s, RETRY_TIMEOUT_S), RETRY_TIMEOUT_S)
+        return timeout_s * self._context.time_scale + 4 * self.get_window_s(self._updated_s)
+
+    def _interpolate_timeout_s(self, quiet_s: float, loaded_s: float) -> float:
+        load = (self._router.busy_share - _QUIET_BUSY_SHARE) / (_LOADED_BUSY_SHARE - _QUIET_BUSY_SHARE)
+        return quiet_s + (loaded_s - quiet_s) * min(max(load, 0), 1)
 
     def get_level(self, now_s: float) -> float:
         return max(self.last_level - _DECAY_PER_S * (now_s - self._updated_s) / self._context.time_scale, 0.0)
@@ -119,8 +133,12 @@ class CongestionControl:
         return delay_s * self._get_share(is_emergency) * self._context.time_scale
 
     def get_ack_timeout_s(self, is_emergency: bool, next_hop: int) -> float:
-        timeout_s = _RELAY_ACK_TIMEOUT_S if self._context.is_relay(next_hop) else _CELL_ACK_TIMEOUT_S
-        timeout_s = _HANDHELD_ACK_TIMEOUT_S if self._is_handheld else timeout_s
+        if self._is_handheld:
+            timeout_s = _HANDHELD_ACK_TIMEOUT_S
+        elif self._context.is_relay(next_hop):
+            timeout_s = _RELAY_ACK_TIMEOUT_S
+        else:
+            timeout_s = self._interpolate_timeout_s(_QUIET_CELL_ACK_TIMEOUT_S, _CELL_ACK_TIMEOUT_S)
         timeout_s = (
             max(timeout_s * self._get_share(is_emergency), _HANDHELD_ACK_TIMEOUT_S) * self._context.time_scale
         )

@@ -205,9 +205,8 @@ class LinkEstimator:
     def are_all_lost(self, now_s: float) -> bool:
         """The joint silence of many neighbors is evidence sooner than that of each."""
         silence_s = (now_s - max((other.heard_s for other in self), default=now_s)) / self._time_scale
-        return silence_s > _JOINT_SILENCE_MIN_S and _LOST_SUSPICION < silence_s * sum(
-            _compute_miss_suspicion(other) / other.interval_s for other in self
-        )
+        suspicions = (_compute_miss_suspicion(other) * silence_s / other.interval_s for other in self)
+        return silence_s > _JOINT_SILENCE_MIN_S and sum(suspicions) > _LOST_SUSPICION
 
     def is_overdue(self, neighbor: Neighbor, now_s: float) -> bool:
         return self._compute_suspicion(neighbor, now_s) > _OVERDUE_SUSPICION

@@ -27,6 +27,11 @@ _ANSWER_BURST_COUNT = 4
 _PAGE_INTERVAL_S = 60.0  # Pages bring a beacon forward at most this often.
 
 
+def estimate_busy_share(interval_s: float) -> float:
+    """Return an upper bound on the use of the channel at a relay that advertises `interval_s`."""
+    return (interval_s - _QUIET_INTERVAL_S) / _BUSY_INTERVAL_S
+
+
 class _Requester(NamedTuple):
     address: int
     allowed_s: float
@@ -67,7 +72,7 @@ class BeaconSchedule:
         self._nonces = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "B4s", _Nonce)
         self._pages = AddressTable(context.arena, "radio_pages", _PAGE_COUNT, "B", _Page)
         self._booted_s = self._measured_s = now_s
-        self._busy_share = 0.0
+        self.busy_share = 0.0
         self.has_own_uplink = self._is_steady = False
         self._interval_s = _BEACON_INTERVAL_MIN_S
         self._page_allowed_s = self._addressed_allowed_s = now_s
@@ -124,13 +129,13 @@ class BeaconSchedule:
     def record_airtime(self, airtime_s: float, now_s: float) -> None:
         """Count a frame that was sent or heard."""
         memory_s = _BUSY_MEMORY_S * self._context.time_scale
-        self._busy_share = (
-            self._busy_share * math.exp((self._measured_s - now_s) / memory_s) + airtime_s / memory_s
+        self.busy_share = (
+            self.busy_share * math.exp((self._measured_s - now_s) / memory_s) + airtime_s / memory_s
         )
         self._measured_s = now_s
 
     def _compute_steady_interval_s(self) -> float:
-        interval_s = _QUIET_INTERVAL_S + _BUSY_INTERVAL_S * self._busy_share
+        interval_s = _QUIET_INTERVAL_S + _BUSY_INTERVAL_S * self.busy_share
         shared_interval_s = _INTERVAL_PER_RELAY_S * (self._neighbors.density + 1)
         if self.has_own_uplink:
             # Relays that were only counted, and never verified, may be roots too.

@@ -28,7 +28,6 @@ _GATEWAY_BACKLOG_BYTES_MAX = 1000
 _OVERRUN_BYTES = 400  # For messages whose senders have not heard yet that the node is full.
 _STALLED_AGE_S = 15.0
 _STALLED_ATTEMPT_COUNT = 3
-_RETURN_SALT = 1 << 28
 
 
 def _is_new_message(hop: Hop) -> bool:
@@ -261,24 +260,6 @@ class Forwarder:
         entries = self._link.queue.list_entries()
         reports = [entry for entry in entries if (entry.kind, entry.source) == (PacketKind.ROUTING, source)]
         self._link.remove_entries(reports, now_s)
-
-    def return_turned_packets(self, now_s: float) -> None:
-        """Pass a packet between two handhelds of this cell to the root if its recipient seems to have left."""
-        router, queue, own_address = self._router, self._link.queue, self._context.own_address
-        if not (isinstance(router, RelayRouter) and router.parent and router.has_uplink):
-            return
-        hops = [
-            queue.read_hop(entry)._replace(is_upward=True, relay=own_address)
-            for entry in queue.list_entries()
-            if not entry.is_upward
-            and entry.attempt_count >= _STALLED_ATTEMPT_COUNT
-            and entry.relay == own_address == router.find_relay(entry.source)
-            and router.get_failure_count(entry.destination) >= _STALLED_ATTEMPT_COUNT
-        ]
-        for hop in hops:
-            key = _compute_key(hop.packet, True, 0, _RETURN_SALT)
-            if not self._duplicates.contains_key(key, now_s) and self._link.enqueue_hops([hop], now_s):
-                self._duplicates.add_key(key, now_s)
 
     def deliver_waiting_packets(self, now_s: float) -> None:
         """Pass the queued upward packets to the uplink, which has just become available."""

@@ -8,6 +8,7 @@ from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import NEARBY_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.routing.beacons import estimate_busy_share
 from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.addresses import encode_addresses
@@ -51,6 +52,11 @@ class HandheldRouter(Router):
         self._start_share = context.random.uniform(0.2, 1)
         self._update_due_s = math.inf
         self._registered_s = self._appearance_s = self._uplink_heard_s = self._page_allowed_s = -math.inf
+
+    @property
+    def busy_share(self) -> float:
+        parent = self.neighbors.get_neighbor(self.parent)
+        return estimate_busy_share(parent.interval_s) if parent else 1.0
 
     def can_reach(self, destination: int, now_s: float) -> bool:
         if destination == NEARBY_ADDRESS or self._peers.get_record(destination):

@@ -59,6 +59,10 @@ class RelayRouter(Router):
         return self.has_own_uplink or super().has_uplink
 
     @property
+    def busy_share(self) -> float:
+        return self.beacons.busy_share
+
+    @property
     def _report_due_s(self) -> float:
         return max(self._reporter.due_s, self.budget.ready_s, self._first_report_s)
 
@@ -95,7 +99,12 @@ class RelayRouter(Router):
             )
             and self._path_id not in neighbor.path
             and len(neighbor.path) + 1 < DEPTH_MAX
-            and (neighbor.address == self.parent or not self._is_stale(neighbor, silent_neighbors, now_s))
+            and (
+                neighbor.address == self.parent
+                or not (
+                    self._is_stale(neighbor, silent_neighbors, now_s) or self._is_refuted(neighbor, now_s)
+                )
+            )
         )
         self.parent = 0 if self.has_own_uplink else self._find_best_parent(candidates, hysteresis, now_s)
         position = self.parent, self.root, self.has_uplink
@@ -114,6 +123,20 @@ class RelayRouter(Router):
             and (other.address == neighbor.root or self._get_path_id(other.address) in neighbor.path)
             and neighbor.heard_s < (other.heard_s + now_s) / 2
             for other in silent_neighbors
+        )
+
+    def _is_refuted(self, neighbor: Neighbor, now_s: float) -> bool:
+        """Return whether a relay on the path of `neighbor` advertises another rest of that path.
+
+        Without this check, the relays around a failed root try ever longer paths through each other.
+        """
+        return bool(neighbor.path) and any(
+            (index := neighbor.path.find(self._get_path_id(other.address))) >= 0
+            and (other.root, other.has_uplink, other.path)
+            != (neighbor.root, neighbor.has_uplink, neighbor.path[index + 1 :])
+            and other.root
+            and not self.neighbors.is_overdue(other, now_s)
+            for other in self.neighbors
         )
 
     def _get_path_id(self, relay: int) -> int:
@@ -319,18 +342,13 @@ class RelayRouter(Router):
             self._update_parent(now_s)
         else:
             self._count_failure(next_hop)
-            if self.get_failure_count(next_hop) == _PAGE_FAILURE_COUNT:
+            if (record := self.locations.get_record(next_hop)) and record.presence == _PAGE_FAILURE_COUNT:
                 self._reporter.add_lost_handheld(next_hop, now_s)
 
     def _count_failure(self, handheld: int) -> None:
         """Count across packets, because each retry of a sender restarts its packet's attempts."""
         if (record := self.locations.get_record(handheld)) and record.is_present:
             self.locations.set_presence(handheld, record.presence + 1)
-
-    def get_failure_count(self, handheld: int) -> int:
-        """Return how many frames for `handheld` have failed since it was last heard."""
-        record = self.locations.get_record(handheld)
-        return record.presence if record else 0
 
     def is_unreachable(self, handheld: int) -> bool:
         record = self.locations.get_record(handheld)

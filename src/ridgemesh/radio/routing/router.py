@@ -37,6 +37,11 @@ class Router(ABC):
         parent = self.neighbors.get_neighbor(self.parent)
         return parent is not None and parent.has_uplink
 
+    @property
+    @abstractmethod
+    def busy_share(self) -> float:
+        """The share of time in which the channel of this node's cell has lately been in use."""
+
     def list_ancestors(self) -> list[int]:
         """Return the relays from the parent to the root. A shared path id names its first relay."""
         if (parent := self.neighbors.get_neighbor(self.parent)) is None:
