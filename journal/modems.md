@@ -37,3 +37,22 @@ it stays valid, because a relay that refuses to start after an upgrade is on a m
 
 It sends no notice and has no settings afterward. The driver reads the settings back every 5 s, with the battery voltage.
 It counts unanswered polls and not seconds, so that a paused host does not take its own pause for a dead modem.
+
+## What hurt contention on each modem
+
+These are single runs of an unfinished contention protocol on seeds 11 and 13, with `--field` at 2,000 messages/h, 15 measured
+minutes and a light backbone load. The guess was that a missing READY and the firmware's wait cost an RNode most. The runs
+show one collapsed area instead, which began with start-up control packets before any message was sent. A handheld's backoff
+followed only the level that its relay advertised, and that relay never found 17 idle slots in which to advertise it.
+
+| Variant | `rnode` | `plain` | `meshcore` |
+| --- | --- | --- | --- |
+| Unchanged | 71%, 73% | 86%, 74% | 94%, 99% |
+| The model gives READY | 71%, 71% | | |
+| The model's wait does not grow with airtime | 76%, 73% | | |
+| Longer acknowledgement timers | 74%, 73% | | |
+| A handheld's backoff also doubles with its own failed attempts | 76%, 77% | 99.4%, 99.8% | 99.8%, 99.8% |
+| The same, and relays leave no gap and keep no silence | 78%, 79% | | |
+
+What remains on an RNode is hidden relays on a branch: a frame is committed seconds before it leaves, so no silence can place it.
+At 1,000 messages/h, the doubling backoff gave 98% and 97%.

@@ -78,3 +78,10 @@ testbed matters. The three runs below ran side by side, once each, and gave the 
 | Before | 99.5 |
 | Empty databases are copied and not migrated (4% in the profile); the roster's lists of a role (5%) and decoded member packets are shared | 91.4 |
 | The same on conda-forge's Python 3.14 | 68.6 |
+
+The region (400 relays, 6,000 handhelds and 200 coordinators, `--field`, 30,000 messages/h) had three scans that grow with its
+size: the checker's search for a pending reply (9% of the samples) and for a radio path (5%), and the roster's search for a proof
+key (4%). They were shortened, and not timed apart. With the last two of these changes and an unfinished contention protocol, 800
+simulated seconds under load took 654 CPU seconds on Python 3.14 and a busy machine, in one run. That extrapolates to 49 minutes for
+an hour, so the target of 45 was missed. Radio reception is now 12% of it. About half is members' backbone packets, above all
+the incident log, whose every entry goes to 200 coordinators and into 200 databases.
