@@ -120,7 +120,7 @@ class District:
         start_node("North", self._modem_port, hubs=(TcpAddress("127.0.0.1", hub_port),))
 
     def start_member(self, call_sign, **settings):
-        port = self._hub_port
+        port = self._modem_port if call_sign == "Saddle" else self._hub_port
         if call_sign == "Team 1":
             port = self._modem_port
             settings["listen"] = TcpAddress("127.0.0.1", self._resources.enter_context(reserve_port()))

@@ -3,10 +3,10 @@
 import pytest
 from playwright.sync_api import expect
 from support.browser import LAPTOP, PHONE
-from support.processes import run_command
+from support.processes import run_command, wait_until
 
 from ridgemesh.node.config import TcpAddress
-from ridgemesh.node.health import GATEWAY_INTERVAL_S
+from ridgemesh.node.health_report import GATEWAY_INTERVAL_S
 
 pytestmark = pytest.mark.browser
 
@@ -37,3 +37,35 @@ def test_gateway_without_a_modem_is_not_up(start_node, hub_port, open_console):
         page = open_console(base, device)
         page.get_by_role("link", name="Network").click()
         expect(page.locator(".card", has_text="North").locator(".chip")).to_have_text("No radio")
+
+
+def test_gateway_without_a_modem_raises_a_banner_in_another_view(start_node, hub_port, open_console):
+    _, base = start_node("Base", hub_port)
+    start_node("North", hubs=(TcpAddress("127.0.0.1", hub_port),))
+    banner = open_console(base).locator("#warnings .banner", has_text="Network fault")
+    expect(banner).to_contain_text("North (no radio)")
+    banner.get_by_role("button", name="Dismiss").click()
+    expect(banner).to_have_count(0)
+
+
+def test_trace_draws_a_link_with_its_margin(district, tmp_path, open_console, save_screenshot):
+    base = district.start_member("Base")
+    district.start_member("Saddle")
+    (tmp_path / "Base" / "sites.csv").write_text("name,lat,lon\nnorth,46.56,7.83\nSaddle,46.53,7.9\n")
+    wait_until(
+        lambda: run_command("network", "--node", tmp_path / "Base", "--trace", "saddle").returncode == 0
+    )
+    assert (
+        "Saddle: up; behind North; links: North ("
+        in run_command("network", "--node", tmp_path / "Base").stdout
+    )
+    for name, device in ("laptop", LAPTOP), ("phone", PHONE):
+        page = open_console(base, device)
+        page.get_by_role("link", name="Network").click()
+        page.get_by_label("Find or trace a radio").fill("North")
+        page.get_by_role("button", name="Trace").click()
+        expect(page.locator(".card", has_text="Trace to North")).to_contain_text("Answered")
+        expect(page.locator(".card", has_text="Trace to Saddle")).to_contain_text("North → Saddle (")
+        expect(page.locator("#map .radio-link")).to_have_count(1)
+        expect(page.locator("#map .leaflet-tooltip", has_text=" dB")).to_be_visible()
+        save_screenshot(page, f"network-map-{name}")

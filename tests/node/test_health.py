@@ -1,14 +1,16 @@
 """From radio statuses, through health reports, to the states in a coordinator's table."""
 
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, Roster, create_member, sign_roster
-from ridgemesh.node.health import RELAY_REPORT_SIZES, HealthSampler, HealthTable, encode_health_message
-from ridgemesh.node.neighbor_monitor import NeighborMonitor
+from ridgemesh.node.health import HealthTable
+from ridgemesh.node.health_report import ADDRESS, HealthSampler, encode_links
+from ridgemesh.node.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
 
 GATEWAY, NEAR, MIDDLE, FAR = ADDRESSES = range(1, 5)  # A chain: each is the parent of the next.
 
@@ -37,76 +39,97 @@ def monitor():
     return NeighborMonitor(Arena(NeighborMonitor.STATE_BYTES))
 
 
-def create_neighbor(address, silent_s=0, reception_percent=100, interval_s=30):
-    return {
-        "short_address": address,
-        "silent_s": silent_s,
-        "interval_s": interval_s,
-        "reception_percent": reception_percent,
-    }
+def create_neighbor(address, silent_s=0, margin_db=None, interval_s=30):
+    return {"short_address": address, "silent_s": silent_s, "interval_s": interval_s, "margin_db": margin_db}
 
 
-def deliver_report(table, reporter, now_s, monitor=None, neighbors=(), has_modem=True):
+def deliver_report(
+    table, reporter, now_s, monitor=None, neighbors=(), has_modem=True, parent=None, **readings
+):
     status = dict.fromkeys(["airtime_s", "handheld_count", "queued_bytes", "packets_dropped"], 0)
-    status |= {"queue_capacity_bytes": 1, "path": list(range(reporter - 1, 0, -1))}
-    report = HealthSampler(0).create_report(status, now_s, has_modem)
+    path = [parent] if parent else list(range(reporter - 1, 0, -1))
+    status |= {"queue_capacity_bytes": 1, "path": path, "neighbors": neighbors}
+    modem = SimpleNamespace(is_connected=has_modem, readings=readings)
+    report = HealthSampler(modem, 0).create_report(status, now_s)
     report += monitor.encode_changes(now_s) if monitor else b""
-    assert len(report) in RELAY_REPORT_SIZES
-    table.receive_message(GATEWAY, encode_health_message(reporter, report, neighbors), now_s)
+    report += encode_links(neighbors) if reporter == GATEWAY else b""
+    table.receive_message(GATEWAY, ADDRESS.pack(reporter) + report, now_s)
 
 
 def list_states(table, now_s):
     return [record["state"] for record in table.list_records(now_s)]
 
 
-def test_stopped_relay_is_silent_after_three_minutes_and_up_when_it_is_heard_again(roster, table, monitor):
-    monitor.observe_neighbors([create_neighbor(MIDDLE)], 10)
-    monitor.observe_neighbors([create_neighbor(MIDDLE, 170, reception_percent=40)], 180)
-    assert not monitor.is_report_due(180)
-    monitor.observe_neighbors([], 200)
-    assert monitor.is_report_due(200)
-    deliver_report(table, GATEWAY, 200)
-    deliver_report(table, NEAR, 200, monitor)
-    assert not monitor.is_report_due(220)
-    copy = HealthTable(roster, 0)
-    for part in table.encode_snapshot(200):
-        copy.merge_snapshot_part(part, 5)
-    assert list_states(table, 200) == list_states(copy, 5) == ["up", "up", "silent", "unconfirmed"]
+def observe_silence(monitor, address, end_s, is_child=True, interval_s=30):
+    """Observe a neighbor that was last heard at 10 s, and return the times of its probes."""
+    return [
+        now_s
+        for now_s in range(10, end_s, int(OBSERVATION_INTERVAL_S))
+        if monitor.observe_neighbors(
+            [create_neighbor(address, now_s - 10, interval_s=interval_s)], lambda _: is_child, now_s
+        )
+    ]
 
-    monitor.observe_neighbors([create_neighbor(MIDDLE, reception_percent=0)], 300)
-    assert monitor.is_report_due(300)
+
+def test_stopped_child_is_silent_after_three_probes_and_up_when_it_is_heard_again(roster, table, monitor):
+    assert observe_silence(monitor, MIDDLE, 230) == [145, 175, 205]
+    assert not monitor.is_report_due()
+    monitor.observe_neighbors([], bool, 235)
+    assert monitor.is_report_due()
+    deliver_report(table, GATEWAY, 235)
+    deliver_report(table, NEAR, 235, monitor)
+    assert not monitor.is_report_due()
+    copy = HealthTable(roster, 0)
+    for part in table.encode_snapshot(235):
+        copy.merge_snapshot_part(part, 5)
+    assert list_states(table, 235) == list_states(copy, 5) == ["up", "up", "silent", "unconfirmed"]
+
+    monitor.observe_neighbors([create_neighbor(MIDDLE)], lambda _: False, 300)
+    assert monitor.is_report_due()
     deliver_report(table, NEAR, 300, monitor)
     assert list_states(table, 300) == ["up"] * 4
     assert monitor.encode_changes(320) == b""
 
 
 def test_relay_that_another_node_still_hears_stays_up(table, monitor):
-    monitor.observe_neighbors([create_neighbor(MIDDLE)], 10)
-    deliver_report(table, GATEWAY, 190, neighbors=[create_neighbor(MIDDLE, 30)])
-    deliver_report(table, NEAR, 200, monitor)
-    assert list_states(table, 200) == ["up"] * 4
+    observe_silence(monitor, MIDDLE, 240)
+    deliver_report(table, GATEWAY, 230, neighbors=[create_neighbor(MIDDLE, 30)])
+    deliver_report(table, NEAR, 240, monitor)
+    assert list_states(table, 240) == ["up"] * 4
 
 
-def test_weak_link_needs_a_longer_silence(monitor):
-    monitor.observe_neighbors([create_neighbor(MIDDLE, reception_percent=50)], 0)
-    assert (monitor.is_report_due(700), monitor.is_report_due(900)) == (False, True)
+def test_relay_that_has_reported_another_parent_stays_up(table, monitor):
+    observe_silence(monitor, FAR, 240)
+    deliver_report(table, FAR, 60, parent=NEAR)
+    deliver_report(table, GATEWAY, 240)
+    deliver_report(table, MIDDLE, 240, monitor)
+    assert list_states(table, 240) == ["up"] * 4
 
 
-def test_rare_frames_need_a_longer_silence(monitor):
-    monitor.observe_neighbors([create_neighbor(MIDDLE, interval_s=200)], 0)
-    assert (monitor.is_report_due(800), monitor.is_report_due(1000)) == (False, True)
+def test_neighbor_that_is_no_child_is_not_probed(monitor):
+    assert observe_silence(monitor, MIDDLE, 900, is_child=False) == []
+    assert not monitor.is_report_due()
 
 
-def test_full_monitor_keeps_the_best_links(table, monitor):
-    others = [create_neighbor(address, reception_percent=90) for address in range(10, 50)]
-    monitor.observe_neighbors([*others, create_neighbor(FAR)], 10)
-    deliver_report(table, GATEWAY, 400, monitor)
-    assert list_states(table, 400) == ["up", "up", "up", "silent"]
+def test_rare_beacons_need_a_longer_silence(monitor):
+    assert observe_silence(monitor, MIDDLE, 900, interval_s=300) == [340, 370, 400]
 
 
 def test_gateway_without_a_modem_is_reported_and_its_lost_neighbors_are_ignored(table, monitor):
-    monitor.observe_neighbors([create_neighbor(NEAR)], 10)
+    observe_silence(monitor, NEAR, 400)
     deliver_report(table, GATEWAY, 400, monitor, has_modem=False)
     assert list_states(table, 400) == ["no_modem", *["unconfirmed"] * 3]
     deliver_report(table, GATEWAY, 460)
     assert list_states(table, 460) == ["up"] * 4
+
+
+@pytest.mark.parametrize(
+    "readings", [{}, {"battery_voltage_v": 3.712}, {"battery_percent": 0}, {"battery_percent": 100}]
+)
+def test_record_has_the_battery_and_the_margin_to_the_parent(table, readings):
+    deliver_report(table, NEAR, 10, neighbors=[create_neighbor(GATEWAY, margin_db=8.6)], **readings)
+    record = table.list_records(10)[1]
+    assert {
+        key: value for key, value in record["report"].items() if "battery" in key and value is not None
+    } == readings
+    assert record["links"] == [{"call_sign": "router1", "margin_db": 9}]

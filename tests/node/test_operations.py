@@ -2,8 +2,8 @@
 
 from support.simulation import create_chain, create_simulation
 
-from ridgemesh.node.health import RELAY_INTERVAL_MAX_S
 from ridgemesh.node.health_exchange import REQUEST_INTERVAL_S
+from ridgemesh.node.health_report import RELAY_INTERVAL_MAX_S
 
 
 def test_coordinator_sees_reports_a_lost_uplink_and_a_silent_relay():

@@ -14,9 +14,9 @@ from rasterio.transform import from_bounds
 from ridgemesh.cli.main import main
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
+from ridgemesh.provisioning.sites import Site, read_sites
 from ridgemesh.testbed.plan.elevation import ElevationGrid
 from ridgemesh.testbed.plan.propagation import LinkBudget, PropagationModel
-from ridgemesh.testbed.plan.sites import Site, read_sites
 from ridgemesh.testbed.scenario import load_scenario
 
 pytestmark = pytest.mark.filterwarnings("ignore:Use `@` matmul:PendingDeprecationWarning")

@@ -31,6 +31,7 @@ SUBCOMMAND_NAMES = (
     "sos",
     "status",
     "incident",
+    "network",
     "export",
     "backup",
     "restore",

@@ -10,8 +10,8 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import RADIO_ROLES, ROUTER_ROLES
 from ridgemesh.node.files import convert_storage_errors
+from ridgemesh.provisioning.sites import HANDHELD_COUNT_MAX, read_sites
 from ridgemesh.testbed.generator import GeneratorOptions
-from ridgemesh.testbed.plan.sites import HANDHELD_COUNT_MAX, read_sites
 from ridgemesh.testbed.scenario import save_document
 
 _HANDHELDS_PER_ROUTER = 15

@@ -5,6 +5,7 @@ A port never calls back into the node from inside one of these methods.
 
 import math
 from bisect import bisect_left, bisect_right
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -87,6 +88,10 @@ class ModemPort(Protocol):
 
     @property
     def is_connected(self) -> bool: ...
+
+    @property
+    def readings(self) -> Mapping[str, float]:
+        """What the device has reported, such as `battery_voltage_v` or `battery_percent`."""
 
     def transmit_frame(self, frame: bytes) -> None:
         """Append `frame` to the modem's queue. It cannot be withdrawn."""

@@ -93,6 +93,13 @@ class NodeClient:
         """Return what a coordinator knows of each relay and gateway."""
         return self._get_list("/health", "routers")
 
+    def start_trace(self, target: str) -> dict[str, Any]:
+        """Start a trace to a handheld, relay or gateway, and return it. `list_traces` has its result."""
+        return dict(self._request_json("POST", "/traces", json.dumps({"to": target}).encode()))
+
+    def list_traces(self) -> list[dict[str, Any]]:
+        return self._get_list("/traces", "traces")
+
     def list_console_urls(self) -> list[str]:
         """Return the web console's sign-in links: on loopback, then on `console.listen` if it is set."""
         status = self.get_status()

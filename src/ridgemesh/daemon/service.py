@@ -105,7 +105,7 @@ class NodeService:
             NodeApi(server, self._collect_status, mailbox, self._broker)
             register_membership_routes(server, self._driver)
             register_operations_routes(
-                server, self._driver, context.membership.roster if context.membership else None
+                server, self._driver, context.membership.roster if context.membership else None, layout.sites
             )
             resources.callback(server.stop_listening)
             port_file = PortFile(layout.api_port, layout.state_directory / "previous.port")

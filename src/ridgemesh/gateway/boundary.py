@@ -90,6 +90,7 @@ class Boundary:
         self.phase = Phase.OFFLINE
         self.updates: UpdatePort | None = None
         self.start_broadcast: Callable[[bytes, float], bool] = lambda payload, now_s: False
+        self.start_trace: Callable[[int, bytes, float], None] = lambda coordinator, request, now_s: None
         self._identity = identity
         self._random = random
         self._survey_time_s = math.inf
@@ -325,6 +326,8 @@ class Boundary:
             self._router.dispatcher.receive_result(sender.short_address, content, now_s)
         elif message_type == MessageType.ANNOUNCE_SLOT:
             self._pacer.receive_message(sender.short_address, content, now_s)
+        elif message_type == MessageType.TRACE and sender.role is Role.COORDINATOR:
+            self.start_trace(sender.short_address, content, now_s)
         elif sender.role is Role.GATEWAY:
             self._receive_peer_message(sender.short_address, message_type, content, now_s)
         else:

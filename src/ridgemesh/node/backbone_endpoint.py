@@ -22,7 +22,7 @@ from ridgemesh.backbone.replay import Rejection
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
 from ridgemesh.core.bounded import insert_bounded
-from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.identity import SIGNATURE_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
@@ -32,6 +32,7 @@ from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
 from ridgemesh.node.health_exchange import HealthExchange
+from ridgemesh.node.health_trace import Tracer
 from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
 from ridgemesh.node.updates.updater import MembershipUpdater
@@ -73,6 +74,9 @@ class BackboneEndpointNode(EndpointNode):
             HealthExchange(membership.roster, membership.short_address, self._send_health_message, now_s)
             if membership
             else None
+        )
+        self._tracer = membership and Tracer(
+            membership.roster, membership.short_address, self._send_trace_request
         )
         self.messenger = create_messenger(context, self, BACKBONE_PROFILE, now_s, self._acquire_outbox_lease)
         self._session = UplinkSession(
@@ -178,6 +182,14 @@ class BackboneEndpointNode(EndpointNode):
     def list_health_records(self, now_s: float) -> list[dict[str, Any]]:
         return self._health.list_records(now_s) if self._health else super().list_health_records(now_s)
 
+    def start_trace(self, address: bytes, now_s: float) -> None:
+        if not (self._tracer and self._session.is_ready):
+            raise InputError("only a coordinator that is connected to a hub can trace a node")
+        self._tracer.start_trace(address, now_s)
+
+    def list_traces(self, now_s: float) -> list[dict[str, Any]]:
+        return self._tracer.list_traces(self._health.table, now_s) if self._tracer and self._health else []
+
     def get_retry_timeout_s(self, destination: int) -> float:
         is_on_radio = self._channel and self._channel.roster.get_role(destination) is Role.HANDHELD
         return RETRY_TIMEOUT_S if is_on_radio else 0.0
@@ -219,6 +231,10 @@ class BackboneEndpointNode(EndpointNode):
     def _send_health_message(self, coordinator: int, message: bytes, now_s: float) -> None:
         assert self._channel is not None
         self._channel.send_message(coordinator, MessageType.HEALTH, message, now_s)
+
+    def _send_trace_request(self, gateways: list[int], message: bytes, now_s: float) -> None:
+        assert self._channel is not None
+        self._channel.send_to_members(gateways, MessageType.TRACE, message, now_s)
 
     def _send_incident_message(self, coordinator: int, message: bytes, now_s: float) -> None:
         assert self._channel is not None
@@ -273,9 +289,11 @@ class BackboneEndpointNode(EndpointNode):
             self.messenger.receive_payload(InboundData(truncate_mac(body)), now_s)
 
     def _receive_message(self, message: Message, now_s: float) -> None:
-        assert self._health and self._pacer and self._transport and self.replica
+        assert self._health and self._tracer and self._pacer and self._transport and self.replica
         if message.message_type == MessageType.HEALTH:
             self._health.receive_message(message.sender.short_address, message.content, now_s)
+        elif message.message_type == MessageType.TRACE and message.sender.role is Role.GATEWAY:
+            self._tracer.receive_result(message.sender.short_address, message.content, now_s)
         elif message.message_type == MessageType.INCIDENT:
             self.replica.receive_datagram(message.sender, message.content, now_s)
         elif message.message_type == MessageType.ANNOUNCE_SLOT:

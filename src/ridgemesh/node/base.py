@@ -151,6 +151,13 @@ class Node:
         """Return the state and the newest report of each relay and gateway."""
         raise InputError("only a coordinator receives health reports")
 
+    def start_trace(self, address: bytes, now_s: float) -> None:
+        """Have the gateways report their route to the radio node at `address`, and probe it."""
+        raise InputError("only a coordinator can trace a node")
+
+    def list_traces(self, now_s: float) -> list[dict[str, Any]]:
+        return []
+
     def get_status(self, now_s: float) -> dict[str, Any]:
         """Return a JSON-serializable description of the node's state."""
         raise NotImplementedError

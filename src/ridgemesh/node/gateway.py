@@ -9,8 +9,10 @@ from ridgemesh.gateway.admission import explain_admission
 from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.gateway.retransmissions import RetransmissionLimiter
 from ridgemesh.node.base import NodeContext
-from ridgemesh.node.health import GATEWAY_INTERVAL_S, RELAY_REPORT_SIZES, encode_health_message
+from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.health_exchange import list_collectors
+from ridgemesh.node.health_report import ADDRESS, GATEWAY_INTERVAL_S, encode_links, split_requester
+from ridgemesh.node.health_trace import TRACE_REQUEST, TRACE_RESULT, TraceResult
 from ridgemesh.node.relay import RouterNode
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
@@ -35,6 +37,7 @@ class GatewayNode(RouterNode):
         super().__init__(context, arena, now_s, self.boundary.channel, self.boundary.queue_region)
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         self.boundary.start_broadcast = self._broadcaster.start_broadcast
+        self.boundary.start_trace = self._start_trace
         self.boundary.attach_radio(self.radio, now_s)
         self._retransmissions = RetransmissionLimiter(
             self.boundary.airtime_limits, context.radio_parameters, self.radio.stop_retries
@@ -82,11 +85,8 @@ class GatewayNode(RouterNode):
                 gateways = self._roster.list_short_addresses(Role.GATEWAY)
                 self.boundary.send_to_members(gateways, MessageType.GROUP, packet.payload, now_s)
                 self._broadcaster.start_broadcast(packet.payload, now_s)
-            case PacketKind.HEALTH, Role.RELAY if len(packet.payload) in RELAY_REPORT_SIZES:
-                message = encode_health_message(packet.source, packet.payload, [])
-                self.boundary.send_to_members(
-                    list_collectors(self._roster), MessageType.HEALTH, message, now_s
-                )
+            case PacketKind.HEALTH, _:
+                self._forward_report(packet.source, packet.payload, now_s)
         return True
 
     def _list_broadcast_routes(self) -> list[tuple[int, int]]:
@@ -99,11 +99,38 @@ class GatewayNode(RouterNode):
         ]
 
     def _send_report(self, now_s: float) -> None:
-        assert self.context.membership is not None and self.context.modem is not None
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         status = self.radio.get_status(now_s)
-        self._neighbors.observe_neighbors(status["neighbors"], now_s)
-        report = self._health.create_report(status, now_s, self.context.modem.is_connected)
-        report += self._neighbors.encode_changes(now_s)
-        message = encode_health_message(self.context.membership.short_address, report, status["neighbors"])
-        self.boundary.send_to_members(list_collectors(self._roster), MessageType.HEALTH, message, now_s)
+        report = self._health.create_report(status, now_s) + self._neighbors.encode_changes(now_s)
+        reporter = self.boundary.channel.own_short_address
+        self._forward_report(reporter, report + encode_links(status["neighbors"]), now_s)
+
+    def _forward_report(self, reporter: int, payload: bytes, now_s: float) -> None:
+        requester, report = split_requester(payload)
+        if requester:
+            self._send_trace_result(requester, reporter, TraceResult.ANSWER, report, now_s)
+        if self._roster.get_role(reporter) in ROUTER_ROLES:
+            message = ADDRESS.pack(reporter) + report
+            self.boundary.send_to_members(list_collectors(self._roster), MessageType.HEALTH, message, now_s)
+
+    def _start_trace(self, coordinator: int, request: bytes, now_s: float) -> None:
+        target, probe = TRACE_REQUEST.unpack(request)
+        member, route = self._roster.get_member(target), self.radio.list_route(target)
+        if not (member and route) or (
+            member.role is Role.HANDHELD and not self.boundary.whitelist.get_local(member.address)
+        ):
+            return
+        self._send_trace_result(
+            coordinator, target, TraceResult.ROUTE, b"".join(map(ADDRESS.pack, route)), now_s
+        )
+        if len(route) == 1:
+            answer = self._health.create_answer(probe, self.radio.get_status(now_s), now_s)
+            self._forward_report(target, answer, now_s)
+        else:
+            self.radio.send_packet(Packet(PacketKind.HEALTH, UPLINK_ADDRESS, target, probe), now_s)
+
+    def _send_trace_result(
+        self, coordinator: int, target: int, result: TraceResult, content: bytes, now_s: float
+    ) -> None:
+        message = TRACE_RESULT.pack(target, result) + content
+        self.boundary.send_to_members([coordinator], MessageType.TRACE, message, now_s)

@@ -56,6 +56,8 @@ class HandheldNode(RadioNode, EndpointNode):
             self.messenger.receive_member_packet(packet, now_s)
             if packet.payload in self.messenger.broadcasts.unverified_payloads:
                 self.updater.expedite_update(now_s)
+        elif packet.kind is PacketKind.HEALTH:
+            self._answer_probe(packet.payload, now_s)
         elif packet.source == UPLINK_ADDRESS:
             with suppress(MalformedPacketError):
                 payload = parse_payload(packet)

@@ -1,81 +1,58 @@
-"""Health reports of relays and gateways: their format, their source, and a coordinator's table of them."""
+"""A coordinator's table of the health of relays and gateways."""
 
 import math
 import struct
-from typing import Any, NamedTuple
+from typing import Any
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role, Roster
-
-GATEWAY_INTERVAL_S = 60.0
-# A relay's report waits for other upward traffic, whose frame it shares, until the maximum.
-RELAY_INTERVAL_MIN_S = 600.0
-RELAY_INTERVAL_MAX_S = 900.0
-RELAY_SILENCE_TIMEOUT_S = 2.2 * RELAY_INTERVAL_MAX_S
-MONITORED_NEIGHBOR_COUNT = 6
-
-REPORT = struct.Struct(">HHBBBB")
-_ADDRESS = struct.Struct(">H")
-_NEIGHBOR = struct.Struct(">HH")  # short address and `_LOST_FLAG`, seconds since its last frame
-_LOST_FLAG = 0x8000
-_NO_MODEM = 0xFFFF  # In a report's `parent` field.
-# A relay's report is followed by the neighbors that it has lost or hears again.
-RELAY_REPORT_SIZES = range(
-    REPORT.size, REPORT.size + MONITORED_NEIGHBOR_COUNT * _NEIGHBOR.size + 1, _NEIGHBOR.size
+from ridgemesh.node.health_report import (
+    ADDRESS,
+    AIRTIME_STEPS_PER_PERCENT,
+    GATEWAY_INTERVAL_S,
+    NO_MARGIN,
+    NO_MODEM,
+    RELAY_INTERVAL_MAX_S,
+    REPORT,
+    HealthReport,
+    parse_report,
 )
+
+RELAY_SILENCE_TIMEOUT_S = 2.2 * RELAY_INTERVAL_MAX_S
+
 _UPTIME = struct.Struct(">I")
 # short address, seconds since its last frame, is lost, reporting gateway (0 if none), report age, report
 _SNAPSHOT_ENTRY = struct.Struct(f">HI?HI{REPORT.size}s")
-_ENTRIES_PER_PART = 19  # Keeps a packet within the backbone's MTU.
+_ENTRIES_PER_PART = 16  # Keeps a packet within the backbone's MTU.
 _SILENCE_TIMEOUTS_S = {Role.GATEWAY: 3.2 * GATEWAY_INTERVAL_S, Role.RELAY: RELAY_SILENCE_TIMEOUT_S}
 # Evidence up to this much after a node's last known frame may predate its stop: the observer can have
 # missed a frame, and a report can have been in transit.
 _EVIDENCE_DELAY_MAX_S = 120.0
-_AIRTIME_STEPS_PER_PERCENT = 4
 _CONGESTED_QUEUE_PERCENT = 40
 
 
-class HealthReport(NamedTuple):
-    """Values saturate. `airtime_steps` and `drop_count` cover the time since the previous report."""
-
-    parent: int
-    uptime_minutes: int
-    handheld_count: int
-    airtime_steps: int
-    queue_percent: int
-    drop_count: int
-
-
-class HealthSampler:
-    def __init__(self, now_s: float) -> None:
-        self._booted_at_s = self._sampled_at_s = now_s
-        self._airtime_s = 0.0
-        self._drop_count = 0
-
-    def create_report(self, radio_status: dict[str, Any], now_s: float, has_modem: bool = True) -> bytes:
-        elapsed_s = max(now_s - self._sampled_at_s, 1)  # After a pause, two reports can be due at once.
-        airtime_percent = 100 * (radio_status["airtime_s"] - self._airtime_s) / elapsed_s
-        values = (
-            radio_status["handheld_count"],
-            round(airtime_percent * _AIRTIME_STEPS_PER_PERCENT),
-            100 * radio_status["queued_bytes"] // radio_status["queue_capacity_bytes"],
-            radio_status["packets_dropped"] - self._drop_count,
-        )
-        self._sampled_at_s = now_s
-        self._airtime_s, self._drop_count = radio_status["airtime_s"], radio_status["packets_dropped"]
-        uptime_minutes = min(int(now_s - self._booted_at_s) // 60, 0xFFFF)
-        parent = next(iter(radio_status["path"]), 0) if has_modem else _NO_MODEM
-        return REPORT.pack(parent, uptime_minutes, *(min(value, 0xFF) for value in values))
+def format_report(roster: Roster, report: HealthReport) -> dict[str, Any]:
+    return {
+        "parent": None if report.parent == NO_MODEM else roster.get_call_sign(report.parent),
+        "uptime_s": 60 * report.uptime_minutes,
+        "handheld_count": report.handheld_count,
+        "airtime_percent": report.airtime_steps / AIRTIME_STEPS_PER_PERCENT,
+        "queue_percent": report.queue_percent,
+        "drop_count": report.drop_count,
+        **report.get_battery(),
+    }
 
 
-def encode_neighbor(address: int, silent_s: int, is_lost: bool = False) -> bytes:
-    return _NEIGHBOR.pack(address | is_lost * _LOST_FLAG, min(silent_s, 0xFFFF))
-
-
-def encode_health_message(reporter: int, report: bytes, neighbors: list[dict[str, Any]]) -> bytes:
-    """Return what a gateway sends to coordinators. `neighbors` are as in the gateway's radio status."""
-    entries = (encode_neighbor(entry["short_address"], entry["silent_s"]) for entry in neighbors)
-    return _ADDRESS.pack(reporter) + report + b"".join(entries)
+def format_links(roster: Roster, margins_db: dict[int, int]) -> list[dict[str, Any]]:
+    """Return the links to the relays and gateways in `margins_db`, the strongest first."""
+    return [
+        {
+            "call_sign": roster.get_call_sign(address),
+            "margin_db": None if margin_db == NO_MARGIN else margin_db,
+        }
+        for address, margin_db in sorted(margins_db.items(), key=lambda item: -item[1])
+        if roster.get_role(address) in _SILENCE_TIMEOUTS_S
+    ]
 
 
 class HealthTable:
@@ -87,23 +64,29 @@ class HealthTable:
         self._heard_at_s: dict[int, float] = {}
         # A neighbor has lost the node. Only a frame or report after this time refutes that.
         self._lost_at_s: dict[int, float] = {}
+        # By reporter and neighbor: the margin, and the time of the neighbor's last frame.
+        self._links: dict[int, dict[int, tuple[int, float]]] = {}
         self._started_at_s = now_s
 
     def receive_message(self, gateway: int, message: bytes, now_s: float) -> None:
-        try:
-            (reporter,) = _ADDRESS.unpack_from(message)
-            report = HealthReport._make(REPORT.unpack_from(message, _ADDRESS.size))
-            neighbors = list(_NEIGHBOR.iter_unpack(message[_ADDRESS.size + REPORT.size :]))
-        except struct.error as error:
-            raise MalformedPacketError(f"health message cannot have {len(message)} bytes") from error
-        if self._roster.get_role(reporter) in _SILENCE_TIMEOUTS_S:
-            self._reports[reporter] = report, gateway, now_s
-        for address_field, silent_s in (reporter, 0), *neighbors:
-            is_lost, address = divmod(address_field, _LOST_FLAG)
+        """`message` is the reporter's short address and its report."""
+        reporter = int.from_bytes(message[: ADDRESS.size])
+        report, links = parse_report(message[ADDRESS.size :])
+        if self._roster.get_role(reporter) not in _SILENCE_TIMEOUTS_S:
+            return
+        self._reports[reporter] = report, gateway, now_s
+        self._heard_at_s[reporter] = now_s
+        for address, silent_s, margin_db, is_lost in links:
             if self._roster.get_role(address) in _SILENCE_TIMEOUTS_S:
                 heard_at_s = now_s - silent_s
                 self._heard_at_s[address] = max(heard_at_s, self._heard_at_s.get(address, heard_at_s))
-                if is_lost and report.parent != _NO_MODEM:
+                if margin_db != NO_MARGIN:
+                    self._links.setdefault(reporter, {})[address] = margin_db, heard_at_s
+                has_moved = (
+                    self._get_parent(address) not in (0, reporter)
+                    and self._get_report_time_s(address) > heard_at_s
+                )
+                if is_lost and report.parent != NO_MODEM and not has_moved:
                     lost_at_s = heard_at_s + _EVIDENCE_DELAY_MAX_S
                     self._lost_at_s[address] = max(lost_at_s, self._lost_at_s.get(address, lost_at_s))
 
@@ -142,27 +125,51 @@ class HealthTable:
             for address in self._roster.list_short_addresses(role)
         ]
 
+    def get_state(self, address: int, now_s: float) -> str | None:
+        """Return None if `address` is no relay or gateway."""
+        role = self._roster.get_role(address)
+        if role not in _SILENCE_TIMEOUTS_S:
+            return None
+        if self._is_silent(address, now_s):
+            return "silent"
+        if address not in self._heard_at_s:
+            return "unknown"
+        if self._get_parent(address) == NO_MODEM:
+            return "no_modem"
+        if now_s - self._get_report_time_s(address) > _SILENCE_TIMEOUTS_S[role]:
+            return "no_uplink"  # A gateway hears its radio, but its reports do not arrive.
+        if self._is_behind_failure(address, now_s):
+            return "unconfirmed"
+        is_congested = (
+            address in self._reports and self._reports[address][0].queue_percent >= _CONGESTED_QUEUE_PERCENT
+        )
+        return "congested" if is_congested else "up"
+
+    def get_margin_db(self, a: int, b: int, now_s: float) -> int | None:
+        """Return the lower of the margins that `a` and `b` have reported for each other."""
+        margins_db = (self._collect_margins_db(x, now_s).get(y, NO_MARGIN) for x, y in ((a, b), (b, a)))
+        return min((margin_db for margin_db in margins_db if margin_db != NO_MARGIN), default=None)
+
+    def _collect_margins_db(self, address: int, now_s: float) -> dict[int, int]:
+        margins_db = {
+            neighbor: margin_db
+            for neighbor, (margin_db, heard_at_s) in self._links.get(address, {}).items()
+            if now_s - heard_at_s < RELAY_SILENCE_TIMEOUT_S
+        }
+        if address in self._reports:
+            report = self._reports[address][0]
+            margins_db[report.parent] = report.parent_margin_db
+        return margins_db
+
     def _create_record(self, address: int, role: Role, now_s: float) -> dict[str, Any]:
         heard_at_s = self._heard_at_s.get(address)
-        report = self._format_report(address, now_s)
-        if self._is_silent(address, now_s):
-            state = "silent"
-        elif heard_at_s is None:
-            state = "unknown"
-        elif self._get_parent(address) == _NO_MODEM:
-            state = "no_modem"
-        elif now_s - self._get_report_time_s(address) > _SILENCE_TIMEOUTS_S[role]:
-            state = "no_uplink"  # A gateway hears its radio, but its reports do not arrive.
-        elif self._is_behind_failure(address, now_s):
-            state = "unconfirmed"
-        else:
-            state = "congested" if report and report["queue_percent"] >= _CONGESTED_QUEUE_PERCENT else "up"
         return {
             "call_sign": self._roster.get_call_sign(address),
             "role": role.name.lower(),
-            "state": state,
+            "state": self.get_state(address, now_s),
             "silent_s": None if heard_at_s is None else round(now_s - heard_at_s),
-            "report": report,
+            "report": self._format_report(address, now_s),
+            "links": format_links(self._roster, self._collect_margins_db(address, now_s)),
         }
 
     def _is_lost(self, address: int) -> bool:
@@ -182,7 +189,7 @@ class HealthTable:
             reported_at_s = max(reported_at_s, self._get_report_time_s(address))
             address = self._get_parent(address)
             if address not in self._heard_at_s:
-                return address == _NO_MODEM
+                return address == NO_MODEM
             if self._is_silent(address, now_s):
                 return reported_at_s <= self._heard_at_s[address] + _EVIDENCE_DELAY_MAX_S
         return False
@@ -200,10 +207,5 @@ class HealthTable:
         return {
             "age_s": round(now_s - received_at_s),
             "gateway": self._roster.get_call_sign(gateway),
-            "parent": None if report.parent == _NO_MODEM else self._roster.get_call_sign(report.parent),
-            "uptime_s": 60 * report.uptime_minutes,
-            "handheld_count": report.handheld_count,
-            "airtime_percent": report.airtime_steps / _AIRTIME_STEPS_PER_PERCENT,
-            "queue_percent": report.queue_percent,
-            "drop_count": report.drop_count,
+            **format_report(self._roster, report),
         }

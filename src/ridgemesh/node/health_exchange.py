@@ -33,19 +33,19 @@ class HealthExchange:
         self._roster = roster
         self._own_short_address = own_short_address
         self._send_message = send_message
-        self._table = HealthTable(roster, now_s)
+        self.table = HealthTable(roster, now_s)
         self._collector_index = own_short_address
         self._requested_at_s = self._answered_at_s = -math.inf
 
     def receive_message(self, source: int, message: bytes, now_s: float) -> None:
         match self._roster.get_role(source):
             case Role.GATEWAY:
-                self._table.receive_message(source, message, now_s)
+                self.table.receive_message(source, message, now_s)
             case Role.COORDINATOR if message:
-                self._table.merge_snapshot_part(message, now_s)
+                self.table.merge_snapshot_part(message, now_s)
                 self._answered_at_s = now_s
             case Role.COORDINATOR:
-                for part in self._table.encode_snapshot(now_s):
+                for part in self.table.encode_snapshot(now_s):
                     self._send_message(source, part, now_s)
 
     def list_records(self, now_s: float) -> list[dict[str, Any]]:
@@ -53,9 +53,9 @@ class HealthExchange:
         collectors = list_collectors(self._roster)
         if collectors and self._own_short_address not in collectors:
             if now_s > self._answered_at_s + SNAPSHOT_LIFETIME_S:
-                self._table = HealthTable(self._roster, now_s)
+                self.table = HealthTable(self._roster, now_s)
             if now_s >= self._requested_at_s + REQUEST_INTERVAL_S:
                 self._collector_index += self._answered_at_s < self._requested_at_s
                 self._requested_at_s = now_s
                 self._send_message(collectors[self._collector_index % len(collectors)], b"", now_s)
-        return self._table.list_records(now_s)
+        return self.table.list_records(now_s)

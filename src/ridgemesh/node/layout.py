@@ -11,6 +11,7 @@ class NodeLayout:
         self.directory = directory
         # Written by provisioning.
         self.config = directory / "config.toml"
+        self.sites = directory / "sites.csv"  # Optional, for the map of the network.
         self.identity_key = directory / "identity.key"
         self.district_key = directory / "district.key"
         self.group_secret = directory / "group.key"

@@ -1,85 +1,94 @@
-"""Detects that a neighboring relay or gateway has stopped or returned, for the health report."""
+"""Detects that a child in the relay tree has stopped or returned, for the health report.
+
+Only the parent monitors a relay: its link is the best, and one probe then suffices. Any frame shows that the
+child works, so only a child that has missed its beacons is probed.
+"""
 
 import math
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.node.health import MONITORED_NEIGHBOR_COUNT, RELAY_SILENCE_TIMEOUT_S, encode_neighbor
+from ridgemesh.node.health import RELAY_SILENCE_TIMEOUT_S
+from ridgemesh.node.health_report import LinkReport
 
-# The longest time between two calls of `observe_neighbors`.
-OBSERVATION_INTERVAL_S = 20
+OBSERVATION_INTERVAL_S = 15.0  # Between two calls of `observe_neighbors`.
+CHILD_COUNT_MAX = 8
 
-_INTERVAL_MIN_S = 60  # A busy relay can become idle.
-_INTERVAL_FACTOR = 1.5  # The estimates of the interval and of the reception rest on few frames.
-_TIMEOUT_STEP_S = 10
-_RECEPTION_PERCENT_MIN = 50
-_RECEPTION_PERCENT_MAX = 95
-_FALSE_ALARM_PROBABILITY = 1e-4
-_ENTRY = struct.Struct(">HBd?")
-
-
-def _count_timeout_steps(neighbor: dict[str, Any]) -> int:
-    """Return the time in which so many frames are missed that loss on the link is no explanation."""
-    reception = min(max(neighbor["reception_percent"], 1), _RECEPTION_PERCENT_MAX) / 100
-    frame_count = math.log(_FALSE_ALARM_PROBABILITY, 1 - reception)
-    timeout_s = frame_count * max(neighbor["interval_s"] * _INTERVAL_FACTOR, _INTERVAL_MIN_S)
-    return min(int(timeout_s / _TIMEOUT_STEP_S), 255)
+_SILENCE_MIN_S = 135.0
+_SILENCE_PER_INTERVAL = 1.1
+_PROBE_COUNT = 3
+_OBSERVATIONS_PER_PROBE = 2
+_LOST_OBSERVATION_COUNT = _PROBE_COUNT * _OBSERVATIONS_PER_PROBE + 1
+_ENTRY = struct.Struct(">HBIB?")
 
 
 class _Entry(NamedTuple):
     address: int  # 0 in a free slot.
-    timeout_steps: int  # As of the last frame.
-    heard_at_s: float
-    is_reported_lost: bool
+    silence_step_count: int  # The silence that is allowed, in observation intervals.
+    heard_at_s: int
+    overdue_count: int = 0  # Observations since that silence passed.
+    is_reported_lost: bool = False
 
-    def is_lost(self, now_s: float) -> bool:
-        return now_s - self.heard_at_s > self.timeout_steps * _TIMEOUT_STEP_S
-
-    def is_expired(self, now_s: float) -> bool:
-        """Return whether coordinators' own timeout has passed, so that the loss needs no further report."""
-        return now_s - self.heard_at_s > RELAY_SILENCE_TIMEOUT_S
+    @property
+    def is_lost(self) -> bool:
+        return self.overdue_count == _LOST_OBSERVATION_COUNT
 
 
 class NeighborMonitor:
-    """Follows the best-received neighbors, also after the radio has dropped them from its table."""
+    """Follows a silent child also after the radio has dropped it from its tables."""
 
-    STATE_BYTES = MONITORED_NEIGHBOR_COUNT * _ENTRY.size
+    STATE_BYTES = CHILD_COUNT_MAX * _ENTRY.size
 
     def __init__(self, arena: Arena) -> None:
         self._buffer = arena.allocate_buffer("monitored_neighbors", self.STATE_BYTES)
 
-    def observe_neighbors(self, neighbors: list[dict[str, Any]], now_s: float) -> None:
-        """Take the `neighbors` of the radio status."""
+    def observe_neighbors(
+        self, neighbors: list[dict[str, Any]], is_child: Callable[[int], bool], now_s: float
+    ) -> list[int]:
+        """Take the `neighbors` of the radio status, and return the children to probe."""
         entries = {entry.address: entry for entry in self._read_entries()}
         for neighbor in neighbors:
-            address, heard_at_s = neighbor["short_address"], now_s - neighbor["silent_s"]
-            steps = _count_timeout_steps(neighbor)
-            if address not in entries:
-                if neighbor["reception_percent"] >= _RECEPTION_PERCENT_MIN:
-                    entries[address] = _Entry(address, steps, heard_at_s, False)
-            elif heard_at_s > entries[address].heard_at_s + 1:  # `silent_s` is rounded.
-                entries[address] = entries[address]._replace(timeout_steps=steps, heard_at_s=heard_at_s)
-        ranking = sorted(
-            entries.values(),
-            key=lambda entry: (entry.is_expired(now_s), not entry.is_reported_lost, entry.timeout_steps),
-        )
-        self._write_entries(ranking[:MONITORED_NEIGHBOR_COUNT])
+            address, heard_at_s = neighbor["short_address"], int(now_s) - neighbor["silent_s"]
+            previous = entries.get(address)
+            if previous and heard_at_s <= previous.heard_at_s + 2:  # `silent_s` is rounded.
+                continue
+            is_reported_lost = previous is not None and previous.is_reported_lost
+            silence_max_s = max(_SILENCE_MIN_S, _SILENCE_PER_INTERVAL * neighbor["interval_s"])
+            step_count = min(math.ceil(silence_max_s / OBSERVATION_INTERVAL_S), 0xFF)
+            if is_reported_lost or (neighbor["silent_s"] < silence_max_s and is_child(address)):
+                entries[address] = _Entry(address, step_count, heard_at_s, 0, is_reported_lost)
+            elif previous:
+                del entries[address]
+        # Beyond that silence, the coordinators' own timeout has passed.
+        current_entries = [
+            entry._replace(overdue_count=entry.overdue_count + 1)
+            if now_s - entry.heard_at_s >= entry.silence_step_count * OBSERVATION_INTERVAL_S
+            and not entry.is_lost
+            else entry
+            for entry in entries.values()
+            if now_s - entry.heard_at_s <= RELAY_SILENCE_TIMEOUT_S
+        ][:CHILD_COUNT_MAX]
+        self._write_entries(current_entries)
+        return [
+            entry.address
+            for entry in current_entries
+            if entry.overdue_count % _OBSERVATIONS_PER_PROBE == 1 and not entry.is_lost
+        ]
 
-    def is_report_due(self, now_s: float) -> bool:
-        """Return whether a neighbor was lost or has returned since the last `encode_changes`."""
-        entries = (entry for entry in self._read_entries() if not entry.is_expired(now_s))
-        return any(entry.is_lost(now_s) != entry.is_reported_lost for entry in entries)
+    def is_report_due(self) -> bool:
+        """Return whether a child was lost or has returned since the last `encode_changes`."""
+        return any(entry.is_lost != entry.is_reported_lost for entry in self._read_entries())
 
     def encode_changes(self, now_s: float) -> bytes:
         """Return the suffix of a health report. A loss is repeated, because a report can be lost too."""
         entries = list(self._read_entries())
-        self._write_entries([entry._replace(is_reported_lost=entry.is_lost(now_s)) for entry in entries])
+        self._write_entries([entry._replace(is_reported_lost=entry.is_lost) for entry in entries])
         return b"".join(
-            encode_neighbor(entry.address, round(now_s - entry.heard_at_s), entry.is_lost(now_s))
+            LinkReport(entry.address, round(now_s - entry.heard_at_s), is_lost=entry.is_lost).encode()
             for entry in entries
-            if (entry.is_lost(now_s) or entry.is_reported_lost) and not entry.is_expired(now_s)
+            if entry.is_lost or entry.is_reported_lost
         )
 
     def _read_entries(self) -> Iterator[_Entry]:

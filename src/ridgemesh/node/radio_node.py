@@ -5,10 +5,11 @@ from typing import Any
 
 from ridgemesh.core.arena import Arena, Region
 from ridgemesh.node.base import Node, NodeContext
+from ridgemesh.node.health_report import ADDRESS, HealthSampler
 from ridgemesh.node.updates.radio_exchange import RadioExchange
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.network import RadioNetwork
-from ridgemesh.radio.packet import Packet
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.peers import PeerPort
 
 
@@ -27,6 +28,7 @@ class RadioNode(Node):
         assert context.membership is not None and context.modem is not None
         self.context = context
         self.arena = arena
+        self._health = HealthSampler(context.modem, now_s)
         self.updater = MembershipUpdater(context, arena, now_s)
         self.radio = RadioNetwork(
             role=context.role,
@@ -71,3 +73,15 @@ class RadioNode(Node):
                 "tables": self.arena.get_buffer_sizes(),
             },
         }
+
+    def _answer_probe(self, probe: bytes, now_s: float) -> None:
+        """Answer a trace. A parent's probe is empty, and the acknowledgement of its frame is the answer."""
+        if len(probe) == ADDRESS.size:
+            self._send_health_packet(
+                self._health.create_answer(probe, self.radio.get_status(now_s), now_s), now_s
+            )
+
+    def _send_health_packet(self, payload: bytes, now_s: float) -> None:
+        assert self.context.membership is not None
+        source = self.context.membership.short_address
+        self.radio.send_packet(Packet(PacketKind.HEALTH, source, UPLINK_ADDRESS, payload), now_s)

@@ -2,7 +2,7 @@
 
 from ridgemesh.core.arena import Arena, Region
 from ridgemesh.node.base import NodeContext
-from ridgemesh.node.health import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S, HealthSampler
+from ridgemesh.node.health_report import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S
 from ridgemesh.node.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
 from ridgemesh.node.radio_node import RadioNode
 from ridgemesh.radio.broadcast import CellBroadcaster
@@ -10,6 +10,7 @@ from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.peers import PeerPort
 
 _REPORT_WAIT_S = RELAY_INTERVAL_MAX_S - RELAY_INTERVAL_MIN_S
+_MOVE_REPORT_DELAY_S = 180.0  # Before the previous parent can report this relay as lost.
 
 
 class RouterNode(RadioNode):
@@ -25,7 +26,7 @@ class RouterNode(RadioNode):
     ) -> None:
         assert context.membership is not None
         self._roster = context.membership.roster
-        self._health = HealthSampler(now_s)
+        self._observation_due_s = now_s + context.random.uniform(0, OBSERVATION_INTERVAL_S)
         self._neighbors = NeighborMonitor(arena)
         self._broadcaster = CellBroadcaster(
             arena,
@@ -37,11 +38,28 @@ class RouterNode(RadioNode):
         super().__init__(context, arena, self._receive_packet, now_s, peers, queue_region)
 
     def get_timer(self) -> float:
-        return min(super().get_timer(), self._broadcaster.timer_s)
+        return min(super().get_timer(), self._broadcaster.timer_s, self._observation_due_s)
 
     def handle_timer(self, now_s: float) -> None:
+        if now_s >= self._observation_due_s:
+            self._observation_due_s = now_s + OBSERVATION_INTERVAL_S
+            self._observe_neighbors(now_s)
         self._broadcaster.handle_timer(now_s)
         super().handle_timer(now_s)
+
+    def _observe_neighbors(self, now_s: float) -> None:
+        silent_children = self._neighbors.observe_neighbors(
+            self.radio.list_neighbors(now_s), lambda relay: len(self.radio.list_route(relay)) == 2, now_s
+        )
+        for child in silent_children:
+            probe = Packet(PacketKind.HEALTH, UPLINK_ADDRESS, child, b"")
+            self.radio.cancel_packet(probe)
+            self.radio.send_packet(probe, now_s)
+        if self._neighbors.is_report_due():
+            self._send_report(now_s)
+
+    def _send_report(self, now_s: float) -> None:
+        raise NotImplementedError
 
     def _list_broadcast_routes(self) -> list[tuple[int, int]]:
         return self.radio.list_routes()
@@ -52,6 +70,8 @@ class RouterNode(RadioNode):
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         if packet.kind is PacketKind.GROUP:
             self._broadcaster.start_broadcast(packet.payload, now_s)
+        elif packet.kind is PacketKind.HEALTH:
+            self._answer_probe(packet.payload, now_s)
         return True
 
 
@@ -61,7 +81,7 @@ class RelayNode(RouterNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, Arena(context.state_budget_bytes), now_s)
         self._report_deadline_s = now_s + context.random.uniform(_REPORT_WAIT_S, RELAY_INTERVAL_MAX_S)
-        self._observation_due_s = now_s + context.random.uniform(0, OBSERVATION_INTERVAL_S)
+        self._reported_parent = 0
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
         self.radio.receive_frame(frame, margin_db, now_s)
@@ -69,23 +89,19 @@ class RelayNode(RouterNode):
             self._send_report(now_s)
 
     def get_timer(self) -> float:
-        return min(super().get_timer(), self._report_deadline_s, self._observation_due_s)
+        return min(super().get_timer(), self._report_deadline_s)
 
     def handle_timer(self, now_s: float) -> None:
-        if now_s >= self._observation_due_s:
-            self._observation_due_s = now_s + OBSERVATION_INTERVAL_S
-            self._neighbors.observe_neighbors(self.radio.list_neighbors(now_s), now_s)
-            if self._neighbors.is_report_due(now_s):
-                self._send_report(now_s)
+        if self._reported_parent not in (0, self.radio.parent):
+            self._reported_parent = 0
+            self._report_deadline_s = min(self._report_deadline_s, now_s + _MOVE_REPORT_DELAY_S)
         if now_s >= self._report_deadline_s:
             self._send_report(now_s)
         super().handle_timer(now_s)
 
     def _send_report(self, now_s: float) -> None:
-        assert self.context.membership is not None
         self._report_deadline_s = now_s + RELAY_INTERVAL_MAX_S
         if self.radio.has_uplink:
             report = self._health.create_report(self.radio.get_status(now_s), now_s)
-            report += self._neighbors.encode_changes(now_s)
-            source = self.context.membership.short_address
-            self.radio.send_packet(Packet(PacketKind.HEALTH, source, UPLINK_ADDRESS, report), now_s)
+            self._reported_parent = self.radio.parent
+            self._send_health_packet(report + self._neighbors.encode_changes(now_s), now_s)

@@ -179,6 +179,13 @@ class RadioNetwork:
     def get_working_relay(self, short_address: int) -> int:
         return self._get_relay_router().get_working_relay(short_address)
 
+    def list_route(self, destination: int) -> list[int]:
+        """Return the nodes from this relay to a relay or handheld below it, both included, or nothing."""
+        router = self._get_relay_router()
+        if (record := router.locations.get_record(destination)) and router.has_route(destination):
+            return [*router.tree.find_path(record.relay), destination]
+        return router.tree.find_path(destination)
+
     def list_routes(self) -> list[tuple[int, int]]:
         """Return each handheld below this node with its next hop."""
         return [] if self._is_handheld else self._get_relay_router().list_routes()

@@ -5,10 +5,11 @@ docs/testbed.md states its five rules and how fading changes them. Every capacit
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
+from types import MappingProxyType
 from typing import NamedTuple, Protocol
 
 from ridgemesh.core.lora import MARGIN_DB_MAX
@@ -83,6 +84,7 @@ class Modem:
     """
 
     is_connected = True
+    readings: Mapping[str, float] = MappingProxyType({})
     queue_frames_max = 8
     sends_ready = sends_signal_reports = True
 

@@ -141,7 +141,7 @@ class MeshCoreModem(LoraModem):
             self._unanswered_poll_count = 0
             self._check_radio_settings(data)
         elif subcommand == Subcommand.GET_BATTERY + RESPONSE_FLAG and len(data) == 2 and any(data):
-            self._readings["battery_voltage_v"] = int.from_bytes(data, "little") / 1000
+            self.readings["battery_voltage_v"] = int.from_bytes(data, "little") / 1000
 
     def _release_frame(self, margin_db: float | None) -> None:
         if self._held_frame is not None:
@@ -150,6 +150,6 @@ class MeshCoreModem(LoraModem):
             self._driver.call_handler(self._driver.node.receive_radio_frame, frame, margin_db)
 
     def _count_failed_frame(self, reason: str) -> None:
-        count = self._readings["failed_frame_count"] = self._readings.get("failed_frame_count", 0) + 1
+        count = self.readings["failed_frame_count"] = self.readings.get("failed_frame_count", 0) + 1
         if count == 1:
             _logger.warning("modem %s did not send a frame: %s", self.address, reason)

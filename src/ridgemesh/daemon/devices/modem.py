@@ -45,7 +45,7 @@ class KissModem:
         self._writer: asyncio.StreamWriter | None = None
         self._access_commands = b""
         self._margin_db: float | None = None
-        self._readings: dict[str, float] = {}  # What the device has reported on this connection.
+        self.readings: dict[str, float] = {}  # What the device has reported on this connection.
 
     @property
     def is_connected(self) -> bool:
@@ -56,7 +56,7 @@ class KissModem:
             "modem": str(self.address),
             "is_modem_connected": self.connection.is_connected,
             "modem_error": self.connection.error,
-            **{f"modem_{name}": value for name, value in self._readings.items()},
+            **{f"modem_{name}": value for name, value in self.readings.items()},
         }
 
     def transmit_frame(self, frame: bytes) -> None:
@@ -105,7 +105,7 @@ class KissModem:
             await self._receive_frames(reader)
         finally:
             self._writer = None
-            self._readings.clear()
+            self.readings.clear()
             writer.transport.abort()
 
     async def _receive_frames(self, reader: asyncio.StreamReader) -> None:

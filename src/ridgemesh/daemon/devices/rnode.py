@@ -103,7 +103,7 @@ class RNodeModem(LoraModem):
         elif command == KissCommand.SIGNAL_REPORT and len(payload) == 1:
             self._margin_db = self._compute_margin_db(payload, self._rssi_dbm)
         elif command == RNodeCommand.BATTERY and len(payload) == 2:
-            self._readings["battery_percent"] = min(payload[1], 100)
+            self.readings["battery_percent"] = min(payload[1], 100)
         elif command == KissCommand.DATA:
             self._rssi_dbm = None
             super()._handle_frame(command, payload)

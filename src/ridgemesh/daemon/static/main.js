@@ -110,6 +110,7 @@ async function refreshState() {
     ownAssignment: teamList.own_assignment,
   });
   setNodeTime(status.daemon.utc_s);
+  await network.refreshFaults(status);
 }
 
 function describeLink({ daemon, radio, membership }) {

@@ -1,9 +1,21 @@
-// The Network view: the health of each relay and gateway, faults first.
+// The Network view: the health and links of each relay and gateway, faults first, and traces.
 
-import { getJson } from "./api.js";
-import { createChip, createElement, createLine, createSearchInput, renderTruncatedList } from "./dom.js";
+import { getJson, postJson } from "./api.js";
+import {
+  createChip,
+  createElement,
+  createForm,
+  createLine,
+  createSearchInput,
+  renderList,
+  renderTruncatedList,
+} from "./dom.js";
 import { compareNames, formatAge, matchesQuery } from "./format.js";
+import { NetworkMap } from "./network_map.js";
 
+const FAULT_CHECK_INTERVAL_MS = 10_000;
+const LISTED_NAME_COUNT_MAX = 5;
+const LISTED_TRACE_COUNT_MAX = 3;
 const STATES = {
   silent: { rank: 0, tone: "danger", label: "Silent" },
   no_modem: { rank: 1, tone: "danger", label: "No radio" },
@@ -13,8 +25,57 @@ const STATES = {
   up: { rank: 4, tone: "success", label: "Up" },
   unknown: { rank: 5, tone: "neutral", label: "No report yet" },
 };
+const TRACE_STATES = {
+  pending: ["neutral", "Waiting"],
+  answered: ["success", "Answered"],
+  no_answer: ["danger", "No answer"],
+  no_route: ["danger", "No gateway has a route"],
+};
 
-function describeRouter({ call_sign: callSign, role, state, silent_s: silentS, report }, nowS) {
+let faults = [];
+let faultsCheckedAtMs = -Infinity;
+
+async function fetchHealth() {
+  const health = await getJson("/health");
+  faults = health.routers.filter(({ state }) => STATES[state].tone === "danger");
+  faultsCheckedAtMs = performance.now();
+  return health;
+}
+
+const getFaultOccurrence = () => `network:${faults.map((fault) => [fault.call_sign, fault.state])}`;
+
+/** Update the faults that `createNetworkWarning` shows. A dismissal ends when they change. */
+export async function refreshFaults(status) {
+  if (status.role !== "coordinator" || !status.daemon.is_hub_connected) faults = [];
+  else if (performance.now() >= faultsCheckedAtMs + FAULT_CHECK_INTERVAL_MS) await fetchHealth();
+  for (const key of Object.keys(localStorage))
+    if (key.startsWith("dismissed:network:") && key !== `dismissed:${getFaultOccurrence()}`)
+      localStorage.removeItem(key);
+}
+
+export function createNetworkWarning() {
+  if (!faults.length) return null;
+  const names = faults.map((fault) => `${fault.call_sign} (${STATES[fault.state].label.toLowerCase()})`);
+  const omittedCount = names.splice(LISTED_NAME_COUNT_MAX).length;
+  const text = `Network fault: ${names.join(", ")}${omittedCount ? ` and ${omittedCount} more` : ""}.`;
+  return { text, tone: "danger", occurrence: getFaultOccurrence() };
+}
+
+function formatLink({ call_sign: callSign, margin_db: marginDb }) {
+  return marginDb === null ? callSign : `${callSign} (${marginDb} dB)`;
+}
+
+function describeRadio({ report, links }) {
+  const { battery_voltage_v: voltageV = null, battery_percent: percent = null } = report ?? {};
+  return [
+    voltageV !== null && `Battery: ${voltageV.toFixed(2)} V`,
+    percent !== null && `Battery: ${percent}%`,
+    links.length && `Hears ${links.map(formatLink).join(", ")}`,
+  ].filter(Boolean);
+}
+
+function describeRouter(record, nowS) {
+  const { call_sign: callSign, role, state, silent_s: silentS, report, links, location } = record;
   const position = report?.parent ? `${role} behind ${report.parent}` : role;
   const lines = [`${position} · ${silentS === null ? "not heard" : `heard ${formatAge(nowS - silentS)}`}`];
   if (report) {
@@ -24,10 +85,21 @@ function describeRouter({ call_sign: callSign, role, state, silent_s: silentS, r
       `Started ${formatAge(nowS - report.age_s - report.uptime_s)} · reported ${formatAge(nowS - report.age_s)}`,
     );
   }
-  return { callSign, lines, ...STATES[state] };
+  lines.push(...describeRadio(record));
+  const isDown = state === "silent" || state === "no_modem";
+  return { callSign, role, lines, links, location, parent: report?.parent, isDown, ...STATES[state] };
 }
 
-function createRouterCard({ callSign, lines, tone, label }) {
+function describeTrace({ call_sign: callSign, state, hops, answer }) {
+  const formatHop = (hop) =>
+    formatLink(hop) + (STATES[hop.state]?.tone === "danger" ? ` [${STATES[hop.state].label}]` : "");
+  const lines = hops.length ? [hops.map(formatHop).join(" → ")] : [];
+  if (answer) lines.push(`Round trip: ${answer.round_trip_s} s`, ...describeRadio(answer));
+  const [tone, label] = TRACE_STATES[state];
+  return { callSign: `Trace to ${callSign}`, lines, tone, label };
+}
+
+function createCard({ callSign, lines, tone, label }) {
   const title = createLine(createElement("h2", {}, callSign), createChip(tone, label));
   return createElement(
     "div.card",
@@ -41,27 +113,45 @@ export function createView(selection, state) {
   let routers = [];
 
   function renderRouters() {
-    renderTruncatedList(
-      cards,
-      routers.filter(({ callSign }) => matchesQuery(search.value, callSign)),
-      createRouterCard,
-    );
+    const matches = routers.filter(({ callSign }) => matchesQuery(search.value, callSign));
+    renderTruncatedList(cards, matches, createCard);
   }
 
   async function refreshView() {
-    routers = (await getJson("/health")).routers
+    const [health, { traces }] = await Promise.all([fetchHealth(), getJson("/traces")]);
+    routers = health.routers
       .map((record) => describeRouter(record, state.status.daemon.utc_s))
       .sort((left, right) => left.rank - right.rank || compareNames(left.callSign, right.callSign));
     renderRouters();
+    renderList(traceCards, traces.slice(0, LISTED_TRACE_COUNT_MAX).map(describeTrace), createCard);
+    traceCards.hidden = !traces.length;
+    const locatedRouters = routers.filter(({ location }) => location);
+    mapPane.hidden = !locatedRouters.length;
+    listPane.classList.toggle("sidebar", !mapPane.hidden);
+    mapNote.textContent =
+      health.sites_error ??
+      (mapPane.hidden ? "To see the links on a map, put sites.csv into this node's directory." : "");
+    mapNote.hidden = !mapNote.textContent;
+    map.renderRouters(locatedRouters);
   }
 
+  const map = new NetworkMap((callSign) => {
+    search.value = callSign;
+    renderRouters();
+  });
+  const mapPane = createElement("div.pane.map-pane", { hidden: "" }, map.element);
+  const mapNote = createElement("p.toolbar");
   const cards = createElement("div.cards", { "data-empty": "No relays or gateways." });
-  const search = createSearchInput("Find a relay or gateway", renderRouters);
-  const pane = createElement(
-    "section.pane",
+  const traceCards = createElement("div.cards.notes");
+  const search = createSearchInput("Find or trace a radio", renderRouters);
+  const startTrace = () => postJson("/traces", { to: search.value });
+  const toolbar = createElement("div.toolbar", {}, search, createElement("button", {}, "Trace"));
+  const listPane = createElement(
+    "div.pane",
     {},
-    createElement("div.toolbar", {}, search),
-    createElement("div.scroll", {}, cards),
+    createForm("form", startTrace, toolbar),
+    createElement("div.scroll", {}, traceCards, cards, mapNote),
   );
-  return { elements: [pane], refreshView };
+  const pane = createElement("section.pane.map-view", {}, mapPane, listPane);
+  return { elements: [pane], refreshView, closeView: () => map.closeMap() };
 }

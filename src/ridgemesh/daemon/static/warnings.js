@@ -2,6 +2,7 @@
 
 import { requestRefresh } from "./api.js";
 import { createButton, createElement, renderList } from "./dom.js";
+import { createNetworkWarning } from "./network.js";
 
 /** A warning with an `occurrence` can be dismissed until that value changes. */
 function listWarnings({ membership, messages, radio, daemon, incident_log: log }) {
@@ -10,6 +11,7 @@ function listWarnings({ membership, messages, radio, daemon, incident_log: log }
     membership?.is_revoked && {
       text: "This device was revoked. Nobody receives its messages or its SOS. Ask for a new device.",
     },
+    createNetworkWarning(),
     ...messages.warnings.map((text) => ({ text })),
     ...(membership?.alerts ?? []).map(({ text }) => ({ text })),
     logState === "catching_up" && {

@@ -45,6 +45,7 @@ class LeakChecker:
         """Judge a transmitted `packet` that the gateway did not receive by radio."""
         payload = decode_payload(packet)
         is_routing_packet = payload is None and packet.kind not in _MEMBER_KINDS
+        is_routing_packet |= packet.kind is PacketKind.HEALTH and not packet.payload  # A parent's probe.
         if is_routing_packet or isinstance(payload, payloads.AnnounceRequest | payloads.Refusal):
             return
         if packet.kind is PacketKind.GROUP:

@@ -11,15 +11,13 @@ import numpy as np
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
+from ridgemesh.provisioning.sites import HANDHELD_MAST_M, RELAY_MAST_M, Site
 from ridgemesh.testbed.generator import DEFAULT_SETTINGS, GeneratorOptions, JsonObject
 from ridgemesh.testbed.plan.elevation import Array
 from ridgemesh.testbed.plan.propagation import Antennas, PropagationModel
-from ridgemesh.testbed.plan.sites import Site
 from ridgemesh.testbed.terrain import (
     COVERAGE_MARGIN_DB_MIN,
-    HANDHELD_MAST_M,
     RELAY_LINK_MARGIN_DB_MIN,
-    RELAY_MAST_M,
     create_link,
 )
 from ridgemesh.testbed.traffic import replace_traffic

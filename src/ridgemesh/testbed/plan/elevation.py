@@ -15,7 +15,7 @@ from rasterio.errors import NotGeoreferencedWarning, RasterioError
 from rasterio.transform import from_origin
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.testbed.plan.sites import METERS_PER_FOOT, Site
+from ridgemesh.provisioning.sites import METERS_PER_FOOT, Site
 
 Array = NDArray[Any]
 

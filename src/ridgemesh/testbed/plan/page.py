@@ -9,6 +9,7 @@ import numpy as np
 from rasterio.errors import NotGeoreferencedWarning
 from rasterio.io import MemoryFile
 
+from ridgemesh.provisioning.sites import Site
 from ridgemesh.testbed.pages.district_map import MAP_WIDTH_PX, draw_router, draw_scale_bar
 from ridgemesh.testbed.pages.markup import (
     create_element,
@@ -21,7 +22,6 @@ from ridgemesh.testbed.pages.markup import (
 from ridgemesh.testbed.plan.analysis import CRITICAL_AREA_SHARE, WEAK_MARGIN_DB, DistrictPlan, Impact
 from ridgemesh.testbed.plan.elevation import BORDER_M, Array
 from ridgemesh.testbed.plan.propagation import LinkBudget
-from ridgemesh.testbed.plan.sites import Site
 from ridgemesh.testbed.terrain import COVERAGE_MARGIN_DB_MIN
 
 _MAP_HEIGHT_PX_MAX = 900

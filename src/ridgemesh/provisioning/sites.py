@@ -12,8 +12,9 @@ from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.names import normalize_name
 from ridgemesh.provisioning.csv_table import TableFormat, read_table
 from ridgemesh.provisioning.spreadsheet import create_row
-from ridgemesh.testbed.terrain import HANDHELD_MAST_M, RELAY_MAST_M
 
+RELAY_MAST_M = 10.0
+HANDHELD_MAST_M = 1.5
 ROUTER_COUNT_MAX = 400
 HANDHELD_COUNT_MAX = 2000
 COORDINATOR_COUNT_MAX = 200

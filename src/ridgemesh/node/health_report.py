@@ -1,0 +1,128 @@
+"""The health report of a radio node, and the links that follow it."""
+
+import struct
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.ports import ModemPort
+
+GATEWAY_INTERVAL_S = 60.0
+# A relay's report waits for other upward traffic, whose frame it shares, until the maximum.
+RELAY_INTERVAL_MIN_S = 600.0
+RELAY_INTERVAL_MAX_S = 900.0
+
+ADDRESS = struct.Struct(">H")
+REPORT = struct.Struct(">HHBBBBbH")
+NO_MODEM = 0xFFFF  # In a report's `parent` field.
+NO_MARGIN = -128
+AIRTIME_STEPS_PER_PERCENT = 4
+
+_LINK = struct.Struct(">HHb")  # short address and `_FLAG` if lost, seconds since its last frame, margin
+_FLAG = 0x8000
+_BATTERY_PERCENT_CODE_MAX = 101
+_ANSWER_LINK_COUNT = 8
+_LINK_SILENCE_MAX_S = 600
+
+
+class HealthReport(NamedTuple):
+    """Values saturate. `airtime_steps` and `drop_count` cover the time since the previous report."""
+
+    parent: int
+    uptime_minutes: int
+    handheld_count: int
+    airtime_steps: int
+    queue_percent: int
+    drop_count: int
+    parent_margin_db: int
+    battery_code: int  # 0: unknown; 1 to 101: the percentage plus 1; above that, millivolts.
+
+    def get_battery(self) -> dict[str, float | None]:
+        code, is_voltage = self.battery_code, self.battery_code > _BATTERY_PERCENT_CODE_MAX
+        return {
+            "battery_voltage_v": code / 1000 if is_voltage else None,
+            "battery_percent": code - 1 if code and not is_voltage else None,
+        }
+
+
+class LinkReport(NamedTuple):
+    address: int
+    silent_s: int
+    margin_db: int = NO_MARGIN
+    is_lost: bool = False
+
+    def encode(self) -> bytes:
+        return _LINK.pack(self.address | self.is_lost * _FLAG, min(self.silent_s, 0xFFFF), self.margin_db)
+
+
+def _encode_margin(margin_db: float | None) -> int:
+    return NO_MARGIN if margin_db is None else max(min(round(margin_db), 127), -127)
+
+
+def _encode_battery(modem: ModemPort) -> int:
+    if (voltage_v := modem.readings.get("battery_voltage_v", 0)) * 1000 > _BATTERY_PERCENT_CODE_MAX:
+        return min(round(1000 * voltage_v), 0xFFFF)
+    return round(modem.readings.get("battery_percent", -1)) + 1
+
+
+def encode_links(neighbors: Iterable[dict[str, Any]]) -> bytes:
+    """`neighbors` are as in the radio status. The margin of one that has long been silent is omitted."""
+    return b"".join(
+        LinkReport(
+            neighbor["short_address"],
+            neighbor["silent_s"],
+            _encode_margin(neighbor["margin_db"] if neighbor["silent_s"] < _LINK_SILENCE_MAX_S else None),
+        ).encode()
+        for neighbor in neighbors
+    )
+
+
+def parse_report(data: bytes) -> tuple[HealthReport, list[LinkReport]]:
+    try:
+        report, links = HealthReport._make(REPORT.unpack_from(data)), _LINK.iter_unpack(data[REPORT.size :])
+    except struct.error as error:
+        raise MalformedPacketError(f"health report cannot have {len(data)} bytes") from error
+    return report, [LinkReport(field % _FLAG, silent_s, db, field >= _FLAG) for field, silent_s, db in links]
+
+
+def split_requester(payload: bytes) -> tuple[int, bytes]:
+    """Return the coordinator whose trace the radio `payload` answers, or 0, and the report."""
+    field = int.from_bytes(payload[: ADDRESS.size])
+    return (field % _FLAG, payload[ADDRESS.size :]) if _FLAG < field < NO_MODEM else (0, payload)
+
+
+class HealthSampler:
+    def __init__(self, modem: ModemPort, now_s: float) -> None:
+        self._modem = modem
+        self._booted_at_s = self._sampled_at_s = now_s
+        self._airtime_s = 0.0
+        self._drop_count = 0
+
+    def create_report(self, radio_status: dict[str, Any], now_s: float) -> bytes:
+        elapsed_s = max(now_s - self._sampled_at_s, 1)  # After a pause, two reports can be due at once.
+        airtime_percent = 100 * (radio_status["airtime_s"] - self._airtime_s) / elapsed_s
+        values = (
+            radio_status["handheld_count"],
+            round(airtime_percent * AIRTIME_STEPS_PER_PERCENT),
+            100 * radio_status["queued_bytes"] // radio_status["queue_capacity_bytes"],
+            radio_status["packets_dropped"] - self._drop_count,
+        )
+        self._sampled_at_s = now_s
+        self._airtime_s, self._drop_count = radio_status["airtime_s"], radio_status["packets_dropped"]
+        parent = next(iter(radio_status["path"]), 0) if self._modem.is_connected else NO_MODEM
+        margins_db = (
+            entry["margin_db"] for entry in radio_status["neighbors"] if entry["short_address"] == parent
+        )
+        return REPORT.pack(
+            parent,
+            min(int(now_s - self._booted_at_s) // 60, 0xFFFF),
+            *(min(value, 0xFF) for value in values),
+            _encode_margin(next(margins_db, None)),
+            _encode_battery(self._modem),
+        )
+
+    def create_answer(self, probe: bytes, radio_status: dict[str, Any], now_s: float) -> bytes:
+        """Return the answer to a trace's `probe`, which is the requester's short address."""
+        neighbors = sorted(radio_status["neighbors"], key=lambda entry: -(entry["margin_db"] or 0))
+        header = ADDRESS.pack(ADDRESS.unpack(probe)[0] | _FLAG)
+        return header + self.create_report(radio_status, now_s) + encode_links(neighbors[:_ANSWER_LINK_COUNT])
