@@ -16,7 +16,6 @@ from ridgemesh.radio.wire.proofs import (
     AggregateProof,
     ProofShare,
     encode_aggregate_proof,
-    readdress_proof,
     xor_ids,
 )
 
@@ -41,10 +40,11 @@ def coordinator(network):
     return network.endpoints[2]
 
 
-def merge_shares(network):
-    """Run for 10 s, and return the aggregate of all shares so far."""
+def merge_shares(network, first_index=0):
+    """Run for 10 s, and return the aggregate of all shares so far, starting with that at `first_index`."""
     network.advance_time(10)
     packets = [packet for _, packet in network.transmissions if is_share(packet)]
+    packets = packets[first_index:] + packets[:first_index]
     signed_shares = [parse_signed_share(packet.payload) for packet in packets]
     shares = [
         ProofShare(packet.destination, share.signer_id, xor_ids(share.id_prefix, signed_shares[0].id_prefix))
@@ -58,15 +58,15 @@ def get_proof(endpoint, message):
     return endpoint.store.get_outbox_message(message.message_id).proof
 
 
-@pytest.mark.parametrize("destination", [1, 2])
-def test_each_listed_handheld_stores_a_proof_that_anyone_can_verify(network, destination):
+@pytest.mark.parametrize("first_index", range(4))
+def test_each_listed_handheld_stores_a_proof_that_anyone_can_verify(network, first_index):
     first, second, base, desk, _ = network.endpoints
     pairs = (first, base), (second, desk), (first, desk), (first, base)
     messages = [sender.send_message(recipient, "Copy") for sender, recipient in pairs]
-    packet = merge_shares(network)
-    for handheld in destination, 3 - destination:
+    packet = merge_shares(network, first_index)
+    for _ in range(2):  # A second copy changes nothing.
         for sender in first, second:
-            sender.receive_packet(readdress_proof(packet, handheld), network.now_s)
+            sender.receive_packet(packet, network.now_s)
         assert [len(sender.list_event_contents("delivered")) for sender in (first, second)] == [3, 1]
     for (sender, recipient), message in zip(pairs, messages, strict=True):
         assert get_proof(sender, message).signer == recipient.identity.address

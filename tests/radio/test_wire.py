@@ -31,7 +31,7 @@ PARSERS = {
     "frame": parse_frame,
     "frame_sizes": measure_frame,
     "fragment": lambda data: split_fragment(Packet(PacketKind.FRAGMENT, 0, 1, data)),
-    "proof": lambda data: proofs.readdress_proof(Packet(PacketKind.PROOF, 0, 1, data), 1),
+    "proof": lambda data: proofs.list_recipients(Packet(PacketKind.PROOF, 0, 1, data)),
 }
 
 

@@ -58,17 +58,3 @@ def parse_aggregate_proof(packet: Packet) -> AggregateProof | None:
 def list_recipients(packet: Packet) -> list[int]:
     proof = parse_aggregate_proof(packet)
     return [share.handheld for share in proof.shares] if proof else [packet.destination]
-
-
-def readdress_proof(packet: Packet, handheld: int) -> Packet:
-    """Return the same proof with the recipient `handheld` as its destination."""
-    if (proof := parse_aggregate_proof(packet)) is None:
-        return packet
-    shares = sorted(proof.shares, key=lambda share: share.handheld != handheld)
-    shares = [
-        share._replace(id_difference=xor_ids(share.id_difference, shares[0].id_difference))
-        for share in shares
-    ]
-    return packet._replace(
-        destination=handheld, payload=encode_aggregate_proof(AggregateProof(proof.signature, shares))
-    )
