@@ -299,7 +299,11 @@ class RadioNetwork:
             self._forwarder.send_packets([packet], True, now_s)
             self._follow_route(now_s)
         is_due = self._modem.timeout_s == math.inf and now_s >= self._access.get_timer()
-        if is_due and (data := self._access.send_frame(self._is_full(), now_s)) and self._observe_frame:
+        if (
+            is_due
+            and (data := self._access.send_frame(self._is_full(), self._router.neighbors.is_dense, now_s))
+            and self._observe_frame
+        ):
             self._observe_frame(data, now_s)
 
     def list_neighbors(self, now_s: float) -> list[dict[str, Any]]:

@@ -13,17 +13,17 @@ from ridgemesh.radio.packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.radio.routing.router import Router
 
 _GAIN = 0.4
-_RETRY_SHARE_TARGET = 0.32
+_RETRY_SHARE_TARGET = 0.35
 _DECAY_PER_S = 0.01
 _OTHER_RELAY_DISCOUNT = 0.7  # Levels. A handheld disturbs the relays that it does not use, too.
-_HANDHELD_WINDOW_S = 0.85
+_HANDHELD_WINDOW_S = 1.2
 _RELAY_WINDOW_S = 0.2
 _RELAY_LEVEL_MAX = 4.4  # A relay's backoff stalls its whole subtree.
 _LEVEL_MAX = 5.0
 # A starved relay advertises no level, so a handheld's backoff also doubles with its own attempts.
 _FREE_ATTEMPT_COUNT = 2
-_ATTEMPT_WINDOW_S = 2.0
-_ATTEMPT_WINDOW_MAX_S = 45.0
+_ATTEMPT_WINDOW_S = 1.2
+_ATTEMPT_WINDOW_MAX_S = 30.0
 _CONTROL_WINDOW_S = 12.0
 _CONTROL_WINDOW_MAX_S = 300.0
 _FIRST_WINDOW_SHARE = 0.5
@@ -31,10 +31,10 @@ _RETRY_WINDOW_S = 2.0
 _EMERGENCY_SHARE = 0.25  # Of each delay and timeout, on a clear channel.
 _EMERGENCY_LEVEL_MAX = 4.0
 _CELL_ACK_DELAY_S = 3.5
-_ACK_DELAY_S = 12.0  # An acknowledgement waits this long for a frame that is sent anyway.
+_ACK_DELAY_S = 9.0  # An acknowledgement waits this long for a frame that is sent anyway.
 _HANDHELD_ACK_TIMEOUT_S = 5.0
-_CELL_ACK_TIMEOUT_S = 22.0
-_RELAY_ACK_TIMEOUT_S = 22.0
+_CELL_ACK_TIMEOUT_S = 13.0
+_RELAY_ACK_TIMEOUT_S = 16.0
 # On a quiet channel, silence soon means a loss, and a needless repetition delays nothing.
 _QUIET_BUSY_SHARE = 0.08
 _LOADED_BUSY_SHARE = 0.2
@@ -42,12 +42,12 @@ _QUIET_CELL_ACK_TIMEOUT_S = 8.0
 _QUIET_RETRY_TIMEOUT_S = 40.0
 _QUIET_RETRY_TIMEOUT_PER_HOP_S = 12.0
 _FEEDBACK_DELAY_S = 1.1  # A frame waits this long for the channel, and cannot take acknowledgements then.
-_PROOF_TIMEOUT_S = 80.0
+_PROOF_TIMEOUT_S = 58.0
 _PROOF_TIMEOUT_WINDOW_COUNT = 2.0
 _ACCESS_TIMEOUT_COUNT = 1.5
 _ACCESS_FEEDBACK_COUNT = 1.7
 _LOOKUP_BYTES = 17  # A path request, for which a message waits.
-_CONTROL_DELAY_S = 10.0  # A relay's control packets wait for traffic whose frame they can share.
+_CONTROL_DELAY_S = 6.0  # A relay's control packets wait for traffic whose frame they can share.
 _CONTROL_KINDS = PacketKind.ATTACH, PacketKind.ROUTING, PacketKind.HEALTH
 
 
@@ -60,6 +60,7 @@ class CongestionControl:
         self._is_handheld = context.role is Role.HANDHELD
         self.last_level, self._updated_s = 0.0, now_s
         parameters = context.parameters
+        self.turn_delay_s = 0.0  # How long a neighbor may wait for its turn.
         self._access_delay_s = context.access_delay_s
         self.feedback_delay_s = (
             parameters.latency_s + parameters.jitter_s + _FEEDBACK_DELAY_S * context.time_scale
@@ -123,7 +124,7 @@ class CongestionControl:
         return backoff_s + context.draw_delay_s(window_s / 2, window_s) * self._is_handheld
 
     def _get_share(self, is_emergency: bool) -> float:
-        """Emergencies get priority inside the control: their advantage ends where they cause the congestion."""
+        """Emergencies get priority inside the control: their advantage ends where they congest it."""
         if not is_emergency:
             return 1.0
         return min(_EMERGENCY_SHARE + (1 - _EMERGENCY_SHARE) * self.last_level / _EMERGENCY_LEVEL_MAX, 1.0)
@@ -142,7 +143,7 @@ class CongestionControl:
         timeout_s = (
             max(timeout_s * self._get_share(is_emergency), _HANDHELD_ACK_TIMEOUT_S) * self._context.time_scale
         )
-        return timeout_s + _ACCESS_TIMEOUT_COUNT * self._access_delay_s
+        return timeout_s + _ACCESS_TIMEOUT_COUNT * self._access_delay_s + self.turn_delay_s
 
     def draw_proof_timeout_s(self, is_emergency: bool, now_s: float) -> float:
         timeout_s = self._context.draw_delay_s(_PROOF_TIMEOUT_S, 1.3 * _PROOF_TIMEOUT_S)

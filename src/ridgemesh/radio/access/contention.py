@@ -13,7 +13,7 @@ from ridgemesh.radio.transceiver import Transceiver
 from ridgemesh.radio.wire.routing_items import FULL_LEVEL
 
 _PERSISTENCE = 127
-_GATEWAY_GAP_S = 3.7  # After a frame with packets, while its next hop passes them on.
+_GATEWAY_GAP_S = 2.9  # After a frame with packets, while its next hop passes them on.
 _RELAY_GAP_S = 6.0
 _HANDHELD_GAP_S = 2.4
 _LOSS_GAP_S = 9.0  # Added for a handheld, times the square of its share of retries.
@@ -31,6 +31,12 @@ _HANDHELD_SILENCE_S = 1.25
 _SILENCE_SPREAD_S = 0.7
 _ACCESS_SILENCE_COUNT = 0.5
 _SILENCE_MAX_S = 10.0
+# Where all relays hear each other, any relay's frame breaks most handhelds' frames, and neither side can
+# sense the other. The two then start their frames in turns of the mesh time.
+_TURN_PERIOD_S = 12.0
+_HANDHELD_TURN_SHARE = 0.22
+_HANDHELD_GUARD_S = 0.8
+_RELAY_GUARD_S = 1.5
 _OWN_ATTEMPT_WEIGHT = 0.6
 _OVERHEARD_ATTEMPT_WEIGHT = 0.5
 
@@ -63,8 +69,11 @@ class ChannelAccess:
         due_s = min(max(link.due_s, self._gap_end_s), link.feedback.due_s, self._transceiver.due_s)
         return due_s if due_s > self._silence_end_s else self._silence_end_s
 
-    def send_frame(self, is_full: bool, now_s: float) -> bytes | None:
+    def send_frame(self, is_full: bool, is_dense: bool, now_s: float) -> bytes | None:
         """Send and return the frame that was due at `get_timer()`, unless the duty cycle forbids it."""
+        self._congestion.turn_delay_s = _TURN_PERIOD_S * self._context.time_scale * is_dense
+        if is_dense and not self._take_turn(now_s):
+            return None
         if not (limit_bytes := self._modem.request_frame_bytes(now_s)):
             return None
         self._next_hop = 0
@@ -77,6 +86,19 @@ class ChannelAccess:
                 self._record_own_attempt(frame, now_s)
         self._modem.transmit_frame(data, _PERSISTENCE, now_s)
         return data
+
+    def _take_turn(self, now_s: float) -> bool:
+        """Return whether this node's turn has come. Otherwise keep silent until a random time of the next."""
+        context, handheld_end_s = self._context, _HANDHELD_TURN_SHARE * _TURN_PERIOD_S
+        start_s, end_s = handheld_end_s + _HANDHELD_GUARD_S, _TURN_PERIOD_S - _RELAY_GUARD_S
+        if self._is_handheld:
+            start_s, end_s = 0.0, handheld_end_s
+        delay_s = (start_s - context.clock.get_mesh_time_s(now_s) / context.time_scale) % _TURN_PERIOD_S
+        if _TURN_PERIOD_S - delay_s <= end_s - start_s:
+            return True
+        self._silence_start_s = -math.inf
+        self._silence_end_s = now_s + context.draw_delay_s(delay_s, delay_s + 0.9 * (end_s - start_s))
+        return False
 
     def _record_own_attempt(self, frame: Frame, now_s: float) -> None:
         self._next_hop = frame.hops[0].next_hop
@@ -124,7 +146,7 @@ class ChannelAccess:
                 or hop.packet.kind is not PacketKind.PROOF
                 or context.roster.get_role(hop.next_hop) is Role.RELAY
             )
-        if has_answer:
+        if has_answer and not self._congestion.turn_delay_s:
             self._extend_silence(now_s)
 
     def _follow_backlog(self, is_full: bool, now_s: float) -> None:

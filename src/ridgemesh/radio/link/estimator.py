@@ -11,6 +11,8 @@ from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.routing_items import DEPTH_MAX, UPTIME_MAX_S, UPTIME_STEP_S, Beacon
 
 NEIGHBOR_COUNT_MAX = {Role.HANDHELD: 8, Role.RELAY: 40, Role.GATEWAY: 32}
+DENSITY_MAX = 18
+DENSE_INTERVAL_S = 300.0
 
 _INITIAL_INTERVAL_S = 100.0  # Until a beacon is heard.
 # A handheld follows the shadowing of its links. A relay averages over it, because its moves cost airtime.
@@ -20,6 +22,8 @@ _HANDHELD_RECEPTION_GAIN = 0.1
 _RELAY_RECEPTION_GAIN = 0.02
 _PRIOR_FRAME_COUNT = 4
 _INITIAL_RECEPTION = 0.7
+_FADE_DB_PER_S = 0.04  # A handheld that misses a relay's beacons is probably walking away from it.
+_FAILURE_MEMORY_EXPONENT = 0.5  # Failures fade more slowly than levels.
 _INTERFERENCE_GAIN = 0.02
 _STRONG_MARGIN_DB = 6.0  # Above this, a lost frame was probably broken by another.
 _STRONG_RECEPTION = 0.55  # Replaces that without signal reports.
@@ -44,7 +48,7 @@ _LOSSY_LINK_SCALE_DB = 1.5
 _HANDHELD_LOSS_COST = 0.3
 _RELAY_LOSS_COST = 2.4
 _BLIND_LOSS_COST = 8.0
-_HANDHELD_INTERFERENCE_COST = 18.0
+_HANDHELD_INTERFERENCE_COST = 22.0
 _RELAY_INTERFERENCE_COST = 8.0
 _INTERFERENCE_SCALE_DB = 10.0
 _HANDHELD_FAILURE_COST = 0.15
@@ -113,6 +117,12 @@ class LinkEstimator:
         """The number of relays in range."""
         return max(len(self._table), self._unverified_mask.bit_count())
 
+    @property
+    def is_dense(self) -> bool:
+        """Whether the relays in range all hear many others, which their beacon intervals show."""
+        dense_count = sum(neighbor.interval_s > DENSE_INTERVAL_S for neighbor in self._table)
+        return 2 * dense_count > len(self._table) or self.density > DENSITY_MAX
+
     def record_unverified_beacon(self, sender: int, now_s: float) -> None:
         """Count a beacon of another timebase, because all relays of a district can start together."""
         if now_s < self._startup_end_s:
@@ -135,7 +145,14 @@ class LinkEstimator:
                 self.interference = 1 - clear_share - _INTERFERENCE_GAIN
             gain = max(1 / (sample_count + _PRIOR_FRAME_COUNT), self._reception_gain)
             reception = reception * (1 - gain) ** (missed_count + 1) + gain
-            link = now_s, mean_db, reception, failure_count * retained_share, 0, sample_count
+            link = (
+                now_s,
+                mean_db,
+                reception,
+                failure_count * retained_share**_FAILURE_MEMORY_EXPONENT,
+                0,
+                sample_count,
+            )
             # A relay takes this flag with the route that it belongs to.
             has_uplink = advertisement.has_uplink if beacon or self._is_handheld else previous.has_uplink
             route: tuple[Any, ...] = previous[11:]
@@ -223,7 +240,8 @@ class LinkEstimator:
         if math.isnan(margin_db):
             cost, margin_db = 1 + _BLIND_LOSS_COST * loss_ratio, _INTERFERENCE_SCALE_DB
         else:
-            margin_db = max(margin_db, 0)
+            silence_s = (now_s - neighbor.heard_s) / self._time_scale - neighbor.interval_s
+            margin_db = max(margin_db - _FADE_DB_PER_S * max(silence_s, 0) * self._is_handheld, 0)
             cost = 1 + _WEAK_LINK_COST * math.exp(-margin_db / _WEAK_LINK_SCALE_DB)
             cost += _LOSSY_LINK_COST * math.exp(-margin_db / _LOSSY_LINK_SCALE_DB)
             cost += (_HANDHELD_LOSS_COST if self._is_handheld else _RELAY_LOSS_COST) * loss_ratio

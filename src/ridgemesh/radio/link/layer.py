@@ -46,6 +46,8 @@ _OWN_LIFETIME_S = 900.0
 _RETENTION_S = 150.0
 _NEW_MESSAGE_KINDS = PacketKind.MESSAGE, PacketKind.FRAGMENT, PacketKind.OUTSIDER_DATA
 _PROOF_COPY_COUNT_MAX = 4
+_RESENT_PROOF_COUNT = 2
+_PROOF_LEAD_S = 20.0  # A proof precedes its message at a relay if a gateway overheard an earlier attempt.
 _RANKS: dict[int, int] = {
     PacketKind.PROOF: 1,
     PacketKind.OUTSIDER_PROOF: 1,
@@ -258,7 +260,21 @@ class LinkLayer:
                 self.queue.store_entry(
                     entry._replace(state=EntryState.ACCEPTED, due_s=due_s, attempt_count=0, frame_ids=b"")
                 )
-        return [entry for entry in entries if not entry.flags & AWAITS_PROOF_FLAG]
+        fragments = [entry for entry in entries if self._is_handheld and entry.kind == PacketKind.FRAGMENT]
+        finished_entries = [e for e in entries if not e.flags & AWAITS_PROOF_FLAG and e not in fragments]
+        return finished_entries + (self._accept_fragments(fragments, now_s) if fragments else [])
+
+    def _accept_fragments(self, entries: list[QueueEntry], now_s: float) -> list[QueueEntry]:
+        """Keep a handheld's fragments until one relay has had them all, since two trees cannot join them."""
+        for entry in entries:
+            self.queue.store_entry(entry._replace(state=EntryState.ACCEPTED, due_s=now_s + self._lifetime_s))
+        fragments = [entry for entry in self.queue.list_entries() if entry.kind == PacketKind.FRAGMENT]
+        strays = [
+            e for e in fragments if e.state == EntryState.ACCEPTED and e.next_hop != entries[0].next_hop
+        ]
+        for entry in strays:
+            self._release_entry(entry._replace(attempt_count=1, frame_ids=b""), now_s)
+        return [] if strays or any(entry.state != EntryState.ACCEPTED for entry in fragments) else fragments
 
     def record_proof(self, frame: Frame, now_s: float) -> None:
         """Note that `frame` had a proof for this handheld, so that its notices are no sign of a loss."""
@@ -271,7 +287,7 @@ class LinkLayer:
         is_recent = sender == frame.sender and now_s - answered_s < _RETENTION_S * self._context.time_scale
         if is_recent and (frame.sequence - sequence) % SEQUENCE_MODULUS <= NOTICE_COPY_COUNT:
             return
-        if entries := self.list_entries(EntryState.ACCEPTED):
+        if entries := [e for e in self.list_entries(EntryState.ACCEPTED) if e.flags & AWAITS_PROOF_FLAG]:
             self.record_proof(frame, now_s)
             delay_s = self._timing.draw_backoff_s(entries[0], now_s)
             self._release_entry(entries[0], now_s + delay_s)
@@ -281,17 +297,17 @@ class LinkLayer:
         if entry := self.queue.find_entry(digest):
             self.queue.store_entry(entry._replace(flags=entry.flags | AWAITS_PROOF_FLAG))
 
-    def resend_proof(self, handheld: int, age_max_s: float, now_s: float) -> None:
-        """Send again one retained proof for `handheld` that was queued in the last `age_max_s`."""
+    def resend_proofs(self, handheld: int, age_s: float, now_s: float) -> None:
+        """Send again the retained proofs for `handheld`, whose message first came here `age_s` ago."""
         entries = [
             entry
             for entry in self.list_entries(EntryState.RETAINED)
-            if compute_age_s(entry.queued_stamp, now_s) <= age_max_s
+            if compute_age_s(entry.queued_stamp, now_s) <= age_s + _PROOF_LEAD_S * self._context.time_scale
             and entry.attempt_count < _PROOF_COPY_COUNT_MAX
             and handheld in list_recipients(self.queue.read_packet(entry))
         ]
-        if entries:
-            self._release_entry(min(entries, key=lambda entry: entry.attempt_count), now_s)
+        for entry in entries[-_RESENT_PROOF_COUNT:]:
+            self._release_entry(entry, now_s)
             self.update_timers(now_s)
 
     def redirect_packets(self, handheld: int, relay: int, now_s: float) -> None:

@@ -5,7 +5,7 @@ from typing import NamedTuple, TypeVar
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.estimator import LinkEstimator
+from ridgemesh.radio.link.estimator import DENSITY_MAX, LinkEstimator
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.routing_items import INTERVAL_MAX_S, Beacon
 
@@ -14,6 +14,7 @@ _QUIET_INTERVAL_S = 32.0
 _BUSY_INTERVAL_S = 200.0  # Added, times the share of time in which the channel is in use.
 _INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range under 5% of the channel.
 _INTERVAL_PER_ROOT_S = 30.0  # A few roots can afford more, and their failure matters most.
+_DENSE_INTERVAL_PER_RELAY_S = 20.0
 _BUSY_MEMORY_S = 300.0
 _SHARED_INTERVAL_COUNT = 1.5  # A relay that sends frames anyway adds a beacon to one after so many intervals.
 _ANSWER_WINDOW_S = 2.0
@@ -135,6 +136,8 @@ class BeaconSchedule:
         self._measured_s = now_s
 
     def _compute_steady_interval_s(self) -> float:
+        if (density := self._neighbors.density) > DENSITY_MAX:
+            return min(_DENSE_INTERVAL_PER_RELAY_S * density, INTERVAL_MAX_S)
         interval_s = _QUIET_INTERVAL_S + _BUSY_INTERVAL_S * self.busy_share
         shared_interval_s = _INTERVAL_PER_RELAY_S * (self._neighbors.density + 1)
         if self.has_own_uplink:

@@ -165,7 +165,7 @@ class Forwarder:
                 self._duplicates.add_key(key, now_s)
                 self._deliver_whole_packet(packet, now_s)
             elif next_hop == own_address:
-                link.resend_proof(frame.sender, age_s + 1, now_s)
+                link.resend_proofs(packet.source, age_s, now_s)
             if next_hop != own_address:
                 continue
             if packet.kind is not PacketKind.PROOF or packet.is_emergency:
@@ -187,9 +187,11 @@ class Forwarder:
 
     def _accept_hop(self, router: RelayRouter, hop: Hop, frame: Frame, now_s: float) -> bool:
         packet, key = hop.packet, self._compute_hop_key(hop)
-        if (age_s := self._duplicates.get_age_s(key, now_s)) < math.inf:
-            if packet.kind is PacketKind.MESSAGE and frame.advertisement is None:
-                self._link.resend_proof(packet.source, age_s + 1, now_s)
+        age_s = self._duplicates.get_age_s(key, now_s)
+        is_from_handheld = packet.kind is PacketKind.MESSAGE and frame.advertisement is None
+        if is_from_handheld and (frame.is_retry or age_s < math.inf):
+            self._link.resend_proofs(packet.source, age_s if age_s < math.inf else 0, now_s)
+        if age_s < math.inf:
             return True
         for handheld in router.learn_hop(hop, frame.sender):
             self._link.redirect_packets(handheld, hop.relay, now_s)

@@ -15,7 +15,7 @@ from ridgemesh.radio.wire.addresses import encode_addresses
 from ridgemesh.radio.wire.routing_items import ANY_RELAY, UPTIME_MAX_S, UPTIME_STEP_S, Beacon, Solicitation
 
 _HANDHELD_HYSTERESIS = 0.6
-_FRAGMENT_HYSTERESIS = 3.0
+_FRAGMENT_HYSTERESIS = 2.0
 _HANDHELD_CHECK_INTERVAL_S = 15.0
 _UPDATE_LINK_COST = 25.0  # An idle handheld stays with a relay until the link costs more than this.
 _UPDATE_GAIN_MIN = 10.0
@@ -26,7 +26,7 @@ _UPDATE_WINDOW_MAX_S = 600.0
 _FAILOVER_WINDOW_S = 120.0  # When a relay is silent although this handheld has not moved.
 _PAGE_INTERVAL_S = 150.0  # An earlier page is a copy of the last.
 _SEARCH_INTERVAL_S = 300.0, 500.0  # Without a relay. A dense district's beacons are rarer.
-_DENSE_INTERVAL_S = 170.0  # Relays with a longer beacon interval have many others in range.
+_DENSE_INTERVAL_S = 350.0  # Relays with a longer beacon interval have many others in range.
 _ABSENCE_S = 240.0
 _UPLINK_TIMEOUT_S = 45.0  # A relay that has lost its uplink usually finds another within this time.
 _CLEAR_MARGIN_DB = 8.0
@@ -46,6 +46,7 @@ class HandheldRouter(Router):
     def __init__(self, context: RadioContext, now_s: float) -> None:
         super().__init__(context, now_s)
         self._peers = AddressTable(context.arena, "radio_peers", _PEER_COUNT, "", _Peer)
+        self._direct_source = 0  # The handheld that last sent this one a packet without a relay.
         self.registered_relay = 0  # Where the network expects this handheld.
         self._has_new_route = False
         self.timer_s = now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
@@ -79,30 +80,36 @@ class HandheldRouter(Router):
     def get_next_hop(self, entry: QueueEntry) -> int:
         if entry.destination == NEARBY_ADDRESS:
             return NEARBY_ADDRESS
-        # A short message is tried directly once even if its recipient was never heard: teammates are near.
-        is_worth_trying = entry.kind == PacketKind.MESSAGE and entry.payload_bytes <= _BLIND_BYTES_MAX
-        is_worth_trying = (
-            is_worth_trying and self._context.is_handheld(entry.destination) and not entry.is_emergency
-        )
-        if self._peers.get_record(entry.destination):
-            return (
-                entry.destination
-                if entry.attempt_count < _DIRECT_ATTEMPT_COUNT or not self.parent
-                else self.parent
+        if (
+            entry.kind == PacketKind.PROOF
+        ):  # It gets no acknowledgement, so it returns the way its message came.
+            attempt_count_max = _DIRECT_ATTEMPT_COUNT * (entry.destination == self._direct_source)
+        elif self._peers.get_record(entry.destination):
+            attempt_count_max = _DIRECT_ATTEMPT_COUNT
+        else:  # A teammate is near even if it was never heard.
+            is_short = entry.kind == PacketKind.MESSAGE and entry.payload_bytes <= _BLIND_BYTES_MAX
+            attempt_count_max = (
+                is_short and self._context.is_handheld(entry.destination) and not entry.is_emergency
             )
-        return entry.destination if is_worth_trying and not entry.attempt_count else self.parent
+        is_first_round = not self._context.is_relay(entry.next_hop)
+        is_direct = (entry.attempt_count < attempt_count_max and is_first_round) or (
+            not self.parent and self._peers.get_record(entry.destination)
+        )
+        return entry.destination if is_direct else self.parent
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         sender = frame.sender
         if frame.advertisement is None:
             self._peers.remove_record(sender)
-            is_addressed = bool(frame.hops) and frame.hops[0].next_hop == self._context.own_address
+            if is_addressed := any(hop.packet.destination == self._context.own_address for hop in frame.hops):
+                self._direct_source = sender
             if margin_db is None or margin_db >= _CLEAR_MARGIN_DB or is_addressed or not self.parent:
                 self._peers.put_record(_Peer(sender))
             return
         for hop in frame.hops:
             if hop.next_hop == self._context.own_address:  # Its source has no direct link.
                 self._peers.remove_record(hop.packet.source)
+                self._direct_source *= hop.packet.source != self._direct_source
         known = self.neighbors.get_neighbor(sender)
         if self._indicates_move(known, margin_db, now_s):
             self._appearance_s = now_s

@@ -24,7 +24,8 @@ from ridgemesh.radio.wire.routing_items import (
     Solicitation,
 )
 
-_RELAY_HYSTERESIS = 1.0
+_RELAY_HYSTERESIS = 1.4
+_DENSE_HYSTERESIS_COUNT = 3  # Among many parents, the noise of the estimates always favors another.
 _MOVE_MEMORY_S = 200.0
 _RELAY_CHECK_INTERVAL_S = 5.0
 _COST_PER_HANDHELD = 0.018  # Of a root, so that the trees take equal shares of the handhelds between them.
@@ -32,7 +33,7 @@ _ROOT_COST_MEMORY_S = 300.0
 _SOLICITATION_COUNT = 3
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
-_PAGE_FAILURE_COUNT = 4
+_PAGE_FAILURE_COUNT = 3
 
 
 class RelayRouter(Router):
@@ -84,7 +85,9 @@ class RelayRouter(Router):
     def _update_parent(self, now_s: float) -> None:
         own_address = self._context.own_address
         move_count = self._move_count * math.exp((self._moved_s - now_s) / _MOVE_MEMORY_S)
-        hysteresis = _RELAY_HYSTERESIS * (1 + move_count**2)
+        hysteresis = _RELAY_HYSTERESIS * (
+            1 + move_count**2 + _DENSE_HYSTERESIS_COUNT * self.neighbors.is_dense
+        )
         own_rank = self._rank_root(own_address)
         # A route through a silent neighbor counts only if it was advertised well into that silence.
         silent_neighbors = [other for other in self.neighbors if self.neighbors.is_overdue(other, now_s)]
