@@ -149,7 +149,7 @@ def test_aggregate_finds_its_messages_in_a_backlog(network, sender, coordinator)
 
 @pytest.mark.parametrize(
     ("sender_index", "recipient_index", "is_emergency"),
-    [(0, 2, True), (0, 4, False), (3, 2, False), (2, 0, False)],
+    [(0, 4, False), (0, 4, True), (3, 2, False), (2, 0, False)],
 )
 def test_other_proofs_stay_ed25519(network, sender_index, recipient_index, is_emergency):
     sender = network.endpoints[sender_index]

@@ -7,8 +7,8 @@ def test_simultaneous_shares_reach_three_handhelds_with_one_signature(monkeypatc
     simulation = create_simulation(handheld_count=3, relay_count=1, coordinator_count=3)
     send_share, held_shares = ProofAggregator.send_share, []
 
-    def send_shares_together(aggregator, handheld, share, now_s):
-        held_shares.append((handheld, share))
+    def send_shares_together(aggregator, handheld, share, is_emergency, now_s):
+        held_shares.append((handheld, share, is_emergency))
         return len(held_shares) < 3 or all(send_share(aggregator, *held, now_s) for held in held_shares)
 
     monkeypatch.setattr(ProofAggregator, "send_share", send_shares_together)

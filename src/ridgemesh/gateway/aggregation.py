@@ -58,18 +58,20 @@ class ProofAggregator:
         self._first_ids = first_ids
         self._payload_bytes_max = mtu_bytes // 2  # Fragments would reach only the first handheld.
 
-    def send_share(self, handheld: int, share: SignedShare, now_s: float) -> bool:
+    def send_share(self, handheld: int, share: SignedShare, is_emergency: bool, now_s: float) -> bool:
         """Queue `share` for the whitelisted `handheld`. Return False if the radio refuses it.
 
         A share that this gateway cannot verify travels alone: the handheld may have a newer roster.
         """
         radio, key = self._attachments.radio, self._roster.get_proof_key(share.signer_id)
         first_share = ProofShare(handheld, share.signer_id, bytes(SHARE_ID_BYTES))
-        packet = _create_packet(AggregateProof(share.signature, [first_share]))
+        packet = _create_packet(AggregateProof(share.signature, [first_share]), is_emergency)
         signed_bytes = get_share_signed_bytes(share.id_prefix)
         if key and verify_aggregate(share.signature, [Statement(key.public_key, signed_bytes)]):
             if any(
-                self._merge_share(other, handheld, share, now_s) for other in radio.list_waiting_packets()
+                self._merge_share(other, handheld, share, now_s)
+                for other in radio.list_waiting_packets()
+                if other.is_emergency == is_emergency
             ):
                 return True
             self._first_ids.set_first_id(packet.payload, share.id_prefix)
@@ -92,7 +94,7 @@ class ProofAggregator:
         merged_proof = AggregateProof(
             add_signatures(proof.signature, share.signature), [*proof.shares, new_share]
         )
-        merged_packet = _create_packet(merged_proof)
+        merged_packet = _create_packet(merged_proof, packet.is_emergency)
         # `packet` is cancelled last, so that a refusal loses none of its shares.
         if len(merged_packet.payload) > self._payload_bytes_max or not radio.send_packet(
             merged_packet, now_s
@@ -107,5 +109,11 @@ def _compute_key(payload: bytes) -> bytes:
     return blake2s(payload, digest_size=_KEY_BYTES).digest()
 
 
-def _create_packet(proof: AggregateProof) -> Packet:
-    return Packet(PacketKind.PROOF, UPLINK_ADDRESS, proof.shares[0].handheld, encode_aggregate_proof(proof))
+def _create_packet(proof: AggregateProof, is_emergency: bool) -> Packet:
+    return Packet(
+        PacketKind.PROOF,
+        UPLINK_ADDRESS,
+        proof.shares[0].handheld,
+        encode_aggregate_proof(proof),
+        is_emergency,
+    )

@@ -130,7 +130,7 @@ class DeliveryRouter:
             ) is Role.COORDINATOR and self._backlog.must_defer(packet):
                 is_queued = False
             elif packet.kind == PacketKind.PROOF and (share := parse_signed_share(packet.payload)):
-                is_queued = self._aggregator.send_share(packet.destination, share, now_s)
+                is_queued = self._aggregator.send_share(packet.destination, share, packet.is_emergency, now_s)
             else:
                 is_queued = self._transmit_packet(packet, entry, now_s)
             if not is_queued:

@@ -57,9 +57,8 @@ class AggregateMatcher:
 
     def record_attempt(self, message: OutboxMessage) -> None:
         """Make `message`, which is being sent, a likely candidate."""
-        if not message.is_emergency:
-            self._attempted_ids.pop(message.message_id, None)
-            insert_bounded(self._attempted_ids, message.message_id, None, _RECENT_ATTEMPT_COUNT)
+        self._attempted_ids.pop(message.message_id, None)
+        insert_bounded(self._attempted_ids, message.message_id, None, _RECENT_ATTEMPT_COUNT)
 
     def receive_signature(self, packet: Packet, now_s: float) -> None:
         """Complete the message whose recipient signed the payload of `packet`. A duplicate matches none."""

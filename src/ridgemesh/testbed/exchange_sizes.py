@@ -6,7 +6,6 @@ from random import Random
 from ridgemesh.crypto.bls import BLS_SIGNATURE_BYTES
 from ridgemesh.crypto.envelope import TAG_BYTES
 from ridgemesh.crypto.identity import ADDRESS_BYTES, SIGNATURE_BYTES, generate_identity
-from ridgemesh.crypto.proof import PROOF_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import TokenMode, encrypt_to_identity, omit_iv, truncate_mac
 from ridgemesh.messaging.abbreviations import abbreviate_record
@@ -57,8 +56,8 @@ class ExchangeSizer:
             record = encode_record(MessageRecord(int(SIMULATED_UTC_ORIGIN_S), 0, event.is_emergency, content))
             references = [content] if isinstance(content, Location) else []
             record = abbreviate_record(record, SIMULATED_UTC_ORIGIN_S, references) or record
-            proof_bytes = PROOF_BYTES if event.is_emergency else BLS_SIGNATURE_BYTES
-            if self._roles[event.recipient] is Role.COORDINATOR and not event.is_emergency:
+            proof_bytes = BLS_SIGNATURE_BYTES
+            if self._roles[event.recipient] is Role.COORDINATOR:
                 proof = AggregateProof(bytes(BLS_SIGNATURE_BYTES), [ProofShare(sender, 0, b"")])
                 proof_bytes = len(encode_aggregate_proof(proof))
             yield (

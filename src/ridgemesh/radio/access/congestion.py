@@ -103,9 +103,10 @@ class CongestionControl:
         """A proof follows its message at once, while the neighbors keep silent for it."""
         if not self._is_handheld:
             return _CONTROL_DELAY_S * self._context.time_scale * (packet.kind in _CONTROL_KINDS)
-        if packet.is_emergency or packet.kind in (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF):
+        if packet.kind in (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF):
             return 0.0
-        return self._context.random.uniform(0, _FIRST_WINDOW_SHARE * self.get_window_s(now_s))
+        window_s = _FIRST_WINDOW_SHARE * self.get_window_s(now_s) * self._get_share(packet.is_emergency)
+        return self._context.random.uniform(0, window_s)
 
     def draw_backoff_s(self, entry: QueueEntry, now_s: float) -> float:
         context = self._context

@@ -19,8 +19,8 @@ _HANDHELD_GAP_S = 2.4
 _LOSS_GAP_S = 9.0  # Added for a handheld, times the square of its share of retries.
 # A relay's pause between frames to other relays, times a power of its share of retries. Unlike the gap,
 # a handheld's frame does not end it: hidden relays would then collide at their parent at their cells' rate.
-_RELAY_PAUSE_S = 40.0
-_PAUSE_EXPONENT = 3.0
+_RELAY_PAUSE_S = 25.0
+_PAUSE_EXPONENT = 6.0
 _FULL_PAUSE_S = 40.0  # New messages wait this long for a parent that refuses them, unless it has room sooner.
 _GAP_WINDOW_SHARE = 0.3
 _RETRY_SHARE_GAIN = 0.25

@@ -8,7 +8,7 @@
 
 A sent packet waits again when a frame of its next hop lacks the acknowledgement, and otherwise at a timeout.
 
-An acknowledgement would cost half as much as a proof, so a routine proof's last hop gets none. The relay
+An acknowledgement would cost half as much as a proof, so a proof's last hop gets none. The relay
 retains the proof and names the handheld in its next frames. A handheld that is named, or that has waited
 long, sends its message again, and the relay answers that duplicate with the proof.
 """
@@ -108,9 +108,9 @@ def rank_entry(entry: QueueEntry) -> int:
 
 
 def needs_ack(entry: QueueEntry) -> bool:
-    """Return False for a routine proof on its last hop, and for a packet to all handhelds in range."""
-    is_routine_proof = entry.kind == PacketKind.PROOF and not entry.is_emergency
-    return entry.next_hop != entry.destination or not (is_routine_proof or entry.next_hop == NEARBY_ADDRESS)
+    """Return False for a proof on its last hop, and for a packet to all handhelds in range."""
+    is_unanswered = entry.kind == PacketKind.PROOF or entry.next_hop == NEARBY_ADDRESS
+    return entry.next_hop != entry.destination or not is_unanswered
 
 
 class LinkLayer:

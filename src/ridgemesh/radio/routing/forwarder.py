@@ -23,7 +23,7 @@ DUPLICATE_LIFETIME_S = 200.0
 
 _DUPLICATE_COUNT = {Role.HANDHELD: 64, Role.RELAY: 256, Role.GATEWAY: 160}
 _CONTROL_KINDS = PacketKind.ATTACH, PacketKind.ROUTING
-_RELAY_BACKLOG_BYTES_MAX = 1400  # With more, a node refuses new upward messages, so that replies go first.
+_RELAY_BACKLOG_BYTES_MAX = 900  # With more, a node refuses new upward messages, so that replies go first.
 _GATEWAY_BACKLOG_BYTES_MAX = 1000
 _OVERRUN_BYTES = 400  # For messages whose senders have not heard yet that the node is full.
 _STALLED_AGE_S = 15.0
@@ -168,7 +168,7 @@ class Forwarder:
                 link.resend_proofs(packet.source, age_s, now_s)
             if next_hop != own_address:
                 continue
-            if packet.kind is not PacketKind.PROOF or packet.is_emergency:
+            if packet.kind is not PacketKind.PROOF:
                 link.acknowledge_frame(frame, now_s)
             if frame.advertisement:
                 router.record_ack(0, frame.sender, now_s)
