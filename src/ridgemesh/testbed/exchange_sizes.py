@@ -16,6 +16,7 @@ from ridgemesh.radio import payloads
 from ridgemesh.radio.frame import Hop, encode_hop
 from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.wire.proofs import AggregateProof, ProofShare, encode_aggregate_proof
+from ridgemesh.testbed.district import create_district
 from ridgemesh.testbed.scenario import Scenario, SendEvent
 from ridgemesh.testbed.scheduler import SIMULATED_UTC_ORIGIN_S
 
@@ -28,7 +29,8 @@ class ExchangeSizer:
 
     def __init__(self, scenario: Scenario) -> None:
         self._roles = scenario.roles
-        self._addresses = {name: index for index, name in enumerate(scenario.roles, 1)}
+        self._addresses = dict.fromkeys(scenario.roles, UPLINK_ADDRESS)
+        self._addresses |= create_district(scenario).short_addresses
         self._random = Random(0)
         self._identity = generate_identity(self._random)
 
@@ -37,17 +39,19 @@ class ExchangeSizer:
     ) -> Iterator[tuple[str, str, int]]:
         """Yield the transmitter, receiver and size of each frame item; proofs retrace `hops`."""
         for message, proof in self._generate_exchanges(event):
+            is_upward = True
             for a, b in hops:
-                yield from self._measure_items(message, a, b)
-                yield from self._measure_items(proof, b, a)
+                is_upward &= self._roles[a] is not Role.GATEWAY
+                relay = self._addresses[hops[0][1] if is_upward else hops[-1][0]]
+                yield from self._measure_items(Hop(message, self._addresses[b], is_upward, relay), a, b)
+                yield from self._measure_items(Hop(proof, self._addresses[a], not is_upward, relay), b, a)
 
-    def _measure_items(self, packet: Packet, a: str, b: str) -> Iterator[tuple[str, str, int]]:
-        sender = self._addresses[a]
+    def _measure_items(self, hop: Hop, a: str, b: str) -> Iterator[tuple[str, str, int]]:
+        packet, is_from_handheld = hop.packet, self._roles[a] is Role.HANDHELD
         for offset in range(0, len(packet.payload), ENVELOPE_BYTES_MAX):
             part = packet._replace(payload=packet.payload[offset : offset + ENVELOPE_BYTES_MAX])
-            is_from_handheld = self._roles[a] is Role.HANDHELD
-            hop = Hop(part, self._addresses[b], is_from_handheld or packet.destination == UPLINK_ADDRESS)
-            yield a, b, len(encode_hop(hop, sender, is_from_handheld, False))
+            hop = hop._replace(packet=part, is_upward=hop.is_upward or is_from_handheld)
+            yield a, b, len(encode_hop(hop, self._addresses[a], is_from_handheld, False))
 
     def _generate_exchanges(self, event: SendEvent) -> Iterator[tuple[Packet, Packet]]:
         content: Content = event.content if isinstance(event.content, str) else Location(**event.content)
@@ -56,13 +60,13 @@ class ExchangeSizer:
             record = encode_record(MessageRecord(int(SIMULATED_UTC_ORIGIN_S), 0, event.is_emergency, content))
             references = [content] if isinstance(content, Location) else []
             record = abbreviate_record(record, SIMULATED_UTC_ORIGIN_S, references) or record
-            proof_bytes = BLS_SIGNATURE_BYTES
+            proof_bytes, prover = BLS_SIGNATURE_BYTES, recipient
             if self._roles[event.recipient] is Role.COORDINATOR:
                 proof = AggregateProof(bytes(BLS_SIGNATURE_BYTES), [ProofShare(sender, 0, b"")])
-                proof_bytes = len(encode_aggregate_proof(proof))
+                proof_bytes, prover = len(encode_aggregate_proof(proof)), UPLINK_ADDRESS
             yield (
                 Packet(PacketKind.MESSAGE, sender, recipient, bytes(TAG_BYTES) + record),
-                Packet(PacketKind.PROOF, recipient, sender, bytes(proof_bytes)),
+                Packet(PacketKind.PROOF, prover, sender, bytes(proof_bytes)),
             )
             return
         identity, random, mode = self._identity, self._random, TokenMode.AES_256
