@@ -27,6 +27,7 @@ from ridgemesh.node.updates.messages import MessageType
 from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S
 from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 from ridgemesh.radio.frame import StandaloneType, encode_standalone_frame, parse_frame
+from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.testbed.authority import publish_changes
 
 
@@ -34,6 +35,19 @@ def test_district_without_updates_sends_no_update_frame():
     simulation = create_district()
     assert_text_is_delivered(simulation, simulation.handhelds[0], simulation.coordinators[0])
     assert all(parse_frame(frame).update is None for frame in list_frames(simulation))
+
+
+def test_congestion_slows_update_frames_but_a_revocation_still_spreads(monkeypatch):
+    frame_counts = []
+    for level in 0.0, 5.0:
+        monkeypatch.setattr(RadioNetwork, "congestion_level", level)
+        simulation = create_district()
+        revoke_node(simulation, simulation.handhelds[1])
+        simulation.advance_time(60)
+        frame_counts.append(sum(parse_frame(frame).update is not None for frame in list_frames(simulation)))
+        simulation.advance_time(240)
+        assert list_outdated_nodes(simulation) == [simulation.handhelds[1]]
+    assert frame_counts[1] < 0.8 * frame_counts[0]
 
 
 @pytest.mark.parametrize("publisher", ["coordinator0", "handheld0"])

@@ -41,7 +41,7 @@ class RadioNode(Node):
             random=context.random,
             deliver_packet=deliver_packet,
             now_s=now_s,
-            updates=RadioExchange(context, self.updater, now_s),
+            updates=RadioExchange(context, self.updater, lambda: self.radio.congestion_level, now_s),
             peers=peers,
             queue_region=queue_region,
         )

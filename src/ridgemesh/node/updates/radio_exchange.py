@@ -5,6 +5,7 @@ The frames need no current key, mesh time or route, so a node rejoins however lo
 
 import hmac
 import math
+from collections.abc import Callable
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
@@ -38,6 +39,7 @@ _REPORT_DELAY_MAX_S = 15.0
 _REPORT_GAP_S = 45.0  # With the delay, it limits frames of reports to 1.5% of a node's time.
 _REPORT_TAG_BYTES = 4
 _HOP_DELAY_MAX_S = 3.0
+_BACKOFF_UNIT_S = 2.0  # At most a minute at the highest congestion level, so that a revocation still spreads.
 
 
 def _append_report_tag(district_key: bytes, reports: bytes) -> bytes:
@@ -48,8 +50,15 @@ def _append_report_tag(district_key: bytes, reports: bytes) -> bytes:
 class RadioExchange:
     """Implements `UpdateExchange` in a fixed number of scalars. It is silent until an update or report."""
 
-    def __init__(self, context: NodeContext, updater: MembershipUpdater, now_s: float) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        updater: MembershipUpdater,
+        get_congestion_level: Callable[[], float],
+        now_s: float,
+    ) -> None:
         self.due_s = math.inf
+        self._get_congestion_level = get_congestion_level
         self._updater = updater
         self._membership = updater.membership
         self._random = context.random
@@ -165,7 +174,7 @@ class RadioExchange:
     def _schedule_reports(self, now_s: float) -> None:
         if self._reports_due_s == math.inf and self._updater.alerts.has_radio_reports():
             delay_s = self._draw_delay_s(_REPORT_DELAY_MIN_S, _REPORT_DELAY_MAX_S)
-            self._reports_due_s = max(now_s, self._reports_allowed_s) + delay_s
+            self._reports_due_s = max(now_s, self._reports_allowed_s) + delay_s + self._draw_backoff_s()
             self._update_due_time()
 
     def _take_reports(self, now_s: float) -> UpdateMessage | None:
@@ -200,13 +209,13 @@ class RadioExchange:
             self._is_key_obsolete, self._request_due_s = True, math.inf
         if self._request_due_s == math.inf:
             window_s = _ROUTER_WINDOW_S if is_addressed else self._compute_window_s(now_s)
-            self._request_due_s = now_s + self._draw_delay_s(0, window_s)
+            self._request_due_s = now_s + self._draw_delay_s(0, window_s) + self._draw_request_backoff_s()
 
     def _take_request(self, now_s: float) -> UpdateMessage:
         self._request_count += 1
         self._server_margin_db -= _FAILURE_PENALTY_DB  # Its response restores the margin.
         delay_s = self._draw_delay_s(_RESPONSE_TIMEOUT_S, _RESPONSE_TIMEOUT_S + self._compute_window_s(now_s))
-        self._request_due_s = now_s + delay_s
+        self._request_due_s = now_s + delay_s + self._draw_request_backoff_s()
         if self._request_count % _REQUESTS_PER_SERVER == 0:
             self._server, self._request_due_s = _NO_ADDRESS, math.inf
         return self._updater.create_request()
@@ -217,16 +226,17 @@ class RadioExchange:
         is_last = self._is_handheld and interval_s == _ADVERTISEMENT_INTERVAL_MAX_S
         if self._updater.send_epoch < self._membership.key_epoch:
             interval_s = min(interval_s, _TRANSITION_INTERVAL_S)
+        backoff_s = self._draw_backoff_s()
         self._advertisement_due_s = (
-            math.inf if is_last else now_s + self._draw_delay_s(interval_s / 2, interval_s)
+            math.inf if is_last else now_s + self._draw_delay_s(interval_s / 2, interval_s) + backoff_s
         )
-        self._trigger_allowed_s = now_s + _TRIGGER_INTERVAL_S * self._time_scale
+        self._trigger_allowed_s = now_s + _TRIGGER_INTERVAL_S * self._time_scale + backoff_s
         payload = self._updater.send_epoch.to_bytes(2)
         return self._updater.create_message(MessageType.ADVERTISEMENT, payload)
 
     def _handle_change(self, now_s: float) -> None:
         if now_s < self._updater.expedited_until_s and self._request_due_s < math.inf:
-            due_s = now_s + self._draw_delay_s(0, _EXPEDITED_WINDOW_S)
+            due_s = now_s + self._draw_delay_s(0, _EXPEDITED_WINDOW_S) + self._draw_request_backoff_s()
             self._request_due_s = min(self._request_due_s, due_s)
             self._update_due_time()
         is_new = self._updater.version != self._advertised_version
@@ -249,6 +259,15 @@ class RadioExchange:
 
     def _draw_delay_s(self, minimum_s: float, maximum_s: float) -> float:
         return self._random.uniform(minimum_s, maximum_s) * self._time_scale
+
+    def _draw_backoff_s(self) -> float:
+        """Responses have none, because they follow their requests and a late one would be requested again."""
+        window_s = (math.exp2(self._get_congestion_level()) - 1) * _BACKOFF_UNIT_S
+        return self._draw_delay_s(0, window_s) if window_s else 0.0
+
+    def _draw_request_backoff_s(self) -> float:
+        """A relay's request has none, because its whole subtree waits for the answer."""
+        return self._draw_backoff_s() if self._is_handheld else 0.0
 
     def _update_due_time(self) -> None:
         self.due_s = min(
