@@ -168,7 +168,19 @@ class LinkEstimator:
             self.suspect_neighbors(beacon.pages)
             neighbor = self._apply_beacon(neighbor, beacon, now_s)
         self._table.put_record(neighbor)
+        if previous and previous.has_uplink and not has_uplink:
+            self._confirm_root_failure(previous.root, now_s)
         return previous
+
+    def _confirm_root_failure(self, address: int, now_s: float) -> None:
+        """Count a root as failed if it is overdue here, and one of its relays has lost the uplink.
+
+        A handheld applies that to the whole tree, because any relay's next frame corrects it.
+        """
+        if (root := self._table.get_record(address)) and self.is_overdue(root, now_s):
+            for other in self if self._is_handheld else [root]:
+                if other.root == address:
+                    self._table.put_record(other._replace(has_uplink=False))
 
     def _apply_beacon(self, neighbor: Neighbor, beacon: Beacon, now_s: float) -> Neighbor:
         booted_s, restart_count = neighbor.booted_s, neighbor.restart_count

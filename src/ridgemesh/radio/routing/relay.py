@@ -27,6 +27,8 @@ from ridgemesh.radio.wire.routing_items import (
 _RELAY_HYSTERESIS = 1.4
 _DENSE_HYSTERESIS_COUNT = 3  # Among many parents, the noise of the estimates always favors another.
 _MOVE_MEMORY_S = 200.0
+_HOLD_DOWN_PER_RELAY_S = 15.0
+_HOLD_DOWN_MAX_S = 165.0
 _RELAY_CHECK_INTERVAL_S = 5.0
 _COST_PER_HANDHELD = 0.018  # Of a root, so that the trees take equal shares of the handhelds between them.
 _ROOT_COST_MEMORY_S = 300.0
@@ -121,10 +123,13 @@ class RelayRouter(Router):
             self._position = position
 
     def _is_stale(self, neighbor: Neighbor, silent_neighbors: list[Neighbor], now_s: float) -> bool:
+        """The more relays are in range, the more outdated paths they could offer each other."""
+        hold_down_s = min(_HOLD_DOWN_PER_RELAY_S * self.neighbors.density, _HOLD_DOWN_MAX_S)
+        hold_down_s *= self._context.time_scale
         return any(
             other.address != neighbor.address
             and (other.address == neighbor.root or self._get_path_id(other.address) in neighbor.path)
-            and neighbor.heard_s < (other.heard_s + now_s) / 2
+            and neighbor.heard_s - other.heard_s < max((now_s - other.heard_s) / 2, hold_down_s)
             for other in silent_neighbors
         )
 
