@@ -87,7 +87,13 @@ def test_packet_that_went_toward_a_stopped_gateway_needs_no_retry_by_its_sender(
     handheld, coordinator = simulation.handhelds[0], simulation.coordinators[0]
     simulation.crash_node(simulation.gateways[0])
     handheld.send_text(coordinator.address, "Segment 3 clear")
-    simulation.wait_until(lambda: simulation.relays[0].node.radio.queued_bytes)
+    simulation.wait_until(
+        lambda: any(
+            item.node == "relay0" and hop.packet.kind is PacketKind.MESSAGE
+            for item in list_transmissions(simulation, 600)
+            for hop in item.hops
+        )
+    )
     simulation.crash_node(handheld)
     simulation.wait_until(coordinator.list_inbox_contents)
 

@@ -4,7 +4,7 @@ from statistics import mean
 from unittest.mock import Mock
 
 import pytest
-from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, create_context
+from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, LOADED_ROUTE, create_context
 
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.packet import PacketKind
@@ -12,7 +12,7 @@ from ridgemesh.radio.wire.routing_items import FULL_LEVEL
 
 
 def measure_backoff_s(level=0, attempt_count=1, is_emergency=False):
-    control = CongestionControl(create_context(FIRST_HANDHELD), 0)
+    control = CongestionControl(create_context(FIRST_HANDHELD), LOADED_ROUTE, 0)
     control.follow_level(level, True, 0)
     entry = Mock(kind=PacketKind.MESSAGE, attempt_count=attempt_count, is_emergency=is_emergency)
     return mean(control.draw_backoff_s(entry, 0) for _ in range(200))
@@ -20,7 +20,7 @@ def measure_backoff_s(level=0, attempt_count=1, is_emergency=False):
 
 @pytest.mark.parametrize(("retry_interval", "is_congested"), [(1, True), (2, True), (10, False)])
 def test_level_rises_only_while_many_frames_are_retries(retry_interval, is_congested):
-    control = CongestionControl(create_context(FIRST_RELAY), 0)
+    control = CongestionControl(create_context(FIRST_RELAY), LOADED_ROUTE, 0)
     for now_s in range(200):
         control.record_attempt(now_s % retry_interval == 0, 1, now_s)
     assert (control.get_level(200) > 3) if is_congested else (control.get_level(200) < 0.5)
@@ -29,7 +29,7 @@ def test_level_rises_only_while_many_frames_are_retries(retry_interval, is_conge
 
 
 def test_handheld_follows_another_relay_upward_only_and_at_a_discount():
-    control = CongestionControl(create_context(FIRST_HANDHELD), 0)
+    control = CongestionControl(create_context(FIRST_HANDHELD), LOADED_ROUTE, 0)
     control.follow_level(4, False, 0)
     level = control.get_level(0)
     assert 2 < level < 4

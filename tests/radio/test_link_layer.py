@@ -4,7 +4,7 @@ import math
 from unittest.mock import Mock
 
 import pytest
-from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, create_context
+from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, LOADED_ROUTE, create_context
 
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.frame import Frame, Hop
@@ -29,7 +29,7 @@ def create_link(next_hop=CHILD, own_address=FIRST_RELAY, ack_timeout_s=ACK_TIMEO
         is_unreachable=lambda handheld: False,
     )
     context = create_context(own_address)
-    timing = CongestionControl(context, 0)
+    timing = CongestionControl(context, LOADED_ROUTE, 0)
     timing.get_ack_timeout_s = lambda is_emergency, next_hop: ack_timeout_s
     return LinkLayer(context, routes, timing)
 

@@ -2,6 +2,7 @@
 
 from functools import cache
 from random import Random
+from types import SimpleNamespace
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
@@ -12,6 +13,7 @@ from ridgemesh.radio.context import RadioContext
 
 FIRST_RELAY = 3  # Lower short addresses are gateways.
 FIRST_HANDHELD = 100
+LOADED_ROUTE = SimpleNamespace(busy_share=0.5, list_ancestors=list)
 
 
 @cache

@@ -5,12 +5,12 @@ handhelds in range follow it, and every backoff window grows as 2**level.
 """
 
 import math
+from typing import Protocol
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import RETRY_TIMEOUT_S, Packet, PacketKind
-from ridgemesh.radio.routing.router import Router
 
 _GAIN = 0.4
 _RETRY_SHARE_TARGET = 0.35
@@ -51,10 +51,19 @@ _CONTROL_DELAY_S = 6.0  # A relay's control packets wait for traffic whose frame
 _CONTROL_KINDS = PacketKind.ATTACH, PacketKind.ROUTING, PacketKind.HEALTH
 
 
+class RouteState(Protocol):
+    """What the timeouts use of routing."""
+
+    @property
+    def busy_share(self) -> float: ...
+
+    def list_ancestors(self) -> list[int]: ...
+
+
 class CongestionControl:
     """Implements the link layer's `Timing`."""
 
-    def __init__(self, context: RadioContext, router: Router, now_s: float) -> None:
+    def __init__(self, context: RadioContext, router: RouteState, now_s: float) -> None:
         self._context = context
         self._router = router
         self._is_handheld = context.role is Role.HANDHELD
