@@ -195,13 +195,7 @@ def test_oversized_and_endless_backbone_frames_are_discarded(name):
     simulation.assert_promises_kept()
 
 
-@pytest.mark.parametrize(
-    "sender_name",
-    [
-        "handheld0",
-        pytest.param("coordinator1", marks=pytest.mark.xfail(reason="the radio collapses", strict=True)),
-    ],
-)
+@pytest.mark.parametrize("sender_name", ["handheld0", "coordinator1"])
 def test_member_that_sends_without_pause_delays_nobody_else(sender_name):
     simulation = create_simulation(handheld_count=3, coordinator_count=2, relay_count=1)
     sender, coordinator = simulation.nodes[sender_name], simulation.coordinators[0]

@@ -24,24 +24,6 @@ QUIET_TOPOLOGIES = {
     "chain": create_chain(*ROUTERS[:4], "handheld0"),
     "clique": [[a, b, 20, 0] for a, b in combinations([*ROUTERS, "handheld0"], 2)],
 }
-KNOWN_FAILURES = {
-    *(f"case[{name}-{modem}]" for name in STABILITY_CASES for modem in (None, "plain")),
-    *(
-        f"no_gateway_is_shown_in_time[{fault}-clique-{flag}]"
-        for fault in ("crash", "out_of_range")
-        for flag in (False, True)
-    ),
-    "no_gateway_is_shown_in_time[uplink_outage-clique-True]",
-    *(f"twelve_sos_to_command[{seed}-{flag}]" for seed in SEEDS for flag in (False, True)),
-    "wiped_gateway_recovers_idle_handhelds[0]",
-    "wiped_gateway_recovers_idle_handhelds[2]",
-} - {"case[long-texts-None]"}
-
-
-@pytest.fixture(autouse=True)
-def mark_known_failure(request):
-    if request.node.name.removeprefix("test_") in KNOWN_FAILURES:
-        request.applymarker(pytest.mark.xfail(reason="the radio misses this target", strict=True))
 
 
 def list_missed_targets(name, load, modem):

@@ -19,6 +19,7 @@ from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.gateway.attachments import Attachments
 from ridgemesh.gateway.entries import EntryKind, LocalEntry, ReplyEntry
 from ridgemesh.gateway.filter import Verdict
+from ridgemesh.gateway.limiter import Limit
 from ridgemesh.gateway.outbound import list_requester_keys
 from ridgemesh.gateway.paths import ANNOUNCE_HOP_COUNT, PathKeeper
 from ridgemesh.gateway.peers import PeerChannel
@@ -30,6 +31,9 @@ from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX
 from ridgemesh.radio.translation import create_link_packet, create_link_payload, create_path_announce
 
+# A burst of forged proofs must leave some of the handheld's airtime for the real one.
+_REPEATED_PROOF_INTERVAL_S = 5.0
+_REPEATED_PROOF_LIMIT = Limit(b"proof", 1.0, 8 * _REPEATED_PROOF_INTERVAL_S)
 _LINK_REQUEST_SIZES = (64, 67)
 _LINK_BODY_BYTES_MAX = 496
 _LINK_CONTEXTS = (
@@ -115,6 +119,10 @@ class InboundForwarder:
         proof = payloads.InboundProof(
             packet.destination[: payloads.PREFIX_BYTES], packet.body[-SIGNATURE_BYTES:]
         )
+        if entry.is_answered and not self.airtime.limits.acquire_allowance(
+            _REPEATED_PROOF_LIMIT, packet.destination, _REPEATED_PROOF_INTERVAL_S, now_s
+        ):
+            return Verdict.RATE_LIMITED
         traffic_class = TrafficClass.REQUESTED if entry.is_answered else None
         verdict = self._send_payload(entry.handheld, proof, traffic_class, now_s)
         if verdict is Verdict.ADMITTED:
