@@ -149,3 +149,12 @@ def test_path_owner_forwards_replies_of_equal_size_to_a_moved_handheld():
         is_data_admitted(rig, handheld)
         rig.advance_time(11)
     assert len(server.list_payloads(payloads.InboundData)) == 3
+
+
+def test_burst_of_forged_proofs_leaves_airtime_for_the_real_one():
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    proof = send_data(gateway, handheld, generate_identity(rig.random))
+    forgeries = (proof._replace(body=rig.random.randbytes(64)) for _ in range(200))
+    assert sum(len(gateway.inject_packet(packet)) for packet in forgeries) == 9
+    rig.advance_time(6)
+    assert gateway.inject_packet(proof)
