@@ -24,6 +24,7 @@ from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.config import ModemAddress, NodeConfig
 from ridgemesh.node.directory import load_node, provision_node
 from ridgemesh.node.updates.messages import MessageType
+from ridgemesh.node.updates.radio_exchange import RadioExchange
 from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S
 from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 from ridgemesh.radio.frame import StandaloneType, encode_standalone_frame, parse_frame
@@ -37,17 +38,19 @@ def test_district_without_updates_sends_no_update_frame():
     assert all(parse_frame(frame).update is None for frame in list_frames(simulation))
 
 
-def test_congestion_slows_update_frames_but_a_revocation_still_spreads(monkeypatch):
-    frame_counts = []
-    for level in 0.0, 5.0:
-        monkeypatch.setattr(RadioNetwork, "congestion_level", level)
-        simulation = create_district()
-        revoke_node(simulation, simulation.handhelds[1])
-        simulation.advance_time(60)
-        frame_counts.append(sum(parse_frame(frame).update is not None for frame in list_frames(simulation)))
-        simulation.advance_time(240)
-        assert list_outdated_nodes(simulation) == [simulation.handhelds[1]]
-    assert frame_counts[1] < 0.8 * frame_counts[0]
+@pytest.mark.parametrize(("level", "minimum_s", "maximum_s"), [(0, 8, 16), (3, 17, 30), (7.5, 31, 78)])
+def test_advertisements_back_off_and_a_revocation_still_spreads(monkeypatch, level, minimum_s, maximum_s):
+    monkeypatch.setattr(RadioNetwork, "congestion_level", level)
+    simulation = create_district()
+    revoke_node(simulation, simulation.handhelds[1])
+    simulation.wait_until(lambda: list_outdated_nodes(simulation) == [simulation.handhelds[1]], timeout_s=600)
+
+    relay, intervals_s = simulation.relays[0].node, []
+    for _ in range(50):
+        exchange = RadioExchange(relay.context, relay.updater, lambda: level, 0)
+        assert exchange.take_frame(sent_s := exchange.due_s)
+        intervals_s.append(exchange.due_s - sent_s)
+    assert minimum_s <= max(intervals_s) <= maximum_s
 
 
 @pytest.mark.parametrize("publisher", ["coordinator0", "handheld0"])

@@ -39,7 +39,8 @@ _REPORT_DELAY_MAX_S = 15.0
 _REPORT_GAP_S = 45.0  # With the delay, it limits frames of reports to 1.5% of a node's time.
 _REPORT_TAG_BYTES = 4
 _HOP_DELAY_MAX_S = 3.0
-_BACKOFF_UNIT_S = 2.0  # At most a minute at the highest congestion level, so that a revocation still spreads.
+_BACKOFF_UNIT_S = 2.0
+_BACKOFF_MAX_S = 60.0  # A revocation must spread during an overload too.
 
 
 def _append_report_tag(district_key: bytes, reports: bytes) -> bytes:
@@ -262,7 +263,7 @@ class RadioExchange:
 
     def _draw_backoff_s(self) -> float:
         """Responses have none, because they follow their requests and a late one would be requested again."""
-        window_s = (math.exp2(self._get_congestion_level()) - 1) * _BACKOFF_UNIT_S
+        window_s = min((math.exp2(self._get_congestion_level()) - 1) * _BACKOFF_UNIT_S, _BACKOFF_MAX_S)
         return self._draw_delay_s(0, window_s) if window_s else 0.0
 
     def _draw_request_backoff_s(self) -> float:
