@@ -158,5 +158,6 @@ def test_packet_that_merges_with_an_exhausted_copy_is_transmitted():
     mesh.advance_time(2)
     mesh.medium.set_links("h1", [Link("h1", "g0", 20, 0)])
     mesh["g0"].send_payload(mesh["h1"].short_address, b"reply")
+    assert [packet.payload for packet in mesh["g0"].radio.list_waiting_packets()] == [b"reply"]
     mesh.advance_time(120)
     assert mesh["h1"].list_payloads() == [b"reply"]

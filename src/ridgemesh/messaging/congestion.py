@@ -20,7 +20,7 @@ _EMERGENCY_IMMEDIATE_RETRY_COUNT = 6
 _TIMEOUT_MARGIN_S = 15.0
 _PROOF_TIME_DEFAULT_S = 6.0
 _PROOF_TIME_TARGET_S = 35.0
-# Of the network's minimum timeout, which is long under a schedule, where a proof also waits for its slots.
+# Of the network's minimum timeout, which is long on the radio, where each hop repairs its own losses.
 _PROOF_TIME_TARGET_SHARE = 0.6
 _SMOOTHING_GAIN = 0.25
 _ESTIMATE_DECAY_S = 600.0

@@ -143,8 +143,9 @@ def encode_hop(hop: Hop, sender: int, is_from_handheld: bool, has_length: bool) 
     member, peer = packet.source, packet.destination
     if not hop.is_upward:
         member, peer = peer, member
-    code = _PROOF_WITHOUT_PEER if packet.kind is PacketKind.PROOF and peer == UPLINK_ADDRESS else packet.kind
-    assert code in _CODES_WITH_PEER or peer == _get_implied_peer(hop.next_hop, is_from_handheld)
+    is_peer_implied = peer == _get_implied_peer(hop.next_hop, is_from_handheld)
+    code = _PROOF_WITHOUT_PEER if packet.kind is PacketKind.PROOF and is_peer_implied else packet.kind
+    assert code in _CODES_WITH_PEER or is_peer_implied
     flags = code << 4 | _EMERGENCY_FLAG * packet.is_emergency | hop.attempt_id
     fields = b"" if is_from_handheld else encode_compact_address(member)
     if code in _CODES_WITH_PEER:

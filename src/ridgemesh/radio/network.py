@@ -131,8 +131,8 @@ class RadioNetwork:
             self._link.expect_proof(compute_digest(packet, True))
 
     def list_waiting_packets(self) -> list[Packet]:
-        """Return the downward packets and fragments that have never been transmitted."""
-        entries = self._link.list_entries(EntryState.WAITING)
+        """Return the downward packets and fragments that have not been transmitted since they arrived."""
+        entries = (entry for entry in self._link.queue.list_entries() if entry.state < EntryState.RETAINED)
         return [
             self._link.queue.read_packet(entry)
             for entry in entries

@@ -144,7 +144,7 @@ class LinkLayer:
             if entry and entry.state < EntryState.RETAINED:
                 frame_ids = (entry.frame_ids + frame_id)[-FRAME_IDS_BYTES:]
                 # The new attempt must not end with the old one. A handheld keeps its backoff.
-                attempt_count = min(entry.attempt_count, _ATTEMPT_COUNT_MAX - 1 if self._is_handheld else 1)
+                attempt_count = min(entry.attempt_count, _ATTEMPT_COUNT_MAX - 1 if self._is_handheld else 0)
                 entry = entry._replace(queued_stamp=create_stamp(now_s), attempt_count=attempt_count)
                 self.queue.store_entry(entry._replace(relay=hop.relay or entry.relay, frame_ids=frame_ids))
             else:
