@@ -28,6 +28,13 @@ def test_each_new_attempt_of_a_sender_passes_the_duplicate_filters():
     assert mesh["g0"].list_payloads() == [b"report"] * 4
 
 
+@pytest.mark.parametrize(("sender", "recipient"), [("g0", "h1"), ("h1", "g0")])
+def test_ack_without_other_traffic_precedes_the_timeout(sender, recipient):
+    mesh = create_settled_mesh("g0-h1", loss=0)
+    assert mesh.transfer_payload(sender, recipient)
+    assert len(list_frames(mesh, sender, mesh[recipient].list_payloads()[0])) == 1
+
+
 def test_retransmissions_differ_on_the_air_and_are_delivered_once():
     mesh = create_settled_mesh("g0-h1", loss=0)
     gateway = mesh["g0"]

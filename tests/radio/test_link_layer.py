@@ -141,10 +141,10 @@ def test_last_hop_proof_is_repeated_only_on_request():
     link = create_link(FIRST_HANDHELD)
     enqueue_packet(link, PROOF)
     transmit_packets(link, b"f0", 0)
-    link.resend_proof(FIRST_HANDHELD + 1, 60, 30)
-    link.resend_proof(FIRST_HANDHELD, 10, 30)  # The proof is older than the handheld's message.
+    link.resend_proofs(FIRST_HANDHELD + 1, 120, 100)
+    link.resend_proofs(FIRST_HANDHELD, 1, 100)  # The proof is much older than the handheld's message.
     assert list_sendable_packets(link) == []
-    link.resend_proof(FIRST_HANDHELD, 60, 30)
+    link.resend_proofs(FIRST_HANDHELD, 120, 100)
     assert list_sendable_packets(link) == [PROOF]
 
 

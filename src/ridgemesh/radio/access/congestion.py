@@ -141,6 +141,8 @@ class CongestionControl:
 
     def get_ack_delay_s(self, is_emergency: bool, sender: int) -> float:
         delay_s = _ACK_DELAY_S if self._context.is_relay(sender) else _CELL_ACK_DELAY_S
+        if self._is_handheld:  # The relay's timeout is short on a quiet channel.
+            delay_s = self._interpolate_timeout_s(_CELL_ACK_DELAY_S, delay_s)
         return delay_s * self._get_share(is_emergency) * self._context.time_scale
 
     def get_ack_timeout_s(self, is_emergency: bool, next_hop: int) -> float:
