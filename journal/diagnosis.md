@@ -20,6 +20,7 @@ monitors a relay, and probes it after 135 s. A relay that moves reports its new 
 | probing | 3, 4,000 | 235, 225, 220, 210 | 0 | 0.53% |
 
 The added 0.35% of airtime covers the probes, the reports after a move and three more bytes in each report; they were not measured apart.
+On the finished radio, the same three runs gave delays of 110 to 235 s, no false alert, and 0.97%, 0.91% and 0.48% of airtime.
 The first table of 12 children did not fit a gateway's arena, so it has eight entries of 9 bytes.
 
 ## Positions and links
