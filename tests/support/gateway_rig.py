@@ -129,6 +129,7 @@ class Gateway(HubClient):
     """Also implements `RadioPort`. Handhelds whose entry in `rig.locations` is this gateway are in range."""
 
     queued_bytes = 0
+    is_dense = False
     is_queue_stalled = False  # Otherwise only proofs count as waiting.
 
     def __init__(self, rig, short_address):

@@ -42,6 +42,10 @@ class RadioPort(Protocol):
     """What a gateway uses of its radio network."""
 
     @property
+    def is_dense(self) -> bool:
+        """Whether all relays of the district share one channel."""
+
+    @property
     def queued_bytes(self) -> int: ...
 
     def send_packet(self, packet: Packet, now_s: float) -> bool: ...

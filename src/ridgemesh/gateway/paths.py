@@ -45,6 +45,9 @@ _PROBES_PER_SWEEP_MAX = 100
 _REPROBE_SWEEPS = 16  # How often a path that is missing, or owned by another gateway, is probed.
 _REQUEST_BACKOFF_S = 30.0  # It doubles with each unanswered request.
 _REQUEST_COUNT_MAX = 7
+_DENSE_REQUEST_DELAY_S = (
+    240.0  # Added between requests that no outsider awaits, where all gateways share a channel.
+)
 _PENDING_WORK_MASK = LocalEntry(peer=0x1FFF, is_path_requested=True, path_state=0b111).encode()
 _PATH_OWNER = struct.Struct(f">{NONCE_BYTES}sHB")  # the probe's nonce, serving gateway, lifetime
 _ANNOUNCE = struct.Struct(">I?64s")  # A `StoredAnnounce`.
@@ -302,7 +305,8 @@ class PathKeeper:
         if entry.path_state != PathState.REQUEST_DUE:
             return entry.path_state == PathState.CONFIRMED
         is_held_off = now_s < self._booted_at_s + self._holdoff_s and not _is_urgent(entry)
-        return now_s < self._request_allowed_s or is_held_off
+        is_spaced = self._attachments.radio.is_dense and not _is_urgent(entry)
+        return now_s < self._request_allowed_s + _DENSE_REQUEST_DELAY_S * is_spaced or is_held_off
 
     def _is_request_due(self, handheld: Member, entry: LocalEntry, now_s: float) -> bool:
         if self._is_waiting(entry, now_s):

@@ -15,6 +15,7 @@ from ridgemesh.radio.payloads import AnnounceRequest, create_outbound_packet, pa
 
 # The radio field has 32 bits. The margin leaves room to count on from a clock set far ahead.
 _EMISSION_CLOCK_MAX_S = 2**32 - 2**24
+_ANNOUNCE_LEVEL_MAX = 2  # On a more congested channel, the gateway's requests pace the announces.
 
 
 class HandheldNode(RadioNode, EndpointNode):
@@ -44,7 +45,8 @@ class HandheldNode(RadioNode, EndpointNode):
             self._announce_reply is None
             and radio.is_registered
             and radio.has_uplink
-            and radio.congestion_level < 2
+            and radio.congestion_level < _ANNOUNCE_LEVEL_MAX
+            and not radio.is_dense
         ):
             self._send_announce(now_s)
 

@@ -105,6 +105,10 @@ class RadioNetwork:
         return isinstance(self._router, HandheldRouter) and self._router.registered_relay != 0
 
     @property
+    def is_dense(self) -> bool:
+        return self._router.neighbors.is_dense
+
+    @property
     def has_uplink(self) -> bool:
         return self._router.has_uplink
 
@@ -301,7 +305,7 @@ class RadioNetwork:
         is_due = self._modem.timeout_s == math.inf and now_s >= self._access.get_timer()
         if (
             is_due
-            and (data := self._access.send_frame(self._is_full(), self._router.neighbors.is_dense, now_s))
+            and (data := self._access.send_frame(self._is_full(), self.is_dense, now_s))
             and self._observe_frame
         ):
             self._observe_frame(data, now_s)

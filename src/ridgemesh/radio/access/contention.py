@@ -14,7 +14,7 @@ from ridgemesh.radio.wire.routing_items import FULL_LEVEL
 
 # Nodes that wait for the same frame to end collide if they start in one slot.
 _PERSISTENCE = 0.5
-_DENSE_PERSISTENCE = 0.1
+_DENSE_PERSISTENCE = 0.25
 _PERSISTENCE_LEVEL_SHARE = 0.0
 _GATEWAY_GAP_S = 2.9  # After a frame with packets, while its next hop passes them on.
 _RELAY_GAP_S = 6.0
@@ -36,7 +36,7 @@ _ACCESS_SILENCE_COUNT = 0.5
 _SILENCE_MAX_S = 10.0
 # Where all relays hear each other, any relay's frame breaks most handhelds' frames, and neither side can
 # sense the other. The two then start their frames in turns of the mesh time.
-_TURN_PERIOD_S = 12.0
+_TURN_PERIOD_S = 18.0
 _HANDHELD_TURN_SHARE = 0.22
 _HANDHELD_GUARD_S = 0.8
 _RELAY_GUARD_S = 1.5
