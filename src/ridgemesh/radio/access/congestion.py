@@ -13,7 +13,7 @@ from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.packet import RETRY_TIMEOUT_S, Packet, PacketKind
 
 _GAIN = 0.4
-_RETRY_SHARE_TARGET = 0.35
+_RETRY_SHARE_TARGET = 0.44
 _DECAY_PER_S = 0.01
 _OTHER_RELAY_DISCOUNT = 0.7  # Levels. A handheld disturbs the relays that it does not use, too.
 _HANDHELD_WINDOW_S = 1.2

@@ -15,7 +15,6 @@ from ridgemesh.radio.wire.routing_items import FULL_LEVEL
 # Nodes that wait for the same frame to end collide if they start in one slot.
 _PERSISTENCE = 0.5
 _DENSE_PERSISTENCE = 0.25
-_PERSISTENCE_LEVEL_SHARE = 0.0
 _GATEWAY_GAP_S = 2.9  # After a frame with packets, while its next hop passes them on.
 _RELAY_GAP_S = 6.0
 _HANDHELD_GAP_S = 2.4
@@ -75,7 +74,7 @@ class ChannelAccess:
     def send_frame(self, is_full: bool, is_dense: bool, now_s: float) -> bytes | None:
         """Send and return the frame that was due at `get_timer()`, unless the duty cycle forbids it."""
         self._congestion.turn_delay_s = _TURN_PERIOD_S * self._context.time_scale * is_dense
-        if is_dense and _TURN_PERIOD_S and not self._take_turn(now_s):
+        if is_dense and not self._take_turn(now_s):
             return None
         if not (limit_bytes := self._modem.request_frame_bytes(now_s)):
             return None
@@ -88,7 +87,6 @@ class ChannelAccess:
             if frame.hops:
                 self._record_own_attempt(frame, now_s)
         persistence = _DENSE_PERSISTENCE if is_dense and not self._is_handheld else _PERSISTENCE
-        persistence /= 1 + _PERSISTENCE_LEVEL_SHARE * round(self._congestion.last_level)
         self._modem.transmit_frame(data, round(256 * persistence) - 1, now_s)
         return data
 

@@ -55,7 +55,6 @@ _RANKS: dict[int, int] = {
     PacketKind.HEALTH: 3,
 }
 _ATTEMPT_COUNT_MAX = 20
-_LOOKUP_RANK = 1
 _LAST_HOP_ATTEMPT_COUNT_MAX = 8
 
 
@@ -105,8 +104,6 @@ def is_new_message(kind: int, is_upward: bool, is_emergency: bool) -> bool:
 
 def rank_entry(entry: QueueEntry) -> int:
     """Emergencies go first, then answers, which finish work that has already cost airtime."""
-    if entry.kind == PacketKind.GATEWAY_CONTROL and _LOOKUP_RANK:
-        return _LOOKUP_RANK
     return 0 if entry.is_emergency else _RANKS.get(entry.kind, 2)
 
 

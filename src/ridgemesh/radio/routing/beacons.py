@@ -11,7 +11,7 @@ from ridgemesh.radio.wire.routing_items import INTERVAL_MAX_S, Beacon
 
 _BEACON_INTERVAL_MIN_S = 5.0
 _QUIET_INTERVAL_S = 32.0
-_BUSY_INTERVAL_S = 200.0  # Added, times the share of time in which the channel is in use.
+_BUSY_INTERVAL_S = 420.0  # Added, times the share of time in which the channel is in use.
 _INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range under 5% of the channel.
 _INTERVAL_PER_ROOT_S = 30.0  # A few roots can afford more, and their failure matters most.
 _DENSE_INTERVAL_PER_RELAY_S = 20.0
