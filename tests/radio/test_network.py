@@ -3,7 +3,7 @@ from support.radio_mesh import RadioMesh, create_settled_mesh
 
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.frame import extract_packets
-from ridgemesh.radio.packet import UPLINK_ADDRESS, PacketKind
+from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.testbed.medium import Link
 
 
@@ -127,6 +127,15 @@ def test_frame_is_accepted_once_and_never_after_a_bit_flip():
         gateway.receive_frame(frame, 20)
         mesh.advance_time(1)
     assert gateway.radio.get_status(gateway.get_time_s())["frames_rejected"] >= 8 * len(frame) + 60
+
+
+@pytest.mark.parametrize("kind", [PacketKind.OUTSIDER_DATA, PacketKind.GROUP, PacketKind.HEALTH])
+def test_packet_with_an_address_that_no_frame_can_carry_is_refused(kind):
+    """A peer gateway can supply such a packet."""
+    mesh = create_settled_mesh("g0-h1 g0-h2", loss=0)
+    packet = Packet(kind, mesh["h2"].short_address, mesh["h1"].short_address, b"data")
+    assert [mesh[name].send_packet(packet) for name in ("g0", "h2")] == [False, False]
+    assert mesh.transfer_payload("g0", "h1")
 
 
 def test_emergency_enters_a_full_queue_and_leaves_first():

@@ -137,6 +137,15 @@ def _get_implied_peer(next_hop: int, is_from_handheld: bool) -> int:
     return NEARBY_ADDRESS if is_from_handheld and next_hop == NEARBY_ADDRESS else UPLINK_ADDRESS
 
 
+def can_encode_packet(packet: Packet, is_upward: bool) -> bool:
+    """Return False if `packet` has a peer address for which its kind has no field."""
+    if packet.kind in _CODES_WITH_PEER:
+        return True
+    if is_upward:
+        return packet.destination in (UPLINK_ADDRESS, NEARBY_ADDRESS)
+    return packet.source == UPLINK_ADDRESS
+
+
 def encode_hop(hop: Hop, sender: int, is_from_handheld: bool, has_length: bool) -> bytes:
     """Encode `hop`, omitting each address that the frame implies."""
     packet = hop.packet

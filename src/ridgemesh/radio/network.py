@@ -17,7 +17,12 @@ from ridgemesh.radio.clock import MeshClock, compute_time_scale
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.duty_cycle import DutyCycleLimiter
 from ridgemesh.radio.fragments import fragment_packet
-from ridgemesh.radio.frame import ITEM_PAYLOAD_BYTES_MAX, PACKET_OVERHEAD_BYTES_MAX, parse_frame
+from ridgemesh.radio.frame import (
+    ITEM_PAYLOAD_BYTES_MAX,
+    PACKET_OVERHEAD_BYTES_MAX,
+    can_encode_packet,
+    parse_frame,
+)
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_digest
 from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet, PacketKind
@@ -127,7 +132,9 @@ class RadioNetwork:
             return False
         fragments = fragment_packet(packet, self._payload_bytes_max)
         is_upward = self._is_handheld or packet.destination == UPLINK_ADDRESS
-        return self._forwarder.send_packets(fragments, is_upward, now_s)
+        return can_encode_packet(fragments[0], is_upward) and self._forwarder.send_packets(
+            fragments, is_upward, now_s
+        )
 
     def expect_proof(self, packet: Packet) -> None:
         """Repeat the queued `packet` on its first hop if its proof seems lost, until it is cancelled."""
