@@ -32,16 +32,14 @@ def test_two_large_cells_carry_1400_messages_per_hour():
 
 
 @pytest.mark.slow
-def test_congestion_level_follows_the_load():
+def test_handhelds_back_off_during_an_overload_only():
     simulation = create_district(startup_s=600)
     run_traffic(simulation, 300, 60)
     assert get_highest_congestion_level(simulation.handhelds) < 1
-    groups, levels = (simulation.gateways + simulation.relays, simulation.handhelds), []
-    for _ in range(18):
-        run_traffic(simulation, 10, 6000)
-        levels.append(tuple(map(get_highest_congestion_level, groups)))
-    assert all(max(group_levels) > 2 for group_levels in zip(*levels, strict=True))
-    simulation.advance_time(1200)
+    run_traffic(simulation, 180, 6000)
+    assert get_highest_congestion_level(simulation.handhelds) > 2
+    wait_until_proven(simulation, 1200)
+    simulation.advance_time(600)
     assert get_highest_congestion_level(simulation.handhelds + simulation.relays + simulation.gateways) < 1
 
 

@@ -2,12 +2,14 @@
 
 from itertools import combinations
 
+import pytest
 from support.simulation import create_simulation
 from support.traffic import assert_delivered, is_proven, list_transmissions, reboot_nodes
 
 RELAYS = ["gateway0", *(f"relay{index}" for index in range(23))]
 
 
+@pytest.mark.slow
 def test_dense_district_idles_delivers_and_survives_a_restart():
     links = [[a, b, 12, 0] for a, b in combinations(RELAYS, 2)]
     links += [[f"handheld{index}", RELAYS[index], 6, 0] for index in range(6)]
