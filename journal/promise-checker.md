@@ -88,7 +88,7 @@ a restart, or forgot remote entries after 10 minutes, gave no violation, because
 | The radio reports each discard | Not needed. A gateway now never discards a packet before its first transmission, so no discard is excused. |
 | The status lists the handhelds with a waiting packet, and the checksums of refused packets | Chosen. It is still the gateway's word, but it now names the packet, and a silent drop contradicts it. |
 | Read that list with each status, every 60 s | 43 of 50 planted drops were reported in a district of three gateways at the load of 4,000/h. Drops in the first minute after a restart passed, because the retry came before a status. |
-| Read it every 5 s in the simulator | Those are reported too. |
+| Read it every 5 s in the simulator | Those are reported too, and 46 of 49 in the busy district on the contention radio. |
 
 Two rules need no arriving reply. Both tunnels must be open 60 s after a restart, and the tables must count at least as many
 rows as the gateway has sent packets to outsiders. A first version of the second rule counted roster updates as such packets.

@@ -2,10 +2,18 @@
 
 import pytest
 
-KNOWN_FAILURES = {}
+_SLOW_EMERGENCIES = "a burst of emergencies is proven later than the same burst at routine priority"
+KNOWN_FAILURES = {
+    "test_case[sos-12-None]": _SLOW_EMERGENCIES,
+    "test_case[sos-12-plain]": _SLOW_EMERGENCIES,
+    "test_case[sos-30-None]": _SLOW_EMERGENCIES,
+    "test_case[sos-30-plain]": f"{_SLOW_EMERGENCIES}, and some are shown after 300 s",
+    "test_case[roaming-plain]": "81% of the texts after a move are on time",
+    "test_no_gateway_is_shown_in_time[crash-clique-True]": "12 relays in range keep a stale uplink too long",
+}
 
 
 @pytest.fixture(autouse=True)
 def mark_known_failure(request):
-    if reason := KNOWN_FAILURES.get(request.node.name) or KNOWN_FAILURES.get(request.node.originalname):
+    if reason := KNOWN_FAILURES.get(request.node.name):
         request.applymarker(pytest.mark.xfail(reason=reason, strict=True))

@@ -180,7 +180,7 @@ def _create_sos_case(handheld_count: int, showing_max_s: int, proof_max_s: int) 
 
 
 def _create_contention_case(loads: tuple[int, ...], variant: Variant, difference_min: float) -> Case:
-    """Compare `variant` with itself on plain TNCs, which allow only contention."""
+    """Compare `variant` with itself on plain TNCs, which send no READY or signal reports."""
     variants = variant, variant._replace(is_plain_tnc=True)
     return Case(loads, variants, partial(_list_comparison_figures, difference_min))
 
