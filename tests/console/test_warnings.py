@@ -56,7 +56,6 @@ def test_revoked_handheld_refuses_an_sos_and_a_coordinator_closes_its_earlier_on
         save_screenshot(page, f"closed-sos-{page.viewport_size['width']}")
 
 
-@pytest.mark.xfail(run=False, reason="the radio does not transmit to NEARBY_ADDRESS yet")
 def test_sos_without_an_uplink_alerts_a_handheld_in_range(open_console, save_screenshot):
     with run_directory("lost") as sender, run_directory("near") as neighbor:
         phone, page = open_console(sender, PHONE), open_console(neighbor, PHONE)
