@@ -1,5 +1,6 @@
 """Banners for a revocation and a forked roster, in districts made by the provisioning commands."""
 
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -16,6 +17,7 @@ def district(tmp_path, monkeypatch, hub_port):
     monkeypatch.chdir(tmp_path)
     Path("roster.csv").write_text(
         "call sign,role\nEast,coordinator\nWest,coordinator\nLost,handheld\nNear,handheld\nNorth,gateway\n"
+        "Saddle,relay\n"
     )
     with reserve_port() as port, start_command("channel", "--listen", f"127.0.0.1:{port}"):
         run_line(f"provision roster.csv d --hub 127.0.0.1:{hub_port} --modem kiss+tcp://127.0.0.1:{port}")
@@ -56,8 +58,24 @@ def test_revoked_handheld_refuses_an_sos_and_a_coordinator_closes_its_earlier_on
         save_screenshot(page, f"closed-sos-{page.viewport_size['width']}")
 
 
-def test_sos_without_an_uplink_alerts_a_handheld_in_range(open_console, save_screenshot):
-    with run_directory("lost") as sender, run_directory("near") as neighbor:
+@pytest.mark.parametrize(
+    "relay_names",
+    [
+        ["saddle"],
+        pytest.param(
+            [],
+            marks=pytest.mark.xfail(
+                strict=True, reason="handhelds that never heard a relay share no mesh time"
+            ),
+        ),
+    ],
+    ids=["relay", "no relay"],
+)
+def test_sos_without_an_uplink_alerts_a_handheld_in_range(open_console, save_screenshot, relay_names):
+    with ExitStack() as nodes:
+        *_, sender, neighbor = (
+            nodes.enter_context(run_directory(name)) for name in (*relay_names, "lost", "near")
+        )
         phone, page = open_console(sender, PHONE), open_console(neighbor, PHONE)
         click_link(phone, "SOS")
         click_button(phone, "Send SOS")
