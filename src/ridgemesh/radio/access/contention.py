@@ -19,10 +19,6 @@ _GATEWAY_GAP_S = 2.9  # After a frame with packets, while its next hop passes th
 _RELAY_GAP_S = 6.0
 _HANDHELD_GAP_S = 2.4
 _LOSS_GAP_S = 9.0  # Added for a handheld, times the square of its share of retries.
-# A relay's pause between frames to other relays, times a power of its share of retries. Unlike the gap,
-# a handheld's frame does not end it: hidden relays would then collide at their parent at their cells' rate.
-_RELAY_PAUSE_S = 25.0
-_PAUSE_EXPONENT = 6.0
 _FULL_PAUSE_S = 40.0  # New messages wait this long for a parent that refuses them, unless it has room sooner.
 _GAP_WINDOW_SHARE = 0.3
 _RETRY_SHARE_GAIN = 0.25
@@ -35,7 +31,7 @@ _ACCESS_SILENCE_COUNT = 0.5
 _SILENCE_MAX_S = 10.0
 # Where all relays hear each other, any relay's frame breaks most handhelds' frames, and neither side can
 # sense the other. The two then start their frames in turns of the mesh time.
-_TURN_PERIOD_S = 18.0
+_TURN_PERIOD_S = 12.0
 _HANDHELD_TURN_SHARE = 0.22
 _HANDHELD_GUARD_S = 0.8
 _RELAY_GUARD_S = 1.5
@@ -61,7 +57,7 @@ class ChannelAccess:
         self._congestion = congestion
         self._is_handheld = context.role is Role.HANDHELD
         self._gap_end_s = self._silence_start_s = self._silence_end_s = self._sent_s = -math.inf
-        self._next_hop = 0  # Of the last frame, if it had packets.
+        self._has_sent_packets = False  # In the last frame.
         self._retry_share = 0.0
         self._is_parent_full = False
         self._access_silence_s = _ACCESS_SILENCE_COUNT * context.access_delay_s
@@ -78,13 +74,14 @@ class ChannelAccess:
             return None
         if not (limit_bytes := self._modem.request_frame_bytes(now_s)):
             return None
-        self._next_hop = 0
+        self._has_sent_packets = False
         if not (data := self._transceiver.take_standalone_frame(now_s)):
             if now_s < self.get_timer():
                 return None
             level = FULL_LEVEL if is_full else self._congestion.get_level(now_s)
             data, frame = self._transceiver.build_frame(limit_bytes, level, now_s)
             if frame.hops:
+                self._has_sent_packets = True
                 self._record_own_attempt(frame, now_s)
         persistence = _DENSE_PERSISTENCE if is_dense and not self._is_handheld else _PERSISTENCE
         self._modem.transmit_frame(data, round(256 * persistence) - 1, now_s)
@@ -104,23 +101,19 @@ class ChannelAccess:
         return False
 
     def _record_own_attempt(self, frame: Frame, now_s: float) -> None:
-        self._next_hop = frame.hops[0].next_hop
-        if self._is_handheld or self._context.is_relay(self._next_hop):
+        if self._is_handheld:
             self._retry_share *= math.exp((self._sent_s - now_s) / _RETRY_SHARE_MEMORY_S)
             self._retry_share += _RETRY_SHARE_GAIN * (frame.is_retry - self._retry_share)
             self._sent_s = now_s
-            if not self._is_handheld:
-                self._congestion.record_attempt(frame.is_retry, _OWN_ATTEMPT_WEIGHT, now_s)
+        elif self._context.is_relay(frame.hops[0].next_hop):
+            self._congestion.record_attempt(frame.is_retry, _OWN_ATTEMPT_WEIGHT, now_s)
 
     def handle_frame_end(self, now_s: float) -> None:
         context = self._context
-        if self._next_hop:
+        if self._has_sent_packets:
             gap_s = _GATEWAY_GAP_S if context.role is Role.GATEWAY else _RELAY_GAP_S
             if self._is_handheld:
                 gap_s = _HANDHELD_GAP_S + _LOSS_GAP_S * self._retry_share**2
-            elif context.is_relay(self._next_hop):
-                pause_s = _RELAY_PAUSE_S * self._retry_share**_PAUSE_EXPONENT
-                self._link.relay_pause_end_s = now_s + context.draw_delay_s(0.5 * pause_s, 1.5 * pause_s)
             gap_s = gap_s * context.time_scale + _GAP_WINDOW_SHARE * self._congestion.get_window_s(now_s)
             self._gap_end_s = now_s + gap_s * context.random.uniform(0.7, 1.3)
         self._link.handle_frame_end(now_s)
@@ -140,9 +133,6 @@ class ChannelAccess:
         for hop in hops:
             if hop.next_hop == context.own_address:
                 self._gap_end_s = -math.inf  # The others in range keep silent for this node's answer.
-                if frame.advertisement and self._link.relay_pause_end_s > now_s:
-                    self._link.relay_pause_end_s = now_s
-                    self._link.update_timers(now_s)
                 return
             has_answer = (
                 has_answer

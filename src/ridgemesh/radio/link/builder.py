@@ -6,8 +6,6 @@ from ridgemesh.radio.link.layer import LinkLayer, needs_ack, rank_entry
 from ridgemesh.radio.link.queue import QueueEntry
 
 _PAYLOAD_BYTES_MAX = 140  # A longer frame saves little, and a hidden node is more likely to break it.
-_ANSWERING_HANDHELD_COUNT = 1  # Two answers would collide.
-_RIDE_ALONG = 1
 
 
 def _get_group(context: RadioContext, entry: QueueEntry) -> tuple[int, bool]:
@@ -27,14 +25,12 @@ def select_entries(context: RadioContext, link: LinkLayer, room_bytes: int, now_
     group, is_handheld = _get_group(context, entries[0]), context.is_handheld(context.own_address)
     used_bytes = 0
     for entry in entries:
-        if _get_group(context, entry) != group or (
-            entry.due_s > now_s and entry.attempt_count and not _RIDE_ALONG
-        ):
+        if _get_group(context, entry) != group:
             continue
         size_bytes = len(encode_hop(link.queue.read_hop(entry), context.own_address, is_handheld, True))
         limit_bytes = min(room_bytes, _PAYLOAD_BYTES_MAX) if selected_entries else room_bytes
         nodes = answering_nodes | {entry.next_hop} if needs_ack(entry) else answering_nodes
-        if used_bytes + size_bytes <= limit_bytes and len(nodes) <= _ANSWERING_HANDHELD_COUNT:
+        if used_bytes + size_bytes <= limit_bytes and len(nodes) <= 1:  # Two answers would collide.
             selected_entries.append(entry)
             used_bytes, answering_nodes = used_bytes + size_bytes, nodes
     return selected_entries

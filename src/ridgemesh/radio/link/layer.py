@@ -131,8 +131,7 @@ class LinkLayer:
         )
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
         self._answered_frame = 0, 0, -math.inf  # The sender, sequence and time of the last proof or notice.
-        self.relay_pause_end_s = -math.inf  # No packet goes to a relay before this time.
-        self.message_pause_end_s = -math.inf  # Likewise for new messages alone.
+        self.message_pause_end_s = -math.inf  # No new message goes to a relay before this time.
         self._updated_s = 0.0
         self.retransmission_count = self.drop_count = 0
 
@@ -183,11 +182,8 @@ class LinkLayer:
         ]
 
     def _get_pause_end_s(self, entry: QueueEntry, next_hop: int) -> float:
-        if not self._context.is_relay(next_hop):
-            return -math.inf
-        if is_new_message(entry.kind, entry.is_upward, entry.is_emergency):
-            return max(self.relay_pause_end_s, self.message_pause_end_s)
-        return self.relay_pause_end_s
+        is_paused = is_new_message(entry.kind, entry.is_upward, entry.is_emergency)
+        return self.message_pause_end_s if is_paused and self._context.is_relay(next_hop) else -math.inf
 
     def record_transmission(self, entries: Iterable[QueueEntry], frame_id: bytes, now_s: float) -> None:
         self.feedback.record_frame()
