@@ -58,19 +58,7 @@ def test_revoked_handheld_refuses_an_sos_and_a_coordinator_closes_its_earlier_on
         save_screenshot(page, f"closed-sos-{page.viewport_size['width']}")
 
 
-@pytest.mark.parametrize(
-    "relay_names",
-    [
-        ["saddle"],
-        pytest.param(
-            [],
-            marks=pytest.mark.xfail(
-                strict=True, reason="handhelds that never heard a relay share no mesh time"
-            ),
-        ),
-    ],
-    ids=["relay", "no relay"],
-)
+@pytest.mark.parametrize("relay_names", [["saddle"], []], ids=["relay", "no relay"])
 def test_sos_without_an_uplink_alerts_a_handheld_in_range(open_console, save_screenshot, relay_names):
     with ExitStack() as nodes:
         *_, sender, neighbor = (

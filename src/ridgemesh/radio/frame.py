@@ -92,6 +92,11 @@ class Frame(NamedTuple):
     update: bytes | None = None
     frame_id: bytes = b""
 
+    @property
+    def is_for_nearby(self) -> bool:
+        """Whether this is a handheld's broadcast to the handhelds in range."""
+        return self.advertisement is None and bool(self.hops) and self.hops[0].next_hop == NEARBY_ADDRESS
+
 
 def get_frame_id(data: bytes) -> bytes:
     """Return the bytes that acknowledge the frame `data`."""

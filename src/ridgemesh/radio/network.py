@@ -236,6 +236,9 @@ class RadioNetwork:
         frame = self._transceiver.receive_frame(data, margin_db, now_s)
         if frame is None:
             return
+        if frame.is_for_nearby:  # It teaches nothing. Its packets are signed, and are shown once.
+            self._forwarder.receive_hops(frame, data, now_s)
+            return
         if isinstance(router, RelayRouter):
             router.beacons.record_airtime(airtime_s, now_s)
         router.observe_frame(frame, margin_db, now_s)

@@ -122,11 +122,12 @@ class Transceiver:
     def _seal_frame(self, frame: Frame, now_s: float) -> bytes:
         """A handheld's frames have no sequence number, so a retry that would look like a replay is padded."""
         authenticator = self._authenticator
+        is_untimed = frame.beacon or (frame.is_for_nearby and not self._router.parent)
         while True:
             body = encode_frame(frame)
             data = (
                 authenticator.seal_untimed_frame(body)
-                if frame.beacon
+                if is_untimed
                 else authenticator.seal_frame(body, now_s)
             )
             if authenticator.record_own_frame(data, now_s):
@@ -134,7 +135,10 @@ class Transceiver:
             frame = frame._replace(notices=frame.notices[:-1] + self._context.random.randbytes(1))
 
     def receive_frame(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
-        """Return the frame if it is authentic and current."""
+        """Return the frame if it is authentic and current.
+
+        Handhelds that hear no relay share no mesh time, so one that `is_for_nearby` may be a recording.
+        """
         frame = self._authenticate_frame(data, margin_db, now_s)
         if frame is None:
             self.other_version_count += self._authenticator.is_other_version(data)
@@ -158,6 +162,8 @@ class Transceiver:
             freshness = self._authenticator.check_untimed_frame(data, beacon, now_s)
         else:
             freshness = self._authenticator.check_frame(data, now_s)
+            if freshness is Freshness.INVALID and frame.is_for_nearby and context.role is Role.HANDHELD:
+                freshness = self._authenticator.check_untimed_frame(data, None, now_s)
         if frame.sender == context.own_address:
             self.rejected_count += 1
             if freshness is Freshness.CURRENT and now_s >= self._own_frames_known_s and self._updates:
@@ -173,7 +179,7 @@ class Transceiver:
         if solicitation:
             self._router.receive_solicitation(solicitation, frame.sender, now_s)
         if beacon is None:
-            return None if freshness is Freshness.UNKNOWN else frame
+            return frame if freshness is Freshness.CURRENT or frame.is_for_nearby else None
         # The modem's latency is left out, because a lower bound on the sender's time is required.
         mesh_time_s = beacon.mesh_time_s + context.parameters.get_airtime_s(len(data))
         if freshness is Freshness.CURRENT:

@@ -5,13 +5,13 @@ from typing import NamedTuple, TypeVar
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.estimator import DENSITY_MAX, LinkEstimator
+from ridgemesh.radio.link.estimator import DENSE_INTERVAL_S, DENSITY_MAX, LinkEstimator
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.routing_items import INTERVAL_MAX_S, Beacon
 
 _BEACON_INTERVAL_MIN_S = 5.0
 _QUIET_INTERVAL_S = 32.0
-_BUSY_INTERVAL_S = 420.0  # Added, times the share of time in which the channel is in use.
+_BUSY_INTERVAL_S = 350.0  # Added, times the share of time in which the channel is in use.
 _INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range under 5% of the channel.
 _INTERVAL_PER_ROOT_S = 30.0  # A few roots can afford more, and their failure matters most.
 _DENSE_INTERVAL_PER_RELAY_S = 20.0
@@ -145,7 +145,7 @@ class BeaconSchedule:
             root_count = self._neighbors.density + 1
             root_count -= sum(other.root not in (0, other.address) for other in self._neighbors)
             shared_interval_s = min(shared_interval_s, _INTERVAL_PER_ROOT_S * root_count)
-        return min(max(interval_s, shared_interval_s), INTERVAL_MAX_S)
+        return min(max(interval_s, shared_interval_s), DENSE_INTERVAL_S)
 
     def create_beacon(self, path_version: int, root: int, path: bytes, now_s: float) -> Beacon:
         clock = self._context.clock

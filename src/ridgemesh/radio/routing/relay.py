@@ -30,7 +30,7 @@ _MOVE_MEMORY_S = 200.0
 _HOLD_DOWN_PER_RELAY_S = 15.0
 _HOLD_DOWN_MAX_S = 165.0
 _RELAY_CHECK_INTERVAL_S = 5.0
-_COST_PER_HANDHELD = 0.018  # Of a root, so that the trees take equal shares of the handhelds between them.
+_COST_PER_HANDHELD = 0.01  # Of a root, so that the trees take equal shares of the handhelds between them.
 _ROOT_COST_MEMORY_S = 300.0
 _SOLICITATION_COUNT = 3
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
@@ -375,7 +375,7 @@ class RelayRouter(Router):
     def _check_children(self, now_s: float) -> None:
         for child in self.tree.list_children(self._context.own_address):
             neighbor = self.neighbors.get_neighbor(child)
-            if neighbor is None or self.neighbors.is_lost(neighbor, now_s):
+            if neighbor and self.neighbors.is_lost(neighbor, now_s):  # A full table may lack a working child.
                 self.tree.remove_relay(child)
         self._reporter.check_children(now_s)
 
