@@ -177,7 +177,9 @@ class HandheldRouter(Router):
         if frame.sender == self.parent:
             if not self.registered_relay or self.solicitor.is_answer(beacon, now_s):
                 return True
-            delay_s = self._context.draw_delay_s(0, self._compute_shared_window_s() / 2)
+            window_s = self._compute_shared_window_s() / 2
+            self.solicitor.reset_backoff(window_s)  # The link works, and the window allows for the others.
+            delay_s = self._context.draw_delay_s(0, window_s)
             self.solicitor.start_soliciting(frame.sender, _TIMEBASE_SOLICITATION_COUNT, now_s + delay_s)
         return frame.advertisement.has_uplink >= self.has_uplink and all(
             neighbor.has_uplink < frame.advertisement.has_uplink or self.neighbors.is_overdue(neighbor, now_s)

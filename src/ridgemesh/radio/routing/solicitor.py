@@ -34,8 +34,9 @@ class Solicitor:
     def stop_soliciting(self) -> None:
         self.due_s = math.inf
 
-    def reset_backoff(self) -> None:
-        self._backoff_s = _BACKOFF_MIN_S
+    def reset_backoff(self, limit_s: float = _BACKOFF_MIN_S) -> None:
+        """Lower the backoff to at most `limit_s`."""
+        self._backoff_s = min(self._backoff_s, limit_s)
 
     def is_answer(self, beacon: Beacon, now_s: float) -> bool:
         """Return whether `beacon` echoes a recent nonce, and so is no recording."""
