@@ -90,7 +90,8 @@ def test_node_further_along_takes_a_packet_that_its_next_hop_misses(sender, reci
     next_hops = {parse_frame(frame).hops[0].next_hop for frame in list_frames(mesh, sender, payload)}
     assert next_hops == {mesh[next_hop].short_address}
     assert list_frames(mesh, next_hop, payload) == []
-    assert mesh[sender].radio.queued_bytes == 0
+    (packet,) = (packet for packet in mesh[recipient].packets if packet.payload == payload)
+    assert not mesh[sender].radio.is_queued(packet)
 
 
 def test_gateway_passes_on_a_frame_that_it_overhears_from_another_tree():
