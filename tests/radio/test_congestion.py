@@ -18,11 +18,11 @@ def measure_backoff_s(level=0, attempt_count=1, is_emergency=False):
     return mean(control.draw_backoff_s(entry, 0) for _ in range(200))
 
 
-@pytest.mark.parametrize(("retry_interval", "is_congested"), [(1, True), (2, True), (10, False)])
-def test_level_rises_only_while_many_frames_are_retries(retry_interval, is_congested):
+@pytest.mark.parametrize(("retry_percent", "is_congested"), [(100, True), (70, True), (10, False)])
+def test_level_rises_only_while_many_frames_are_retries(retry_percent, is_congested):
     control = CongestionControl(create_context(FIRST_RELAY), LOADED_ROUTE, 0)
     for now_s in range(200):
-        control.record_attempt(now_s % retry_interval == 0, 1, now_s)
+        control.record_attempt(now_s % 10 * 10 < retry_percent, 1, now_s)
     assert (control.get_level(200) > 3) if is_congested else (control.get_level(200) < 0.5)
     assert control.get_level(200) < FULL_LEVEL
     assert control.get_level(1200) == 0

@@ -103,6 +103,13 @@ def test_forwarding_by_the_next_hop_is_an_acknowledgement():
     assert link.queue.list_entries() == []
 
 
+def test_forwarding_of_an_earlier_attempt_does_not_replace_the_first_transmission():
+    link = create_link()
+    enqueue_packet(link, MESSAGE)
+    receive_frame(link, CHILD, 2, hops=[Hop(MESSAGE, FIRST_HANDHELD, False)])
+    assert list_sendable_packets(link) == [MESSAGE]
+
+
 @pytest.mark.parametrize(
     ("sender", "start_s", "expected"), [(CHILD, 5, [MESSAGE]), (CHILD, 0.2, []), (CHILD + 1, 5, [])]
 )

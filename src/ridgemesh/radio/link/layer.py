@@ -229,7 +229,8 @@ class LinkLayer:
         digests = [compute_digest(hop.packet, hop.is_upward) for hop in frame.hops]
         taken_entries, lost_entries = [], []
         for entry in queue.list_entries():
-            if entry.state >= EntryState.RETAINED:
+            # A packet that starts its way down here is sent even if a relay still has an earlier attempt.
+            if entry.state >= EntryState.RETAINED or not (entry.frame_ids or entry.is_upward):
                 continue
             is_taken = entry.digest in digests or (frame.acks and _has_frame_id(entry, frame.acks))
             if is_taken and self._routes.is_further_along(sender, entry):
