@@ -70,7 +70,7 @@ class ChannelAccess:
     def send_frame(self, is_full: bool, is_dense: bool, now_s: float) -> bytes | None:
         """Send and return the frame that was due at `get_timer()`, unless the duty cycle forbids it."""
         self._congestion.turn_delay_s = _TURN_PERIOD_S * self._context.time_scale * is_dense
-        if is_dense and not self._take_turn(now_s):
+        if is_dense and now_s < self._link.emergency_due_s and not self._take_turn(now_s):
             return None
         if not (limit_bytes := self._modem.request_frame_bytes(now_s)):
             return None
