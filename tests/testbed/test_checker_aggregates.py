@@ -23,7 +23,7 @@ def run_exchange(monkeypatch, transform_shares=list):
     """`transform_shares` gets the (handheld, share) pairs of two messages, and returns those to transmit."""
     simulation, pairs = create_simulation(handheld_count=1, gateway_count=2, coordinator_count=2), []
 
-    def send_share(aggregator, handheld, share, now_s):
+    def send_share(aggregator, handheld, share, is_emergency, now_s):
         pairs.append((handheld, share))
         if len(pairs) < 2:
             return True
