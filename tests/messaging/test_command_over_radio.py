@@ -44,7 +44,7 @@ def test_every_online_coordinator_follows_an_sos_that_is_sent_once(online_count)
     simulation.advance_time(120)
     assert handheld.get_node_status()["messages"]["attempts"] == 2
     # The SOS's proof, the acknowledgement and the cancellation's proof.
-    assert [len(call.args[0].payload) for call in receive_packet.call_args_list] == [65, 21, 65]
+    assert [len(call.args[0].payload) for call in receive_packet.call_args_list] == [49, 21, 49]
 
 
 @pytest.mark.parametrize("online_index", [0, 19])

@@ -33,7 +33,7 @@ class ProofSigner:
     def _key(self) -> BlsKey:
         return BlsKey(self._context.identity)
 
-    def create_first_proof(self, sender: Member, message_id: bytes) -> bytes:
+    def create_first_proof(self, sender: Member, message_id: bytes, variant: int = 0) -> bytes:
         """Return the shortest proof of the new message with the salted `message_id` from `sender`."""
         roster, short_address = self._context.roster, self._context.short_address
         assert roster is not None
@@ -42,7 +42,7 @@ class ProofSigner:
             signer_id = roster.find_signer_id(short_address)
         key = roster.find_proof_key(short_address) if role is Role.HANDHELD or signer_id is not None else None
         if key is None or key.public_key != self._key.public_key:
-            return create_proof(self._context.identity, message_id)
+            return create_proof(self._context.identity, message_id, variant)
         signature = self._key.sign(get_share_signed_bytes(message_id))
         if signer_id is None:
             return signature

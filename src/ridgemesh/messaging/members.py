@@ -375,7 +375,7 @@ class MemberExchange:
         sender, key, label = reception.sender, reception.id_key, reception.label
         # A share reveals its id prefix, which would confirm a guess at the content if it were unsalted.
         if is_new and label is not Label.UNSALTED:
-            proof = self._proof_signer.create_first_proof(sender, message_id)
+            proof = self._proof_signer.create_first_proof(sender, message_id, variant)
         else:
             proof = create_proof(self._context.identity, get_proof_subject(key, message_id, label), variant)
         return Packet(

@@ -226,13 +226,15 @@ class LinkLayer:
     def receive_feedback(self, frame: Frame, start_s: float, now_s: float) -> None:
         """Apply what `frame`, which began at `start_s`, shows about the queued packets."""
         queue, sender = self.queue, frame.sender
-        digests = [compute_digest(hop.packet, hop.is_upward) for hop in frame.hops]
+        forwarded = [(compute_digest(hop.packet, hop.is_upward), hop.attempt_id) for hop in frame.hops]
         taken_entries, lost_entries = [], []
         for entry in queue.list_entries():
             # A packet that starts its way down here is sent even if a relay still has an earlier attempt.
             if entry.state >= EntryState.RETAINED or not (entry.frame_ids or entry.is_upward):
                 continue
-            is_taken = entry.digest in digests or (frame.acks and _has_frame_id(entry, frame.acks))
+            is_taken = (entry.digest, entry.attempt_id) in forwarded or (
+                frame.acks and _has_frame_id(entry, frame.acks)
+            )
             if is_taken and self._routes.is_further_along(sender, entry):
                 taken_entries.append(entry)
             elif entry.state == EntryState.SENT and entry.next_hop == sender:

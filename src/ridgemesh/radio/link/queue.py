@@ -72,6 +72,10 @@ class QueueEntry(NamedTuple):
         return bool(self.flags & _UPWARD_FLAG)
 
     @property
+    def attempt_id(self) -> int:
+        return self.flags >> _ATTEMPT_ID_SHIFT
+
+    @property
     def is_emergency(self) -> bool:
         return bool(self.flags & _EMERGENCY_FLAG)
 
@@ -149,8 +153,7 @@ class PacketQueue:
         return Packet(_KINDS[entry.kind], entry.source, entry.destination, payload, entry.is_emergency)
 
     def read_hop(self, entry: QueueEntry) -> Hop:
-        attempt_id = entry.flags >> _ATTEMPT_ID_SHIFT
-        return Hop(self.read_packet(entry), entry.next_hop, entry.is_upward, entry.relay, attempt_id)
+        return Hop(self.read_packet(entry), entry.next_hop, entry.is_upward, entry.relay, entry.attempt_id)
 
     def store_entry(self, entry: QueueEntry) -> None:
         _HEADER.pack_into(self._buffer, *entry)
