@@ -40,3 +40,21 @@ deferral on, and its routine messages were 91-95% on time, against 86-94% before
 
 Evicting packets when the whitelist grows would break P5 for replies that were already accepted. The queue's limit instead falls
 about 630 rows before the table needs them; those rows hold only caches. If the queue has still not drained, the new mention is refused for 30 s.
+
+## A burst of emergencies
+
+Thirty emergencies in a minute (`sos-30`) were proven later than the same texts at routine priority. The table has the median of five
+seeds, of each run's median and slowest time to proof.
+
+| Variant | Median, s | Slowest, s |
+| --- | --- | --- |
+| Routine priority | 69 | 159 |
+| Emergencies | 111 | 268 |
+| With the radio's routine backoff and acknowledgement times | 104 | 274 |
+| Held like routine messages while the parent is full | 108 | 228 |
+| The sender retries after half of the radio's repair time, read again at the timeout | 141 | 261 |
+| **The same after the whole repair time** | 79 | 147 |
+
+The radio's priority was not the cause. The sender's early retry was, because it starts a new attempt that passes every duplicate
+filter. With the whole repair time at coordinators too, 2 of 30 seeds of the emergency failover test were late, so only
+handhelds wait that long. On three other seeds the slowest proof then took 173 to 251 s, which is still 19 to 120 s more than at routine priority.

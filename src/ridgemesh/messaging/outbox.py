@@ -87,6 +87,7 @@ class _Entry:
     is_queued: bool = False  # One of those awaits its first hop.
     deadline_s: float = math.inf  # In flight: the next poll of the queue, or the timeout.
     first_sent_at_s: float | None = None
+    sent_at_s: float = -math.inf  # When the latest attempt left the queue.
     timeout_count: int = 0
     flow_timeout_count: int = 0  # The flow's count when the attempt started.
 
@@ -375,6 +376,8 @@ class Outbox:
         for entry in [entry for entry in self._in_flight.values() if entry.deadline_s <= now_s]:
             if entry.is_queued:
                 self._transmit_packets(entry, now_s)
+            elif entry.message.is_emergency and now_s < (repair_end_s := self._get_repair_end_s(entry)):
+                entry.deadline_s = repair_end_s  # Congestion has risen since, as in a burst of emergencies.
             else:
                 self._handle_timeout(entry, now_s)
         if self._dispatch_at_s <= now_s:
@@ -472,10 +475,19 @@ class Outbox:
         else:
             if entry.first_sent_at_s is None:
                 entry.first_sent_at_s = now_s
+            entry.sent_at_s = now_s
             timeout_s = self._congestion.draw_timeout_s(entry.message.is_emergency, now_s)
-            repair_s = network.get_retry_timeout_s(entry.transfer.destination)
-            timeout_s = max(timeout_s, repair_s / (2 if entry.message.is_emergency else 1))
-            entry.deadline_s = now_s + timeout_s + entry.transfer.timeout_extension_s
+            deadline_s = max(now_s + timeout_s, self._get_repair_end_s(entry))
+            entry.deadline_s = deadline_s + entry.transfer.timeout_extension_s
+
+    def _get_repair_end_s(self, entry: _Entry) -> float:
+        """Return until when the latest attempt is left to the network's own repair.
+
+        A handheld's radio repeats an emergency early by itself, and a new attempt would only add to a burst.
+        """
+        repair_s = self._context.network.get_retry_timeout_s(entry.transfer.destination)
+        is_halved = entry.message.is_emergency and not self._context.profile.is_radio
+        return entry.sent_at_s + repair_s / (2 if is_halved else 1)
 
     def _handle_timeout(self, entry: _Entry, now_s: float) -> None:
         flow = entry.flow
