@@ -30,6 +30,7 @@ _DENSE_INTERVAL_S = 600.0  # Relays with a longer beacon interval have many othe
 _ABSENCE_S = 240.0
 _UPLINK_TIMEOUT_S = 45.0  # A relay that has lost its uplink usually finds another within this time.
 _CLEAR_MARGIN_DB = 8.0
+_CLEAR_FRAME_COUNT = 3
 _ABSENCE_INTERVAL_COUNT = 3  # A relay on a clear link is not missed for this many of its intervals.
 _MOVE_SILENCE_S = 25.0  # Of the registered relay, before another relay's appearance counts as a move.
 _TIMEBASE_SOLICITATION_COUNT = 5
@@ -49,6 +50,7 @@ class HandheldRouter(Router):
         self._direct_source = 0  # The handheld that last sent this one a packet without a relay.
         self.registered_relay = 0  # Where the network expects this handheld.
         self._has_new_route = False
+        self._newcomer = self._newcomer_frame_count = 0  # The relay that appeared last.
         self.timer_s = now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
         self._start_share = context.random.uniform(0.2, 1)
         self._update_due_s = math.inf
@@ -112,9 +114,14 @@ class HandheldRouter(Router):
                 self._direct_source *= hop.packet.source != self._direct_source
         known = self.neighbors.get_neighbor(sender)
         if self._indicates_move(known, margin_db, now_s):
-            self._appearance_s = now_s
+            self._appearance_s, self._newcomer, self._newcomer_frame_count = now_s, sender, 0
             self.neighbors.suspect_neighbors(other.address for other in self.neighbors)
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
+        if sender == self._newcomer:
+            self._newcomer_frame_count = min(self._newcomer_frame_count + 1, _CLEAR_FRAME_COUNT)
+            registered = self.neighbors.get_neighbor(self.registered_relay)
+            if registered and self._has_left(registered, now_s):
+                self.timer_s = now_s
         absence_s = now_s - previous.heard_s if previous else math.inf
         if not self.parent:
             if absence_s > _ABSENCE_S * self._context.time_scale:
@@ -244,16 +251,23 @@ class HandheldRouter(Router):
             return self._update_due_s > now_s + _UPDATE_WINDOW_MAX_S * self._context.time_scale
         if self.neighbors.is_lost(registered, now_s):
             return True
-        if self._appearance_s > registered.heard_s and best_address != self.registered_relay:
-            silence_s = registered.interval_s if math.isnan(registered.margin_db) else _MOVE_SILENCE_S
-            if now_s - registered.heard_s > silence_s * self._context.time_scale:
-                return True
+        if best_address != self.registered_relay and self._has_left(registered, now_s):
+            return True
         if best.has_uplink > registered.has_uplink:
             return best.heard_s > self._uplink_heard_s + registered.interval_s + _UPLINK_TIMEOUT_S
         gain = self.compute_path_cost(registered, now_s) - self.compute_path_cost(best, now_s)
         return (
             gain > _UPDATE_GAIN_MIN
             and self.neighbors.compute_link_cost(registered, now_s) > _UPDATE_LINK_COST
+        )
+
+    def _has_left(self, registered: Neighbor, now_s: float) -> bool:
+        """Without signal reports, only several frames show that the new relay's link is clear."""
+        is_clear = not math.isnan(registered.margin_db) or self._newcomer_frame_count >= _CLEAR_FRAME_COUNT
+        silence_s = _MOVE_SILENCE_S if is_clear else registered.interval_s
+        return (
+            self._appearance_s > registered.heard_s
+            and now_s - registered.heard_s > silence_s * self._context.time_scale
         )
 
     def _is_start_deferred(self, now_s: float) -> bool:
