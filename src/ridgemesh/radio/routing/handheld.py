@@ -30,7 +30,7 @@ _DENSE_INTERVAL_S = 600.0  # Relays with a longer beacon interval have many othe
 _ABSENCE_S = 240.0
 _UPLINK_TIMEOUT_S = 45.0  # A relay that has lost its uplink usually finds another within this time.
 _CLEAR_MARGIN_DB = 8.0
-_CLEAR_FRAME_COUNT = 3
+_CLEAR_FRAME_COUNT = 3  # Replaces that margin without signal reports.
 _ABSENCE_INTERVAL_COUNT = 3  # A relay on a clear link is not missed for this many of its intervals.
 _MOVE_SILENCE_S = 25.0  # Of the registered relay, before another relay's appearance counts as a move.
 _TIMEBASE_SOLICITATION_COUNT = 5
@@ -50,7 +50,8 @@ class HandheldRouter(Router):
         self._direct_source = 0  # The handheld that last sent this one a packet without a relay.
         self.registered_relay = 0  # Where the network expects this handheld.
         self._has_new_route = False
-        self._newcomer = self._newcomer_frame_count = 0  # The relay that appeared last.
+        self._newcomer = 0  # The relay that appeared last.
+        self._missing_frame_count = 0  # Until its link counts as clear.
         self.timer_s = now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
         self._start_share = context.random.uniform(0.2, 1)
         self._update_due_s = math.inf
@@ -114,14 +115,11 @@ class HandheldRouter(Router):
                 self._direct_source *= hop.packet.source != self._direct_source
         known = self.neighbors.get_neighbor(sender)
         if self._indicates_move(known, margin_db, now_s):
-            self._appearance_s, self._newcomer, self._newcomer_frame_count = now_s, sender, 0
-            self.neighbors.suspect_neighbors(other.address for other in self.neighbors)
+            self._appearance_s, self._newcomer = now_s, sender
+            self._missing_frame_count = _CLEAR_FRAME_COUNT if margin_db is None else 1
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
         if sender == self._newcomer:
-            self._newcomer_frame_count = min(self._newcomer_frame_count + 1, _CLEAR_FRAME_COUNT)
-            registered = self.neighbors.get_neighbor(self.registered_relay)
-            if registered and self._has_left(registered, now_s):
-                self.timer_s = now_s
+            self._observe_newcomer(now_s)
         absence_s = now_s - previous.heard_s if previous else math.inf
         if not self.parent:
             if absence_s > _ABSENCE_S * self._context.time_scale:
@@ -145,8 +143,6 @@ class HandheldRouter(Router):
         neighbors = self.neighbors
         if margin_db is not None and margin_db < _CLEAR_MARGIN_DB:
             return False
-        if known and margin_db is None:
-            return neighbors.is_lost(known, now_s)
         if known:
             interval_s = known.interval_s * self._context.time_scale
             return now_s - known.heard_s > _ABSENCE_INTERVAL_COUNT * interval_s
@@ -155,6 +151,15 @@ class HandheldRouter(Router):
             neighbors.is_lost(other, now_s) or other.margin_db + _CLEAR_MARGIN_DB < (margin_db or 0)
             for other in neighbors
         )
+
+    def _observe_newcomer(self, now_s: float) -> None:
+        if self._missing_frame_count == 1:
+            others = (other.address for other in self.neighbors if other.heard_s < self._appearance_s)
+            self.neighbors.suspect_neighbors(others)
+        self._missing_frame_count = max(self._missing_frame_count - 1, 0)
+        registered = self.neighbors.get_neighbor(self.registered_relay)
+        if registered and self._has_left(registered, now_s):
+            self.timer_s = now_s
 
     def _observe_registered_relay(self, frame: Frame, previous: Neighbor | None, now_s: float) -> None:
         assert frame.advertisement is not None
@@ -262,9 +267,7 @@ class HandheldRouter(Router):
         )
 
     def _has_left(self, registered: Neighbor, now_s: float) -> bool:
-        """Without signal reports, only several frames show that the new relay's link is clear."""
-        is_clear = not math.isnan(registered.margin_db) or self._newcomer_frame_count >= _CLEAR_FRAME_COUNT
-        silence_s = _MOVE_SILENCE_S if is_clear else registered.interval_s
+        silence_s = registered.interval_s if self._missing_frame_count else _MOVE_SILENCE_S
         return (
             self._appearance_s > registered.heard_s
             and now_s - registered.heard_s > silence_s * self._context.time_scale
