@@ -251,6 +251,8 @@ class Forwarder:
     def repeat_accepted_messages(self, now_s: float) -> None:
         """Start a new attempt for each message that awaits its proof, because its route has been replaced."""
         entries = self._link.list_entries(EntryState.ACCEPTED)
+        if entries and self._router.is_detour():  # These need no uplink, so they are probably only delayed.
+            entries = [entry for entry in entries if not self._context.is_handheld(entry.destination)]
         packets = list(map(self._link.queue.read_packet, entries))
         self._link.remove_entries(entries, now_s)
         for packet in packets:

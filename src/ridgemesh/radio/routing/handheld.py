@@ -59,8 +59,9 @@ class HandheldRouter(Router):
 
     @property
     def busy_share(self) -> float:
+        """On a detour, the backlog is at a link between two valleys, which this cell does not hear."""
         parent = self.neighbors.get_neighbor(self.parent)
-        return estimate_busy_share(parent.interval_s) if parent else 1.0
+        return estimate_busy_share(parent.interval_s) if parent and not self.is_detour() else 1.0
 
     def can_reach(self, destination: int, now_s: float) -> bool:
         if destination == NEARBY_ADDRESS or self._peers.get_record(destination):
