@@ -13,7 +13,7 @@ from ridgemesh.radio.context import RadioContext
 
 FIRST_RELAY = 3  # Lower short addresses are gateways.
 FIRST_HANDHELD = 100
-LOADED_ROUTE = SimpleNamespace(busy_share=0.5, list_ancestors=list)
+LOADED_ROUTE = SimpleNamespace(busy_share=0.5, list_ancestors=list, is_detour=bool)
 
 
 @cache

@@ -38,7 +38,7 @@ _RELAY_ACK_TIMEOUT_S = 16.0
 # On a quiet channel, silence soon means a loss, and a needless repetition delays nothing.
 _QUIET_BUSY_SHARE = 0.08
 _LOADED_BUSY_SHARE = 0.2
-_QUIET_CELL_ACK_TIMEOUT_S = 8.0
+_QUIET_ACK_TIMEOUT_S = 8.0
 _QUIET_RETRY_TIMEOUT_S = 40.0
 _QUIET_RETRY_TIMEOUT_PER_HOP_S = 12.0
 _FEEDBACK_DELAY_S = 1.1  # A frame waits this long for the channel, and cannot take acknowledgements then.
@@ -58,6 +58,8 @@ class RouteState(Protocol):
     def busy_share(self) -> float: ...
 
     def list_ancestors(self) -> list[int]: ...
+
+    def is_detour(self) -> bool: ...
 
 
 class CongestionControl:
@@ -80,7 +82,9 @@ class CongestionControl:
     def retry_timeout_s(self) -> float:
         """How long a sender should leave a lost packet to the network's own repair."""
         quiet_s = _QUIET_RETRY_TIMEOUT_S + _QUIET_RETRY_TIMEOUT_PER_HOP_S * len(self._router.list_ancestors())
-        timeout_s = self._interpolate_timeout_s(min(quiet_s, RETRY_TIMEOUT_S), RETRY_TIMEOUT_S)
+        if quiet_s > RETRY_TIMEOUT_S or self._router.is_detour():  # Its backlog may be out of range.
+            quiet_s = RETRY_TIMEOUT_S
+        timeout_s = self._interpolate_timeout_s(quiet_s, RETRY_TIMEOUT_S)
         return timeout_s * self._context.time_scale + 4 * self.get_window_s(self._updated_s)
 
     def _interpolate_timeout_s(self, quiet_s: float, loaded_s: float) -> float:
@@ -141,17 +145,15 @@ class CongestionControl:
 
     def get_ack_delay_s(self, is_emergency: bool, sender: int) -> float:
         delay_s = _ACK_DELAY_S if self._context.is_relay(sender) else _CELL_ACK_DELAY_S
-        if self._is_handheld:  # The relay's timeout is short on a quiet channel.
-            delay_s = self._interpolate_timeout_s(_CELL_ACK_DELAY_S, delay_s)
+        delay_s = self._interpolate_timeout_s(_CELL_ACK_DELAY_S, delay_s)
         return delay_s * self._get_share(is_emergency) * self._context.time_scale
 
     def get_ack_timeout_s(self, is_emergency: bool, next_hop: int) -> float:
         if self._is_handheld:
             timeout_s = _HANDHELD_ACK_TIMEOUT_S
-        elif self._context.is_relay(next_hop):
-            timeout_s = _RELAY_ACK_TIMEOUT_S
         else:
-            timeout_s = self._interpolate_timeout_s(_QUIET_CELL_ACK_TIMEOUT_S, _CELL_ACK_TIMEOUT_S)
+            loaded_s = _RELAY_ACK_TIMEOUT_S if self._context.is_relay(next_hop) else _CELL_ACK_TIMEOUT_S
+            timeout_s = self._interpolate_timeout_s(_QUIET_ACK_TIMEOUT_S, loaded_s)
         timeout_s = (
             max(timeout_s * self._get_share(is_emergency), _HANDHELD_ACK_TIMEOUT_S) * self._context.time_scale
         )

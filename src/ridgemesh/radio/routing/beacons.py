@@ -108,7 +108,9 @@ class BeaconSchedule:
             self._addressed_allowed_s = now_s + _ADDRESSED_ANSWER_INTERVAL_S
             self._advance_beacon(0, now_s)
         elif now_s >= allowed_s:
-            allowed_s += _ANSWER_INTERVAL_S
+            # A beacon that was nearly due anyway uses little of the allowance.
+            interval_s = self._compute_steady_interval_s() * self._context.time_scale
+            allowed_s += _ANSWER_INTERVAL_S * min(max(self.due_s - now_s, 0) / interval_s, 1)
             self._advance_beacon(0 if is_addressed else self.spread_s, now_s)
         self._requesters.put_record(_Requester(sender, allowed_s))
 

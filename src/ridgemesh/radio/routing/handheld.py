@@ -59,9 +59,8 @@ class HandheldRouter(Router):
 
     @property
     def busy_share(self) -> float:
-        """On a detour, the backlog is at a link between two valleys, which this cell does not hear."""
         parent = self.neighbors.get_neighbor(self.parent)
-        return estimate_busy_share(parent.interval_s) if parent and not self.is_detour() else 1.0
+        return estimate_busy_share(parent.interval_s) if parent else 1.0
 
     def can_reach(self, destination: int, now_s: float) -> bool:
         if destination == NEARBY_ADDRESS or self._peers.get_record(destination):
@@ -160,6 +159,7 @@ class HandheldRouter(Router):
         self._missing_frame_count = max(self._missing_frame_count - 1, 0)
         registered = self.neighbors.get_neighbor(self.registered_relay)
         if registered and self._has_left(registered, now_s):
+            self.neighbors.record_failure(registered.address)  # Until the newcomer is cheaper.
             self.timer_s = now_s
 
     def _observe_registered_relay(self, frame: Frame, previous: Neighbor | None, now_s: float) -> None:
