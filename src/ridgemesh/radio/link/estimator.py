@@ -263,7 +263,7 @@ class LinkEstimator:
         cost += failure_cost * neighbor.failure_count**2
         if neighbor.restart_count:
             restart_count = neighbor.restart_count * math.exp((neighbor.booted_s - now_s) / _RESTART_MEMORY_S)
-            cost += _RESTART_COST * restart_count**2
+            cost += _RESTART_COST * restart_count**3
         return (
             cost
             + _SUSPICION_COST * max(self._compute_suspicion(neighbor, now_s) - _OVERDUE_SUSPICION, 0) ** 2

@@ -268,7 +268,9 @@ class HandheldRouter(Router):
         )
 
     def _has_left(self, registered: Neighbor, now_s: float) -> bool:
-        silence_s = registered.interval_s if self._missing_frame_count else _MOVE_SILENCE_S
+        """A relay with a short interval is on a quiet channel, where it may send nothing but beacons."""
+        is_quiet = registered.interval_s < 2 * _MOVE_SILENCE_S
+        silence_s = registered.interval_s if is_quiet or self._missing_frame_count else _MOVE_SILENCE_S
         return (
             self._appearance_s > registered.heard_s
             and now_s - registered.heard_s > silence_s * self._context.time_scale
