@@ -51,8 +51,7 @@ Their beacons are 117 s apart, so four misses took 470 s.
 | Paths that a relay on them contradicts are skipped. | The test still failed: relays returned to the overdue root, and loops formed again. |
 | Paths through an overdue neighbor are held down. | 134-234 s, median 160 s |
 | Another relay's loss of the uplink confirms that an overdue root has failed. | 62-180 s, median 93 s |
-
-The slowest runs are probably those in which no relay has a packet for the root, so that only silence shows the failure.
+| A relay sends a report to a parent that has become overdue, so that failed attempts add to the silence. | 82-160 s, median 108 s |
 
 ## Wrong guesses
 
@@ -75,6 +74,8 @@ The two overloaded districts differ by more than any effect of the changes.
 
 ## Open
 
+- The `boot-loop` case misses its limit on control airtime: 1.31 and 1.49 times the reference, against 1.1. Handhelds kept registering with the looping
+  relay, so the cost of r restarts went from r² / 4 to r³ / 4. In one run, that took the late messages of its cell from 4 to 2 of 19, and saved no updates.
 - After the loss of most uplinks, the remaining gateways request announces along the long detours from about 900 s on. Those made 400 to 900 of
   the transmitted packets in each 300 s, more than all messages and proofs.
 - At 1,000 messages an hour, most beacons carry a page, because each page floods the adjacent trees in three copies. Such beacons

@@ -379,6 +379,13 @@ class RelayRouter(Router):
                 self.tree.remove_relay(child)
         self._reporter.check_children(now_s)
 
+    def _probe_parent(self, now_s: float) -> None:
+        """Send a report to a parent that has just become overdue. Its attempts show a failure sooner."""
+        parent, is_overdue = self.neighbors.get_neighbor(self.parent), self.neighbors.is_overdue
+        checked_s = now_s - _RELAY_CHECK_INTERVAL_S * self._context.time_scale
+        if parent and is_overdue(parent, now_s) and not is_overdue(parent, checked_s):
+            self._reporter.schedule_report(self._context.random.uniform(0, self.beacons.spread_s), now_s)
+
     def _update_root_cost(self) -> None:
         cost = _COST_PER_HANDHELD * self.locations.count_present_handhelds()
         self._root_cost += (cost - self._root_cost) * _RELAY_CHECK_INTERVAL_S / _ROOT_COST_MEMORY_S
@@ -390,6 +397,7 @@ class RelayRouter(Router):
         if self.has_own_uplink:
             self._update_root_cost()
         self._update_parent(now_s)
+        self._probe_parent(now_s)
         self.beacons.advance_pages(now_s)
         packets = []
         if now_s >= self._report_due_s:
