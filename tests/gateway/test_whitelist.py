@@ -7,6 +7,8 @@ from support.mentions import open_link, request_path, send_data
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.gateway.boundary import RADIO_STATE_BYTES_MIN
+from ridgemesh.gateway.entries import TICK_S
+from ridgemesh.gateway.hold_queue import REPLICATION_TIMEOUT_S
 from ridgemesh.radio import payloads
 from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.testbed.flash import SimulatedFlash
@@ -63,9 +65,9 @@ def test_full_tables_refuse_without_eviction_and_survive_each_kind_of_restart():
 
 def test_replies_are_admitted_for_thirty_minutes_and_then_expire():
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
-    rig.advance_time(299 - rig.now_s)  # Just before a tick, where the lifetime is shortest.
+    rig.advance_time(TICK_S - 0.1 - rig.now_s)  # Just before a tick, where the lifetime is shortest.
     timely_replies, late_replies = create_replies(gateway, handheld), create_replies(gateway, handheld)
-    rig.advance_time(1800)
+    rig.advance_time(1800 + REPLICATION_TIMEOUT_S)  # The packet may leave that long after its mention.
     assert all(map(gateway.inject_packet, timely_replies))
     rig.advance_time(10)
     assert not any(map(gateway.inject_packet, late_replies))

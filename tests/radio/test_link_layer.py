@@ -65,6 +65,15 @@ def test_downward_packet_does_not_expire_before_its_first_transmission():
     assert list_sendable_packets(link) == [MESSAGE]
 
 
+@pytest.mark.parametrize(("now_s", "expected"), [(30, [PROOF, MESSAGE]), (70, [MESSAGE, PROOF])])
+def test_proofs_do_not_starve_a_downward_message(now_s, expected):
+    link = create_link()
+    enqueue_packet(link, MESSAGE)
+    enqueue_packet(link, PROOF, now_s - 10)
+    entries = select_entries(create_context(FIRST_RELAY), link, 200, now_s)
+    assert list(map(link.queue.read_packet, entries)) == expected
+
+
 @pytest.mark.parametrize("arrival_times_s", [[0], [0, 20], [0, 299]], ids=str)
 def test_retry_does_not_expire_with_the_queued_copy(arrival_times_s):
     link = create_link()

@@ -5,7 +5,8 @@ from enum import IntEnum
 from typing import ClassVar, NamedTuple, Self
 
 # Lifetimes count ticks of this length. A mention can come just before a tick, so 7 ticks are 30-35 minutes.
-TICK_S = 300
+# An entry that is stored just before a tick lasts six ticks, and its packet can leave a second later.
+TICK_S = 301
 REPLY_LIFETIME_TICKS = 7
 LOCAL_LIFETIME_TICKS = 63
 # Set in a remote address's value if its journal record names a handheld that awaits a path response.

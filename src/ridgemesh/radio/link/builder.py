@@ -3,9 +3,17 @@
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.frame import encode_hop
 from ridgemesh.radio.link.layer import LinkLayer, needs_ack, rank_entry
-from ridgemesh.radio.link.queue import QueueEntry
+from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
 
 _PAYLOAD_BYTES_MAX = 140  # A longer frame saves little, and a hidden node is more likely to break it.
+_OVERDUE_AGE_S = 60.0
+
+
+def _rank_with_age(entry: QueueEntry, age_max_s: float, now_s: float) -> int:
+    """An old downward packet that was never transmitted ranks with the proofs, which would starve it."""
+    is_unsent = not (entry.attempt_count or entry.is_upward)
+    is_overdue = is_unsent and compute_age_s(entry.queued_stamp, now_s) > age_max_s
+    return min(rank_entry(entry), 1) if is_overdue else rank_entry(entry)
 
 
 def _get_group(context: RadioContext, entry: QueueEntry) -> tuple[int, bool]:
@@ -17,7 +25,8 @@ def _get_group(context: RadioContext, entry: QueueEntry) -> tuple[int, bool]:
 def select_entries(context: RadioContext, link: LinkLayer, room_bytes: int, now_s: float) -> list[QueueEntry]:
     """Return the first due entry, and those that may share its frame, with their next hops."""
     entries = link.list_sendable_entries(now_s)
-    entries.sort(key=lambda entry: (entry.due_s > now_s, rank_entry(entry)))
+    age_max_s = _OVERDUE_AGE_S * context.time_scale
+    entries.sort(key=lambda entry: (entry.due_s > now_s, _rank_with_age(entry, age_max_s, now_s)))
     if not entries or entries[0].due_s > now_s:
         return []
     selected_entries: list[QueueEntry] = []
