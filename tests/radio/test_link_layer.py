@@ -145,6 +145,17 @@ def test_retry_is_sent_whichever_attempt_of_its_copy_it_meets(packet, next_hop):
         assert list_sendable_packets(link) == [packet]
 
 
+@pytest.mark.parametrize(("packet", "next_hop"), [(MESSAGE, CHILD), (PROOF, 0)])
+def test_frame_that_began_before_a_retry_does_not_end_it(packet, next_hop):
+    link = create_link(next_hop)
+    enqueue_packet(link, packet)
+    link.record_transmission(link.list_sendable_entries(0), b"f0", 0)
+    enqueue_packet(link, packet, 0.5)
+    link.handle_frame_end(1)
+    receive_frame(link, CHILD, 2, acks=[b"f0"])
+    assert list_sendable_packets(link) == [packet]
+
+
 def test_unacknowledged_packet_is_dropped_after_its_attempts():
     link = create_link()
     enqueue_packet(link, MESSAGE)

@@ -145,7 +145,12 @@ class LinkLayer:
                 # The new attempt must not end with the old one. A handheld keeps its backoff.
                 attempt_count = min(entry.attempt_count, _ATTEMPT_COUNT_MAX - 1 if self._is_handheld else 0)
                 entry = entry._replace(queued_stamp=create_stamp(now_s), attempt_count=attempt_count)
-                self.queue.store_entry(entry._replace(relay=hop.relay or entry.relay, frame_ids=frame_ids))
+                entry = entry._replace(relay=hop.relay or entry.relay, frame_ids=frame_ids)
+                if not (frame_id or hop.is_upward or self._is_handheld):
+                    # A root transmits each admitted retry, whatever becomes of the earlier frames.
+                    due_s = min(entry.due_s, now_s + self._timing.feedback_delay_s)
+                    entry = entry._replace(state=EntryState.WAITING, due_s=due_s, frame_ids=b"")
+                self.queue.store_entry(entry)
             else:
                 self.queue.remove_entries([entry] if entry else [])
                 new_hops.append(hop)
