@@ -79,17 +79,20 @@ class BoundaryChecker:
 
     def record_uplink_packet(self, name: str, packet: BackbonePacket, is_outbound: bool) -> None:
         decoded = self._channel.decode_packet(packet)
+        origin = self._gateways[name] if is_outbound else self._gateways_by_address.get(decoded.origin)
+        # A frame that a gateway has overheard and passes on is no hand-over of a reply that it has queued.
+        passed_frames = list(filter(decoded.plaintext.endswith, origin.recent_frames)) if origin else []
         if is_outbound:
             self._gateways[name].readiness.record_outbound_packet(packet)
-            self._replies.record_outbound_packet(name, packet, decoded)
+            if not passed_frames:
+                self._replies.record_outbound_packet(name, packet, decoded)
         else:
             self._shares.record_packet(decoded.member_packet)
             self._gateways[name].leaks.record_inbound_packet(packet.destination, decoded)
-            self._replies.record_inbound_packet(name, packet, decoded)
-            # A frame that a peer has overheard and passed on is as good a mention as one heard here.
-            if peer := self._gateways_by_address.get(decoded.origin):
-                for frame in filter(decoded.plaintext.endswith, peer.recent_frames):
-                    self._record_mentions(name, frame)
+            if not passed_frames:
+                self._replies.record_inbound_packet(name, packet, decoded)
+            for frame in passed_frames:  # Each is as good a mention as one heard here.
+                self._record_mentions(name, frame)
 
     def record_reception(self, name: str, frame: bytes) -> None:
         address = self._context.district.short_addresses[name]
