@@ -9,7 +9,6 @@ KNOWN_FAILURES = {
     "test_case[sos-30-None]": _SLOW_EMERGENCIES,
     "test_case[sos-30-plain]": _SLOW_EMERGENCIES,
     "test_case[roaming-plain]": "81% of the texts after a move are on time",
-    "test_no_gateway_is_shown_in_time[crash-clique-True]": "12 relays in range keep a stale uplink too long",
 }
 
 
