@@ -34,7 +34,7 @@ noticed a move only when its relay was lost, after four beacon intervals.
 
 The last change did not improve the total. The remaining late texts on a plain TNC
 follow an update that collided several times, and whose backoff doubles from 12 s to protect a district's startup. That modem
-therefore stays slightly under 90%. In the `driven` case, 98.3% of 343 texts were on time.
+therefore stays under 90%. The default modem had 77 of 84 on seven new seeds at the end. In the `driven` case, 98.3% of 343 texts were on time.
 
 A threshold of 25 s alone made stationary handhelds send updates on a quiet channel, where beacons are 32 s apart. There it is one interval.
 
@@ -74,6 +74,8 @@ The two overloaded districts differ by more than any effect of the changes.
 
 ## Open
 
+- The `uplink-loss` case at 250 an hour misses 95% between adjacent valleys. Seeds 1 and 2 had 91% with two uplinks and 94% with none before the change for detours,
+  and 80% and 91% at the end, when seed 2 fell from 87% to 62% with two uplinks. The cause of that fall was not found, so the gain above is not established.
 - The `boot-loop` case misses its limit on control airtime: 1.31 and 1.49 times the reference, against 1.1. Handhelds kept registering with the looping
   relay, so the cost of r restarts went from r² / 4 to r³ / 4. In one run, that took the late messages of its cell from 4 to 2 of 19, and saved no updates.
 - After the loss of most uplinks, the remaining gateways request announces along the long detours from about 900 s on. Those made 400 to 900 of
