@@ -92,7 +92,8 @@ class BoundaryChecker:
             if not passed_frames:
                 self._replies.record_inbound_packet(name, packet, decoded)
             for frame in passed_frames:  # Each is as good a mention as one heard here.
-                self._record_mentions(name, frame)
+                with suppress(MalformedPacketError):
+                    self._record_mentions(name, frame)
 
     def record_reception(self, name: str, frame: bytes) -> None:
         address = self._context.district.short_addresses[name]
