@@ -34,7 +34,7 @@ noticed a move only when its relay was lost, after four beacon intervals.
 
 The last change did not improve the total. The remaining late texts on a plain TNC
 follow an update that collided several times, and whose backoff doubles from 12 s to protect a district's startup. That modem
-therefore stays under 90%. The default modem had 77 of 84 on seven new seeds at the end. In the `driven` case, 98.3% of 343 texts were on time.
+is therefore marginal: the three seeds of the test had 35 of 36. The default modem had 77 of 84 on seven new seeds at the end. In the `driven` case, 98.3% of 343 texts were on time.
 
 A threshold of 25 s alone made stationary handhelds send updates on a quiet channel, where beacons are 32 s apart. There it is one interval.
 

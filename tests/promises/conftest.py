@@ -8,7 +8,6 @@ KNOWN_FAILURES = {
     "test_case[sos-12-plain]": _SLOW_EMERGENCIES,
     "test_case[sos-30-None]": _SLOW_EMERGENCIES,
     "test_case[sos-30-plain]": _SLOW_EMERGENCIES,
-    "test_case[roaming-plain]": "81% of the texts after a move are on time",
 }
 
 
