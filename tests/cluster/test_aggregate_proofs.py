@@ -29,5 +29,5 @@ def test_send_command_prints_a_coordinators_verifiable_proof():
 
     district, proofs = asyncio.run(send_texts())
     schemes = [(proof.get("scheme"), proof.get("cosigned")) for proof in proofs]
-    assert schemes == [("bls12381", []), ("bls12381", []), (None, None)]
+    assert schemes == [("bls12381", [])] * 3
     assert all(district.is_signed_by(proof["call_sign"], parse_proof_fields(proof)) for proof in proofs)

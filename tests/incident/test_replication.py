@@ -402,12 +402,13 @@ def test_logs_converge_after_crashes_pauses_partitions_and_disk_losses(seed, mon
         lambda: all(sender.get_status(m.message_id) == "delivered" for sender, m in sent[::-1]), 1800
     )
     simulation.advance_time(400)
+    # Datagrams are still being lost, so a coordinator can miss two heartbeats and be `alone` until the next.
+    simulation.wait_until(lambda: all(get_state(node) == "current" for node in coordinators), 40)
 
     def list_outcomes(node):
         return {message.content: message.proof is not None for message in node.store.select_outbox("")}
 
     for node in coordinators:
-        assert get_state(node) == "current"
         assert get_log(node).read_head() == get_log(coordinators[0]).read_head()
         assert Counter(node.list_inbox_contents()) == Counter(message.content for _, message in sent)
         assert list_outcomes(node) == list_outcomes(coordinators[0])
