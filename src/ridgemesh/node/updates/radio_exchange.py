@@ -36,6 +36,7 @@ _FAILURE_PENALTY_DB = 3.0
 _REQUESTS_PER_SERVER = 6
 _REPORT_DELAY_MIN_S = 5.0
 _REPORT_DELAY_MAX_S = 15.0
+_HANDHELD_REPORT_DELAY_MAX_S = 30.0  # Reports get no acknowledgement, and handhelds rarely hear each other.
 _REPORT_GAP_S = 45.0  # With the delay, it limits frames of reports to 1.5% of a node's time.
 _REPORT_TAG_BYTES = 4
 _HOP_DELAY_MAX_S = 3.0
@@ -174,7 +175,8 @@ class RadioExchange:
 
     def _schedule_reports(self, now_s: float) -> None:
         if self._reports_due_s == math.inf and self._updater.alerts.has_radio_reports():
-            delay_s = self._draw_delay_s(_REPORT_DELAY_MIN_S, _REPORT_DELAY_MAX_S)
+            delay_max_s = _HANDHELD_REPORT_DELAY_MAX_S if self._is_handheld else _REPORT_DELAY_MAX_S
+            delay_s = self._draw_delay_s(_REPORT_DELAY_MIN_S, delay_max_s)
             self._reports_due_s = max(now_s, self._reports_allowed_s) + delay_s + self._draw_backoff_s()
             self._update_due_time()
 
