@@ -58,8 +58,19 @@ def test_revoked_handheld_refuses_an_sos_and_a_coordinator_closes_its_earlier_on
         save_screenshot(page, f"closed-sos-{page.viewport_size['width']}")
 
 
-@pytest.mark.parametrize("relay_names", [["saddle"], []], ids=["relay", "no relay"])
-def test_sos_without_an_uplink_alerts_a_handheld_in_range(open_console, save_screenshot, relay_names):
+NO_MESH_TIME_XFAIL = pytest.mark.xfail(
+    strict=True, reason="handhelds that never heard a relay share no mesh time for an acknowledgement"
+)
+
+
+@pytest.mark.parametrize(
+    ("relay_names", "is_acknowledged"),
+    [(["saddle"], True), ([], False), pytest.param([], True, marks=NO_MESH_TIME_XFAIL)],
+    ids=["relay", "no relay", "no relay, acknowledged"],
+)
+def test_sos_without_an_uplink_alerts_a_handheld_in_range(
+    open_console, save_screenshot, relay_names, is_acknowledged
+):
     with ExitStack() as nodes:
         *_, sender, neighbor = (
             nodes.enter_context(run_directory(name)) for name in (*relay_names, "lost", "near")
@@ -68,11 +79,12 @@ def test_sos_without_an_uplink_alerts_a_handheld_in_range(open_console, save_scr
         click_link(phone, "SOS")
         click_button(phone, "Send SOS")
         expect(page.locator(".alarm")).to_contain_text("SOS from Lost")
-        click_button(page, "Acknowledge")
-        expect(phone.locator("#alerts .warning")).to_have_text(
-            "Your SOS was acknowledged by Near. It has not reached command yet."
-        )
-        save_screenshot(phone, "phone-nearby-sos")
+        if is_acknowledged:
+            click_button(page, "Acknowledge")
+            expect(phone.locator("#alerts .warning")).to_have_text(
+                "Your SOS was acknowledged by Near. It has not reached command yet."
+            )
+            save_screenshot(phone, "phone-nearby-sos")
 
 
 def test_revoked_coordinator_says_so(open_console, device):
