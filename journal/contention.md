@@ -95,14 +95,43 @@ changes at 4,000/h were also within about twice the noise. Those in bold were ad
 | No blind direct attempt | 0.83, then 1.30 |
 | Retries that are not due stay out of a frame | 0.98 |
 | Fragments of 90 bytes | 1.25 |
-| Frames of 100 or 200 bytes, not 140 | 1.18; 1.11 |
-| Persistence 0.3 or 0.75, or falling with the level | 1.08; 1.01; 1.11 |
+| Frames of 100 or 200 bytes, not 140 | 1.18; 1.10 |
+| Persistence 0.3 or 0.75, or falling with the level | 1.06; 1.05; 1.05 |
 | Key lookups first in the queue | 1.04 |
-| A root's cost for each handheld of 0.045 or **0.006**, not 0.018 (now 0.01) | 1.13; 0.84 |
-| Beacons **450 s** or 900 s rarer for each unit of busy time, not 200 s (now 350 s) | 0.87; 1.46 against 420 s |
-| A retry share of **0.45** as the level's target, not 0.35; 0.55 | 0.87; 1.03 against 0.44 |
-| No shorter end-to-end timer on a quiet channel | 0.96, then 0.90 |
+| A root's cost for each handheld of 0.045 or 0.006, not 0.018 (now 0.01) | 1.12; 1.01 |
+| Beacons **450 s** or 900 s rarer for each unit of busy time, not 200 s (now 350 s) | 0.89; 1.51 against 420 s |
+| A retry share of **0.45** as the level's target, not 0.35; 0.55 | 0.91; 1.19 against 0.44 |
+| No shorter end-to-end timer on a quiet channel | 1.03, then 0.91 |
 | On an RNode at 2,000/h: frames of 240 bytes; no gaps; longer silences | Median 1.2%, 1.3% and 1.5% late, against 1.3% |
+
+## Result
+
+[Performance](../docs/performance.md#capacity) has the figures on untuned seeds, with the full backbone load. On those seeds, at 3,000/h on
+`meshcore`, commit 6eaa6b7 had a median of 94.5% on time and 2 districts at 99%, and contention has 99.4% and 10. That commit has the smaller
+payloads but the old headers, and a MeshCore cannot time its frames, so this is not a comparison of the two access methods alone.
+
+The first run on those seeds, at 7cab91c, had P5 reports in 18 of 390 runs. The changes for them were:
+
+| Report | Cause | Change |
+| --- | --- | --- |
+| An awaited proof was forgotten | Six ticks were exactly 30 minutes, and a packet can leave a second after its entry is stored. | A tick is 301 s. |
+| A reply waited over 600 s | Under a duty cycle, proofs always went first. | After 60 s it ranks with them. |
+| A retry was never transmitted | It merged with a copy that was on the air, and ended with that copy. | A root transmits it again. |
+| The same | The checker took an overheard frame, passed to its tree's root, for the hand-over of a queued reply. | The checker ignores passed frames there. The run was otherwise identical. |
+
+The second run, at 6476368, had reports in 7 of 465 runs, six of them on RNodes. At 2,500/h on seed 3012, the four traced replies were in the
+modem, among nine frames: a gateway's firmware waits longer as its airtime rises, so handhelds starve it, and the node keeps adding retries.
+I let the node wait longer for each frame that it received meanwhile. At 2,500/h, on the seeds 825-848 and 3012:
+
+| Extra wait, as a multiple of that frame's airtime; its cap | Median on time | Runs with P5 reports, of 25 |
+| --- | --- | --- |
+| None | 95.6% | 4 |
+| 0.5; 10 s | 95.6% | 3 |
+| 1.2; 10 s | 84.2% | 2 |
+| 1.2; 30 s | 83.8% | 0 |
+| 3; 6 s | 88.4% | 1 |
+
+That only moves the backlog into the node, and costs the typical district more than it saves the worst, so it was not adopted.
 
 ## Bottleneck
 
