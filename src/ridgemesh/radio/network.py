@@ -144,11 +144,7 @@ class RadioNetwork:
     def list_waiting_packets(self) -> list[Packet]:
         """Return the downward packets and fragments that have not been transmitted since they arrived."""
         entries = (entry for entry in self._link.queue.list_entries() if entry.state < EntryState.RETAINED)
-        return [
-            self._link.queue.read_packet(entry)
-            for entry in entries
-            if not (entry.attempt_count or entry.is_upward)
-        ]
+        return [self._link.queue.read_packet(entry) for entry in entries if entry.is_unsent_downward]
 
     def find_last_relay(self, handheld: int) -> int:
         return self._get_relay_router().find_relay(handheld)

@@ -11,8 +11,7 @@ _OVERDUE_AGE_S = 60.0
 
 def _rank_with_age(entry: QueueEntry, age_max_s: float, now_s: float) -> int:
     """An old downward packet that was never transmitted ranks with the proofs, which would starve it."""
-    is_unsent = not (entry.attempt_count or entry.is_upward)
-    is_overdue = is_unsent and compute_age_s(entry.queued_stamp, now_s) > age_max_s
+    is_overdue = entry.is_unsent_downward and compute_age_s(entry.queued_stamp, now_s) > age_max_s
     return min(rank_entry(entry), 1) if is_overdue else rank_entry(entry)
 
 

@@ -350,7 +350,7 @@ class LinkLayer:
 
     def _get_expiry_s(self, entry: QueueEntry, now_s: float) -> float:
         """A packet that was admitted for the way down is transmitted at least once."""
-        if not (entry.attempt_count or entry.is_upward):
+        if entry.is_unsent_downward:
             return math.inf
         return now_s + self._lifetime_s - compute_age_s(entry.queued_stamp, now_s)
 

@@ -72,6 +72,11 @@ class QueueEntry(NamedTuple):
         return bool(self.flags & _UPWARD_FLAG)
 
     @property
+    def is_unsent_downward(self) -> bool:
+        """Whether the packet was admitted for the way down and has not been transmitted since."""
+        return not (self.attempt_count or self.is_upward)
+
+    @property
     def attempt_id(self) -> int:
         return self.flags >> _ATTEMPT_ID_SHIFT
 
