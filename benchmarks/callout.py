@@ -9,13 +9,13 @@ import argparse
 import json
 from io import StringIO
 
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
-from ridgemesh.radio.frame import FRAME_OVERHEAD_BYTES, ITEM_HEADER_BYTES_MAX, extract_packets
-from ridgemesh.radio.packet import PacketKind
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.scenario import CalloutEvent, Scenario, parse_scenario
-from ridgemesh.testbed.simulator import Simulator
+from ridgemesh.radio.wire.frame import FRAME_OVERHEAD_BYTES, ITEM_HEADER_BYTES_MAX, extract_packets
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import CalloutEvent, Scenario, parse_scenario
+from ridgemesh.testbed.sim.simulator import Simulator
 
 TEXT = "All teams: storm front expected by 15:00. Leave the ridge and return to base, confirm by radio."
 ACK_ITEM_BYTES = 3

@@ -9,9 +9,9 @@ from ridgemesh.core.result_cache import enable_result_caches
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.factory import create_node
 from ridgemesh.node.updates.radio_exchange import RadioExchange
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.scenario import parse_scenario
-from ridgemesh.testbed.simulator import Simulator
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.simulator import Simulator
 
 PHASE_S = 900
 

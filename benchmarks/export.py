@@ -13,7 +13,7 @@ from tempfile import TemporaryDirectory
 
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role
-from ridgemesh.messaging.database import open_database
+from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.config import NodeConfig, TcpAddress
 from ridgemesh.node.directory import provision_node
 from ridgemesh.node.layout import NodeLayout

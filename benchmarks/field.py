@@ -17,8 +17,8 @@ import click
 from ridgemesh.testbed.field.cases import CASES, STABILITY_CASES
 from ridgemesh.testbed.field.districts import OUTAGE_PROOF_LIMIT_S
 from ridgemesh.testbed.field.runs import simulate_variant
-from ridgemesh.testbed.generator import GeneratorOptions
-from ridgemesh.testbed.modems import MODEM_CLASSES
+from ridgemesh.testbed.scenario.generator import GeneratorOptions
+from ridgemesh.testbed.sim.modems import MODEM_CLASSES
 
 PRINTED_VIOLATION_COUNT = 3
 CASE_GROUPS = {"all": CASES, "stability": STABILITY_CASES}

@@ -9,8 +9,8 @@ import json
 import click
 
 from ridgemesh.testbed.cluster.run import open_cluster
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
 
 WARMUP_S = 180
 DURATION_S = 600

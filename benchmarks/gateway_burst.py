@@ -12,7 +12,7 @@ from statistics import median
 import click
 from support.gateway_process import create_flood, open_gateway, read_cpu_s, read_memory_bytes
 
-from ridgemesh.testbed.load import generate_announces
+from ridgemesh.testbed.sim.load import generate_announces
 
 BURST_COUNT = 5000
 FLOOD_RATE_PER_S = 30_000

@@ -11,8 +11,8 @@ from statistics import median
 from ridgemesh.backbone.framing import FLAG, FrameSplitter, encode_frame
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, parse_packet
 from ridgemesh.core.arena import Arena
-from ridgemesh.gateway.filter import BoundaryFilter, Verdict
-from ridgemesh.gateway.table import HashTable
+from ridgemesh.gateway.whitelist.filter import BoundaryFilter, Verdict
+from ridgemesh.gateway.whitelist.hash_table import HashTable
 
 PACKET_COUNT = 100_000
 CHUNK_BYTES = 16_384

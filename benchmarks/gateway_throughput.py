@@ -17,7 +17,7 @@ from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.testbed.load import generate_announces
+from ridgemesh.testbed.sim.load import generate_announces
 
 ANNOUNCE_COUNT = 50_000
 GATEWAY_REPEAT_COUNT = 40

@@ -13,9 +13,9 @@ from random import Random
 from callout import sum_airtimes_s
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.scenario import parse_scenario
-from ridgemesh.testbed.simulator import Simulator
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.simulator import Simulator
 
 QUIET_DURATION_S = 1800
 FAULT_COUNT = 4

@@ -5,7 +5,7 @@ from random import Random
 
 from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.framing import encode_frame
-from ridgemesh.backbone.hub import Hub
+from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof
 from ridgemesh.crypto.identity import generate_identity
 

@@ -13,8 +13,8 @@ from support.processes import start_command
 
 import ridgemesh
 from ridgemesh.testbed.cluster.run import open_cluster
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
 
 WARMUP_S = 60
 DURATION_S = 60

@@ -8,11 +8,11 @@ from collections import Counter
 from ridgemesh.core.result_cache import enable_result_caches
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, encode_revocation
 from ridgemesh.node.updates.messages import MessageType
-from ridgemesh.radio.frame import parse_frame
-from ridgemesh.testbed.authority import publish_changes
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.scenario import parse_scenario
-from ridgemesh.testbed.simulator import Simulator
+from ridgemesh.radio.wire.frame import parse_frame
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.authority import publish_changes
+from ridgemesh.testbed.sim.simulator import Simulator
 
 
 def run_benchmark(seed: int, load: int, is_baseline: bool) -> None:

@@ -22,9 +22,9 @@ from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, create_member, sign_roster
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind
-from ridgemesh.messaging.store import EncodedMessage, MessageStore
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import EncodedMessage, MessageStore
 from ridgemesh.node.config import NodeConfig, TcpAddress
 from ridgemesh.node.directory import DistrictCredentials, provision_node
 from ridgemesh.node.layout import NodeLayout

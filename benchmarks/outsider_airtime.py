@@ -3,8 +3,8 @@
 import sys
 from pathlib import Path
 
-from ridgemesh.radio.frame import extract_packets
-from ridgemesh.radio.packet import PacketKind
+from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.radio.wire.frame import extract_packets
 from ridgemesh.testbed.checker.decoding import FragmentCollector
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))

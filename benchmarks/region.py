@@ -16,9 +16,9 @@ from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.backbone.packet import PacketType
 from ridgemesh.crypto.roster import Role
 from ridgemesh.testbed.checker.member_channel import MemberChannelDecoder
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.scenario import parse_scenario
-from ridgemesh.testbed.simulator import Simulator
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.simulator import Simulator
 
 
 class UplinkMeter:

@@ -18,11 +18,11 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 from support.simulation import call_node, create_chain, create_simulation
 
 from ridgemesh.crypto.roster import create_member
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.notices import get_notice
-from ridgemesh.messaging.positions import Position
 from ridgemesh.messaging.sos import SosService
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.positions import Position
 
 PHASE_S = 1800
 TEAM_SIZE = 5
@@ -45,7 +45,7 @@ def create_district(seed, handheld_count):
     links = create_chain("gateway0", "relay0", "relay1", loss=0.03)
     links += [["relay1", name, 18, 0.03] for name in names]
     links += [[first, second, 25, 0.03] for first, second in combinations(names, 2)]
-    with patch("ridgemesh.testbed.district.create_member", create_team_member):
+    with patch("ridgemesh.testbed.scenario.district.create_member", create_team_member):
         return create_simulation(
             seed, links=links, startup_s=1200, fading=FADING, backbone={"announces_per_s": 0.1}
         )

@@ -16,8 +16,8 @@ from random import Random
 
 from wordfreq import get_frequency_dict
 
-from ridgemesh.messaging.range_coder import FREQUENCY_TOTAL
-from ridgemesh.messaging.text_model import BOUNDARY, END, MODEL_VERSION, SEPARATORS
+from ridgemesh.messaging.text.model import BOUNDARY, END, MODEL_VERSION, SEPARATORS
+from ridgemesh.messaging.text.range_coder import FREQUENCY_TOTAL
 
 LANGUAGES = (
     "en", "de", "fr", "es", "it", "pt", "nl", "sv", "nb", "pl", "cs", "sl", "ro", "tr", "id",

@@ -10,7 +10,7 @@ from support import gateway_rig
 from support.gateway_rig import HubClient, Rig
 from support.stock import LOOPBACK_HOST
 
-from ridgemesh.backbone.ingress import IngressLimiter
+from ridgemesh.backbone.hub.ingress import IngressLimiter
 
 
 class DownstreamLimiter(HubClient):

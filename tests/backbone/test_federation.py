@@ -3,7 +3,7 @@
 import pytest
 from support.hubs import EMISSION_TIME_S, RawPeer, VirtualHarness
 
-from ridgemesh.backbone.federation import PEER_TIMEOUT_S, PeerState
+from ridgemesh.backbone.hub.federation import PEER_TIMEOUT_S, PeerState
 from ridgemesh.backbone.link import LinkData, accept_link, open_link
 from ridgemesh.backbone.packet import (
     FEDERATION_ADDRESS,

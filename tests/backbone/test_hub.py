@@ -5,8 +5,8 @@ from collections import OrderedDict
 import pytest
 from support.hubs import RawPeer, VirtualHarness
 
-from ridgemesh.backbone.hub_tables import PATH_LIFETIME_S, DuplicateFilter
-from ridgemesh.backbone.ingress import IngressLimiter
+from ridgemesh.backbone.hub.ingress import IngressLimiter
+from ridgemesh.backbone.hub.tables import PATH_LIFETIME_S, DuplicateFilter
 from ridgemesh.backbone.packet import (
     PATH_REQUEST_ADDRESS,
     TUNNEL_SYNTHESIS_ADDRESS,

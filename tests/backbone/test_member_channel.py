@@ -5,8 +5,8 @@ from support.gateway_rig import COORDINATOR, DISTRICT_KEY, create_attached_rig
 from support.mentions import request_path, send_data
 
 from ridgemesh.backbone.member_codec import BodyType, DistrictCodec
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.radio.packet import Packet, PacketKind
 
 
 @pytest.mark.parametrize("body_type", list(BodyType))

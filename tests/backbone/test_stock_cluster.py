@@ -11,8 +11,8 @@ from ridgemesh.backbone.lxmf import ATTACHMENT_FIELDS
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.run import open_cluster
-from ridgemesh.testbed.generator import DEFAULT_SETTINGS
-from ridgemesh.testbed.scenario import parse_event, parse_scenario
+from ridgemesh.testbed.scenario.generator import DEFAULT_SETTINGS
+from ridgemesh.testbed.scenario.model import parse_event, parse_scenario
 
 pytestmark = pytest.mark.interop
 

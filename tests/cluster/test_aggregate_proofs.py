@@ -8,7 +8,7 @@ from support.processes import run_command
 from ridgemesh.crypto.stored_proof import parse_proof_fields
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.testbed.cluster.run import open_cluster
-from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
 
 
 @pytest.mark.slow

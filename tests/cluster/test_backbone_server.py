@@ -10,10 +10,10 @@ from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, parse_packet
 from ridgemesh.daemon.connection import open_listener
 from ridgemesh.node.config import TcpAddress
-from ridgemesh.testbed.backbone_network import BackboneNetwork
 from ridgemesh.testbed.cluster.backbone_server import UplinkConnection
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
-from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.backbone_network import BackboneNetwork
 
 PACKET_COUNT = 50_000  # 20 MB, which exceeds the kernel's socket buffers.
 

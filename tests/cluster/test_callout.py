@@ -5,7 +5,7 @@ from support.processes import TIMEOUT_S, run_command
 from support.simulation import create_scenario_document
 
 from ridgemesh.radio.broadcast import is_broadcast_part
-from ridgemesh.radio.frame import extract_packets
+from ridgemesh.radio.wire.frame import extract_packets
 
 DURATION_S = 480
 HANDHELD_COUNT = 12

@@ -16,8 +16,8 @@ from ridgemesh.daemon.hub_server import HubServer
 from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.run import open_cluster
-from ridgemesh.testbed.fading import FIELD_FADING
-from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.fading import FIELD_FADING
 
 
 def replay_scenario(directory, duration_s, events):

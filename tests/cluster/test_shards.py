@@ -12,7 +12,7 @@ from support.processes import TIMEOUT_S, reserve_port, run_command, start_comman
 
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.shard_protocol import ShardPlan
-from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
 
 
 class Machines:

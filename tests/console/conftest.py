@@ -24,8 +24,8 @@ from ridgemesh.crypto.roster import create_member
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.run import open_cluster
-from ridgemesh.testbed.generator import DEFAULT_SETTINGS
-from ridgemesh.testbed.scenario import FORMAT_VERSION, parse_scenario
+from ridgemesh.testbed.scenario.generator import DEFAULT_SETTINGS
+from ridgemesh.testbed.scenario.model import FORMAT_VERSION, parse_scenario
 
 TEAMS = {"Ridge 1": "Ridge", "Ridge 2": "Ridge", "Gully 1": "Gully", "Dog 1": "Dog unit"}
 UNREACHABLE_CALL_SIGN = "Ridge 2"
@@ -66,7 +66,7 @@ def cluster():
 
     with ThreadPoolExecutor(1) as executor, ExitStack() as cleanup:
         with patch(
-            "ridgemesh.testbed.district.create_member", create_team_member
+            "ridgemesh.testbed.scenario.district.create_member", create_team_member
         ):  # Scenarios have no teams.
             cleanup.callback(executor.submit(asyncio.run, run_cluster()).result)
             cleanup.callback(stop_requested.set)

@@ -12,9 +12,9 @@ from support.processes import TIMEOUT_S, create_identity, provision_member, run_
 from ridgemesh.cli.locations import parse_location
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import verify_signature
-from ridgemesh.daemon.api import SUBSCRIPTION_COUNT_MAX
+from ridgemesh.daemon.api.http_server import CONNECTION_COUNT_MAX
+from ridgemesh.daemon.api.routes import SUBSCRIPTION_COUNT_MAX
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
-from ridgemesh.daemon.http_server import CONNECTION_COUNT_MAX
 
 ABSENT_ADDRESS = "ab" * 16
 

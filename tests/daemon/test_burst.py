@@ -5,7 +5,7 @@ import sys
 import pytest
 from support.gateway_process import create_flood, open_gateway, read_memory_bytes
 
-from ridgemesh.testbed.load import generate_announces
+from ridgemesh.testbed.sim.load import generate_announces
 
 # The 2,832 keys of full tables would take over 270,000 bytes in a dict.
 HEAP_GROWTH_BYTES_MAX = 16_384

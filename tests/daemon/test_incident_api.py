@@ -123,7 +123,7 @@ def test_invalid_tile_url_is_refused(url):
 
 
 def test_console_explains_every_pending_reason():
-    script = files("ridgemesh.daemon").joinpath("static/delivery.js").read_text()
+    script = files("ridgemesh.daemon").joinpath("console/static/delivery.js").read_text()
     assert [reason for reason in PendingReason if f"  {reason}: " not in script] == []
 
 

@@ -15,7 +15,7 @@ from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.uplink import READ_SIZE_BYTES, TcpUplink
 from ridgemesh.node.base import Node
 from ridgemesh.node.config import ModemAddress, TcpAddress
-from ridgemesh.testbed.load import generate_announces
+from ridgemesh.testbed.sim.load import generate_announces
 
 
 class RecordingNode(Node):

@@ -24,9 +24,9 @@ from support.processes import (
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.quota import MEMBER_RESERVE_BYTES
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.quota import MEMBER_RESERVE_BYTES
 from ridgemesh.node.config import NodeConfig, TcpAddress
 from ridgemesh.node.directory import provision_node
 from ridgemesh.node.layout import NodeLayout

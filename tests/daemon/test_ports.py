@@ -7,8 +7,8 @@ from hypothesis import strategies as st
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.ports import FLASH_SIZE_BYTES
+from ridgemesh.daemon.api.events import QUEUED_EVENT_COUNT_MAX, EventBroker
 from ridgemesh.daemon.devices.kiss import KissDecoder, encode_kiss_frame
-from ridgemesh.daemon.events import QUEUED_EVENT_COUNT_MAX, EventBroker
 from ridgemesh.daemon.flash import FileFlash
 
 special_bytes = st.lists(st.sampled_from(b"\xc0\xdb\xdc\xdd\x00"), max_size=20).map(bytes)

@@ -16,7 +16,7 @@ from support.processes import TIMEOUT_S, provision_member, start_command, wait_u
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.daemon.tls import create_cot_context
+from ridgemesh.daemon.feeds.tls import create_cot_context
 from ridgemesh.messaging.model import Location
 from ridgemesh.node.config import NodeConfig, TcpAddress, parse_config
 

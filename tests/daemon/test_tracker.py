@@ -6,7 +6,7 @@ import time
 import pytest
 from support.processes import provision_member, wait_until
 
-from ridgemesh.daemon.tracker import Fix, PositionTracker, parse_fix
+from ridgemesh.daemon.devices.gpsd import Fix, PositionTracker, parse_fix
 from ridgemesh.messaging.model import Location
 from ridgemesh.node.config import TcpAddress
 

@@ -6,12 +6,12 @@ import pytest
 from support.gateway_rig import Rig
 
 from ridgemesh.core.arena import Arena
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.bls import BlsKey, Statement, verify_aggregate
 from ridgemesh.crypto.proof import SignedShare, get_share_signed_bytes
-from ridgemesh.gateway.aggregation import FirstIdCache
-from ridgemesh.gateway.handheld_cache import Fact, HandheldCache
-from ridgemesh.gateway.table import HashTable
-from ridgemesh.radio.packet import PacketKind
+from ridgemesh.gateway.forwarding.aggregation import FirstIdCache
+from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
+from ridgemesh.gateway.whitelist.hash_table import HashTable
 from ridgemesh.radio.wire.proofs import list_recipients, parse_aggregate_proof, xor_ids
 
 

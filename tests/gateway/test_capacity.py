@@ -9,18 +9,18 @@ from support.gateway_rig import COORDINATOR, Rig, create_attached_rig
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import StorageError
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.core.record_cache import RecordCache
 from ridgemesh.crypto.roster import Role, create_member
-from ridgemesh.gateway.announce_store import AnnounceStore, StoredAnnounce
-from ridgemesh.gateway.entries import EntryKind, Record
-from ridgemesh.gateway.handheld_cache import Fact, HandheldCache
-from ridgemesh.gateway.journal import Journal
-from ridgemesh.gateway.peers import ADJACENT_COUNT_MAX, ORIGIN_COUNT_MAX
-from ridgemesh.gateway.routing import ACCEPTED_ID_COUNT
-from ridgemesh.gateway.table import HashTable
+from ridgemesh.gateway.paths.announce_store import AnnounceStore, StoredAnnounce
+from ridgemesh.gateway.peers.channel import ADJACENT_COUNT_MAX, ORIGIN_COUNT_MAX
+from ridgemesh.gateway.peers.routing import ACCEPTED_ID_COUNT
+from ridgemesh.gateway.whitelist.entries import EntryKind, Record
+from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
+from ridgemesh.gateway.whitelist.hash_table import HashTable
+from ridgemesh.gateway.whitelist.journal import Journal
 from ridgemesh.radio import payloads
-from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.testbed.flash import SimulatedFlash
+from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 
 @pytest.mark.parametrize("value_bytes", [0, 3, 16])

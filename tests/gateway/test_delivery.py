@@ -3,11 +3,11 @@
 import pytest
 from support.gateway_rig import COORDINATOR, Rig
 
-from ridgemesh.gateway.entries import LOCAL_LIFETIME_TICKS
-from ridgemesh.gateway.peers import ADJACENT_COUNT_MAX
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.gateway.peers.channel import ADJACENT_COUNT_MAX
+from ridgemesh.gateway.whitelist.entries import LOCAL_LIFETIME_TICKS
 from ridgemesh.radio.payloads import COMMAND_ADDRESS
-from ridgemesh.testbed.flash import SimulatedFlash
+from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 GATEWAY_COUNTS = [3, ADJACENT_COUNT_MAX + 4]
 
@@ -103,7 +103,7 @@ def test_sender_whose_location_names_a_dead_gateway_searches():
 
 def test_retry_corrects_a_gateway_that_missed_the_move(monkeypatch):
     # The probes of a hub path would correct it first.
-    monkeypatch.setattr("ridgemesh.gateway.paths.SHORT_HOLDOFF_S", 900)
+    monkeypatch.setattr("ridgemesh.gateway.paths.state_machine.SHORT_HOLDOFF_S", 900)
     rig = Rig()
     (stale, server, _), handheld = rig.gateways, rig.handhelds[0]
     send_upward(server, handheld)

@@ -16,12 +16,12 @@ from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.gateway.filter import BoundaryFilter, Verdict
-from ridgemesh.gateway.messages import Delivery
-from ridgemesh.gateway.table import HashTable
+from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX, Packet, PacketKind
+from ridgemesh.gateway.peers.messages import Delivery
+from ridgemesh.gateway.whitelist.filter import BoundaryFilter, Verdict
+from ridgemesh.gateway.whitelist.hash_table import HashTable
 from ridgemesh.radio import payloads
-from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, Packet, PacketKind
-from ridgemesh.testbed.load import generate_announces
+from ridgemesh.testbed.sim.load import generate_announces
 
 
 @pytest.mark.parametrize("chunk_bytes", [1, 7, 500, 10**6])

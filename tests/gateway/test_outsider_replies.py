@@ -9,8 +9,8 @@ from support.mentions import open_link, request_path, send_data
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.gateway.limiter import RateLimiter
-from ridgemesh.gateway.retries import RetryDetector
+from ridgemesh.gateway.forwarding.limiter import RateLimiter
+from ridgemesh.gateway.forwarding.retries import RetryDetector
 from ridgemesh.radio import payloads
 
 STOCK_ATTEMPT_TIMES_S = (0, 11, 17, 27, 39)

@@ -14,12 +14,12 @@ from ridgemesh.backbone.packet import (
     compute_link_id,
     create_path_request,
 )
+from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX
 from ridgemesh.crypto.token import restore_iv
-from ridgemesh.gateway.entries import EntryKind
-from ridgemesh.gateway.paths import IDLE_HOLDOFF_S, REQUEST_INTERVAL_S
+from ridgemesh.gateway.paths.state_machine import IDLE_HOLDOFF_S, REQUEST_INTERVAL_S
+from ridgemesh.gateway.whitelist.entries import EntryKind
 from ridgemesh.radio import payloads
-from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX
-from ridgemesh.testbed.flash import SimulatedFlash
+from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 
 def count_announce_requests(rig):

@@ -4,11 +4,11 @@ from support.gateway_rig import Rig
 
 from ridgemesh.backbone.packet import Context, PacketType
 from ridgemesh.crypto.roster import Role, create_member
-from ridgemesh.gateway.announce_store import AnnounceStore, StoredAnnounce
-from ridgemesh.gateway.paths import IDLE_HOLDOFF_S
-from ridgemesh.gateway.publication import IMMEDIATE_MEMBER_COUNT_MAX, REQUEST_INTERVAL_S
+from ridgemesh.gateway.paths.announce_store import AnnounceStore, StoredAnnounce
+from ridgemesh.gateway.paths.publication import IMMEDIATE_MEMBER_COUNT_MAX, REQUEST_INTERVAL_S
+from ridgemesh.gateway.paths.state_machine import IDLE_HOLDOFF_S
 from ridgemesh.radio import payloads
-from ridgemesh.testbed.flash import SimulatedFlash
+from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 
 def create_joined_rig(gateway_count, joined_count):

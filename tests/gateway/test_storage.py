@@ -8,10 +8,10 @@ from hypothesis import strategies as st
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.gateway.entries import EntryKind, Record
-from ridgemesh.gateway.journal import Journal, append_checksum
-from ridgemesh.gateway.table import HashTable
-from ridgemesh.testbed.flash import SimulatedFlash
+from ridgemesh.gateway.whitelist.entries import EntryKind, Record
+from ridgemesh.gateway.whitelist.hash_table import HashTable
+from ridgemesh.gateway.whitelist.journal import Journal, append_checksum
+from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 # Keys of two byte values make matches across row boundaries likely.
 KEYS = st.builds(

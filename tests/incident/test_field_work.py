@@ -26,7 +26,7 @@ def create_team_member(*arguments, call_sign):
 @pytest.fixture
 def simulation():
     links = [link for index in range(HANDHELD_COUNT) for link in create_chain("gateway0", f"handheld{index}")]
-    with patch("ridgemesh.testbed.district.create_member", create_team_member):
+    with patch("ridgemesh.testbed.scenario.district.create_member", create_team_member):
         return create_simulation(links=links, coordinator_count=2, backbone={"announces_per_s": 0.1})
 
 

@@ -17,7 +17,7 @@ from support.coordinators import create_position_entries, provision_coordinators
 from support.processes import bind_socket, create_identity, wait_until
 
 from ridgemesh.crypto.roster import encode_revocation
-from ridgemesh.messaging.snapshot import open_snapshot
+from ridgemesh.messaging.store.snapshot import open_snapshot
 from ridgemesh.node.backup import back_up_node, restore_node
 from ridgemesh.node.config import parse_tcp_address
 from ridgemesh.node.directory import load_node

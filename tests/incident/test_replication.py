@@ -17,15 +17,15 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.proof import get_signed_bytes
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.incident.messages import BatchRequest, encode_message
-from ridgemesh.messaging.conversations import list_conversation_messages
-from ridgemesh.messaging.database import open_database
+from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.log_entries import MessageEntry, OutcomeEntry, parse_entry
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.notices import get_notice
-from ridgemesh.messaging.positions import list_newest_positions, list_track
-from ridgemesh.messaging.records import MessageRecord, encode_record
 from ridgemesh.messaging.sos import SosService
+from ridgemesh.messaging.store.conversations import list_conversation_messages
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.positions import list_newest_positions, list_track
 from ridgemesh.messaging.teams import list_last_contacts
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 

@@ -7,12 +7,12 @@ import pytest
 from support.membership import revoke_node
 from support.simulation import call_node, create_chain, create_simulation
 
-from ridgemesh.messaging.conversations import list_conversation_messages
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.messaging.notices import get_notice, resend_message
 from ridgemesh.messaging.sos import SosService
+from ridgemesh.messaging.store.conversations import list_conversation_messages
+from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 
 LONG_TEXT = Random(1).randbytes(300).hex()

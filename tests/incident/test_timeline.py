@@ -17,12 +17,12 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.incident.archive import remove_positions
 from ridgemesh.incident.incidents import close_incident, list_incidents, open_incident, resolve_incident
 from ridgemesh.incident.timeline import Timeline
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind
 from ridgemesh.messaging.notices import get_notice
-from ridgemesh.messaging.positions import list_track
 from ridgemesh.messaging.sos import SosService
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.positions import list_track
 from ridgemesh.node.layout import read_api_token
 
 TEXT = '=cmd() Süd <b>"ridge"</b>,\nsecond line'

@@ -5,13 +5,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.messaging import UTC_ORIGIN_S, MemberNetwork
 
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.envelope import Label, MessageKey
-from ridgemesh.messaging.abbreviations import SUSPENSION_S, abbreviate_record, expand_record
-from ridgemesh.messaging.compression import compress_text
-from ridgemesh.messaging.database import open_database
+from ridgemesh.messaging.delivery.abbreviations import SUSPENSION_S, abbreviate_record, expand_record
+from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.records import MessageRecord, encode_record
-from ridgemesh.radio.packet import PacketKind
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.text.compression import compress_text
 
 HUT = Location(46.55123, 7.98765, 2310, 8)
 TEXT = "Team 4 at the hut, all ok"

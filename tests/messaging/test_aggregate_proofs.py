@@ -6,12 +6,12 @@ from random import Random
 import pytest
 from support.messaging import MemberNetwork
 
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.bls import BlsKey, add_signatures
 from ridgemesh.crypto.proof import SignedShare, get_share_signed_bytes, parse_signed_share
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.stored_proof import parse_proof_fields
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
-from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.wire.proofs import (
     AggregateProof,
     ProofShare,

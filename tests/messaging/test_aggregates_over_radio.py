@@ -1,6 +1,6 @@
 from support.simulation import create_simulation
 
-from ridgemesh.gateway.aggregation import ProofAggregator
+from ridgemesh.gateway.forwarding.aggregation import ProofAggregator
 
 
 def test_simultaneous_shares_reach_three_handhelds_with_one_signature(monkeypatch):

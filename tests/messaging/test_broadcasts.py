@@ -9,21 +9,21 @@ from support.membership import revoke_node
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, list_radio_packets
 
+from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, UPLINK_ADDRESS
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, create_member, encode_revocation
-from ridgemesh.messaging.broadcasts import (
+from ridgemesh.messaging.delivery.broadcasts import (
     HANDHELD_COUNT_MIN,
     REPEAT_INTERVAL_S,
     REPEAT_UNPROVEN_COUNT_MIN,
     BroadcastExchange,
 )
+from ridgemesh.messaging.delivery.records import MessageRecord
+from ridgemesh.messaging.delivery.repairs import REPAIR_BURST_COUNT, REPAIR_INTERVAL_S
 from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import MessageStatus, Notice, NoticeKind
-from ridgemesh.messaging.records import MessageRecord
-from ridgemesh.messaging.repairs import REPAIR_BURST_COUNT, REPAIR_INTERVAL_S
 from ridgemesh.radio.broadcast import CELL_COPY_COUNT_MAX, CellBroadcaster, is_broadcast_part
-from ridgemesh.radio.frame import extract_packets
-from ridgemesh.radio.packet import RETRY_TIMEOUT_S, UPLINK_ADDRESS
-from ridgemesh.testbed.authority import publish_changes
+from ridgemesh.radio.wire.frame import extract_packets
+from ridgemesh.testbed.sim.authority import publish_changes
 
 TEXT = "Storm front expected by 15:00. Leave the ridge, return to base and confirm by radio."
 RIDGE_NAMES = [f"handheld{index}" for index in range(HANDHELD_COUNT_MIN)]
@@ -42,7 +42,7 @@ def create_team_member(*arguments, call_sign):
 
 @pytest.fixture
 def simulation():
-    with patch("ridgemesh.testbed.district.create_member", create_team_member):
+    with patch("ridgemesh.testbed.scenario.district.create_member", create_team_member):
         return create_simulation(links=LINKS, startup_s=300, backbone={"announces_per_s": 0.1})
 
 
@@ -238,7 +238,7 @@ def test_copy_for_an_absent_member_is_not_retransmitted(simulation):
 
 def test_repeated_broadcast_reaches_members_that_start_late(depleted_simulation):
     simulation = depleted_simulation
-    with patch("ridgemesh.messaging.repairs.RepairQueue.add_repair"):
+    with patch("ridgemesh.messaging.delivery.repairs.RepairQueue.add_repair"):
         send_callout(simulation)
         simulation.advance_time(REPEAT_INTERVAL_S - 300)
         for handheld in simulation.handhelds[2:]:

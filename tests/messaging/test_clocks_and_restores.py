@@ -6,10 +6,10 @@ from contextlib import closing
 import pytest
 from support.messaging import UTC_ORIGIN_S
 
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.positions import list_newest_positions
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.positions import list_newest_positions
 
 LOCATION = Location(46.5, 7.25, 2140, 5)
 

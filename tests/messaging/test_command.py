@@ -10,15 +10,15 @@ from support.membership import omit_command_key
 from support.messaging import MemberNetwork
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.envelope import MessageKey
 from ridgemesh.crypto.identity import generate_identity, verify_signature
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, create_member, encode_addition
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.sos import SosService
+from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.names import format_call_sign, resolve_address
 from ridgemesh.provisioning.merge import merge_rosters
-from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 LOCATION = Location(46.5, 7.25, 2140, 5)

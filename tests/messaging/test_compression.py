@@ -5,11 +5,16 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
-from ridgemesh.messaging.compression import compress_text, decompress_text
 from ridgemesh.messaging.model import TEXT_BYTES_MAX
-from ridgemesh.messaging.range_coder import FREQUENCY_TOTAL, RangeDecoder, encode_intervals, get_flag_interval
-from ridgemesh.messaging.text_model import BOUNDARY, END, LITERAL_STATE, MODEL_PATH, load_language_models
-from ridgemesh.testbed.shapes import load_prose
+from ridgemesh.messaging.text.compression import compress_text, decompress_text
+from ridgemesh.messaging.text.model import BOUNDARY, END, LITERAL_STATE, MODEL_PATH, load_language_models
+from ridgemesh.messaging.text.range_coder import (
+    FREQUENCY_TOTAL,
+    RangeDecoder,
+    encode_intervals,
+    get_flag_interval,
+)
+from ridgemesh.testbed.scenario.shapes import load_prose
 
 seeded = settings(derandomize=True, deadline=None, max_examples=200, database=None)
 

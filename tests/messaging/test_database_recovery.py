@@ -6,12 +6,12 @@ from random import Random
 import pytest
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.messaging import conversations
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.notices import resend_message
-from ridgemesh.messaging.recovery import prepare_database
-from ridgemesh.messaging.store import RECOVERY_COUNTER, MessageStore
+from ridgemesh.messaging.store import conversations
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import RECOVERY_COUNTER, MessageStore
+from ridgemesh.messaging.store.recovery import prepare_database
 
 PAGE_BYTES = 4096
 MESSAGE_COUNT = 60

@@ -7,13 +7,13 @@ import pytest
 from support.messaging import UTC_ORIGIN_S, MemberNetwork
 
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.envelope import derive_pairwise_keys
 from ridgemesh.crypto.identity import verify_signature
 from ridgemesh.crypto.proof import compute_message_id, create_proof, get_signed_bytes
-from ridgemesh.messaging.database import open_database
+from ridgemesh.messaging.delivery.records import encode_canonical_message, parse_record
 from ridgemesh.messaging.model import Location, Notice, NoticeKind
-from ridgemesh.messaging.records import encode_canonical_message, parse_record
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.messaging.store.database import open_database
 
 # Two-byte characters from alternating Unicode blocks do not compress.
 LONGEST_TEXT = "".join(chr(0x700 + index % 2 * 128 + index % 127) for index in range(2048))

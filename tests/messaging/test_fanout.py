@@ -10,7 +10,7 @@ RECIPIENT_COUNT = 7
 
 @pytest.fixture
 def network(monkeypatch):
-    monkeypatch.setattr("ridgemesh.messaging.fanout.BATCH_SIZE", 2)
+    monkeypatch.setattr("ridgemesh.messaging.delivery.fanout.BATCH_SIZE", 2)
     return MemberNetwork(member_count=RECIPIENT_COUNT + 1)
 
 

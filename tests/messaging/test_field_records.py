@@ -6,10 +6,10 @@ from hypothesis import strategies as st
 from support.messaging import MemberNetwork
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.messaging.delivery.records import MessageRecord, encode_record, parse_record
 from ridgemesh.messaging.model import Answer, Location, Marker, MarkerKind, Notice, NoticeKind
 from ridgemesh.messaging.notices import resend_message
-from ridgemesh.messaging.positions import list_newest_positions
-from ridgemesh.messaging.records import MessageRecord, encode_record, parse_record
+from ridgemesh.messaging.store.positions import list_newest_positions
 
 CLUE = Marker(MarkerKind.CLUE, Location(46.55832, 7.83521), "Red glove by the creek")
 ANSWER = Answer(b"abcd", 1800)

@@ -6,8 +6,9 @@ from hypothesis import strategies as st
 from support.messaging import MemberNetwork
 
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import NAME_BYTES_MAX, Role
-from ridgemesh.messaging import conversations, positions
+from ridgemesh.messaging.delivery.records import MessageRecord, encode_record, parse_record
 from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
@@ -18,10 +19,9 @@ from ridgemesh.messaging.model import (
     NoticeKind,
 )
 from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_message
-from ridgemesh.messaging.records import MessageRecord, encode_record, parse_record
 from ridgemesh.messaging.sos import SosService
+from ridgemesh.messaging.store import conversations, positions
 from ridgemesh.messaging.teams import INACTIVE_AFTER_S, LastContact, list_team_statuses
-from ridgemesh.radio.packet import PacketKind
 
 SUMMIT = Location(46.55832, 7.83521, 2140, 5)
 ALPHA, BRAVO, CHARLIE, REVOKED, BASE, AIR_DESK = range(6)

@@ -3,11 +3,11 @@
 import pytest
 from support.messaging import MemberNetwork
 
-from ridgemesh.messaging import positions
-from ridgemesh.messaging.conversations import list_conversation_messages
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.sos import SOS_EXPIRY_S, SosService
+from ridgemesh.messaging.store import positions
+from ridgemesh.messaging.store.conversations import list_conversation_messages
+from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.teams import INACTIVE_AFTER_S, list_last_contacts, list_team_statuses
 
 DAY_S = 86_400

@@ -5,8 +5,8 @@ from itertools import permutations
 import pytest
 from support.simulation import create_simulation
 
-from ridgemesh.radio.frame import extract_packets
-from ridgemesh.radio.packet import PacketKind
+from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.radio.wire.frame import extract_packets
 
 
 @pytest.fixture

@@ -5,10 +5,10 @@ from contextlib import suppress
 import pytest
 from support.simulation import create_simulation
 
-from ridgemesh.messaging import quota
-from ridgemesh.messaging.conversations import list_conversations
-from ridgemesh.messaging.positions import is_position_source
-from ridgemesh.messaging.store import UNUSED_PEER_COUNT_MAX, Peer
+from ridgemesh.messaging.store import quota
+from ridgemesh.messaging.store.conversations import list_conversations
+from ridgemesh.messaging.store.messages import UNUSED_PEER_COUNT_MAX, Peer
+from ridgemesh.messaging.store.positions import is_position_source
 
 STRANGER, CONTACT = bytes(16), bytes(range(16))
 

@@ -3,8 +3,8 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.messaging.delivery.records import MessageRecord, encode_record, parse_record
 from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.records import MessageRecord, encode_record, parse_record
 
 seeded = settings(derandomize=True, deadline=None, max_examples=200, database=None)
 

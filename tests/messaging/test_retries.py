@@ -5,11 +5,11 @@ from itertools import pairwise
 import pytest
 from support.messaging import MemberNetwork
 
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.messaging.inbox_order import PROMPT_AGE_S_MAX
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.network import BACKBONE_PROFILE
-from ridgemesh.radio.packet import PacketKind
+from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
 from ridgemesh.radio.payloads import (
     CompactData,
     PathRequest,

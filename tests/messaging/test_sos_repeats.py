@@ -6,11 +6,11 @@ import pytest
 from support.messaging import MemberNetwork
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.notices import get_notice
 from ridgemesh.messaging.sos import SOS_EXPIRY_S, SosService
-from ridgemesh.radio.packet import PacketKind
+from ridgemesh.messaging.store.database import open_database
 from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 

@@ -3,9 +3,9 @@ from dataclasses import replace
 import pytest
 
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.messaging.database import SCHEMA_VERSION, open_database
 from ridgemesh.messaging.model import InboxMessage, Location
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.database import SCHEMA_VERSION, open_database
+from ridgemesh.messaging.store.messages import MessageStore
 
 
 def create_message(index, content="text"):

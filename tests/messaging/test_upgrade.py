@@ -12,12 +12,12 @@ from support.messaging import MemberNetwork
 from ridgemesh.crypto.identity import verify_signature
 from ridgemesh.crypto.proof import get_signed_bytes
 from ridgemesh.crypto.roster import Role
-from ridgemesh.messaging.conversations import list_conversation_messages
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.notices import resend_message
-from ridgemesh.messaging.positions import list_track
-from ridgemesh.messaging.recovery import prepare_database
+from ridgemesh.messaging.store.conversations import list_conversation_messages
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.positions import list_track
+from ridgemesh.messaging.store.recovery import prepare_database
 
 
 @pytest.fixture

@@ -8,16 +8,16 @@ from support.messaging import EventLoop, create_roster
 
 from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
-from ridgemesh.backbone.hub import Hub
+from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.backbone.lxmf import create_message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof, parse_packet
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
-from ridgemesh.messaging.database import open_database
-from ridgemesh.messaging.members import MemberExchange
+from ridgemesh.messaging.delivery.members import MemberExchange
 from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 from ridgemesh.node.base import EndpointPorts, Membership, NodeContext
 

@@ -2,8 +2,8 @@ import pytest
 from support.connectivity import measure_connected_delays_s
 from support.fault_schedules import create_fault_scenario_document
 
-from ridgemesh.testbed.scenario import parse_scenario
-from ridgemesh.testbed.simulator import Simulator
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.simulator import Simulator
 
 CONNECTED_DELAY_MAX_S = 900  # 600 s to find an idle handheld, and 300 s for a long text over six hops.
 QUICK_SEED_COUNT = 2

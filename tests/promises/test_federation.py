@@ -10,8 +10,8 @@ from support.federation import FAULTS, HUB_COUNT, FederatedBackbone
 from support.simulation import create_simulation
 from support.traffic import assert_two_way_contact
 
-from ridgemesh.testbed.generator import create_send
-from ridgemesh.testbed.report import compute_time_to_proof_s
+from ridgemesh.testbed.report.summary import compute_time_to_proof_s
+from ridgemesh.testbed.scenario.generator import create_send
 
 FAULT_START_S, FAULT_END_S = 700, 900
 SEND_INTERVAL_S = 3

@@ -16,8 +16,8 @@ from support.traffic import (
     reboot_nodes,
 )
 
-from ridgemesh.radio.packet import PacketKind
-from ridgemesh.testbed.fading import FIELD_FADING
+from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.testbed.sim.fading import FIELD_FADING
 
 IDLE_BACKBONE = {"announces_per_s": 0.1}
 # Either gateway can serve relay0 and relay1.

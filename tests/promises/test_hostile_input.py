@@ -19,8 +19,8 @@ from support.traffic import (
 
 from ridgemesh.backbone.framing import FLAG, encode_frame
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof
-from ridgemesh.radio.packet import PacketKind
-from ridgemesh.testbed.scenario import FloodKind
+from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.testbed.scenario.model import FloodKind
 
 JUNK_AIRTIME_SHARE_MAX = 0.05
 MEMBER_KINDS = {PacketKind.MESSAGE, PacketKind.PROOF}

@@ -4,7 +4,7 @@ import pytest
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_two_way_contact, is_proven, list_radio_packets
 
-from ridgemesh.radio.packet import PacketKind
+from ridgemesh.core.radio_packet import PacketKind
 
 
 @pytest.mark.parametrize("fault", ["crash", "uplink_outage"])

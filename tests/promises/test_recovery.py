@@ -10,8 +10,8 @@ from support.traffic import (
     reboot_nodes,
 )
 
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.messaging.model import MessageStatus
-from ridgemesh.radio.packet import Packet, PacketKind
 
 DISKS = ["keep", "empty", "stale"]
 IDLE_RECOVERY_TIMEOUT_S = 600

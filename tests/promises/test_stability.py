@@ -14,7 +14,7 @@ from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.testbed.field.cases import CASES, STABILITY_CASES
 from ridgemesh.testbed.field.overloads import build_sos_burst
 from ridgemesh.testbed.field.runs import simulate_variant
-from ridgemesh.testbed.generator import GeneratorOptions
+from ridgemesh.testbed.scenario.generator import GeneratorOptions
 
 SEEDS = 2101, 2102, 2103
 IDLE_BACKBONE = {"announces_per_s": 0.1}

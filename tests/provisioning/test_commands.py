@@ -14,9 +14,9 @@ from support.serial_devices import SerialTnc
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import InboxMessage, Location
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.layout import NodeLayout

@@ -27,9 +27,9 @@ from ridgemesh.node.updates.messages import MessageType
 from ridgemesh.node.updates.radio_exchange import RadioExchange
 from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S
 from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
-from ridgemesh.radio.frame import StandaloneType, encode_standalone_frame, parse_frame
 from ridgemesh.radio.network import RadioNetwork
-from ridgemesh.testbed.authority import publish_changes
+from ridgemesh.radio.wire.frame import StandaloneType, encode_standalone_frame, parse_frame
+from ridgemesh.testbed.sim.authority import publish_changes
 
 
 def test_district_without_updates_sends_no_update_frame():

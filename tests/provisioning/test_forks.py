@@ -21,7 +21,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.provisioning.merge import find_abandonment, merge_rosters
-from ridgemesh.testbed.authority import publish_changes
+from ridgemesh.testbed.sim.authority import publish_changes
 
 
 def publish_merge(simulation, publisher, own, other):

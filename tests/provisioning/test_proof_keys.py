@@ -23,7 +23,7 @@ from ridgemesh.crypto.roster import (
 )
 from ridgemesh.node.directory import load_node
 from ridgemesh.provisioning.merge import find_abandonment, merge_rosters
-from ridgemesh.testbed.authority import publish_changes
+from ridgemesh.testbed.sim.authority import publish_changes
 
 AUTHORITY = generate_identity(Random(1))
 
@@ -117,7 +117,9 @@ def test_merge_keeps_the_keys_of_both_histories():
 
 
 def test_published_key_switches_a_running_district_to_aggregate_proofs():
-    with patch("ridgemesh.testbed.district.sign_roster", lambda *arguments: sign_roster(*arguments[:3])):
+    with patch(
+        "ridgemesh.testbed.scenario.district.sign_roster", lambda *arguments: sign_roster(*arguments[:3])
+    ):
         simulation = create_district()
     handheld, coordinator, district = simulation.handhelds[0], simulation.coordinators[0], simulation.district
     assert_text_is_delivered(simulation, handheld, coordinator)

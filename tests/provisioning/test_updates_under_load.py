@@ -5,7 +5,7 @@ from support.busy_district import compute_on_time_share, create_district, run_tr
 from support.membership import boot_as, list_alerts, list_outdated_nodes
 
 from ridgemesh.crypto.roster import KEY_REPLACEMENT
-from ridgemesh.testbed.authority import publish_changes
+from ridgemesh.testbed.sim.authority import publish_changes
 
 
 @pytest.fixture

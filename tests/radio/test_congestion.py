@@ -6,8 +6,8 @@ from unittest.mock import Mock
 import pytest
 from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, LOADED_ROUTE, create_context
 
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.radio.access.congestion import CongestionControl
-from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.wire.routing_items import FULL_LEVEL
 
 

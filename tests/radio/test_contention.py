@@ -14,8 +14,8 @@ from support.busy_district import (
 )
 from support.traffic import assert_delivered, is_proven
 
-from ridgemesh.testbed.fading import FIELD_FADING
-from ridgemesh.testbed.report import ON_TIME_LIMIT_S
+from ridgemesh.testbed.report.summary import ON_TIME_LIMIT_S
+from ridgemesh.testbed.sim.fading import FIELD_FADING
 
 
 def get_highest_congestion_level(nodes):

@@ -4,7 +4,7 @@ import pytest
 
 from ridgemesh.testbed.field.figures import measure_median_s, measure_share
 from ridgemesh.testbed.field.runs import Variant, simulate_variant
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 
 
 @pytest.mark.slow

@@ -7,9 +7,9 @@ from support.radio_mesh import create_settled_mesh
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, list_transmissions
 
-from ridgemesh.radio.frame import get_frame_id, parse_frame
-from ridgemesh.radio.packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.testbed.medium import Link
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.wire.frame import get_frame_id, parse_frame
+from ridgemesh.testbed.sim.medium import Link
 
 
 def list_frames(mesh, sender, payload=b""):

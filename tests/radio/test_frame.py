@@ -6,8 +6,10 @@ from hypothesis import strategies as st
 from support.wire_strategies import addresses, advertisements, beacons
 
 from ridgemesh.core.arena import Arena
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.fragments import Reassembler, fragment_packet
-from ridgemesh.radio.frame import (
+from ridgemesh.radio.tables import AddressTable, RecordList
+from ridgemesh.radio.wire.frame import (
     ATTEMPT_ID_COUNT,
     PACKET_OVERHEAD_BYTES_MAX,
     SEQUENCE_MODULUS,
@@ -18,8 +20,6 @@ from ridgemesh.radio.frame import (
     measure_frame,
     parse_frame,
 )
-from ridgemesh.radio.packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.radio.tables import AddressTable, RecordList
 
 seeded = settings(derandomize=True, deadline=None)
 table_addresses = st.sampled_from([0, 1, 2, 256, 257, 8000])

@@ -4,7 +4,7 @@ from support.busy_district import create_busy_district, run_traffic
 from support.simulation import create_simulation
 from support.traffic import list_transmissions
 
-from ridgemesh.radio.frame import parse_frame
+from ridgemesh.radio.wire.frame import parse_frame
 
 
 def list_beacon_frames(simulation, gateway):

@@ -14,7 +14,7 @@ from support.simulation import create_chain
 from ridgemesh.radio.routing.peers import PEER_COUNT_MAX
 from ridgemesh.testbed.field.figures import measure_share
 from ridgemesh.testbed.field.runs import Variant, simulate_variant
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 
 HIDDEN_RELAYS_XFAIL = pytest.mark.xfail(
     strict=True, reason="a gateway with 21 mutually hidden children leaves messages unproven for over 600 s"

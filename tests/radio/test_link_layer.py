@@ -6,13 +6,13 @@ from unittest.mock import Mock
 import pytest
 from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, LOADED_ROUTE, create_context
 
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.radio.access.congestion import CongestionControl
-from ridgemesh.radio.frame import Frame, Hop
 from ridgemesh.radio.link.builder import select_entries
 from ridgemesh.radio.link.feedback import NOTICE_COPY_COUNT, create_notice
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.link.queue import compute_digest
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.wire.frame import Frame, Hop
 from ridgemesh.radio.wire.routing_items import Advertisement
 
 CHILD = FIRST_RELAY + 1

@@ -4,8 +4,8 @@ import pytest
 from support.busy_district import create_district, create_links
 from support.traffic import assert_delivered, list_transmissions
 
-from ridgemesh.radio.frame import extract_packets
-from ridgemesh.radio.packet import PacketKind
+from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.radio.wire.frame import extract_packets
 
 
 @pytest.mark.parametrize("index", [0, 1], ids=["below_gateway", "below_relay"])

@@ -2,9 +2,9 @@ import pytest
 from support.radio_mesh import RadioMesh, create_settled_mesh
 
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.radio.frame import extract_packets
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.testbed.medium import Link
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.wire.frame import extract_packets
+from ridgemesh.testbed.sim.medium import Link
 
 
 def list_message_senders(mesh):

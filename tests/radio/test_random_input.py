@@ -13,14 +13,14 @@ from support.traffic import list_transmissions
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
-from ridgemesh.radio.authentication import FrameAuthenticator
 from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.fragments import fragment_packet
-from ridgemesh.radio.frame import Frame, Hop, encode_frame, get_frame_id, parse_frame
-from ridgemesh.radio.packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.wire import proofs, routing_items
 from ridgemesh.radio.wire.addresses import ADDRESS_MASK, encode_addresses
+from ridgemesh.radio.wire.authentication import FrameAuthenticator
+from ridgemesh.radio.wire.frame import Frame, Hop, encode_frame, get_frame_id, parse_frame
 from ridgemesh.radio.wire.routing_items import Advertisement, Beacon
 
 

@@ -4,7 +4,7 @@ import pytest
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, is_proven, list_radio_packets, reboot_nodes
 
-from ridgemesh.radio.packet import PacketKind
+from ridgemesh.core.radio_packet import PacketKind
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -6,16 +6,16 @@ import pytest
 from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, create_context
 from support.radio_mesh import RadioMesh
 
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
-from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.link.estimator import NEIGHBOR_COUNT_MAX
-from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.routing.budget import CONTROL_AIRTIME_SHARE, CONTROL_BURST_S
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.locations import HANDHELD_COUNT_MAX, RELAY_COUNT_MAX, LocationTable, RelayTree
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX
 from ridgemesh.radio.wire.addresses import parse_addresses
+from ridgemesh.radio.wire.frame import Frame
 from ridgemesh.radio.wire.routing_items import (
     UPTIME_MAX_S,
     Advertisement,

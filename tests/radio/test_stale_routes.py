@@ -4,7 +4,7 @@ import pytest
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, list_radio_packets, reboot_nodes
 
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.core.radio_packet import Packet, PacketKind
 
 
 @pytest.mark.parametrize("false_root", ["gateway0", "gateway1"])

@@ -9,11 +9,11 @@ from hypothesis import strategies as st
 from support.wire_strategies import address_lists, addresses, advertisements, beacons, four_bytes
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.radio.fragments import split_fragment
-from ridgemesh.radio.frame import measure_frame, parse_frame
-from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.wire import addresses as address_codec
 from ridgemesh.radio.wire import proofs, routing_items
+from ridgemesh.radio.wire.frame import measure_frame, parse_frame
 from ridgemesh.radio.wire.routing_items import RelayReport, Solicitation
 
 ITEMS = {

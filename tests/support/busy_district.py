@@ -5,7 +5,7 @@ from random import Random
 
 from support.simulation import create_chain, create_simulation
 
-from ridgemesh.testbed.report import ON_TIME_LIMIT_S, compute_time_to_proof_s
+from ridgemesh.testbed.report.summary import ON_TIME_LIMIT_S, compute_time_to_proof_s
 
 ROUTERS = ("gateway0", "relay0", "relay1", "gateway1")
 _TEAM_SIZE = 4

@@ -3,9 +3,9 @@
 from random import Random
 
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.testbed.medium import Link, Medium
-from ridgemesh.testbed.modems import describe_modem, get_modem_class
-from ridgemesh.testbed.scheduler import VirtualScheduler
+from ridgemesh.testbed.sim.medium import Link, Medium
+from ridgemesh.testbed.sim.modems import describe_modem, get_modem_class
+from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 FRAME = bytes(105)  # One second of airtime.
 OTHER_FRAME = b"x" * 105

@@ -2,7 +2,7 @@
 
 import json
 
-from ridgemesh.testbed.generator import DEFAULT_SETTINGS
+from ridgemesh.testbed.scenario.generator import DEFAULT_SETTINGS
 
 ROLES = {"team": "handheld", "gate": "gateway", "base": "coordinator", "desk": "coordinator"}
 ROLES |= {"../Press": "outsider", "../press": "outsider"}

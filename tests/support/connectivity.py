@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 from ridgemesh.node.config import ROUTER_ROLES, UPLINK_ROLES
-from ridgemesh.testbed.scenario import FaultEvent, SetLinksEvent
+from ridgemesh.testbed.scenario.model import FaultEvent, SetLinksEvent
 
 _HUB = ""
 

@@ -11,12 +11,12 @@ from support.processes import TIMEOUT_S, create_identity, start_command, wait_un
 
 from ridgemesh.crypto.roster import Role, create_member, sign_roster
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.messaging.database import open_database
+from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.incident_log import IncidentLog
 from ridgemesh.messaging.log_entries import MessageEntry
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
-from ridgemesh.messaging.records import MessageRecord, encode_record
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.config import NodeConfig, parse_tcp_address
 from ridgemesh.node.directory import DistrictCredentials, provision_node
 from ridgemesh.node.layout import NodeLayout

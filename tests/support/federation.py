@@ -3,12 +3,12 @@
 from functools import partial
 from itertools import count, cycle, permutations
 
-from ridgemesh.backbone.hub import Hub
+from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.daemon.reconnect import RECONNECT_DELAY_MAX_S
 from ridgemesh.node.config import UPLINK_ROLES
-from ridgemesh.testbed.backbone_network import BackboneNetwork
-from ridgemesh.testbed.district import create_random
-from ridgemesh.testbed.load import generate_announces
+from ridgemesh.testbed.scenario.district import create_random
+from ridgemesh.testbed.sim.backbone_network import BackboneNetwork
+from ridgemesh.testbed.sim.load import generate_announces
 
 HUB_COUNT = 3
 FAULTS = ("kill", "partition", "cut_peer_links")

@@ -1,6 +1,6 @@
 """Radio frames for tests that script what a node transmits."""
 
-from ridgemesh.radio.frame import TAG_BYTES, Frame, Hop, encode_frame
+from ridgemesh.radio.wire.frame import TAG_BYTES, Frame, Hop, encode_frame
 from ridgemesh.radio.wire.routing_items import Advertisement
 
 

@@ -7,20 +7,20 @@ from random import Random
 
 from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
-from ridgemesh.backbone.hub import Hub
+from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.backbone.member_channel import MemberChannel, Message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, parse_packet
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.bls import BlsKey
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import ProofKey, Role, Roster, create_member, sign_roster
 from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.radio import payloads
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.testbed.flash import SimulatedFlash
-from ridgemesh.testbed.scheduler import VirtualScheduler
+from ridgemesh.testbed.sim.flash import SimulatedFlash
+from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 COORDINATOR = 1
 DISTRICT_KEY = bytes(range(32))

@@ -9,7 +9,7 @@ from support.stock import LOOPBACK_HOST, POLL_INTERVAL_S
 
 from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
-from ridgemesh.backbone.hub import INTERFACE_MTU_BYTES, Hub
+from ridgemesh.backbone.hub.transport import INTERFACE_MTU_BYTES, Hub
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, parse_packet
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.crypto.identity import generate_identity

@@ -5,9 +5,9 @@ from contextlib import closing
 
 from support.processes import create_identity
 
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import InboxMessage, Notice, NoticeKind
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.layout import NodeLayout
 
 

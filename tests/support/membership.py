@@ -11,7 +11,7 @@ from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, create_member, encode_addition, encode_revocation
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.factory import create_node
-from ridgemesh.testbed.authority import publish_changes
+from ridgemesh.testbed.sim.authority import publish_changes
 
 LINKS = [
     *create_chain("gateway0", "relay0", "relay1", "handheld0", loss=0.05),

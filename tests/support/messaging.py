@@ -5,6 +5,7 @@ import math
 from itertools import count
 from random import Random
 
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS
 from ridgemesh.crypto.bls import BlsKey
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import (
@@ -17,11 +18,10 @@ from ridgemesh.crypto.roster import (
     sign_roster,
 )
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.network import RADIO_PROFILE
-from ridgemesh.messaging.store import MessageStore
-from ridgemesh.radio.packet import NEARBY_ADDRESS
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 UTC_ORIGIN_S = 1_800_000_000

@@ -5,12 +5,12 @@ from random import Random
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, Roster, create_member, sign_roster
 from ridgemesh.radio.network import RadioNetwork
-from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.testbed.medium import Link, Medium
-from ridgemesh.testbed.scheduler import VirtualScheduler
+from ridgemesh.testbed.sim.medium import Link, Medium
+from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 ROLES = {"g": Role.GATEWAY, "r": Role.RELAY, "h": Role.HANDHELD}
 

@@ -5,15 +5,15 @@ import json
 from functools import partial
 from itertools import count, pairwise
 
-from ridgemesh.backbone.hub import Hub
+from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.crypto.roster import Role
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.factory import create_node
-from ridgemesh.testbed.backbone_network import BackboneNetwork
-from ridgemesh.testbed.district import create_random
-from ridgemesh.testbed.generator import DEFAULT_SETTINGS
-from ridgemesh.testbed.scenario import parse_event, parse_scenario
-from ridgemesh.testbed.simulator import Simulator
+from ridgemesh.testbed.scenario.district import create_random
+from ridgemesh.testbed.scenario.generator import DEFAULT_SETTINGS
+from ridgemesh.testbed.scenario.model import parse_event, parse_scenario
+from ridgemesh.testbed.sim.backbone_network import BackboneNetwork
+from ridgemesh.testbed.sim.simulator import Simulator
 
 
 def create_chain(*names, margin_db=20, loss=0):

@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 from ridgemesh.backbone.framing import encode_frame
 from ridgemesh.messaging.model import MessageStatus
-from ridgemesh.radio.frame import parse_frame
-from ridgemesh.testbed.report import ON_TIME_LIMIT_S
+from ridgemesh.radio.wire.frame import parse_frame
+from ridgemesh.testbed.report.summary import ON_TIME_LIMIT_S
 
 
 class Transmission(NamedTuple):

@@ -5,9 +5,9 @@ from unittest.mock import Mock
 import pytest
 from support.simulation import create_scenario_document
 
-from ridgemesh.testbed.backbone_network import HUB_TIMEOUT_S, SOCKET_BUFFER_BYTES, BackboneNetwork
-from ridgemesh.testbed.scenario import parse_scenario
-from ridgemesh.testbed.scheduler import VirtualScheduler
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.backbone_network import HUB_TIMEOUT_S, SOCKET_BUFFER_BYTES, BackboneNetwork
+from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 
 class Uplink:

@@ -4,8 +4,8 @@ import pytest
 from click.testing import CliRunner
 
 from ridgemesh.cli.main import main
-from ridgemesh.testbed.capacity import LOAD_MAX, Trial, find_capacity, find_next_uplink
-from ridgemesh.testbed.generator import GeneratorOptions
+from ridgemesh.testbed.report.capacity import LOAD_MAX, Trial, find_capacity, find_next_uplink
+from ridgemesh.testbed.scenario.generator import GeneratorOptions
 
 
 @pytest.mark.parametrize(("limit", "expected"), [(10, 0), (700, 700), (9000, 9000), (10**9, LOAD_MAX)])

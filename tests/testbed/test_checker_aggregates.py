@@ -7,9 +7,9 @@ from support.frames import encode_packet_frame
 from support.simulation import create_simulation
 from support.traffic import list_radio_packets
 
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.bls import add_signatures
-from ridgemesh.gateway.aggregation import ProofAggregator
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.gateway.forwarding.aggregation import ProofAggregator
 from ridgemesh.radio.wire.proofs import (
     AggregateProof,
     ProofShare,

@@ -8,16 +8,16 @@ from support.frames import encode_packet_frame
 from support.simulation import create_scenario_document
 
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_tunnel_synthesis
-from ridgemesh.gateway.messages import DeliveryResult, Result
+from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.gateway.peers.messages import DeliveryResult, Result
 from ridgemesh.radio import payloads
-from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.testbed.checker.boundary import BoundaryChecker
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.member_channel import ChannelPacket, MemberChannelDecoder
-from ridgemesh.testbed.district import create_district
-from ridgemesh.testbed.medium import Link
-from ridgemesh.testbed.scenario import parse_event, parse_scenario
-from ridgemesh.testbed.scheduler import VirtualScheduler
+from ridgemesh.testbed.scenario.district import create_district
+from ridgemesh.testbed.scenario.model import parse_event, parse_scenario
+from ridgemesh.testbed.sim.medium import Link
+from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 REPLY, OTHER_REPLY = b"first reply", b"second answer"
 

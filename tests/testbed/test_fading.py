@@ -7,8 +7,8 @@ from support.channel import FRAME, OTHER_FRAME, Channel
 from support.simulation import create_simulation
 
 from ridgemesh.node.factory import create_node
-from ridgemesh.testbed.fading import FIELD_FADING, FadingParameters, Shadowing
-from ridgemesh.testbed.medium import Link
+from ridgemesh.testbed.sim.fading import FIELD_FADING, FadingParameters, Shadowing
+from ridgemesh.testbed.sim.medium import Link
 
 NO_VARIATION = FadingParameters(0, 0, 120, 0, 0)
 SAMPLE_COUNT = 3000

@@ -17,8 +17,8 @@ from ridgemesh.testbed.field.events import create_fault, create_move
 from ridgemesh.testbed.field.figures import Figure, Sample
 from ridgemesh.testbed.field.runs import RunResult, Variant, simulate_variant
 from ridgemesh.testbed.field.topology import Topology
-from ridgemesh.testbed.generator import GeneratorOptions, create_send
-from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, create_send
+from ridgemesh.testbed.scenario.model import parse_scenario
 
 OPTIONS = GeneratorOptions(
     field=True, relays=9, gateways=3, handhelds=40, load=1000, warmup=600, duration=600, drain=300

@@ -8,7 +8,7 @@ from ridgemesh.backbone.framing import FrameSplitter
 from ridgemesh.backbone.packet import parse_packet, parse_path_request
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.testbed.load import compute_marker, generate_announces, generate_flood
+from ridgemesh.testbed.sim.load import compute_marker, generate_announces, generate_flood
 
 TARGET = generate_identity(Random(1))
 

@@ -1,7 +1,7 @@
 import pytest
 from support.channel import FRAME, OTHER_FRAME, Channel
 
-from ridgemesh.testbed.medium import Link
+from ridgemesh.testbed.sim.medium import Link
 
 
 def test_rule_1_airtime_and_mtu():

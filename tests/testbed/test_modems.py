@@ -6,7 +6,7 @@ from support.simulation import create_simulation
 
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.node.modem_settings import describe_lora_modem
-from ridgemesh.testbed.modems import LORA_SETTINGS, describe_modem
+from ridgemesh.testbed.sim.modems import LORA_SETTINGS, describe_modem
 
 SYMBOL_S = 0.008192
 SLOT_S = 12 * SYMBOL_S

@@ -15,9 +15,9 @@ from ridgemesh.cli.main import main
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.provisioning.sites import Site, read_sites
-from ridgemesh.testbed.plan.elevation import ElevationGrid
-from ridgemesh.testbed.plan.propagation import LinkBudget, PropagationModel
-from ridgemesh.testbed.scenario import load_scenario
+from ridgemesh.testbed.scenario.model import load_scenario
+from ridgemesh.testbed.scenario.plan.elevation import ElevationGrid
+from ridgemesh.testbed.scenario.plan.propagation import LinkBudget, PropagationModel
 
 pytestmark = pytest.mark.filterwarnings("ignore:Use `@` matmul:PendingDeprecationWarning")
 

@@ -8,18 +8,18 @@ from support.simulation import create_simulation
 from support.traffic import assert_delivered, reboot_nodes
 
 from ridgemesh.backbone.session import UplinkSession
-from ridgemesh.gateway import attachments
-from ridgemesh.gateway.backlog import RadioBacklog
 from ridgemesh.gateway.boundary import Boundary
-from ridgemesh.gateway.entries import LAYOUTS, EntryKind
-from ridgemesh.gateway.filter import Verdict
-from ridgemesh.gateway.messages import Result
-from ridgemesh.gateway.routing import DeliveryRouter
-from ridgemesh.gateway.whitelist import Whitelist
+from ridgemesh.gateway.forwarding.backlog import RadioBacklog
+from ridgemesh.gateway.peers import attachments
+from ridgemesh.gateway.peers.messages import Result
+from ridgemesh.gateway.peers.routing import DeliveryRouter
+from ridgemesh.gateway.whitelist.entries import LAYOUTS, EntryKind
+from ridgemesh.gateway.whitelist.filter import Verdict
+from ridgemesh.gateway.whitelist.tables import Whitelist
 from ridgemesh.testbed.field.overloads import build_outsider_overload
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.scenario import parse_scenario
-from ridgemesh.testbed.simulator import Simulator
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.simulator import Simulator
 
 IDLE_BACKBONE = {"announces_per_s": 0.1}
 # A retry with the same bytes hides a drop if it is transmitted before a status has shown the loss.

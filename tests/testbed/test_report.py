@@ -1,11 +1,11 @@
 import pytest
 from support.simulation import create_scenario_document, create_simulation
 
-from ridgemesh.radio.frame import TAG_BYTES, Frame, Hop, encode_frame
-from ridgemesh.radio.packet import Packet, PacketKind
-from ridgemesh.testbed.airtime import TIME_CLASSES, RadioTimeCounter
-from ridgemesh.testbed.pages.run_page import render_run_page
-from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.radio.wire.frame import TAG_BYTES, Frame, Hop, encode_frame
+from ridgemesh.testbed.report.airtime import TIME_CLASSES, RadioTimeCounter
+from ridgemesh.testbed.report.run_page import render_run_page
+from ridgemesh.testbed.scenario.model import parse_scenario
 
 
 def create_frame(next_hop, kind, payload):

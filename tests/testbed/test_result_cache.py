@@ -4,9 +4,9 @@ from contextlib import nullcontext
 from io import StringIO
 
 from ridgemesh.core.result_cache import cache_in_simulation, enable_result_caches
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.scenario import parse_scenario
-from ridgemesh.testbed.simulator import Simulator
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.simulator import Simulator
 
 
 def test_results_are_shared_only_while_enabled():
@@ -38,5 +38,5 @@ def test_trace_is_the_same_without_caches(monkeypatch):
         return trace_file.getvalue()
 
     expected_trace = record_trace()
-    monkeypatch.setattr("ridgemesh.testbed.scheduler.enable_result_caches", nullcontext)
+    monkeypatch.setattr("ridgemesh.testbed.sim.scheduler.enable_result_caches", nullcontext)
     assert record_trace() == expected_trace

@@ -11,7 +11,7 @@ from support.simulation import create_scenario_document
 
 from ridgemesh.cli.main import main
 from ridgemesh.core.errors import InputError
-from ridgemesh.testbed.scenario import load_scenario, parse_scenario
+from ridgemesh.testbed.scenario.model import load_scenario, parse_scenario
 
 SEND = {"at_s": 1, "type": "send", "from": "handheld0", "to": "coordinator0", "text": "Copy"}
 CRASH = {"at_s": 1, "type": "crash", "node": "handheld0", "duration_s": 5, "disk": "keep"}

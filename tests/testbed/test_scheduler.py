@@ -2,7 +2,7 @@ import math
 from itertools import count
 from random import Random
 
-from ridgemesh.testbed.scheduler import VirtualScheduler
+from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 
 def test_callbacks_run_in_order_of_time_and_then_of_addition():

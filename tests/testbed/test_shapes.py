@@ -4,8 +4,8 @@ from itertools import pairwise
 import pytest
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.scenario import SendEvent, SetLinksEvent, parse_scenario
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import SendEvent, SetLinksEvent, parse_scenario
 
 
 def create_scenario(**options):

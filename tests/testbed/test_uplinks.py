@@ -2,8 +2,8 @@ import pytest
 from support.simulation import create_chain, create_scenario_document
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.uplinks import Topology
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.uplinks import Topology
 
 
 def test_relay_of_distant_handhelds_ranks_first():

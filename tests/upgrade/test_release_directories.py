@@ -19,9 +19,9 @@ from support.commands import run_hub, run_line
 from support.processes import RUN_WITH_CLOCK_ERROR, start_command, start_process, wait_until
 
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.messaging.database import open_database
-from ridgemesh.messaging.recovery import prepare_database
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.recovery import prepare_database
 from ridgemesh.node.directory import load_node
 
 NODES_DIRECTORY = Path("district/nodes")

@@ -14,13 +14,19 @@ from click.core import ParameterSource
 
 from ridgemesh.cli.scenario_options import add_generator_options, page_option
 from ridgemesh.core.errors import InputError
-from ridgemesh.testbed.capacity import Trial, create_document, find_capacity, find_next_uplink, run_trial
-from ridgemesh.testbed.generator import GeneratorOptions, JsonObject
-from ridgemesh.testbed.pages.capacity_page import format_next_uplink, render_capacity_page
-from ridgemesh.testbed.report import format_times
-from ridgemesh.testbed.scenario import load_document
-from ridgemesh.testbed.traffic import TRAFFIC_OPTION_NAMES
-from ridgemesh.testbed.uplinks import Topology
+from ridgemesh.testbed.report.capacity import (
+    Trial,
+    create_document,
+    find_capacity,
+    find_next_uplink,
+    run_trial,
+)
+from ridgemesh.testbed.report.capacity_page import format_next_uplink, render_capacity_page
+from ridgemesh.testbed.report.summary import format_times
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, JsonObject
+from ridgemesh.testbed.scenario.model import load_document
+from ridgemesh.testbed.scenario.traffic import TRAFFIC_OPTION_NAMES
+from ridgemesh.testbed.scenario.uplinks import Topology
 
 
 def _parse_seeds(text: str) -> list[int]:

@@ -6,7 +6,7 @@ import click
 
 from ridgemesh.cli.listen_option import create_listen_option
 from ridgemesh.node.config import TcpAddress
-from ridgemesh.testbed.modems import MODEM_CLASSES
+from ridgemesh.testbed.sim.modems import MODEM_CLASSES
 
 
 @click.command("channel")

@@ -8,7 +8,7 @@ import click
 from ridgemesh.cli.report_output import print_report
 from ridgemesh.cli.scenario_options import add_replay_options
 from ridgemesh.node.config import parse_tcp_address
-from ridgemesh.testbed.scenario import load_scenario
+from ridgemesh.testbed.scenario.model import load_scenario
 
 if TYPE_CHECKING:
     from ridgemesh.testbed.monitor import RunMonitor

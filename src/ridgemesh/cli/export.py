@@ -13,9 +13,9 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.feeds.geojson import generate_geojson
 from ridgemesh.feeds.gpx import generate_gpx
 from ridgemesh.feeds.tracks import TrackQuery
-from ridgemesh.messaging.positions import is_position_source
-from ridgemesh.messaging.snapshot import open_current_snapshot
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.positions import is_position_source
+from ridgemesh.messaging.store.snapshot import open_current_snapshot
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.names import format_call_sign, resolve_all_addresses
 

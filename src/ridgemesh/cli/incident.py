@@ -15,19 +15,19 @@ from ridgemesh.cli.node_options import json_option, node_option
 from ridgemesh.cli.output import escape_text, format_time, print_json, print_record, print_records
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
+from ridgemesh.daemon.api.incident_schema import IncidentRecord
+from ridgemesh.daemon.api.timeline import format_incident
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.daemon.incident_schema import IncidentRecord
-from ridgemesh.daemon.timeline_api import format_incident
 from ridgemesh.feeds.gpx import generate_gpx
 from ridgemesh.feeds.timeline import TIMELINE_GENERATORS, describe_event, generate_csv, generate_html
 from ridgemesh.feeds.tracks import TrackQuery
 from ridgemesh.incident import incidents
 from ridgemesh.incident.archive import remove_positions
 from ridgemesh.incident.timeline import Timeline, TimelineEvent
-from ridgemesh.messaging.database import open_database
-from ridgemesh.messaging.positions import is_position_source
-from ridgemesh.messaging.snapshot import open_current_snapshot
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.positions import is_position_source
+from ridgemesh.messaging.store.snapshot import open_current_snapshot
 from ridgemesh.node.directory import ProvisionedNode, load_node, lock_directory
 from ridgemesh.node.files import stage_directory
 from ridgemesh.node.names import format_call_sign

@@ -11,8 +11,8 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import RADIO_ROLES, ROUTER_ROLES
 from ridgemesh.node.files import convert_storage_errors
 from ridgemesh.provisioning.sites import HANDHELD_COUNT_MAX, read_sites
-from ridgemesh.testbed.generator import GeneratorOptions
-from ridgemesh.testbed.scenario import save_document
+from ridgemesh.testbed.scenario.generator import GeneratorOptions
+from ridgemesh.testbed.scenario.model import save_document
 
 _HANDHELDS_PER_ROUTER = 15
 _INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -68,10 +68,10 @@ def command(
         raise InputError(
             "plan requires rasterio; install ridgemesh with its 'plan' extra: pip install '.[plan]'"
         )
-    from ridgemesh.testbed.plan.analysis import DistrictPlan
-    from ridgemesh.testbed.plan.elevation import ElevationGrid
-    from ridgemesh.testbed.plan.page import PlanReport
-    from ridgemesh.testbed.plan.propagation import LinkBudget, PropagationModel
+    from ridgemesh.testbed.scenario.plan.analysis import DistrictPlan
+    from ridgemesh.testbed.scenario.plan.elevation import ElevationGrid
+    from ridgemesh.testbed.scenario.plan.page import PlanReport
+    from ridgemesh.testbed.scenario.plan.propagation import LinkBudget, PropagationModel
 
     budget = LinkBudget(frequency_mhz, link_budget_db, handheld_loss_db)
     if any(map(math.isnan, budget)):

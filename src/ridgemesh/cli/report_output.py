@@ -7,7 +7,7 @@ from typing import Any
 
 import click
 
-from ridgemesh.testbed.report import format_times
+from ridgemesh.testbed.report.summary import format_times
 
 _PRINTED_VIOLATION_COUNT_MAX = 20
 _PRINTED_RADIO_COUNT = 3

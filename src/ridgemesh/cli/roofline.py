@@ -8,7 +8,7 @@ import click
 
 from ridgemesh.cli.scenario_options import scenario_argument
 from ridgemesh.core.errors import InputError
-from ridgemesh.testbed.scenario import load_scenario
+from ridgemesh.testbed.scenario.model import load_scenario
 
 
 @click.command("roofline")
@@ -18,7 +18,7 @@ def command(scenario_path: Path, as_json: bool) -> None:
     """Estimate the load that an ideal schedule carries in SCENARIO."""
     if find_spec("scipy") is None:
         raise InputError("roofline requires scipy; install ridgemesh with its 'roofline' extra")
-    from ridgemesh.testbed.roofline import compute_roofline
+    from ridgemesh.testbed.report.roofline import compute_roofline
 
     scenario = load_scenario(scenario_path)
     results = {

@@ -7,8 +7,8 @@ from typing import Any
 import click
 
 from ridgemesh.cli.scenario_options import add_generator_options
-from ridgemesh.testbed.generator import GeneratorOptions, generate_scenario
-from ridgemesh.testbed.scenario import save_document
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import save_document
 
 
 @click.command("scenario")

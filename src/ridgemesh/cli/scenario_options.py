@@ -6,8 +6,8 @@ from pathlib import Path
 
 import click
 
-from ridgemesh.testbed.generator import GeneratorOptions
-from ridgemesh.testbed.modems import MODEM_CLASSES
+from ridgemesh.testbed.scenario.generator import GeneratorOptions
+from ridgemesh.testbed.sim.modems import MODEM_CLASSES
 
 _Callback = Callable[..., None]
 

@@ -12,9 +12,9 @@ from ridgemesh.cli.report_output import print_report
 from ridgemesh.cli.scenario_options import add_replay_options, page_option
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import RADIO_ROLES
-from ridgemesh.testbed.battery import Battery
-from ridgemesh.testbed.pages.run_page import render_run_page
-from ridgemesh.testbed.scenario import load_scenario
+from ridgemesh.testbed.report.battery import Battery
+from ridgemesh.testbed.report.run_page import render_run_page
+from ridgemesh.testbed.scenario.model import load_scenario
 
 
 def _parse_batteries(values: Sequence[tuple[str, float, float, float]]) -> dict[Role, Battery]:
@@ -60,7 +60,7 @@ def command(
 
     Exits 1 if a promise is broken.
     """
-    from ridgemesh.testbed.simulator import Simulator
+    from ridgemesh.testbed.sim.simulator import Simulator
 
     scenario = replace(load_scenario(scenario_path, modem), batteries=batteries)
     if duty_cycle is not None:

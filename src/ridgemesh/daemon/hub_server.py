@@ -6,8 +6,8 @@ from collections.abc import Sequence
 from functools import partial
 from random import SystemRandom
 
-from ridgemesh.backbone.federation import PeerState
-from ridgemesh.backbone.hub import Hub
+from ridgemesh.backbone.hub.federation import PeerState
+from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.daemon.connection import BoundedConnection, enable_keepalive, open_listener
 from ridgemesh.daemon.driver import Driver

@@ -15,17 +15,17 @@ from typing import TYPE_CHECKING, Any, Protocol, cast
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.daemon.api import NodeApi
+from ridgemesh.daemon.api.events import EventBroker
+from ridgemesh.daemon.api.http_server import HttpServer
+from ridgemesh.daemon.api.mailbox import Mailbox
+from ridgemesh.daemon.api.membership import register_membership_routes
+from ridgemesh.daemon.api.operations import register_operations_routes
+from ridgemesh.daemon.api.routes import NodeApi
+from ridgemesh.daemon.api.schema import API_HOST
 from ridgemesh.daemon.devices.factory import create_modem
 from ridgemesh.daemon.driver import NodeDriver
-from ridgemesh.daemon.events import EventBroker
 from ridgemesh.daemon.flash import FileFlash
-from ridgemesh.daemon.http_server import HttpServer
-from ridgemesh.daemon.mailbox import Mailbox
-from ridgemesh.daemon.membership_api import register_membership_routes
-from ridgemesh.daemon.operations_api import register_operations_routes
 from ridgemesh.daemon.port_file import PortFile
-from ridgemesh.daemon.schema import API_HOST
 from ridgemesh.daemon.tasks import wait_for_first, wait_for_stop_signal
 from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
@@ -44,7 +44,7 @@ from ridgemesh.node.memory import measure_status
 
 # Modules that only some nodes use are imported where they are needed, to keep an idle node small.
 if TYPE_CHECKING:
-    from ridgemesh.daemon.tracker import PositionTracker
+    from ridgemesh.daemon.devices.gpsd import PositionTracker
     from ridgemesh.node.endpoint import EndpointNode
 
 # Thread stacks count against the memory limit. Threads serve only the watchdog and blocking I/O.
@@ -126,7 +126,7 @@ class NodeService:
             )
 
     async def _prepare_database(self) -> None:
-        from ridgemesh.messaging.recovery import prepare_database
+        from ridgemesh.messaging.store.recovery import prepare_database
 
         # Checking or upgrading a large file takes longer than the watchdog lets the event loop stall.
         node = self._provisioned
@@ -147,7 +147,7 @@ class NodeService:
             flash = resources.enter_context(closing(FileFlash(layout.flash)))
         if config.role in ENDPOINT_ROLES:
             from ridgemesh.daemon.host import SystemHost
-            from ridgemesh.messaging.database import open_database
+            from ridgemesh.messaging.store.database import open_database
 
             database = resources.enter_context(closing(open_database(layout.database)))
             endpoint = EndpointPorts(
@@ -178,7 +178,7 @@ class NodeService:
     def _create_integrations(self, mailbox: Mailbox) -> None:
         config = self._provisioned.config
         if config.gpsd:
-            from ridgemesh.daemon.tracker import PositionTracker
+            from ridgemesh.daemon.devices.gpsd import PositionTracker
 
             self._integrations["gpsd"] = PositionTracker(
                 config.gpsd,
@@ -190,7 +190,7 @@ class NodeService:
             )
         if not (config.cot or config.caltopo_url):
             return
-        from ridgemesh.daemon.feeds import CalTopoFeed, CotFeed, FeedArbiter
+        from ridgemesh.daemon.feeds.senders import CalTopoFeed, CotFeed, FeedArbiter
 
         arbiter = FeedArbiter(cast("EndpointNode", self._driver.node).replica, self._driver.get_time_s)
         if config.cot:
@@ -203,11 +203,11 @@ class NodeService:
             )
 
     def _register_incident_routes(self, server: HttpServer, mailbox: Mailbox) -> None:
-        from ridgemesh.daemon.console import Console
-        from ridgemesh.daemon.field_api import FieldApi
-        from ridgemesh.daemon.incident_api import IncidentApi
-        from ridgemesh.daemon.team_api import TeamApi
-        from ridgemesh.daemon.timeline_api import TimelineApi
+        from ridgemesh.daemon.api.field import FieldApi
+        from ridgemesh.daemon.api.incident import IncidentApi
+        from ridgemesh.daemon.api.teams import TeamApi
+        from ridgemesh.daemon.api.timeline import TimelineApi
+        from ridgemesh.daemon.console.routes import Console
 
         Console(server, self._provisioned.config, self._provisioned.layout.directory)
         tracker = cast("PositionTracker | None", self._integrations.get("gpsd"))

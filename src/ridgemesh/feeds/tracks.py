@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from ridgemesh.incident.markers import list_markers
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.messages import MessageStore
 
 _POINT_COLUMNS = "fixed_at_s, lat, lon, altitude_m, accuracy_m"
 _POSITIONS = "FROM inbox WHERE lat IS NOT NULL AND fixed_at_s >= ? AND fixed_at_s < ?"

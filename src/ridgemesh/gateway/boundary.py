@@ -16,27 +16,27 @@ from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.core.ports import Flash, RadioParameters, UplinkPort
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.gateway.aggregation import FIRST_ID_BYTES_MAX, FirstIdCache, ProofAggregator
-from ridgemesh.gateway.announce_store import AnnounceStore
-from ridgemesh.gateway.attachments import Attachments, RadioPort
-from ridgemesh.gateway.backlog import RadioBacklog
-from ridgemesh.gateway.boot_counter import BootCounter
-from ridgemesh.gateway.entries import EntryKind, PathState, Record
-from ridgemesh.gateway.filter import BoundaryFilter, Verdict
-from ridgemesh.gateway.handheld_cache import FACT_BYTES_MAX, HandheldCache
-from ridgemesh.gateway.hold_queue import HoldQueue
-from ridgemesh.gateway.inbound import InboundForwarder
-from ridgemesh.gateway.journal import Journal
-from ridgemesh.gateway.messages import MEMBER_KINDS, Result, parse_delivery, parse_report
-from ridgemesh.gateway.outbound import OutboundForwarder
-from ridgemesh.gateway.paths import PathKeeper
-from ridgemesh.gateway.peers import PeerChannel
-from ridgemesh.gateway.replication import Replicator
-from ridgemesh.gateway.routing import DeliveryRouter
-from ridgemesh.gateway.whitelist import Whitelist
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.gateway.forwarding.aggregation import FIRST_ID_BYTES_MAX, FirstIdCache, ProofAggregator
+from ridgemesh.gateway.forwarding.backlog import RadioBacklog
+from ridgemesh.gateway.forwarding.inbound import InboundForwarder
+from ridgemesh.gateway.forwarding.outbound import OutboundForwarder
+from ridgemesh.gateway.paths.announce_store import AnnounceStore
+from ridgemesh.gateway.paths.state_machine import PathKeeper
+from ridgemesh.gateway.peers.attachments import Attachments, RadioPort
+from ridgemesh.gateway.peers.channel import PeerChannel
+from ridgemesh.gateway.peers.hold_queue import HoldQueue
+from ridgemesh.gateway.peers.messages import MEMBER_KINDS, Result, parse_delivery, parse_report
+from ridgemesh.gateway.peers.replication import Replicator
+from ridgemesh.gateway.peers.routing import DeliveryRouter
+from ridgemesh.gateway.whitelist.boot_counter import BootCounter
+from ridgemesh.gateway.whitelist.entries import EntryKind, PathState, Record
+from ridgemesh.gateway.whitelist.filter import BoundaryFilter, Verdict
+from ridgemesh.gateway.whitelist.handheld_cache import FACT_BYTES_MAX, HandheldCache
+from ridgemesh.gateway.whitelist.journal import Journal
+from ridgemesh.gateway.whitelist.tables import Whitelist
 
 RADIO_STATE_BYTES_MIN = 11_100
 

@@ -6,7 +6,7 @@ from contextlib import suppress
 from ridgemesh.incident.incidents import Incident
 from ridgemesh.incident.timeline import IS_POSITION_REPORT
 from ridgemesh.messaging.log_entries import compute_message_key
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.messages import MessageStore
 
 # The newest row stays, because SQLite would issue its id again.
 _ARCHIVED_ROWS = f"""

@@ -4,7 +4,6 @@ from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.conversations import dismiss_urgent_message
 from ridgemesh.messaging.groups import GROUP_PAGE_SIZE_DEFAULT
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
@@ -16,7 +15,8 @@ from ridgemesh.messaging.model import (
     OutboxMessage,
 )
 from ridgemesh.messaging.notices import get_notice
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.conversations import dismiss_urgent_message
+from ridgemesh.messaging.store.messages import MessageStore
 
 _GROUP_ROWS = "WHERE notice_kind IN ('group', 'callout')"
 _ANSWER_ROWS = "WHERE notice_kind = 'answer' AND notice_id = ?"

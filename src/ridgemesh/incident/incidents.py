@@ -6,7 +6,7 @@ from typing import NamedTuple
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.log_entries import IncidentEntry
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.messages import MessageStore
 
 NAME_LENGTH_MAX = 80
 

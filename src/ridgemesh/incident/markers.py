@@ -17,7 +17,7 @@ from ridgemesh.messaging.model import (
     NoticeKind,
     OutboxMessage,
 )
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.messages import MessageStore
 
 MARKER_LIFETIME_S = 72 * 3600  # On maps and in live feeds.
 REMOVAL_EXPIRY_S = 12 * 3600

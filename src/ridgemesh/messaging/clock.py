@@ -11,7 +11,7 @@ from contextlib import suppress
 from typing import Protocol
 
 from ridgemesh.core.errors import StorageError
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.messages import MessageStore
 
 CHECKPOINT_INTERVAL_S = 60.0  # A power loss discards at most this much steady time.
 

@@ -8,11 +8,12 @@ from random import Random
 from typing import Protocol
 
 from ridgemesh.core.errors import StorageError
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet
 from ridgemesh.crypto.envelope import Label, PairwiseKeys, derive_pairwise_keys
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Member, Role, Roster
 from ridgemesh.messaging.clock import HostPort, SteadyClock
-from ridgemesh.messaging.inbox_order import WrittenOrder, compute_order_columns, derive_order, is_duplicate
+from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.incident_log import IncidentLog
 from ridgemesh.messaging.log_entries import ContactEntry, MessageEntry
 from ridgemesh.messaging.model import (
@@ -24,10 +25,14 @@ from ridgemesh.messaging.model import (
     OutboxMessage,
 )
 from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
-from ridgemesh.messaging.quota import charge_quota
-from ridgemesh.messaging.records import MessageRecord, encode_record
-from ridgemesh.messaging.store import MessageStore
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet
+from ridgemesh.messaging.store.inbox_order import (
+    WrittenOrder,
+    compute_order_columns,
+    derive_order,
+    is_duplicate,
+)
+from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.quota import charge_quota
 
 _KEY_CACHE_SIZE = 1024
 _CONTACT_INTERVAL_S = 60  # The incident log gets at most one contact of a member in this time.

@@ -6,10 +6,10 @@ from typing import Any, NamedTuple
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES
 from ridgemesh.messaging.assignments import list_other_assigned_members
-from ridgemesh.messaging.conversations import OUTBOX_ORDER
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import DEFAULT_EXPIRY_S, MessageStatus, Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_notice, submit_notice
+from ridgemesh.messaging.store.conversations import OUTBOX_ORDER
 
 GROUP_PAGE_SIZE_DEFAULT = 20
 

@@ -11,13 +11,7 @@ from typing import NamedTuple
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.crypto.stored_proof import StoredProof
-from ridgemesh.messaging.conversations import dismiss_urgent_message
-from ridgemesh.messaging.inbox_order import (
-    PROMPT_AGE_S_MAX,
-    WrittenOrder,
-    compute_order_columns,
-    is_duplicate,
-)
+from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, MessageRecord, parse_message_record
 from ridgemesh.messaging.log_entries import (
     ArchivedEntry,
     ContactEntry,
@@ -37,8 +31,14 @@ from ridgemesh.messaging.model import (
     OutboxMessage,
     is_position_report,
 )
-from ridgemesh.messaging.records import ORDER_KEY_COUNT, MessageRecord, parse_message_record
-from ridgemesh.messaging.store import ConstraintError, EncodedMessage, MessageStore
+from ridgemesh.messaging.store.conversations import dismiss_urgent_message
+from ridgemesh.messaging.store.inbox_order import (
+    PROMPT_AGE_S_MAX,
+    WrittenOrder,
+    compute_order_columns,
+    is_duplicate,
+)
+from ridgemesh.messaging.store.messages import ConstraintError, EncodedMessage, MessageStore
 
 EMPTY_DIGEST = 0
 ALARM_AGE_S_MAX = 72 * 3600  # An older emergency message is history, and is only unread.

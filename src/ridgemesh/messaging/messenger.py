@@ -6,14 +6,18 @@ from contextlib import contextmanager
 from typing import Any
 
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
-from ridgemesh.messaging.broadcasts import BroadcastExchange
 from ridgemesh.messaging.clock import CHECKPOINT_INTERVAL_S
 from ridgemesh.messaging.command import MISSING_KEY_WARNING
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.fanout import NoticeFanout
-from ridgemesh.messaging.members import MemberExchange
+from ridgemesh.messaging.delivery.broadcasts import BroadcastExchange
+from ridgemesh.messaging.delivery.fanout import NoticeFanout
+from ridgemesh.messaging.delivery.members import MemberExchange
+from ridgemesh.messaging.delivery.outbox import Outbox
+from ridgemesh.messaging.delivery.records import CREATED_AT_S_MAX, MessageRecord
+from ridgemesh.messaging.lxmf.outsiders import OutsiderExchange
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
     DEFAULT_EXPIRY_S,
@@ -28,15 +32,11 @@ from ridgemesh.messaging.model import (
     PendingReason,
 )
 from ridgemesh.messaging.network import POLL_INTERVAL_S
-from ridgemesh.messaging.outbox import Outbox
-from ridgemesh.messaging.outsiders import OutsiderExchange
-from ridgemesh.messaging.quota import QuotaError
-from ridgemesh.messaging.records import CREATED_AT_S_MAX, MessageRecord
 from ridgemesh.messaging.shared_outbox import SharedOutbox
 from ridgemesh.messaging.sharing import is_message_shared
 from ridgemesh.messaging.sos_repeats import SosRepeater
-from ridgemesh.messaging.store import LOST_MESSAGE_COUNTER, RECOVERY_COUNTER
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.messaging.store.messages import LOST_MESSAGE_COUNTER, RECOVERY_COUNTER
+from ridgemesh.messaging.store.quota import QuotaError
 from ridgemesh.radio.payloads import Payload
 
 IDEMPOTENCY_KEY_BYTES_MAX = 256

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Protocol
 
-from ridgemesh.radio.packet import Packet
+from ridgemesh.core.radio_packet import Packet
 
 POLL_INTERVAL_S = 1.0
 

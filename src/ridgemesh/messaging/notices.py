@@ -17,7 +17,7 @@ from ridgemesh.messaging.model import (
     Notice,
     OutboxMessage,
 )
-from ridgemesh.messaging.store import LOST_MESSAGE_TEXT, MessageStore, get_resend_key
+from ridgemesh.messaging.store.messages import LOST_MESSAGE_TEXT, MessageStore, get_resend_key
 
 
 class Delivery(NamedTuple):

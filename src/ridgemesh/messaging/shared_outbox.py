@@ -10,10 +10,10 @@ from contextlib import suppress
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.members import MemberExchange
+from ridgemesh.messaging.delivery.members import MemberExchange
+from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.model import OutboxMessage
 from ridgemesh.messaging.network import POLL_INTERVAL_S
-from ridgemesh.messaging.outbox import STORAGE_RETRY_S, Outbox
 
 
 class SharedOutbox:

@@ -6,7 +6,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, is_position_report
-from ridgemesh.messaging.store import EncodedMessage
+from ridgemesh.messaging.store.messages import EncodedMessage
 
 
 def is_message_shared(

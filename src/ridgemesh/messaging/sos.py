@@ -5,7 +5,6 @@ from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
-from ridgemesh.messaging.conversations import get_steady_time_s
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
@@ -17,7 +16,8 @@ from ridgemesh.messaging.model import (
     OutboxMessage,
 )
 from ridgemesh.messaging.notices import Delivery, clamp_fix_age_s, get_notice, list_deliveries, submit_notice
-from ridgemesh.messaging.positions import Position
+from ridgemesh.messaging.store.conversations import get_steady_time_s
+from ridgemesh.messaging.store.positions import Position
 from ridgemesh.messaging.teams import LastContact, list_last_contacts
 
 SOS_EXPIRY_S = 6 * 3600

@@ -9,13 +9,16 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
 from ridgemesh.core.errors import StorageError
+from ridgemesh.core.radio_packet import Packet
 from ridgemesh.crypto.envelope import TAG_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.assignments import list_teammates
-from ridgemesh.messaging.broadcasts import BroadcastExchange
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.fanout import NoticeFanout
-from ridgemesh.messaging.members import MemberExchange
+from ridgemesh.messaging.delivery.broadcasts import BroadcastExchange
+from ridgemesh.messaging.delivery.fanout import NoticeFanout
+from ridgemesh.messaging.delivery.members import MemberExchange
+from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S
+from ridgemesh.messaging.delivery.records import ENVELOPE_BYTES_MAX, MessageRecord, encode_record
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
     DEFAULT_EXPIRY_S,
@@ -25,10 +28,7 @@ from ridgemesh.messaging.model import (
     NoticeKind,
     OutboxMessage,
 )
-from ridgemesh.messaging.outbox import STORAGE_RETRY_S
-from ridgemesh.messaging.records import ENVELOPE_BYTES_MAX, MessageRecord, encode_record
-from ridgemesh.messaging.store import MessageStore
-from ridgemesh.radio.packet import Packet
+from ridgemesh.messaging.store.messages import MessageStore
 
 OPEN_INTERVAL_S = 140.0  # With its transit, a repetition reaches a new coordinator within 3 minutes.
 ACKNOWLEDGED_INTERVAL_S = 900.0

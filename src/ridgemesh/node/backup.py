@@ -9,8 +9,8 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.messaging.damage import has_structural_damage
-from ridgemesh.messaging.snapshot import open_snapshot
+from ridgemesh.messaging.store.damage import has_structural_damage
+from ridgemesh.messaging.store.snapshot import open_snapshot
 from ridgemesh.node.directory import load_node, lock_directory
 from ridgemesh.node.files import convert_storage_errors, stage_directory, sync_directory
 from ridgemesh.node.layout import NodeLayout

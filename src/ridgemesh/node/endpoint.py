@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS
 from ridgemesh.node.base import Node, NodeContext
-from ridgemesh.radio.packet import UPLINK_ADDRESS
 
 if TYPE_CHECKING:
     from ridgemesh.incident.replica import Replica
@@ -29,7 +29,7 @@ def create_messenger(
     # Drivers import this module for every role, and relays must not load SQLite.
     from ridgemesh.messaging.context import MessagingContext
     from ridgemesh.messaging.messenger import Messenger
-    from ridgemesh.messaging.store import MessageStore
+    from ridgemesh.messaging.store.messages import MessageStore
 
     ports, membership = context.endpoint, context.membership
     assert ports is not None, f"role {context.role.name} requires endpoint ports"

@@ -4,10 +4,11 @@ from typing import Any
 
 from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.core.arena import Arena
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
-from ridgemesh.gateway.admission import explain_admission
 from ridgemesh.gateway.boundary import Boundary
-from ridgemesh.gateway.retransmissions import RetransmissionLimiter
+from ridgemesh.gateway.forwarding.retransmissions import RetransmissionLimiter
+from ridgemesh.gateway.whitelist.admission import explain_admission
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.health_exchange import list_collectors
@@ -15,7 +16,6 @@ from ridgemesh.node.health_report import ADDRESS, GATEWAY_INTERVAL_S, encode_lin
 from ridgemesh.node.health_trace import TRACE_REQUEST, TRACE_RESULT, TraceResult
 from ridgemesh.node.relay import RouterNode
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 
 class GatewayNode(RouterNode):

@@ -6,11 +6,11 @@ from typing import Any
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
 from ridgemesh.node.radio_node import RadioNode
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.payloads import AnnounceRequest, create_outbound_packet, parse_payload, sign_announce
 
 # The radio field has 32 bits. The margin leaves room to count on from a clock set far ahead.

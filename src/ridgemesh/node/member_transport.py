@@ -7,9 +7,10 @@ from random import Random
 
 from ridgemesh.backbone.member_channel import MemberChannel, Message, MessageType
 from ridgemesh.core.bounded import insert_bounded
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.roster import Role
-from ridgemesh.gateway.dispatch import CoordinatorDeliveryState, Dispatcher, PendingDelivery
-from ridgemesh.gateway.messages import (
+from ridgemesh.gateway.peers.dispatch import CoordinatorDeliveryState, Dispatcher, PendingDelivery
+from ridgemesh.gateway.peers.messages import (
     MEMBER_KINDS,
     Delivery,
     DeliveryFlag,
@@ -19,7 +20,6 @@ from ridgemesh.gateway.messages import (
     parse_delivery,
     parse_report,
 )
-from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 # A gateway transmits the first reply to a message for command. The delay gives each retry another winner.

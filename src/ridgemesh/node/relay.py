@@ -1,12 +1,12 @@
 """The relay role, and the base class that it shares with the gateway."""
 
 from ridgemesh.core.arena import Arena, Region
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.node.base import NodeContext
 from ridgemesh.node.health_report import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S
 from ridgemesh.node.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
 from ridgemesh.node.radio_node import RadioNode
 from ridgemesh.radio.broadcast import CellBroadcaster
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.peers import PeerPort
 
 _REPORT_WAIT_S = RELAY_INTERVAL_MAX_S - RELAY_INTERVAL_MIN_S

@@ -9,9 +9,9 @@ from collections.abc import Callable, Iterable
 from random import Random
 
 from ridgemesh.core.arena import Arena
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.radio.link.queue import compute_digest
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.tables import RecentKeys
 
 # A payload starts with its group: the short address of any member of the team, or GROUP_EVERYONE.

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.radio.frame import ITEM_PAYLOAD_BYTES_MAX, PACKET_OVERHEAD_BYTES_MAX
+from ridgemesh.radio.wire.frame import ITEM_PAYLOAD_BYTES_MAX, PACKET_OVERHEAD_BYTES_MAX
 
 WINDOW_S = 3600
 

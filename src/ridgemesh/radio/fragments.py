@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.radio.frame import Hop
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.radio.link.queue import PacketQueue, compute_digest
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.wire.frame import Hop
 
 _HEADER = struct.Struct(">B2sB")  # packet kind, transfer id, index and count - 1 in 4 bits each
 _REASSEMBLY_BYTES = 1024  # The largest packet at the smallest MTU, or the first halves of six others.

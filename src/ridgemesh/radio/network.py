@@ -8,30 +8,30 @@ from typing import Any
 from ridgemesh.core.arena import Arena, Region
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.ports import ModemPort, RadioParameters
+from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.access.contention import ChannelAccess
 from ridgemesh.radio.access.modem import Modem
-from ridgemesh.radio.authentication import FrameAuthenticator
 from ridgemesh.radio.clock import MeshClock, compute_time_scale
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.duty_cycle import DutyCycleLimiter
 from ridgemesh.radio.fragments import fragment_packet
-from ridgemesh.radio.frame import (
-    ITEM_PAYLOAD_BYTES_MAX,
-    PACKET_OVERHEAD_BYTES_MAX,
-    can_encode_packet,
-    parse_frame,
-)
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_digest
-from ridgemesh.radio.packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.forwarder import Forwarder
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.locations import Presence
 from ridgemesh.radio.routing.peers import PeerGateways, PeerPort
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
+from ridgemesh.radio.wire.authentication import FrameAuthenticator
+from ridgemesh.radio.wire.frame import (
+    ITEM_PAYLOAD_BYTES_MAX,
+    PACKET_OVERHEAD_BYTES_MAX,
+    can_encode_packet,
+    parse_frame,
+)
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 from ridgemesh.radio.wire.routing_items import parse_relay_report
 

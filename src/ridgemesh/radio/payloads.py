@@ -8,8 +8,8 @@ from typing import Any, NamedTuple
 
 from ridgemesh.backbone.announce import create_announce, encode_app_data
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.identity import ADDRESS_BYTES, PUBLIC_KEY_BYTES, SIGNATURE_BYTES, Identity
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 
 COMMAND_ADDRESS = 0x1FFF  # As a destination, every coordinator. No roster assigns this short address.
 PREFIX_BYTES = 4  # Names an address, packet hash or link id that the receiver already holds.

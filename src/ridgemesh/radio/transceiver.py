@@ -3,10 +3,15 @@
 from typing import Protocol
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
-from ridgemesh.radio.authentication import FrameAuthenticator, Freshness
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.frame import (
+from ridgemesh.radio.link.builder import select_entries
+from ridgemesh.radio.link.layer import LinkLayer
+from ridgemesh.radio.routing.handheld import HandheldRouter
+from ridgemesh.radio.routing.relay import RelayRouter
+from ridgemesh.radio.wire.authentication import FrameAuthenticator, Freshness
+from ridgemesh.radio.wire.frame import (
     FRAME_OVERHEAD_BYTES,
     SEQUENCE_MODULUS,
     TAG_BYTES,
@@ -17,11 +22,6 @@ from ridgemesh.radio.frame import (
     get_frame_id,
     parse_frame,
 )
-from ridgemesh.radio.link.builder import select_entries
-from ridgemesh.radio.link.layer import LinkLayer
-from ridgemesh.radio.packet import PacketKind
-from ridgemesh.radio.routing.handheld import HandheldRouter
-from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.wire.routing_items import encode_beacon, encode_solicitation
 
 _RESERVED_BYTES = 4  # A next hop, and padding.

@@ -2,8 +2,8 @@
 
 from typing import Protocol
 
-from ridgemesh.testbed.medium import ModemHost
-from ridgemesh.testbed.scenario import CalloutEvent, Disk, SendEvent
+from ridgemesh.testbed.scenario.model import CalloutEvent, Disk, SendEvent
+from ridgemesh.testbed.sim.medium import ModemHost
 
 
 class ModemControl(Protocol):

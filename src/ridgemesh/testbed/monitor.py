@@ -5,13 +5,13 @@ from typing import Any, TextIO
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import RADIO_ROLES
-from ridgemesh.testbed.district import District, create_random
-from ridgemesh.testbed.medium import Medium
-from ridgemesh.testbed.modems import get_modem_class
 from ridgemesh.testbed.recorder import Recorder
-from ridgemesh.testbed.report import create_report
-from ridgemesh.testbed.scenario import Event, FloodEvent, Scenario, SetLinksEvent
-from ridgemesh.testbed.scheduler import Scheduler
+from ridgemesh.testbed.report.summary import create_report
+from ridgemesh.testbed.scenario.district import District, create_random
+from ridgemesh.testbed.scenario.model import Event, FloodEvent, Scenario, SetLinksEvent
+from ridgemesh.testbed.sim.medium import Medium
+from ridgemesh.testbed.sim.modems import get_modem_class
+from ridgemesh.testbed.sim.scheduler import Scheduler
 
 
 class RunMonitor:

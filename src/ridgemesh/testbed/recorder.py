@@ -10,18 +10,18 @@ from typing import Any, TextIO
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.stored_proof import ProofFields, StoredProof, parse_proof_fields
 from ridgemesh.messaging.model import EventKind, InboxMessage, MessageEvent, Notice
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.config import ROUTER_ROLES
-from ridgemesh.radio.frame import measure_frame
-from ridgemesh.testbed.airtime import RadioTimeCounter
+from ridgemesh.radio.wire.frame import measure_frame
 from ridgemesh.testbed.checker.boundary import BoundaryChecker
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.messages import MessageChecker, is_same_content
 from ridgemesh.testbed.checker.state import StateChecker
-from ridgemesh.testbed.district import District
-from ridgemesh.testbed.medium import Link
-from ridgemesh.testbed.scenario import CalloutEvent, Disk, FaultType, Scenario, SendEvent
-from ridgemesh.testbed.scheduler import SIMULATED_UTC_ORIGIN_S, Scheduler
+from ridgemesh.testbed.report.airtime import RadioTimeCounter
+from ridgemesh.testbed.scenario.district import District
+from ridgemesh.testbed.scenario.model import CalloutEvent, Disk, FaultType, Scenario, SendEvent
+from ridgemesh.testbed.sim.medium import Link
+from ridgemesh.testbed.sim.scheduler import SIMULATED_UTC_ORIGIN_S, Scheduler
 
 
 class Recorder:

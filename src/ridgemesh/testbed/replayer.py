@@ -5,12 +5,10 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import cycle, islice
 
 from ridgemesh.node.config import ROUTER_ROLES
-from ridgemesh.testbed.backbone_network import LOAD_INTERVAL_S, BackboneNetwork
-from ridgemesh.testbed.district import District, create_random
 from ridgemesh.testbed.driver import Driver, ModemControl
-from ridgemesh.testbed.load import generate_announces, generate_flood
 from ridgemesh.testbed.recorder import Recorder
-from ridgemesh.testbed.scenario import (
+from ridgemesh.testbed.scenario.district import District, create_random
+from ridgemesh.testbed.scenario.model import (
     BurstEvent,
     CalloutEvent,
     Disk,
@@ -21,7 +19,9 @@ from ridgemesh.testbed.scenario import (
     Scenario,
     SendEvent,
 )
-from ridgemesh.testbed.scheduler import Scheduler
+from ridgemesh.testbed.sim.backbone_network import LOAD_INTERVAL_S, BackboneNetwork
+from ridgemesh.testbed.sim.load import generate_announces, generate_flood
+from ridgemesh.testbed.sim.scheduler import Scheduler
 
 STALE_DISK_AGE_S = 1200
 STATUS_INTERVAL_S = 60

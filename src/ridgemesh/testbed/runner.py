@@ -4,15 +4,15 @@ from collections.abc import Sequence
 from functools import partial
 from typing import TextIO
 
-from ridgemesh.backbone.hub import Hub
-from ridgemesh.testbed.backbone_network import BackboneNetwork, HubFactory
-from ridgemesh.testbed.district import District, create_random
+from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.testbed.driver import Driver
-from ridgemesh.testbed.load import HUB_TRANSPORT_ID
 from ridgemesh.testbed.monitor import RunMonitor
 from ridgemesh.testbed.replayer import EventReplayer
-from ridgemesh.testbed.scenario import Event, Scenario
-from ridgemesh.testbed.scheduler import Scheduler
+from ridgemesh.testbed.scenario.district import District, create_random
+from ridgemesh.testbed.scenario.model import Event, Scenario
+from ridgemesh.testbed.sim.backbone_network import BackboneNetwork, HubFactory
+from ridgemesh.testbed.sim.load import HUB_TRANSPORT_ID
+from ridgemesh.testbed.sim.scheduler import Scheduler
 
 
 class ScenarioRunner(EventReplayer):

@@ -14,7 +14,7 @@ from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.updates.messages import MessageType, UpdateMessage, parse_message
 from ridgemesh.node.updates.updater import KEY_SWITCH_AGE_S, MembershipUpdater
 from ridgemesh.radio.clock import compute_time_scale
-from ridgemesh.radio.frame import TAG_BYTES, Frame, StandaloneType, encode_standalone_frame
+from ridgemesh.radio.wire.frame import TAG_BYTES, Frame, StandaloneType, encode_standalone_frame
 
 _NO_ADDRESS = 0
 _ADDRESS_BYTES = 2

@@ -7,10 +7,10 @@ handhelds in range follow it, and every backoff window grows as 2**level.
 import math
 from typing import Protocol
 
+from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.queue import QueueEntry
-from ridgemesh.radio.packet import RETRY_TIMEOUT_S, Packet, PacketKind
 
 _GAIN = 0.4
 _RETRY_SHARE_TARGET = 0.44

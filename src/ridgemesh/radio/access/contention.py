@@ -2,14 +2,14 @@
 
 import math
 
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.access.modem import Modem
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.link.layer import LinkLayer
-from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.transceiver import Transceiver
+from ridgemesh.radio.wire.frame import Frame
 from ridgemesh.radio.wire.routing_items import FULL_LEVEL
 
 # Nodes that wait for the same frame to end collide if they start in one slot.

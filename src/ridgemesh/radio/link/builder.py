@@ -1,9 +1,9 @@
 """Selects the packets of one frame."""
 
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.frame import encode_hop
 from ridgemesh.radio.link.layer import LinkLayer, needs_ack, rank_entry
 from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
+from ridgemesh.radio.wire.frame import encode_hop
 
 _PAYLOAD_BYTES_MAX = 140  # A longer frame saves little, and a hidden node is more likely to break it.
 _OVERDUE_AGE_S = 60.0

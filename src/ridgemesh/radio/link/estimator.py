@@ -6,8 +6,8 @@ from typing import Any, NamedTuple
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.frame import SEQUENCE_MODULUS, Frame
 from ridgemesh.radio.tables import AddressTable
+from ridgemesh.radio.wire.frame import SEQUENCE_MODULUS, Frame
 from ridgemesh.radio.wire.routing_items import DEPTH_MAX, UPTIME_MAX_S, UPTIME_STEP_S, Beacon
 
 NEIGHBOR_COUNT_MAX = {Role.HANDHELD: 8, Role.RELAY: 40, Role.GATEWAY: 32}

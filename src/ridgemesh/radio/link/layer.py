@@ -18,10 +18,10 @@ from collections.abc import Collection, Iterable, Sequence
 from typing import Protocol
 
 from ridgemesh.core.arena import Region
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.frame import ACK_BYTES, SEQUENCE_MODULUS, Frame, Hop
 from ridgemesh.radio.link.feedback import NOTICE_COPY_COUNT, Feedback, create_notice
 from ridgemesh.radio.link.queue import (
     AWAITS_PROOF_FLAG,
@@ -33,7 +33,7 @@ from ridgemesh.radio.link.queue import (
     compute_digest,
     create_stamp,
 )
-from ridgemesh.radio.packet import NEARBY_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.wire.frame import ACK_BYTES, SEQUENCE_MODULUS, Frame, Hop
 from ridgemesh.radio.wire.proofs import list_recipients
 
 _QUEUE_BYTES = {Role.HANDHELD: 5000, Role.RELAY: 6000, Role.GATEWAY: 3000}  # A gateway borrows more.

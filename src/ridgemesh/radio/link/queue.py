@@ -8,9 +8,9 @@ from hashlib import blake2s
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Region
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.core.result_cache import cache_in_simulation
-from ridgemesh.radio.frame import ACK_BYTES, Hop
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.radio.wire.frame import ACK_BYTES, Hop
 
 FRAME_IDS_BYTES = 3 * ACK_BYTES
 

@@ -4,18 +4,18 @@ import math
 from collections.abc import Callable
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import Reassembler
-from ridgemesh.radio.frame import ATTEMPT_ID_COUNT, Frame, Hop
 from ridgemesh.radio.link.layer import LinkLayer, is_new_message
 from ridgemesh.radio.link.queue import EntryState, compute_age_s, compute_digest
-from ridgemesh.radio.packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.peers import PeerGateways
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import RecentKeys
+from ridgemesh.radio.wire.frame import ATTEMPT_ID_COUNT, Frame, Hop
 from ridgemesh.radio.wire.proofs import list_recipients
 from ridgemesh.radio.wire.routing_items import parse_relay_report
 

@@ -3,15 +3,15 @@
 import math
 from typing import NamedTuple
 
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.frame import Frame
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
-from ridgemesh.radio.packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.beacons import estimate_busy_share
 from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.addresses import encode_addresses
+from ridgemesh.radio.wire.frame import Frame
 from ridgemesh.radio.wire.routing_items import ANY_RELAY, UPTIME_MAX_S, UPTIME_STEP_S, Beacon, Solicitation
 
 _HANDHELD_HYSTERESIS = 0.6

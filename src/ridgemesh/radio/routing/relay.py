@@ -3,17 +3,17 @@
 import math
 from collections.abc import Iterable
 
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.frame import Frame, Hop
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
-from ridgemesh.radio.packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.beacons import BeaconSchedule
 from ridgemesh.radio.routing.locations import LocationTable, Presence, RelayTree
 from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX, Reporter
 from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.wire.addresses import parse_addresses
+from ridgemesh.radio.wire.frame import Frame, Hop
 from ridgemesh.radio.wire.routing_items import (
     ANY_RELAY,
     DEPTH_MAX,

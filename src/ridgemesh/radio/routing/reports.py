@@ -2,9 +2,9 @@
 
 import math
 
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import LinkEstimator
-from ridgemesh.radio.packet import PacketKind
 from ridgemesh.radio.routing.locations import LocationTable, RelayTree
 from ridgemesh.radio.wire.addresses import encode_addresses
 from ridgemesh.radio.wire.routing_items import RelayReport, encode_relay_report

@@ -4,15 +4,15 @@ import math
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
 
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.frame import PACKET_OVERHEAD_BYTES_MAX, Frame
 from ridgemesh.radio.link.estimator import LinkEstimator, Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
-from ridgemesh.radio.packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.routing.budget import ControlBudget
 from ridgemesh.radio.routing.solicitor import Solicitor
 from ridgemesh.radio.wire.addresses import ADDRESS_MASK
+from ridgemesh.radio.wire.frame import PACKET_OVERHEAD_BYTES_MAX, Frame
 from ridgemesh.radio.wire.routing_items import Beacon, Solicitation
 
 

@@ -6,7 +6,7 @@ exclusive or of its message id with the first's. A handheld knows its own id, an
 
 from typing import NamedTuple
 
-from ridgemesh.radio.packet import Packet, PacketKind
+from ridgemesh.core.radio_packet import Packet, PacketKind
 
 SIGNATURE_BYTES = 48
 MESSAGE_ID_BYTES = 16

@@ -3,9 +3,9 @@
 from collections import defaultdict
 from contextlib import suppress
 
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.bls import add_signatures
 from ridgemesh.crypto.proof import SignedShare, parse_signed_share
-from ridgemesh.radio.packet import Packet, PacketKind
 from ridgemesh.radio.wire.proofs import AggregateProof, parse_aggregate_proof, xor_ids
 
 

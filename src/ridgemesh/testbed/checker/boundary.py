@@ -10,8 +10,8 @@ from typing import Any
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.radio.frame import extract_packets, parse_frame
 from ridgemesh.radio.payloads import PREFIX_BYTES, PathAnnounce
+from ridgemesh.radio.wire.frame import extract_packets, parse_frame
 from ridgemesh.testbed.checker.aggregates import ShareIndex
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import (
@@ -26,8 +26,8 @@ from ridgemesh.testbed.checker.member_channel import MemberChannelDecoder
 from ridgemesh.testbed.checker.radio_load import STATUS_AGE_MAX_S
 from ridgemesh.testbed.checker.readiness import ReadinessChecker
 from ridgemesh.testbed.checker.replies import ReplyChecker
-from ridgemesh.testbed.load import compute_marker
-from ridgemesh.testbed.scenario import FloodEvent
+from ridgemesh.testbed.scenario.model import FloodEvent
+from ridgemesh.testbed.sim.load import compute_marker
 
 _RECENT_FRAME_COUNT = 256  # Far more than one gateway decodes while a frame crosses the backbone.
 

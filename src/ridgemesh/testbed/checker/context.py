@@ -6,10 +6,10 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 
 from ridgemesh.testbed.checker.topology import TopologyHistory
-from ridgemesh.testbed.district import District
-from ridgemesh.testbed.medium import Link
-from ridgemesh.testbed.scenario import FaultType, Scenario
-from ridgemesh.testbed.scheduler import Scheduler
+from ridgemesh.testbed.scenario.district import District
+from ridgemesh.testbed.scenario.model import FaultType, Scenario
+from ridgemesh.testbed.sim.medium import Link
+from ridgemesh.testbed.sim.scheduler import Scheduler
 
 INTERRUPTIONS = ("crash", "pause", "uplink_outage")
 

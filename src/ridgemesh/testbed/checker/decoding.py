@@ -8,11 +8,11 @@ from ridgemesh.backbone.packet import (
     PacketType,
     compute_link_id,
 )
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.token import restore_iv
 from ridgemesh.radio import payloads
 from ridgemesh.radio.fragments import fragment_packet, split_fragment
-from ridgemesh.radio.packet import Packet, PacketKind
 
 _OPAQUE_KINDS = (
     PacketKind.GROUP,

@@ -5,16 +5,16 @@ from typing import NamedTuple
 from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.backbone.member_codec import BodyType, DistrictCodec, decrypt_message, derive_pairwise_key
 from ridgemesh.backbone.packet import BackbonePacket
+from ridgemesh.core.radio_packet import Packet
 from ridgemesh.crypto.key_chain import derive_district_key
-from ridgemesh.gateway.messages import (
+from ridgemesh.gateway.peers.messages import (
     MEMBER_KINDS,
     DeliveryFlag,
     DeliveryResult,
     parse_delivery,
     parse_result,
 )
-from ridgemesh.radio.packet import Packet
-from ridgemesh.testbed.district import District
+from ridgemesh.testbed.scenario.district import District
 
 _KEY_EPOCH_COUNT = 3  # A run that replaces the district key more often gets false violations.
 

@@ -7,9 +7,9 @@ from ridgemesh.crypto.proof import get_share_signed_bytes
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.messaging.model import MessageStatus
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.testbed.checker.context import CheckContext
-from ridgemesh.testbed.scenario import SendEvent
+from ridgemesh.testbed.scenario.model import SendEvent
 
 # Covers a UTC error of 1 s and a resolution of 1 s.
 CLOCK_TOLERANCE_S = 2.0

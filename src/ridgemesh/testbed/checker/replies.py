@@ -12,7 +12,7 @@ from zlib import crc32
 
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.crypto.roster import Role
-from ridgemesh.gateway.messages import DeliveryResult, Result
+from ridgemesh.gateway.peers.messages import DeliveryResult, Result
 from ridgemesh.testbed.checker.contacts import ContactLog, Reply
 from ridgemesh.testbed.checker.context import INTERRUPTIONS, CheckContext
 from ridgemesh.testbed.checker.member_channel import ChannelPacket

@@ -6,8 +6,8 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from ridgemesh.node.config import ROUTER_ROLES
-from ridgemesh.testbed.medium import Link, index_links
-from ridgemesh.testbed.scenario import Scenario
+from ridgemesh.testbed.scenario.model import Scenario
+from ridgemesh.testbed.sim.medium import Link, index_links
 
 USABLE_LINK_LOSS_MAX = 0.5
 

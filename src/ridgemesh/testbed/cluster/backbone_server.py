@@ -9,9 +9,9 @@ from ridgemesh.backbone.session import CONNECT_TIMEOUT_S
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.connection import READ_SIZE_BYTES, BoundedConnection
 from ridgemesh.node.config import TcpAddress
-from ridgemesh.testbed.backbone_network import SOCKET_BUFFER_BYTES, BackboneNetwork, Connection
 from ridgemesh.testbed.cluster.connect import connect_with_retries
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
+from ridgemesh.testbed.sim.backbone_network import SOCKET_BUFFER_BYTES, BackboneNetwork, Connection
 
 HUB_CHECK_INTERVAL_S = 2
 

@@ -15,8 +15,8 @@ from ridgemesh.node.modem_settings import TNC_PARAMETERS
 from ridgemesh.testbed.cluster.modem_server import ModemServer
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.cluster.serial_modems import SERIAL_SERVER_CLASSES
-from ridgemesh.testbed.medium import Link, Medium, Modem
-from ridgemesh.testbed.modems import describe_modem, get_modem_class
+from ridgemesh.testbed.sim.medium import Link, Medium, Modem
+from ridgemesh.testbed.sim.modems import describe_modem, get_modem_class
 
 MODEM_COUNT = 64
 LINK_MARGIN_DB = 20

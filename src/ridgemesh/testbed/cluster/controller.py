@@ -12,17 +12,17 @@ from typing import Any, TextIO
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.connection import open_listener
-from ridgemesh.messaging.database import open_database
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.testbed.cluster.metrics import ProcessMetrics, merge_metrics
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.cluster.shard_protocol import JOIN_TIMEOUT_S, MessageType, ShardConnection, ShardPlan
 from ridgemesh.testbed.cluster.tasks import TaskFactory
-from ridgemesh.testbed.district import create_district
 from ridgemesh.testbed.monitor import RunMonitor
 from ridgemesh.testbed.replayer import get_node_name
-from ridgemesh.testbed.report import create_timeline, summarize_group
-from ridgemesh.testbed.scenario import CalloutEvent, SendEvent
+from ridgemesh.testbed.report.summary import create_timeline, summarize_group
+from ridgemesh.testbed.scenario.district import create_district
+from ridgemesh.testbed.scenario.model import CalloutEvent, SendEvent
 
 _logger = logging.getLogger(__name__)
 

@@ -1,8 +1,8 @@
 """The small district of `ridgemesh demo`."""
 
-from ridgemesh.daemon.schema import SendRequest
-from ridgemesh.testbed.generator import create_unbounded_scenario
-from ridgemesh.testbed.scenario import Scenario
+from ridgemesh.daemon.api.schema import SendRequest
+from ridgemesh.testbed.scenario.generator import create_unbounded_scenario
+from ridgemesh.testbed.scenario.model import Scenario
 
 DEMO_TOPOLOGY = """\
   handheld    relay     gateway

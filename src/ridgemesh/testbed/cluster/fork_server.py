@@ -27,7 +27,7 @@ from ridgemesh.node.directory import load_node
 # The daemon imports these lazily.
 _PRELOADED_MODULES = (
     "encodings.idna",
-    "ridgemesh.messaging.store",
+    "ridgemesh.messaging.store.messages",
     "ridgemesh.node.backbone_endpoint",
     "ridgemesh.node.gateway",
     "ridgemesh.node.handheld",

@@ -5,8 +5,8 @@ from pathlib import Path
 
 from ridgemesh.node.config import ModemAddress, NodeConfig, TcpAddress
 from ridgemesh.node.directory import provision_node
-from ridgemesh.testbed.district import District
-from ridgemesh.testbed.scenario import Scenario
+from ridgemesh.testbed.scenario.district import District
+from ridgemesh.testbed.scenario.model import Scenario
 
 
 def provision_scenario_node(

@@ -14,12 +14,12 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.daemon.api.mailbox import create_inbox_record, create_outbox_record
+from ridgemesh.daemon.api.schema import EventRecord, InboxRecord, OutboxRecord
 from ridgemesh.daemon.client import POLL_INTERVAL_S, NodeClient
-from ridgemesh.daemon.mailbox import create_inbox_record, create_outbox_record
-from ridgemesh.daemon.schema import EventRecord, InboxRecord, OutboxRecord
-from ridgemesh.messaging.database import open_database
 from ridgemesh.messaging.model import EventKind, MessageStatus
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.layout import NodeLayout
 
 _ROW_COUNT_MAX = 2**62

@@ -9,7 +9,7 @@ from ridgemesh.testbed.cluster.process_driver import ProcessDriver
 from ridgemesh.testbed.cluster.processes import ForkClient
 from ridgemesh.testbed.cluster.tasks import TaskFactory
 from ridgemesh.testbed.runner import ScenarioRunner
-from ridgemesh.testbed.scenario import Scenario
+from ridgemesh.testbed.scenario.model import Scenario
 
 
 class Cluster(ProcessDriver):

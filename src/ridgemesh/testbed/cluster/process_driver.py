@@ -14,16 +14,15 @@ from typing import TypeVar
 
 from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError, StorageError
 from ridgemesh.crypto.roster import Role
+from ridgemesh.daemon.api.incident_schema import GroupRequest
+from ridgemesh.daemon.api.schema import EventRecord, SendRequest
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
 from ridgemesh.daemon.connection import open_listener
-from ridgemesh.daemon.incident_schema import GroupRequest
-from ridgemesh.daemon.schema import EventRecord, SendRequest
 from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
 from ridgemesh.messaging.model import EventKind
-from ridgemesh.messaging.store import MessageStore
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, UPLINK_ROLES, ModemAddress, TcpAddress
 from ridgemesh.node.layout import NodeLayout
-from ridgemesh.testbed.backbone_network import HubFactory
 from ridgemesh.testbed.cluster.backbone_server import ExternalHub, UplinkConnection, monitor_hub
 from ridgemesh.testbed.cluster.metrics import ProcessMetrics
 from ridgemesh.testbed.cluster.modem_server import ModemServer
@@ -33,9 +32,10 @@ from ridgemesh.testbed.cluster.processes import ForkClient, SupervisedProcess
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.cluster.serial_modems import SERIAL_SERVER_CLASSES
 from ridgemesh.testbed.cluster.tasks import TaskFactory
-from ridgemesh.testbed.district import create_district
 from ridgemesh.testbed.replayer import EventReplayer
-from ridgemesh.testbed.scenario import CalloutEvent, Disk, FaultEvent, Scenario, SendEvent
+from ridgemesh.testbed.scenario.district import create_district
+from ridgemesh.testbed.scenario.model import CalloutEvent, Disk, FaultEvent, Scenario, SendEvent
+from ridgemesh.testbed.sim.backbone_network import HubFactory
 
 OUTSIDERS_PER_PROCESS = 100
 DESCRIPTORS_PER_NODE = 4

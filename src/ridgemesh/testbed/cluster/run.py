@@ -17,7 +17,7 @@ from ridgemesh.testbed.cluster.shard import Shard
 from ridgemesh.testbed.cluster.shard_protocol import ShardPlan
 from ridgemesh.testbed.cluster.tasks import TaskFactory, open_background_tasks
 from ridgemesh.testbed.monitor import RunMonitor
-from ridgemesh.testbed.scenario import Scenario
+from ridgemesh.testbed.scenario.model import Scenario
 
 PROGRESS_INTERVAL_S = 10
 

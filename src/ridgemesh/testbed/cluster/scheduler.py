@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable
 from typing import Any
 
-from ridgemesh.testbed.scheduler import VirtualScheduler
+from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 
 class RealTimeScheduler(VirtualScheduler):

@@ -35,7 +35,7 @@ from ridgemesh.daemon.devices.rnode import (
 )
 from ridgemesh.node.config import ModemAddress
 from ridgemesh.testbed.cluster.modem_server import BUFFER_BYTES_MAX, ModemServer
-from ridgemesh.testbed.modems import LORA_SETTINGS
+from ridgemesh.testbed.sim.modems import LORA_SETTINGS
 
 BATTERY_VOLTAGE_MV = 3900
 

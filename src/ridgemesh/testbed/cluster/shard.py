@@ -11,15 +11,15 @@ from typing import Protocol, cast
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import InputError
 from ridgemesh.node.config import RADIO_ROLES, TcpAddress
-from ridgemesh.testbed.backbone_network import BackboneNetwork
 from ridgemesh.testbed.cluster.connect import connect_with_retries
 from ridgemesh.testbed.cluster.process_driver import ProcessDriver
 from ridgemesh.testbed.cluster.processes import ForkClient
 from ridgemesh.testbed.cluster.shard_protocol import JOIN_TIMEOUT_S, MessageType, ShardConnection, ShardPlan
 from ridgemesh.testbed.cluster.tasks import TaskFactory
-from ridgemesh.testbed.medium import DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, ModemHost
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.replayer import EventReplayer
+from ridgemesh.testbed.sim.backbone_network import BackboneNetwork
+from ridgemesh.testbed.sim.medium import DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, ModemHost
 
 
 class _MessageSender(Protocol):

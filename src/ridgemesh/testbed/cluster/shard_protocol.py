@@ -17,7 +17,7 @@ import msgpack
 
 from ridgemesh.backbone.packet import BackbonePacket, parse_packet
 from ridgemesh.node.config import TcpAddress
-from ridgemesh.testbed.scenario import Event, Scenario
+from ridgemesh.testbed.scenario.model import Event, Scenario
 
 HEARTBEAT_INTERVAL_S = 1
 SILENCE_TIMEOUT_S = 15

@@ -9,8 +9,8 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.testbed.field import cells, districts, figures, overloads
 from ridgemesh.testbed.field.figures import Figure, measure_reference, measure_share, measure_share_difference
 from ridgemesh.testbed.field.runs import Variant
-from ridgemesh.testbed.generator import generate_scenario
-from ridgemesh.testbed.report import ON_TIME_SHARE_MIN
+from ridgemesh.testbed.report.summary import ON_TIME_SHARE_MIN
+from ridgemesh.testbed.scenario.generator import generate_scenario
 
 _LIGHT_LOAD_MAX = 1000
 _UPLINK_LOSS_LOAD_MAX = 250  # Shares at a higher load are only reported.

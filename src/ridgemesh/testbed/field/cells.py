@@ -8,8 +8,6 @@ from dataclasses import replace
 from itertools import combinations, cycle
 from typing import Any
 
-from ridgemesh.testbed.district import create_random
-from ridgemesh.testbed.fading import FIELD_FADING
 from ridgemesh.testbed.field.districts import EXTRA_PREAMBLE_S
 from ridgemesh.testbed.field.events import (
     COORDINATOR,
@@ -19,9 +17,11 @@ from ridgemesh.testbed.field.events import (
     generate_arrivals_s,
     generate_coordinator_texts,
 )
-from ridgemesh.testbed.generator import DEFAULT_SETTINGS, GeneratorOptions, JsonObject, create_send
-from ridgemesh.testbed.scenario import FORMAT_VERSION
-from ridgemesh.testbed.terrain import create_link
+from ridgemesh.testbed.scenario.district import create_random
+from ridgemesh.testbed.scenario.generator import DEFAULT_SETTINGS, GeneratorOptions, JsonObject, create_send
+from ridgemesh.testbed.scenario.model import FORMAT_VERSION
+from ridgemesh.testbed.scenario.terrain import create_link
+from ridgemesh.testbed.sim.fading import FIELD_FADING
 
 WARMUP_S = 900
 CROWD_HANDHELD_COUNT = 120

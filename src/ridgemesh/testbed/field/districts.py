@@ -6,8 +6,6 @@ from dataclasses import replace
 from typing import Any
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.testbed.district import create_random
-from ridgemesh.testbed.fading import FIELD_FADING
 from ridgemesh.testbed.field.events import (
     COORDINATOR,
     add_events,
@@ -18,8 +16,10 @@ from ridgemesh.testbed.field.events import (
     generate_coordinator_texts,
 )
 from ridgemesh.testbed.field.topology import Topology
-from ridgemesh.testbed.generator import GeneratorOptions, JsonObject, generate_scenario
-from ridgemesh.testbed.scenario import parse_scenario
+from ridgemesh.testbed.scenario.district import create_random
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, JsonObject, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.fading import FIELD_FADING
 
 FAILOVER_S = 60
 EARLY_WINDOW_END_S = 300

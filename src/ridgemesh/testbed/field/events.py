@@ -4,8 +4,8 @@ from collections.abc import Iterable, Iterator
 from random import Random
 from typing import Any
 
-from ridgemesh.testbed.generator import JsonObject, create_send
-from ridgemesh.testbed.texts import BASE_TEXTS, FIELD_TEXTS, generate_text
+from ridgemesh.testbed.scenario.generator import JsonObject, create_send
+from ridgemesh.testbed.scenario.texts import BASE_TEXTS, FIELD_TEXTS, generate_text
 
 COORDINATOR = "coordinator00"
 PERMANENT_DURATION_S = 10**6

@@ -9,7 +9,7 @@ from statistics import fmean, median, median_low
 from typing import Any, NamedTuple
 
 from ridgemesh.testbed.field.runs import MessageOutcome, RunResult
-from ridgemesh.testbed.report import ON_TIME_LIMIT_S
+from ridgemesh.testbed.report.summary import ON_TIME_LIMIT_S
 
 _TOLERANCE = 1e-9  # A difference of shares that equals its target is subject to rounding.
 

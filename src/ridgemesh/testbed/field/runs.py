@@ -7,10 +7,10 @@ from collections.abc import Callable
 from tempfile import TemporaryFile
 from typing import Any, NamedTuple
 
-from ridgemesh.testbed.generator import GeneratorOptions, JsonObject
-from ridgemesh.testbed.medium import index_links
-from ridgemesh.testbed.scenario import FaultEvent, SendEvent, parse_scenario
-from ridgemesh.testbed.simulator import Simulator
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, JsonObject
+from ridgemesh.testbed.scenario.model import FaultEvent, SendEvent, parse_scenario
+from ridgemesh.testbed.sim.medium import index_links
+from ridgemesh.testbed.sim.simulator import Simulator
 
 
 class Variant(NamedTuple):

@@ -6,8 +6,8 @@ from heapq import heappop, heappush
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.testbed.checker.topology import USABLE_LINK_LOSS_MAX
-from ridgemesh.testbed.medium import Link, index_links
-from ridgemesh.testbed.scenario import Scenario, SetLinksEvent
+from ridgemesh.testbed.scenario.model import Scenario, SetLinksEvent
+from ridgemesh.testbed.sim.medium import Link, index_links
 
 
 class Topology:

@@ -11,9 +11,8 @@ from itertools import count
 from pathlib import Path
 from typing import Any, TextIO
 
-from ridgemesh.daemon.schema import API_PREFIX, PAGE_SIZE_MAX
+from ridgemesh.daemon.api.schema import API_PREFIX, PAGE_SIZE_MAX
 from ridgemesh.node.config import ENDPOINT_ROLES
-from ridgemesh.testbed.district import create_random
 from ridgemesh.testbed.power_loss.settings import (
     API_PORTS,
     API_TOKEN,
@@ -25,6 +24,7 @@ from ridgemesh.testbed.power_loss.settings import (
     SHORT_EXPIRY_SHARE,
     TRAFFIC_WEIGHTS,
 )
+from ridgemesh.testbed.scenario.district import create_random
 
 POLL_INTERVAL_S = 0.5
 POLL_PAGE_SIZE = 40

@@ -24,7 +24,7 @@ from ridgemesh.testbed.power_loss.settings import (
     STATUS_PORT,
     UPLINK_PORTS,
 )
-from ridgemesh.testbed.scenario import Scenario
+from ridgemesh.testbed.scenario.model import Scenario
 
 STATUS_INTERVAL_S = 5
 

@@ -16,7 +16,7 @@ from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.driver import Driver
 from ridgemesh.testbed.power_loss.settings import DISTRICT, MODEM_PORTS, STATUS_PORT, UPLINK_PORTS
 from ridgemesh.testbed.runner import ScenarioRunner
-from ridgemesh.testbed.scenario import Scenario
+from ridgemesh.testbed.scenario.model import Scenario
 
 RESIDENT_GROWTH_BYTES_MAX = 2**20  # 18 s of the backbone's announces.
 

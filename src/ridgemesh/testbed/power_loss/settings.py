@@ -5,8 +5,8 @@ from itertools import combinations
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, UPLINK_ROLES
-from ridgemesh.testbed.district import create_district, create_random
-from ridgemesh.testbed.generator import create_unbounded_scenario
+from ridgemesh.testbed.scenario.district import create_district, create_random
+from ridgemesh.testbed.scenario.generator import create_unbounded_scenario
 
 SEED = 1
 # A short expiry exercises the report of a failure. Every other message must be proven.

@@ -1,0 +1,1 @@
+"""The embedded backbone hub and its federation."""

@@ -1,0 +1,331 @@
+"""The API's routes for conversations, positions, group messages and SOS alerts."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any
+from urllib.parse import unquote
+
+from microdot import Request
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.daemon.api.http_server import HttpServer
+from ridgemesh.daemon.api.incident_schema import (
+    ConversationRecord,
+    DeliveryRecord,
+    GroupRecord,
+    GroupSummaryRecord,
+    PositionRecord,
+    SosRecord,
+)
+from ridgemesh.daemon.api.mailbox import Mailbox, format_answer, format_location, parse_location
+from ridgemesh.daemon.api.schema import API_PREFIX, OutboxRecord
+from ridgemesh.daemon.api.validation import (
+    INTEGER_RANGE,
+    PAGE_SIZE_RANGE,
+    parse_body,
+    parse_hexadecimal,
+    parse_query,
+)
+from ridgemesh.incident.callouts import list_answers
+from ridgemesh.messaging.assignments import list_assigned_members
+from ridgemesh.messaging.groups import GroupMessage, GroupService
+from ridgemesh.messaging.model import Location, NoticeKind, OutboxMessage
+from ridgemesh.messaging.notices import Delivery, get_notice, list_deliveries, resend_message
+from ridgemesh.messaging.sos import SosAlert, SosService
+from ridgemesh.messaging.sos_repeats import is_nearby_alerted
+from ridgemesh.messaging.store import conversations, positions
+from ridgemesh.messaging.store.positions import Position
+from ridgemesh.node.names import match_team, resolve_address
+
+_BATCH_GAP_S = 0.005  # Another request takes several turns of the event loop.
+
+
+class IncidentApi:
+    """Registers its routes on `server`. `get_fix` returns the GPS receiver's location and its Unix time."""
+
+    def __init__(
+        self,
+        server: HttpServer,
+        mailbox: Mailbox,
+        get_fix: Callable[[], tuple[Location, float] | None],
+    ) -> None:
+        self._mailbox = mailbox
+        self._store = mailbox.store
+        self._context = mailbox.messenger.context
+        self._format_peer = mailbox.format_peer
+        self._get_fix = get_fix
+        self._groups = GroupService(mailbox.messenger)
+        self._sos = SosService(mailbox.messenger)
+        for method, path, handler in (
+            ("POST", "/outbox/<message_id>/resend", self._resend_message),
+            ("GET", "/conversations", self._list_conversations),
+            ("GET", "/conversations/<peer>", self._list_conversation_messages),
+            ("POST", "/conversations/<peer>/read", self._mark_read),
+            ("GET", "/positions", self._list_positions),
+            ("GET", "/positions/<peer>", self._list_track),
+            ("GET", "/urgent", self._list_urgent_messages),
+            ("POST", "/urgent/<message_id>/dismiss", self._dismiss_urgent_message),
+            ("GET", "/groups", self._list_group_messages),
+            ("POST", "/groups", self._send_group_message),
+            ("GET", "/groups/<notice_id>", self._get_group_message),
+            ("POST", "/groups/<notice_id>/resend", self._resend_group_message),
+            ("GET", "/sos", self._list_alerts),
+            ("POST", "/sos", self._send_alert),
+            ("GET", "/sos/<notice_id>", self._get_alert),
+            ("POST", "/sos/<notice_id>/acknowledge", self._acknowledge_alert),
+            ("POST", "/sos/<notice_id>/cancel", self._cancel_alert),
+            ("POST", "/sos/<notice_id>/close", self._close_alert),
+        ):
+            server.route(API_PREFIX + path, [method])(handler)
+
+    async def _resend_message(self, request: Request, message_id: str) -> OutboxRecord:
+        mailbox = self._mailbox
+        message = mailbox.get_outbox_message(message_id)
+        with mailbox.open_submission() as now_s:
+            return mailbox.format_outbox_message(resend_message(mailbox.messenger, message, now_s))
+
+    async def _list_conversations(self, request: Request) -> dict[str, Any]:
+        page = parse_query(request, limit=PAGE_SIZE_RANGE, offset=INTEGER_RANGE)
+        records: list[ConversationRecord] = [
+            {
+                **self._format_peer(peer),
+                "is_private": not is_shared and self._mailbox.has_private_conversation(peer),
+                "unread_count": unread_count,
+                "last_message": self._mailbox.format_message(last_message),
+            }
+            for peer, is_shared, unread_count, last_message in conversations.list_conversations(
+                self._store, **page
+            )
+            if peer != self._context.identity.address
+        ]
+        return {"conversations": records, "unread_count": conversations.count_unread_messages(self._store)}
+
+    async def _list_conversation_messages(self, request: Request, peer: str) -> dict[str, Any]:
+        page = parse_query(
+            request,
+            limit=PAGE_SIZE_RANGE,
+            before_inbox_row_id=INTEGER_RANGE,
+            before_outbox_row_id=INTEGER_RANGE,
+            is_private=range(2),
+        )
+        address = self._resolve_peer(peer)
+        is_shared = self._select_conversation(address, page.pop("is_private", None))
+        messages = conversations.list_conversation_messages(self._store, address, is_shared=is_shared, **page)
+        return {
+            "messages": list(map(self._mailbox.format_message, messages)),
+            "unread_row_ids": conversations.list_unread_row_ids(self._store, address, is_shared),
+        }
+
+    async def _mark_read(self, request: Request, peer: str) -> dict[str, Any]:
+        values = parse_body(request, row_id=float, is_private=bool)
+        row_id, address = values.get("row_id"), self._resolve_peer(peer)
+        if type(row_id) is not int or row_id not in INTEGER_RANGE:
+            raise InputError(f"row_id is {row_id!r:.80}, expected the row_id of an inbox message")
+        conversations.mark_read(
+            self._store, address, row_id, self._select_conversation(address, values.get("is_private"))
+        )
+        return {}
+
+    async def _list_positions(self, request: Request) -> dict[str, list[PositionRecord]]:
+        newest_positions = [
+            position
+            for position in positions.list_newest_positions(self._store)
+            if self._is_position_source(position.address)
+        ]
+        if own_position := self.find_own_position():
+            newest_positions.append(own_position)
+        return {"positions": self._format_positions(newest_positions)}
+
+    async def _list_track(self, request: Request, peer: str) -> dict[str, list[PositionRecord]]:
+        page = parse_query(
+            request, limit=range(1, positions.TRACK_POINT_COUNT_MAX + 1), since_s=INTEGER_RANGE
+        )
+        address = self._resolve_peer(peer)
+        track = (
+            positions.list_track(self._store, address, **page) if self._is_position_source(address) else []
+        )
+        return {"positions": self._format_positions(track)}
+
+    async def _list_urgent_messages(self, request: Request) -> dict[str, Any]:
+        messages = conversations.list_urgent_messages(self._store)
+        return {"messages": list(map(self._mailbox.format_inbox_message, messages))}
+
+    async def _dismiss_urgent_message(self, request: Request, message_id: str) -> dict[str, Any]:
+        conversations.dismiss_urgent_message(self._store, parse_hexadecimal("message_id", message_id))
+        return {}
+
+    async def _list_group_messages(self, request: Request) -> dict[str, list[GroupSummaryRecord]]:
+        page = parse_query(request, limit=PAGE_SIZE_RANGE, offset=INTEGER_RANGE)
+        return {"groups": list(map(self._format_group_summary, self._groups.list_group_messages(**page)))}
+
+    async def _send_group_message(self, request: Request) -> GroupRecord:
+        values = parse_body(
+            request,
+            text=str,
+            team=str,
+            is_to_everyone=bool,
+            is_callout=bool,
+            expiry_s=float,
+            idempotency_key=str,
+        )
+        if "text" not in values or ("team" in values) == values.pop("is_to_everyone", False):
+            raise InputError("a group message requires 'text' and either 'team' or 'is_to_everyone': true")
+        teams = (member.team for member in list_assigned_members(self._context))
+        team = match_team(values.pop("team"), teams) if "team" in values else None
+        with self._mailbox.open_submission() as now_s:
+            group_message = self._groups.start_group_message(team, values.pop("text"), now_s, **values)
+        while True:
+            await asyncio.sleep(_BATCH_GAP_S)
+            with self._mailbox.open_submission() as now_s:
+                if not self._mailbox.messenger.fanout.save_next_batch(now_s):
+                    break
+        return self._format_group(self._groups.get_group_message(get_notice(group_message.message).notice_id))
+
+    async def _get_group_message(self, request: Request, notice_id: str) -> GroupRecord:
+        return self._format_group(self._groups.get_group_message(_parse_notice_id(notice_id)))
+
+    async def _resend_group_message(self, request: Request, notice_id: str) -> GroupRecord:
+        with self._mailbox.open_submission() as now_s:
+            return self._format_group(self._groups.resend_group_message(_parse_notice_id(notice_id), now_s))
+
+    async def _list_alerts(self, request: Request) -> dict[str, list[SosRecord]]:
+        alerts = self._sos.list_alerts(**parse_query(request, limit=PAGE_SIZE_RANGE))
+        return {"alerts": list(map(self._format_alert, alerts))}
+
+    async def _send_alert(self, request: Request) -> SosRecord:
+        context = self._context
+        values = parse_body(
+            request, to=list, text=str, location=dict, fix_time_s=float, expiry_s=float, idempotency_key=str
+        )
+        recipients = [resolve_address(str(name), context.roster) for name in values.pop("to", ())]
+        if "fix_time_s" in values and "location" not in values:
+            raise InputError("fix_time_s requires a location")
+        fix_time_s = values.pop("fix_time_s", context.get_utc_s())
+        position = (
+            Position(context.identity.address, parse_location(values.pop("location")), fix_time_s)
+            if "location" in values
+            else self.find_own_position()
+        )
+        with self._mailbox.open_submission() as now_s:
+            return self._format_alert(self._sos.send_alert(position, now_s, recipients=recipients, **values))
+
+    async def _get_alert(self, request: Request, notice_id: str) -> SosRecord:
+        return self._format_alert(self._sos.get_alert(_parse_notice_id(notice_id)))
+
+    async def _acknowledge_alert(self, request: Request, notice_id: str) -> SosRecord:
+        with self._mailbox.open_submission() as now_s:
+            return self._format_alert(self._sos.acknowledge_alert(_parse_notice_id(notice_id), now_s))
+
+    async def _cancel_alert(self, request: Request, notice_id: str) -> SosRecord:
+        with self._mailbox.open_submission() as now_s:
+            return self._format_alert(self._sos.cancel_alert(_parse_notice_id(notice_id), now_s))
+
+    async def _close_alert(self, request: Request, notice_id: str) -> SosRecord:
+        with self._mailbox.open_submission() as now_s:
+            return self._format_alert(self._sos.close_alert(_parse_notice_id(notice_id), now_s))
+
+    def _select_conversation(self, peer: bytes, is_private: int | None) -> bool | None:
+        """Return the conversation's `is_shared`, or None for all that was exchanged with `peer`."""
+        return (
+            None if is_private is None or not self._mailbox.has_private_conversation(peer) else not is_private
+        )
+
+    def _resolve_peer(self, path_segment: str) -> bytes:
+        return resolve_address(unquote(path_segment), self._context.roster)
+
+    def _is_position_source(self, address: bytes) -> bool:
+        return positions.is_position_source(self._store, self._context.roster, address)
+
+    def find_own_position(self) -> Position | None:
+        """Return the newer of the GPS fix and the last fix of itself that this node sent."""
+        address, fix = self._context.identity.address, self._get_fix()
+        candidates = (
+            positions.find_own_position(self._context),
+            Position(address, *fix) if fix else None,
+        )
+        return max(filter(None, candidates), key=lambda position: position.fixed_at_s, default=None)
+
+    def _format_positions(self, track: list[Position]) -> list[PositionRecord]:
+        peers = {address: self._format_peer(address) for address in {position.address for position in track}}
+        return [
+            {**peers[address], "location": format_location(location), "fixed_at_s": fixed_at_s}
+            for address, location, fixed_at_s in track
+        ]
+
+    def _format_delivery(self, delivery: Delivery) -> DeliveryRecord:
+        peer = signer = self._format_peer(delivery.recipient)
+        if delivery.signer and delivery.signer != delivery.recipient:
+            signer = self._format_peer(delivery.signer)
+        return {
+            **peer,
+            "message_id": delivery.message_id.hex(),
+            "status": delivery.status,
+            "pending_reason": self._mailbox.get_pending_reason(delivery.message_id),
+            "proven_at_s": delivery.proven_at_s,
+            "proven_by": None if delivery.proven_at_s is None else signer["call_sign"],
+        }
+
+    def _format_group_summary(self, group_message: GroupMessage) -> GroupSummaryRecord:
+        notice = get_notice(group_message.message)
+        delays_s = [answer.arrival_delay_s for answer in list_answers(self._context, notice.notice_id)]
+        return GroupSummaryRecord(
+            notice_id=notice.notice_id.hex(),
+            text=notice.text,
+            team=notice.team or None,
+            is_callout=notice.kind is NoticeKind.CALLOUT,
+            created_at_s=group_message.message.created_at_s,
+            member_count=group_message.member_count,
+            proven_count=group_message.proven_count,
+            coming_count=len(delays_s) - delays_s.count(None),
+            unavailable_count=delays_s.count(None),
+            sent_by=self._mailbox.format_author(group_message.message),
+        )
+
+    def _format_group(self, group_message: GroupMessage) -> GroupRecord:
+        notice = get_notice(group_message.message)
+        deliveries = list_deliveries(self._store, notice)
+        return {
+            **self._format_group_summary(group_message),
+            "deliveries": list(map(self._format_delivery, deliveries)),
+            "answers": [
+                {**self._format_peer(address), **format_answer(time_s, delay_s), "answered_at_s": time_s}
+                for address, time_s, delay_s in list_answers(self._context, notice.notice_id)
+            ],
+        }
+
+    def _format_alert(self, alert: SosAlert) -> SosRecord:
+        notice = get_notice(alert.message)
+        return {
+            **self._format_peer(self._sos.get_author(alert.message)),
+            "notice_id": notice.notice_id.hex(),
+            "is_own": isinstance(alert.message, OutboxMessage),
+            "state": alert.state,
+            "text": notice.text,
+            "location": format_location(notice.location) if notice.location else None,
+            "fix_age_s": notice.fix_age_s,
+            "created_at_s": alert.message.created_at_s,
+            "received_at_s": None
+            if isinstance(alert.message, OutboxMessage)
+            else alert.message.received_at_s,
+            "deliveries": list(map(self._format_delivery, alert.deliveries)),
+            "update_deliveries": list(map(self._format_delivery, alert.update_deliveries)),
+            "acknowledgements": [
+                {
+                    **self._format_peer(self._sos.get_author(message)),
+                    "acknowledged_at_s": message.created_at_s,
+                }
+                for message in alert.acknowledgements
+            ],
+            "is_acknowledgement_delivered": alert.is_acknowledgement_delivered,
+            "closed_at_s": alert.closure.created_at_s if alert.closure else None,
+            "closed_by": self._format_peer(self._sos.get_author(alert.closure))["call_sign"]
+            if alert.closure
+            else None,
+            "heard_at_s": alert.heard_at_s,
+            "is_nearby_alerted": is_nearby_alerted(self._store, notice.notice_id),
+            "cancelled_at_s": alert.cancellation.created_at_s if alert.cancellation else None,
+        }
+
+
+def _parse_notice_id(text: str) -> bytes:
+    return parse_hexadecimal("notice_id", text)

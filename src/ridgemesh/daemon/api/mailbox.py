@@ -1,0 +1,220 @@
+"""Translation between the API's JSON objects and an endpoint's messenger."""
+
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import fields
+from typing import TYPE_CHECKING, Any
+
+from ridgemesh.core.errors import InputError, NotFoundError
+from ridgemesh.core.ports import ModemPort
+from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.daemon.api.incident_schema import PeerRecord
+from ridgemesh.daemon.api.schema import (
+    AnswerFields,
+    EventRecord,
+    InboxRecord,
+    MessageRecord,
+    NoticeRecord,
+    OutboxRecord,
+    ProofRecord,
+)
+from ridgemesh.daemon.api.validation import parse_hexadecimal
+from ridgemesh.daemon.driver import NodeDriver
+from ridgemesh.messaging.model import (
+    GROUP_NOTICE_KINDS,
+    Answer,
+    InboxMessage,
+    Location,
+    Marker,
+    MessageEvent,
+    MessageStatus,
+    Notice,
+    OutboxMessage,
+    PendingReason,
+)
+from ridgemesh.node.names import format_call_sign, resolve_address
+
+if TYPE_CHECKING:
+    from ridgemesh.node.endpoint import EndpointNode
+
+_LOCATION_FIELD_NAMES = tuple(field.name for field in fields(Location))
+
+
+def format_location(location: Location) -> dict[str, float]:
+    return {name: getattr(location, name) for name in _LOCATION_FIELD_NAMES}
+
+
+def parse_location(values: dict[str, Any]) -> Location:
+    if not {"lat", "lon"} <= values.keys() <= set(_LOCATION_FIELD_NAMES):
+        raise InputError(
+            f"location has fields {list(values)!r:.80}, "
+            "expected lat, lon and optionally altitude_m and accuracy_m"
+        )
+    return Location(**values)
+
+
+def format_answer(answered_at_s: float, arrival_delay_s: int | None) -> AnswerFields:
+    if arrival_delay_s is None:
+        return AnswerFields(is_coming=False, arrives_at_s=None)
+    return AnswerFields(is_coming=True, arrives_at_s=answered_at_s + arrival_delay_s)
+
+
+def _format_proof(message: OutboxMessage, call_sign: str | None) -> ProofRecord | None:
+    if message.proven_at_s is None or (proof := message.proof) is None:
+        return None
+    return {"proven_at_s": message.proven_at_s, **proof.format_fields(), "call_sign": call_sign}
+
+
+def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None) -> MessageRecord:
+    record = MessageRecord(
+        row_id=message.row_id,
+        message_id=message.message_id.hex(),
+        call_sign=call_sign,
+        created_at_s=message.created_at_s,
+        is_emergency=message.is_emergency,
+        is_private=False,
+    )
+    match message.content:
+        case str(text):
+            record["text"] = text
+        case Location():
+            record["location"] = format_location(message.content)
+            record["is_point_of_interest"] = message.is_point
+        case Marker(marker_kind, point, text):
+            record.update({"marker_kind": marker_kind, "location": format_location(point), "text": text})
+        case Answer(_, delay_s):
+            record["text"] = "Not available" if delay_s is None else f"Coming in {delay_s // 60} min"
+            written_at_s = (
+                message.written_at_s if isinstance(message, OutboxMessage) else message.created_at_s
+            )
+            record["answer"] = format_answer(written_at_s, delay_s)
+        case Notice(kind, notice_id, text, location, fix_age_s, team):
+            record["text"] = text
+            record["notice"] = NoticeRecord(
+                kind=kind, notice_id=notice_id.hex(), team=team or None, fix_age_s=fix_age_s
+            )
+            if location:
+                record["location"] = format_location(location)
+    return record
+
+
+def create_inbox_record(message: InboxMessage, call_sign: str | None = None) -> InboxRecord:
+    return {
+        **_format_message(message, call_sign),
+        "sender": message.sender.hex(),
+        "received_at_s": message.received_at_s,
+        "is_late": message.is_late,
+        "is_to_command": message.is_to_command,
+        "author": message.author.hex() if message.author else None,
+        "sent_by": None,
+    }
+
+
+def create_outbox_record(
+    message: OutboxMessage,
+    call_sign: str | None = None,
+    pending_reason: str | None = None,
+    is_resent: bool = False,
+    signer_call_sign: str | None = None,
+    sent_by: str | None = None,
+) -> OutboxRecord:
+    return {
+        **_format_message(message, call_sign),
+        "recipient": message.recipient.hex(),
+        "expires_at_s": message.expires_at_s,
+        "status": message.status,
+        "pending_reason": pending_reason,
+        "proof": _format_proof(message, signer_call_sign or call_sign),
+        "is_resent": is_resent,
+        "is_shared": message.is_shared,
+        "sent_by": sent_by,
+    }
+
+
+class Mailbox:
+    def __init__(
+        self, node: "EndpointNode", driver: NodeDriver, roster: Roster | None, modem: ModemPort | None
+    ) -> None:
+        self.store = node.messenger.store
+        self.messenger = node.messenger
+        self._driver = driver
+        self._roster = roster
+        self._modem = modem
+
+    def send_message(self, request: Mapping[str, Any]) -> OutboxRecord:
+        """Commit a `SendRequest`, whose field types have been checked, to the outbox."""
+        values = dict(request)
+        if "to" not in values or ("text" in values) == ("location" in values):
+            raise InputError("a message requires 'to' and exactly one of 'text' and 'location'")
+        recipient = resolve_address(values.pop("to"), self._roster)
+        values["is_point"] = "location" in values and "fix_time_s" not in values
+        content = values.pop("text") if "text" in values else parse_location(values.pop("location"))
+        with self.open_submission() as now_s:
+            return self.format_outbox_message(
+                self.messenger.send_message(recipient, content, now_s, **values)
+            )
+
+    @contextmanager
+    def open_submission(self) -> Iterator[float]:
+        """Yield the node's time for a call that adds to the outbox, then schedule the node's timer."""
+        try:
+            yield self._driver.get_time_s()
+        finally:
+            self._driver.update_timer()
+
+    def get_outbox_message(self, message_id: str) -> OutboxMessage:
+        message = self.store.get_outbox_message(parse_hexadecimal("message_id", message_id))
+        if message is None:
+            raise NotFoundError(f"outbox has no message {message_id:.80}")
+        return message
+
+    def get_pending_reason(self, message_id: bytes) -> PendingReason | None:
+        """Without a modem, routes and the radio queue persist for a while, but nothing is transmitted."""
+        reason = self.messenger.get_pending_reason(message_id)
+        return PendingReason.NO_RADIO if reason and self._modem and not self._modem.is_connected else reason
+
+    def format_peer(self, address: bytes) -> PeerRecord:
+        return PeerRecord(address=address.hex(), call_sign=format_call_sign(address, self._roster))
+
+    def format_inbox_message(self, message: InboxMessage) -> InboxRecord:
+        record = create_inbox_record(message, format_call_sign(message.sender, self._roster))
+        record["sent_by"], record["is_private"] = self.format_author(message), self._is_private(message)
+        if (peer := self.store.get_peer(message.sender)) and peer.display_name:
+            record["display_name"] = peer.display_name
+        return record
+
+    def format_outbox_message(self, message: OutboxMessage) -> OutboxRecord:
+        pending_reason = self.get_pending_reason(message.message_id)
+        is_resent = (
+            message.status is MessageStatus.FAILED and self.store.find_replacement(message) is not None
+        )
+        call_sign = format_call_sign(message.recipient, self._roster)
+        signer = format_call_sign(message.signer, self._roster) if message.signer else None
+        record = create_outbox_record(
+            message, call_sign, pending_reason, is_resent, signer, self.format_author(message)
+        )
+        record["is_private"] = self._is_private(message)
+        return record
+
+    def has_private_conversation(self, peer: bytes) -> bool:
+        """Return whether what this node and `peer` exchange apart from `command` is labelled private."""
+        member = self._roster.find_record(peer) if self._roster else None
+        is_coordinator = self.messenger.context.incident_log is not None
+        return member is not None and (is_coordinator or member.role is Role.COORDINATOR)
+
+    def _is_private(self, message: InboxMessage | OutboxMessage) -> bool:
+        is_group = isinstance(message.content, Notice) and message.content.kind in GROUP_NOTICE_KINDS
+        peer = message.sender if isinstance(message, InboxMessage) else message.recipient
+        return not (message.is_shared or is_group) and self.has_private_conversation(peer)
+
+    def format_author(self, message: InboxMessage | OutboxMessage) -> str | None:
+        author = message.author
+        return (format_call_sign(author, self._roster) or author.hex()) if author else None
+
+    def format_message(self, message: InboxMessage | OutboxMessage) -> InboxRecord | OutboxRecord:
+        if isinstance(message, InboxMessage):
+            return self.format_inbox_message(message)
+        return self.format_outbox_message(message)
+
+    def format_event(self, event: MessageEvent) -> EventRecord:
+        return EventRecord(kind=event.kind, message=self.format_message(event.message))

@@ -1,0 +1,44 @@
+"""The routes that explain a gateway's filter, list the health of relays and gateways, and trace a node."""
+
+from pathlib import Path
+from typing import Any
+
+from microdot import Request
+
+from ridgemesh.crypto.roster import Roster
+from ridgemesh.daemon.api.http_server import HttpServer
+from ridgemesh.daemon.api.schema import API_PREFIX
+from ridgemesh.daemon.api.site_positions import SitePositions
+from ridgemesh.daemon.api.validation import get_query_parameters, parse_body
+from ridgemesh.daemon.driver import NodeDriver
+from ridgemesh.node.names import format_call_sign, resolve_address
+
+
+def register_operations_routes(
+    server: HttpServer, driver: NodeDriver, roster: Roster | None, sites_path: Path
+) -> None:
+    positions = SitePositions(sites_path)
+
+    async def explain_admission(request: Request) -> dict[str, Any]:
+        address = resolve_address(get_query_parameters(request).get("address", ""), roster)
+        return {"address": address.hex(), **driver.node.explain_admission(address, driver.get_time_s())}
+
+    async def list_health_records(request: Request) -> dict[str, Any]:
+        records = positions.add_locations(driver.node.list_health_records(driver.get_time_s()))
+        return {"routers": records, "sites_error": positions.error}
+
+    async def start_trace(request: Request) -> dict[str, Any]:
+        address = resolve_address(parse_body(request, to=str).get("to", ""), roster)
+        driver.node.start_trace(address, driver.get_time_s())
+        call_sign = format_call_sign(address, roster)
+        return next(
+            trace for trace in driver.node.list_traces(driver.get_time_s()) if trace["call_sign"] == call_sign
+        )
+
+    async def list_traces(request: Request) -> dict[str, Any]:
+        return {"traces": driver.node.list_traces(driver.get_time_s())}
+
+    server.get(f"{API_PREFIX}/admission")(explain_admission)
+    server.get(f"{API_PREFIX}/health")(list_health_records)
+    server.post(f"{API_PREFIX}/traces")(start_trace)
+    server.get(f"{API_PREFIX}/traces")(list_traces)

@@ -1,0 +1,129 @@
+"""The routes of the local API, described in docs/api.md."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterator, Callable
+from contextlib import suppress
+from http import HTTPStatus
+from typing import Any, cast
+
+from microdot import Request, Response
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.daemon.api.events import EventBroker, Subscription
+from ridgemesh.daemon.api.http_server import METRICS_PATH, HttpServer, create_error_response
+from ridgemesh.daemon.api.mailbox import Mailbox
+from ridgemesh.daemon.api.schema import API_PREFIX, KEEPALIVE_INTERVAL_S, OutboxRecord
+from ridgemesh.daemon.api.validation import (
+    INTEGER_RANGE,
+    PAGE_SIZE_RANGE,
+    get_query_parameters,
+    parse_body,
+    parse_integers,
+    parse_query,
+)
+from ridgemesh.messaging.model import MessageStatus
+
+SUBSCRIPTION_COUNT_MAX = 16
+
+_PAGE_RANGES = {"limit": PAGE_SIZE_RANGE, "before_row_id": INTEGER_RANGE, "after_row_id": INTEGER_RANGE}
+
+
+async def _close_on_disconnect(reader: asyncio.StreamReader, subscription: Subscription) -> None:
+    with suppress(OSError):
+        await reader.read(1)
+    subscription.close()
+
+
+class NodeApi:
+    """Registers its routes on `server`. `mailbox` is None for relays and gateways."""
+
+    def __init__(
+        self,
+        server: HttpServer,
+        collect_status: Callable[[], dict[str, Any]],
+        mailbox: Mailbox | None,
+        broker: EventBroker,
+    ) -> None:
+        self._server = server
+        self._collect_status = collect_status
+        self._mailbox = mailbox
+        self._broker = broker
+        server.get(f"{API_PREFIX}/status")(self._get_status)
+        server.get(METRICS_PATH)(self._get_metrics)
+        server.get(f"{API_PREFIX}/inbox")(self._list_inbox)
+        server.get(f"{API_PREFIX}/outbox")(self._list_outbox)
+        server.post(f"{API_PREFIX}/outbox")(self._send_message)
+        server.get(f"{API_PREFIX}/outbox/<message_id>")(self._get_outbox_message)
+        server.get(f"{API_PREFIX}/events")(self._open_event_stream)
+
+    def _get_mailbox(self) -> Mailbox:
+        if self._mailbox is None:
+            raise InputError("this node is a relay or gateway and has no inbox or outbox")
+        return self._mailbox
+
+    async def _get_status(self, request: Request) -> dict[str, Any]:
+        return self._collect_status()
+
+    async def _get_metrics(self, request: Request) -> Response:
+        from ridgemesh.daemon.api.metrics import CONTENT_TYPE, format_metrics
+
+        return Response(format_metrics(self._collect_status()), headers={"Content-Type": CONTENT_TYPE})
+
+    async def _list_inbox(self, request: Request) -> dict[str, Any]:
+        mailbox = self._get_mailbox()
+        messages = mailbox.store.list_inbox(**parse_query(request, is_written_order=range(2), **_PAGE_RANGES))
+        return {"messages": list(map(mailbox.format_inbox_message, messages))}
+
+    async def _list_outbox(self, request: Request) -> dict[str, Any]:
+        mailbox = self._get_mailbox()
+        parameters = get_query_parameters(request)
+        name = parameters.pop("status", "").lower()
+        if name and name not in list(MessageStatus):
+            raise InputError(f"status is {name!r:.80}, expected one of {', '.join(MessageStatus)}")
+        status = MessageStatus(name) if name else None
+        messages = mailbox.store.list_outbox(status=status, **parse_integers(parameters, **_PAGE_RANGES))
+        return {"messages": list(map(mailbox.format_outbox_message, messages))}
+
+    async def _send_message(self, request: Request) -> OutboxRecord:
+        values = parse_body(
+            request,
+            to=str,
+            text=str,
+            location=dict,
+            fix_time_s=float,
+            expiry_s=float,
+            is_emergency=bool,
+            is_direct=bool,
+            is_private=bool,
+            idempotency_key=str,
+        )
+        return self._get_mailbox().send_message(values)
+
+    async def _get_outbox_message(self, request: Request, message_id: str) -> OutboxRecord:
+        mailbox = self._get_mailbox()
+        return mailbox.format_outbox_message(mailbox.get_outbox_message(message_id))
+
+    async def _open_event_stream(self, request: Request) -> Response:
+        if len(self._broker.subscriptions) >= SUBSCRIPTION_COUNT_MAX:
+            message = f"the node has {SUBSCRIPTION_COUNT_MAX} event streams, which is its limit"
+            return create_error_response(HTTPStatus.TOO_MANY_REQUESTS, message)
+        reader, writer = cast(Any, request).sock
+        body = self._generate_events(self._get_mailbox(), reader, writer)
+        return Response(cast(Any, body), headers={"Content-Type": "text/event-stream"})
+
+    async def _generate_events(
+        self, mailbox: Mailbox, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> AsyncIterator[str]:
+        with self._broker.open_subscription() as subscription:
+            monitor = asyncio.create_task(_close_on_disconnect(reader, subscription))
+            try:
+                yield ": subscribed\n\n"
+                while not subscription.is_exhausted:
+                    event = await subscription.wait_for_event(KEEPALIVE_INTERVAL_S)
+                    self._server.restart_timeout(writer)
+                    yield (
+                        f"data: {json.dumps(mailbox.format_event(event))}\n\n" if event else ": keepalive\n\n"
+                    )
+            finally:
+                monitor.cancel()

@@ -1,0 +1,1 @@
+"""Live feeds to map servers."""

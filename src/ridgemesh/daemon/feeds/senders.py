@@ -1,0 +1,296 @@
+"""Live map feeds. Each sends the store's current state, so an outage needs no queue."""
+
+import asyncio
+import math
+import socket
+import time
+from collections.abc import Awaitable, Callable, Hashable
+from contextlib import closing, suppress
+from functools import partial
+from hashlib import sha256
+from http import HTTPStatus
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from ipaddress import ip_address
+from operator import itemgetter
+from pathlib import Path
+from urllib.parse import quote, urlencode, urlsplit
+
+from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.daemon.feeds.tls import create_cot_context
+from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector, Streams, open_tcp_streams
+from ridgemesh.daemon.tasks import wait_for_first
+from ridgemesh.feeds.cot import STALE_AFTER_S, encode_alert, encode_marker, encode_position
+from ridgemesh.incident.markers import MARKER_LIFETIME_S, list_markers
+from ridgemesh.incident.replica import Replica
+from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.messenger import Messenger
+from ridgemesh.messaging.model import InboxMessage
+from ridgemesh.messaging.notices import get_notice
+from ridgemesh.messaging.sos import SosAlert, SosService
+from ridgemesh.messaging.store.positions import Position, list_newest_positions, list_shared_position_senders
+from ridgemesh.node.config import NodeConfig, parse_tcp_address
+
+POLL_INTERVAL_S = 1.0
+COT_REFRESH_INTERVAL_S = 60
+COT_EVENT_GAP_S = 0.001  # Keeps a refresh from overflowing a UDP receiver or stalling the event loop.
+ACKNOWLEDGED_ALERT_LIFETIME_S = 86_400
+CALTOPO_FIX_AGE_MAX_S = 180
+READ_SIZE_BYTES = 65_536
+TLS_REJECTION_TIMEOUT_S = 2.0
+
+
+class FeedArbiter:
+    """Decides whether this node forwards the items that every coordinator has."""
+
+    def __init__(
+        self, replica: Replica | None = None, get_time_s: Callable[[], float] = time.monotonic
+    ) -> None:
+        self._replica = replica
+        self._get_time_s = get_time_s
+
+    def acquire_feed(self, server_name: str | None, is_working: bool = True) -> bool:
+        """`server_name` must be equal only for the same map server. With None, no other node takes over."""
+        replica = self._replica
+        if replica and replica.is_catching_up:  # The cancellation of an SOS may be still to come.
+            return False
+        if replica is None or server_name is None:
+            return True
+        feed_id, now_s = sha256(server_name.encode()).digest(), self._get_time_s()
+        if is_working:
+            return replica.leases.acquire_lease(feed_id, now_s)
+        return not replica.leases.is_leased_to_peer(feed_id, now_s)
+
+
+class MemberPositions:
+    """Follows the inbox, so that a poll reads only the positions that have changed."""
+
+    def __init__(self, context: MessagingContext) -> None:
+        self._context = context
+        self._positions: dict[bytes, tuple[Member, Position]] = {}
+        self._row_id = self._roster_number = 0
+
+    def read_positions(self) -> dict[bytes, tuple[Member, Position]]:
+        """Return the newest positions by address. Anyone may send a location, so only members count."""
+        context = self._context
+        assert context.roster is not None
+        if context.roster.number != self._roster_number:
+            self._positions, self._row_id, self._roster_number = {}, 0, context.roster.number
+        newest_messages = context.store.list_inbox(limit=1)
+        for position in list_newest_positions(context.store, self._row_id):
+            if member := context.find_member(position.address):
+                self._positions[position.address] = member, position
+        self._row_id = newest_messages[0].row_id if newest_messages else 0
+        return self._positions
+
+    def list_forwarded_positions(self, is_log_forwarded: bool) -> list[tuple[Member, Position]]:
+        """Return the last read positions, without those of the incident log unless `is_log_forwarded`."""
+        omitted = set() if is_log_forwarded else set(list_shared_position_senders(self._context.store))
+        return [
+            (member, position)
+            for member, position in self._positions.values()
+            if member.address not in omitted or member.role is not Role.HANDHELD
+        ]
+
+
+def _is_alert_current(alert: SosAlert, utc_s: float) -> bool:
+    message = alert.end or alert.message
+    if not isinstance(message, InboxMessage):
+        return False
+    lifetime_s = STALE_AFTER_S if alert.end else ACKNOWLEDGED_ALERT_LIFETIME_S
+    return alert.state == "open" or utc_s < message.received_at_s + lifetime_s
+
+
+class CotFeed:
+    """Sends everything on connecting, then each change, and repeats events every `COT_REFRESH_INTERVAL_S`."""
+
+    def __init__(
+        self, config: NodeConfig, node_directory: Path, messenger: Messenger, arbiter: FeedArbiter
+    ) -> None:
+        assert config.cot is not None
+        self._config = config
+        self._node_directory = node_directory
+        self._arbiter = arbiter
+        self._is_log_forwarded = False
+        self._scheme, _, target = config.cot.partition("://")
+        self._address = parse_tcp_address(target)
+        self._positions = MemberPositions(messenger.context)
+        self._context = messenger.context
+        self._sos = SosService(messenger)
+        self._connection = Reconnector(f"Cursor on Target feed {config.cot}")
+        self._sent_count = 0
+        self._alerts_without_position = 0
+
+    async def maintain_connection(self) -> None:
+        await self._connection.run_forever(self._serve_udp if self._scheme == "udp" else self._serve_tcp)
+
+    def get_status(self) -> dict[str, object]:
+        return self._connection.get_status() | {
+            "sent_count": self._sent_count,
+            "is_log_forwarded": self._is_log_forwarded,
+            "alerts_without_position": self._alerts_without_position,
+        }
+
+    async def _open_tls_streams(self) -> Streams:
+        # The files are read for each connection, so a renewed certificate needs no restart.
+        context = await asyncio.to_thread(create_cot_context, self._config, self._node_directory)
+        server_name = self._config.cot_server_name
+        return await open_tcp_streams(
+            self._address, READ_SIZE_BYTES, ssl=context, server_hostname=server_name
+        )
+
+    async def _serve_tcp(self) -> None:
+        is_tls = self._config.has_cot_tls
+        reader, writer = await (
+            self._open_tls_streams() if is_tls else open_tcp_streams(self._address, READ_SIZE_BYTES)
+        )
+
+        async def send_event(event: bytes) -> None:
+            writer.write(event)
+            await writer.drain()
+
+        async def discard_input() -> None:  # A TAK server sends every client's events to every other.
+            while await reader.read(READ_SIZE_BYTES):
+                await asyncio.sleep(0)
+
+        try:
+            if is_tls:
+                # TLS 1.3 rejects a client certificate after the handshake. A rejected feed must not take
+                # the lease from a coordinator whose feed works.
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(discard_input(), TLS_REJECTION_TIMEOUT_S)
+                    raise ConnectionError(
+                        "the server closed the connection; check feeds.cot_certificate_file"
+                    )
+            host, port, *_ = writer.get_extra_info("socket").getpeername()
+            # A private or loopback address means the same server only on the same computer.
+            system = self._context.host
+            scope = system.get_boot_id() if system and not ip_address(host).is_global else ""
+            await wait_for_first(
+                [self._send_changes(send_event, f"cot {scope} {host} {port}"), discard_input()]
+            )
+        finally:
+            writer.transport.abort()
+
+    async def _serve_udp(self) -> None:
+        loop = asyncio.get_running_loop()
+        family, *_, address = (await loop.getaddrinfo(*self._address, type=socket.SOCK_DGRAM))[0]
+        with socket.socket(family, socket.SOCK_DGRAM) as sender:
+            sender.setblocking(False)
+            await self._send_changes(lambda event: loop.sock_sendto(sender, event, address), None)
+
+    async def _send_changes(
+        self, send_event: Callable[[bytes], Awaitable[object]], server_name: str | None
+    ) -> None:
+        self._connection.mark_connected()
+        due_times_s: dict[Hashable, float] = {}
+        while True:
+            self._is_log_forwarded = self._arbiter.acquire_feed(server_name)
+            now_s, events = time.monotonic(), self._list_events()
+            due_times_s = {state: due_times_s.get(state, -math.inf) for state in events}
+            # Changes precede repetitions, of which thousands can be due. The rest waits for the next poll.
+            for state, due_s in sorted(due_times_s.items(), key=itemgetter(1)):
+                if due_s > now_s:
+                    break
+                await send_event(events[state]())
+                due_times_s[state] = now_s + COT_REFRESH_INTERVAL_S
+                self._sent_count += 1
+                await asyncio.sleep(COT_EVENT_GAP_S)
+                if time.monotonic() >= now_s + POLL_INTERVAL_S:
+                    break
+            await asyncio.sleep(now_s + POLL_INTERVAL_S - time.monotonic())
+
+    def _list_events(self) -> dict[Hashable, Callable[[], bytes]]:
+        """Return an encoder for each current event, alerts first, keyed by the state that it reports."""
+        utc_s = time.time()
+        positions = self._positions.read_positions()
+        events: dict[Hashable, Callable[[], bytes]] = {}
+        alerts = [alert for alert in self._sos.list_alerts() if _is_alert_current(alert, utc_s)]
+        self._alerts_without_position = 0
+        for alert in alerts:
+            if author := self._context.find_member(self._sos.get_author(alert.message)):
+                fix = positions[author.address][1] if author.address in positions else None
+                notice = get_notice(alert.message)
+                state = author, fix, notice.notice_id, notice.text, alert.end is not None
+                is_shared = isinstance(alert.message, InboxMessage) and alert.message.is_to_command
+                if self._is_log_forwarded or not (is_shared and author.role is Role.HANDHELD):
+                    events[state] = partial(encode_alert, *state, utc_s)
+                self._alerts_without_position += fix is None
+        for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded):
+            if utc_s < position.fixed_at_s + STALE_AFTER_S:
+                events[position] = partial(encode_position, member, position)
+        return events | self._list_marker_events(utc_s)
+
+    def _list_marker_events(self, utc_s: float) -> dict[Hashable, Callable[[], bytes]]:
+        context = self._context
+        reports = list_markers(context.store, context.identity.address, utc_s - MARKER_LIFETIME_S)
+        return {
+            marker_id: partial(encode_marker, author, marker_id, marker, created_at_s, utc_s)
+            for marker_id, address, marker, created_at_s, message in reports
+            if (author := context.find_member(address))
+            and (
+                self._is_log_forwarded
+                or not (message.is_to_command if isinstance(message, InboxMessage) else message.is_shared)
+            )
+        }
+
+
+class CalTopoFeed:
+    """A report carries no time, so only a member's newest fix is sent, and only while it is fresh."""
+
+    def __init__(self, base_url: str, connect_key: str, messenger: Messenger, arbiter: FeedArbiter) -> None:
+        self._arbiter = arbiter
+        self._is_log_forwarded = False
+        self._base_url = urlsplit(base_url)
+        self._path = f"{self._base_url.path}/api/v1/position/report/{quote(connect_key, safe='')}"
+        self._positions = MemberPositions(messenger.context)
+        self._connection = Reconnector(f"CalTopo feed {base_url}")
+        self._reported_positions: dict[bytes, Position] = {}
+        self._sent_count = 0
+
+    async def maintain_connection(self) -> None:
+        await self._connection.run_forever(self._report_positions)
+
+    def get_status(self) -> dict[str, object]:
+        return self._connection.get_status() | {
+            "sent_count": self._sent_count,
+            "is_log_forwarded": self._is_log_forwarded,
+        }
+
+    async def _report_positions(self) -> None:
+        while True:
+            server_name = self._base_url.netloc + self._path
+            self._is_log_forwarded = self._arbiter.acquire_feed(server_name, self._connection.error is None)
+            # A request can take seconds, so the store is read again after each.
+            self._positions.read_positions()
+            due_entries = [
+                (member, position)
+                for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded)
+                if time.time() - position.fixed_at_s <= CALTOPO_FIX_AGE_MAX_S
+                and position != self._reported_positions.get(member.address)
+            ]
+            if due_entries:
+                await self._report_position(*min(due_entries, key=lambda entry: entry[1].fixed_at_s))
+            else:
+                await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _report_position(self, member: Member, position: Position) -> None:
+        location = position.location
+        query = urlencode(
+            {"id": member.call_sign, "lat": f"{location.lat:.5f}", "lng": f"{location.lon:.5f}"}
+        )
+        status = await asyncio.to_thread(self._send_request, query)
+        if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
+            self._reported_positions[member.address] = position  # Repeating it would give the same result.
+        if status >= HTTPStatus.MULTIPLE_CHOICES:
+            raise OSError(f"HTTP status {status}")
+        self._connection.mark_connected()
+        self._sent_count += 1
+
+    def _send_request(self, query: str) -> int:
+        connection_class = HTTPSConnection if self._base_url.scheme == "https" else HTTPConnection
+        try:
+            with closing(connection_class(self._base_url.netloc, timeout=CONNECT_TIMEOUT_S)) as connection:
+                connection.request("GET", f"{self._path}?{query}")
+                return connection.getresponse().status
+        except HTTPException as error:  # Its message can quote the request, which holds the key.
+            raise OSError(f"invalid HTTP response ({type(error).__name__})") from None

@@ -1,0 +1,1 @@
+"""The packets that cross the boundary, and their shares of the airtime."""

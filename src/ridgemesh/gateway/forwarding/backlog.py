@@ -1,0 +1,81 @@
+"""Decides who waits when the radio queue fills, and records what the queue holds and has refused.
+
+A coordinator can keep a packet and be told when to retry, so its routine packets wait first. An outsider
+cannot, so its replies may use the rest of the queue. journal/overload-admission.md has the measurements.
+"""
+
+import math
+import struct
+from typing import Any
+from zlib import crc32
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES, Attachments
+from ridgemesh.gateway.peers.messages import RETRY_DELAY_MAX_S
+from ridgemesh.radio.wire.proofs import list_recipients
+
+_MESSAGE_KINDS = (PacketKind.MESSAGE, PacketKind.FRAGMENT)
+_LONG_MESSAGE_BYTES_MIN = 128
+# Neither long texts nor one busy sender can fill the queue ahead of others' messages.
+_CLASS_BACKLOG_BYTES = 400
+_PROOF_BACKLOG_BYTES = 1900  # Proofs wait later than messages, because a late one causes a retry.
+_REFUSAL_COUNT = 16
+_REFUSAL = struct.Struct(">IH")  # CRC-32 of the backbone packet's body, queued bytes
+
+
+class RadioBacklog:
+    STATE_BYTES = _REFUSAL_COUNT * _REFUSAL.size
+
+    def __init__(self, arena: Arena, attachments: Attachments, parameters: RadioParameters) -> None:
+        self._attachments = attachments
+        self._parameters = parameters
+        self._refusals = arena.allocate_buffer("refusals", self.STATE_BYTES)
+        self._refusal_count = 0
+
+    def must_defer(self, packet: Packet) -> bool:
+        """Return whether a coordinator should keep `packet` although the queue could hold it."""
+        if packet.is_emergency:
+            return False
+        if packet.kind == PacketKind.PROOF:
+            return self._attachments.radio.queued_bytes > _PROOF_BACKLOG_BYTES
+        if self._attachments.is_radio_congested():
+            return True
+        waiting_bytes = sum(
+            len(other.payload)
+            for other in self._attachments.radio.list_waiting_packets()
+            if other.kind in _MESSAGE_KINDS and _classify_message(other) == _classify_message(packet)
+        )
+        return waiting_bytes >= _CLASS_BACKLOG_BYTES
+
+    def compute_retry_delay_s(self) -> int:
+        """Return the airtime of the backlog: the queue cannot be empty any sooner."""
+        airtime_s = 8 * self._attachments.radio.queued_bytes / self._parameters.bitrate_bps
+        return min(math.ceil(airtime_s), RETRY_DELAY_MAX_S)
+
+    def record_refusal(self, body: bytes) -> None:
+        """Record that an outsider's packet with `body` was dropped, if the queue may be the cause."""
+        if (queued_bytes := self._attachments.radio.queued_bytes) > CONGESTED_BACKLOG_BYTES:
+            offset = self._refusal_count % _REFUSAL_COUNT * _REFUSAL.size
+            _REFUSAL.pack_into(self._refusals, offset, crc32(body), queued_bytes)
+            self._refusal_count += 1
+
+    def get_status(self) -> dict[str, Any]:
+        packets = self._attachments.radio.list_waiting_packets()
+        return {
+            "waiting_handhelds": sorted(
+                {address for packet in packets for address in list_recipients(packet)}
+            ),
+            "refusal_count": self._refusal_count,
+            "latest_refusals": [
+                {"body_crc32": checksum, "queued_bytes": queued_bytes}
+                for checksum, queued_bytes in _REFUSAL.iter_unpack(self._refusals)
+                if queued_bytes
+            ],
+        }
+
+
+def _classify_message(packet: Packet) -> int | None:
+    """Return the source of a short message. All long messages and fragments form one class."""
+    return packet.source if len(packet.payload) < _LONG_MESSAGE_BYTES_MIN else None

@@ -1,0 +1,1 @@
+"""Hub paths to the attached handhelds."""

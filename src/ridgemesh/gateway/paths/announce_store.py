@@ -1,0 +1,78 @@
+"""Handhelds' signed announces on flash. A lost one costs airtime, never correctness."""
+
+import struct
+from contextlib import suppress
+from typing import NamedTuple
+
+from ridgemesh.backbone.announce import Announce, assemble_announce, encode_app_data
+from ridgemesh.core.errors import StorageError
+from ridgemesh.core.ports import FLASH_SIZE_BYTES, Flash
+from ridgemesh.crypto.roster import Member
+from ridgemesh.gateway.whitelist.journal import (
+    CHECKSUM_BYTES,
+    JOURNAL_END_OFFSET,
+    append_checksum,
+    has_valid_checksum,
+)
+
+_SLOT = struct.Struct(">8sI?64s")  # address prefix, then a `StoredAnnounce`
+_SLOT_BYTES = _SLOT.size + CHECKSUM_BYTES
+_SLOT_COUNT = (FLASH_SIZE_BYTES - JOURNAL_END_OFFSET) // _SLOT_BYTES
+_WAY_COUNT = 3
+
+
+class StoredAnnounce(NamedTuple):
+    """The parts of a handheld's announce that the roster lacks. A greater value supersedes a lesser one."""
+
+    emission_time_s: int
+    is_published: bool  # A gateway has sent it for rebroadcast, so downstream hubs know the destination.
+    signature: bytes
+
+    def to_announce(self, member: Member) -> Announce:
+        """Include the call sign only if the signature covers it, which is how a handheld opts in."""
+        fields = member.public_key, self.emission_time_s, self.signature
+        anonymous = assemble_announce(*fields)
+        return (
+            anonymous
+            if anonymous.is_valid()
+            else assemble_announce(*fields, encode_app_data(member.call_sign))
+        )
+
+
+def _list_offsets(member: Member) -> list[int]:
+    """Return the slots that may hold the announce. Up to `_SLOT_COUNT` members, each gets its first."""
+    indexes = range(member.short_address, member.short_address + _WAY_COUNT)
+    return [JOURNAL_END_OFFSET + index % _SLOT_COUNT * _SLOT_BYTES for index in indexes]
+
+
+class AnnounceStore:
+    """A cache by short address, with linear probing. Writes become durable with the journal's next sync."""
+
+    def __init__(self, flash: Flash) -> None:
+        self.written_bytes = 0
+        self._flash = flash
+
+    def load_announce(self, member: Member) -> StoredAnnounce | None:
+        with suppress(StorageError):
+            return self._find_slot(member)[1]
+        return None
+
+    def save_announce(self, member: Member, announce: StoredAnnounce) -> None:
+        """Store the verified `announce`, unless the stored one is at least as new."""
+        with suppress(StorageError):
+            offset, stored = self._find_slot(member)
+            if stored is None or stored < announce:
+                self._flash.write(offset, append_checksum(_SLOT.pack(member.address, *announce)))
+                self.written_bytes += _SLOT_BYTES
+
+    def _find_slot(self, member: Member) -> tuple[int, StoredAnnounce | None]:
+        """Return the offset and announce of `member`, or else the offset at which to store one."""
+        offsets, free_offsets = _list_offsets(member), []
+        for offset in offsets:
+            data = self._flash.read(offset, _SLOT_BYTES)
+            prefix, *fields = _SLOT.unpack_from(data)
+            if not has_valid_checksum(data):
+                free_offsets.append(offset)
+            elif member.address.startswith(prefix):
+                return offset, StoredAnnounce(*fields)
+        return (free_offsets or offsets)[0], None

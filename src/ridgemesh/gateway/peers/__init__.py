@@ -1,0 +1,1 @@
+"""What gateways exchange: whitelist replicas, attachments and handed-over packets."""

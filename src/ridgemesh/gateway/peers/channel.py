@@ -1,0 +1,87 @@
+"""A gateway's end of the member channel, and its position among the other gateways."""
+
+from bisect import bisect_left
+from collections.abc import Sequence
+from random import Random
+
+from ridgemesh.backbone.member_channel import MemberChannel, MessageType
+from ridgemesh.backbone.session import UplinkSession
+from ridgemesh.core.arena import Arena
+from ridgemesh.core.record_cache import KEY_BYTES, RecordCache
+from ridgemesh.crypto.identity import Identity
+from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.gateway.forwarding.limiter import Limit, RateLimiter
+
+ORIGIN_COUNT_MAX = 33  # The default district has 31 other gateways and coordinators.
+ADJACENT_COUNT_MAX = 16
+
+_CACHED_KEY_COUNT = 4  # Most messages are exchanged with two successors and two predecessors.
+# Work that a replayed packet can cause: 1,000 operations at once for each key, then 100 a second.
+_WORK_LIMIT = Limit(b"work", 0.02, 0.2)
+_WORK_COST_S = 0.0002
+
+
+class PeerChannel(MemberChannel):
+    def __init__(
+        self,
+        arena: Arena,
+        identity: Identity,
+        short_address: int,
+        roster: Roster,
+        district_key: bytes,
+        session: UplinkSession,
+        random: Random,
+        now_s: float,
+    ) -> None:
+        super().__init__(
+            identity=identity,
+            short_address=short_address,
+            roster=roster,
+            district_key=district_key,
+            send_packet=session.send_packet,
+            arena=arena,
+            random=random,
+            now_s=now_s,
+            window_count=ORIGIN_COUNT_MAX,
+            key_count=_CACHED_KEY_COUNT,
+            acquire_work=self.acquire_work,
+        )
+        self.session = session
+        self._work_limiter = RateLimiter(arena, "work_limits", 8)
+        self._adjacent_gateways = RecordCache(
+            arena.allocate_buffer("adjacent_gateways", ADJACENT_COUNT_MAX * KEY_BYTES), 0
+        )
+
+    def list_ring_neighbors(self, count: int, direction: int) -> list[int]:
+        """Return up to `count` gateways after (`direction` 1) or before (-1) this one in roster order."""
+        gateways = self.roster.list_short_addresses(Role.GATEWAY)
+        own_index, ring_size = bisect_left(gateways, self.own_short_address), len(gateways)
+        steps = range(1, min(count + 1, ring_size))
+        return [gateways[(own_index + direction * step) % ring_size] for step in steps]
+
+    def list_peers(self) -> list[int]:
+        return self.list_ring_neighbors(len(self.roster), 1)
+
+    def list_adjacent_gateways(self) -> list[int]:
+        """Return all peers of a small roster, or else those that last shared a handheld with this one."""
+        peers = self.list_peers()
+        return peers if len(peers) <= ADJACENT_COUNT_MAX else self._adjacent_gateways.list_keys()
+
+    def add_adjacent_gateway(self, peer: int) -> None:
+        self._adjacent_gateways.set_value(peer, b"")
+
+    def send_radio_message(self, peers: Sequence[int], content: bytes, now_s: float) -> None:
+        self.send_to_members(peers, MessageType.RADIO, content, now_s)
+
+    def list_home_gateways(self, address: bytes) -> list[int]:
+        """Return the two gateways that keep a copy of the announce of the handheld at `address`."""
+        gateways = self.roster.list_short_addresses(Role.GATEWAY)
+        index, ring_size = int.from_bytes(address[:4]), len(gateways)
+        return [gateways[(index + step) % ring_size] for step in range(min(2, ring_size))]
+
+    def is_gateway(self, short_address: int) -> bool:
+        return self.roster.get_role(short_address) is Role.GATEWAY
+
+    def acquire_work(self, key: bytes, now_s: float) -> bool:
+        """Return whether `key` may cause one more public-key operation or backbone reply."""
+        return self._work_limiter.acquire_allowance(_WORK_LIMIT, key, _WORK_COST_S, now_s)

@@ -1,0 +1,186 @@
+"""The sending side of a delivery, which gateways and coordinators share.
+
+A packet for a handheld goes to the gateway that last had it. If there is none, or that one does not answer,
+the packet itself is the query: every gateway gets it, and the one that serves the handheld accepts it.
+"""
+
+import math
+from collections.abc import Callable, Container
+from dataclasses import dataclass
+from random import Random
+from typing import Protocol
+
+from ridgemesh.backbone.member_channel import MemberChannel, MessageType
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.roster import Role
+from ridgemesh.gateway.peers.messages import Delivery, DeliveryFlag, Result, parse_result
+from ridgemesh.radio.payloads import COMMAND_ADDRESS
+
+_TIMEOUT_MIN_S = 1.5  # It doubles with each attempt.
+_TIMEOUT_MAX_S = 12.0
+_HAND_OFF_ATTEMPT_COUNT = 2  # 4.5 s.
+_MESSAGE_ATTEMPT_COUNT = 4  # 22.5 s: it ends before its sender's retry, which would double the airtime.
+_ATTEMPT_COUNT_MAX = 9  # 82.5 s, which covers a gateway's restart.
+_COORDINATOR_PENDING_COUNT_MAX = 1024
+
+
+@dataclass(slots=True)
+class PendingDelivery:
+    due_s: float
+    delivery_id: int
+    attempt_count: int
+    flags: int  # Those of the next attempt.
+    packet: Packet
+
+
+class DeliveryState(Protocol):
+    """The memory of a `Dispatcher`. It may forget anything, because endpoints retry."""
+
+    def load_deliveries(self) -> list[PendingDelivery]: ...
+
+    def store_deliveries(self, deliveries: list[PendingDelivery]) -> None: ...
+
+    def get_location(self, handheld: int) -> int:
+        """Return the gateway that last had `handheld`, or 0."""
+
+    def set_location(self, handheld: int, gateway: int) -> None: ...
+
+
+class CoordinatorDeliveryState:
+    """A `DeliveryState` for a node without an arena."""
+
+    def __init__(self) -> None:
+        self._deliveries: list[PendingDelivery] = []
+        self._locations: dict[int, int] = {}
+
+    def load_deliveries(self) -> list[PendingDelivery]:
+        return self._deliveries
+
+    def store_deliveries(self, deliveries: list[PendingDelivery]) -> None:
+        self._deliveries = deliveries[-_COORDINATOR_PENDING_COUNT_MAX:]
+
+    def get_location(self, handheld: int) -> int:
+        return self._locations.get(handheld, 0)
+
+    def set_location(self, handheld: int, gateway: int) -> None:
+        self._locations[handheld] = gateway
+
+
+class Dispatcher:
+    """Repeats each packet until it is accepted. Before a repetition, it is offered to `deliver_locally`."""
+
+    def __init__(
+        self,
+        channel: MemberChannel,
+        state: DeliveryState,
+        random: Random,
+        deliver_locally: Callable[[Packet, float], bool] = lambda packet, now_s: False,
+    ) -> None:
+        self.timer_s = math.inf
+        self._channel = channel
+        self._state = state
+        self._random = random
+        self._deliver_locally = deliver_locally
+
+    def send_packet(self, packet: Packet, now_s: float, flags: int = 0) -> None:
+        """Send `packet` to a handheld, a coordinator or command, or to all gateways for `UPLINK_ADDRESS`."""
+        pending = PendingDelivery(now_s, self._random.getrandbits(32), 0, flags, packet)
+        self._send_attempt(pending, now_s)
+        self.schedule_delivery(pending)
+
+    def schedule_delivery(self, pending: PendingDelivery) -> None:
+        others = [other for other in self._state.load_deliveries() if other.packet != pending.packet]
+        self._store_deliveries([*others, pending])
+
+    def record_location(self, handheld: int, gateway: int) -> None:
+        get_role = self._channel.roster.get_role
+        if (get_role(handheld), get_role(gateway)) == (Role.HANDHELD, Role.GATEWAY):
+            self._state.set_location(handheld, gateway)
+
+    def receive_result(self, sender: int, content: bytes, now_s: float) -> None:
+        delivery_id, destination, result, retry_delay_s = parse_result(content)
+        if result != Result.UNKNOWN:
+            self.record_location(destination, sender)
+        elif self._state.get_location(destination):
+            self._state.set_location(destination, 0)
+        deliveries = self._state.load_deliveries()
+        for pending in [pending for pending in deliveries if pending.delivery_id == delivery_id]:
+            if result == Result.ACCEPTED:
+                deliveries.remove(pending)
+            elif result == Result.BUSY:
+                pending.flags &= ~DeliveryFlag.SEARCH
+                if retry_delay_s:  # The jitter gives each deferred packet its turn.
+                    pending.due_s = now_s + retry_delay_s * self._random.uniform(1, 1.5)
+                    pending.attempt_count = 0
+            else:
+                pending.due_s = now_s
+        self._store_deliveries(deliveries)
+
+    def repeat_packets(self, destinations: Container[int] | None, now_s: float) -> None:
+        """Grant an attempt at once to the packets for `destinations`, or to all if that is None."""
+        if self.timer_s == math.inf:
+            return
+        deliveries = self._state.load_deliveries()
+        for pending in deliveries:
+            if destinations is None or pending.packet.destination in destinations:
+                pending.due_s, pending.attempt_count = now_s, max(0, pending.attempt_count - 1)
+        self._store_deliveries(deliveries)
+
+    def is_waiting(self, packet: Packet) -> bool:
+        """Return whether a gateway has deferred `packet`, or may yet do so in answer to one attempt."""
+        return any(p.packet == packet and p.attempt_count <= 1 for p in self._state.load_deliveries())
+
+    def cancel_packet(self, packet: Packet) -> None:
+        self._store_deliveries([p for p in self._state.load_deliveries() if p.packet != packet])
+
+    def list_message_destinations(self) -> list[int]:
+        packets = (pending.packet for pending in self._state.load_deliveries())
+        return [packet.destination for packet in packets if packet.kind == PacketKind.MESSAGE]
+
+    def handle_timer(self, now_s: float) -> list[Packet]:
+        """Send the attempts that are due, and return the packets whose last attempt has timed out."""
+        if now_s < self.timer_s:
+            return []
+        remaining, expired_packets = [], []
+        for pending in self._state.load_deliveries():
+            if now_s < pending.due_s:
+                remaining.append(pending)
+            elif pending.attempt_count >= self._get_attempt_limit(pending.packet):
+                expired_packets.append(pending.packet)
+            elif not self._deliver_locally(pending.packet, now_s):
+                self._send_attempt(pending, now_s)
+                remaining.append(pending)
+        self._store_deliveries(remaining)
+        return expired_packets
+
+    def _get_attempt_limit(self, packet: Packet) -> int:
+        if packet.destination == UPLINK_ADDRESS:
+            return _HAND_OFF_ATTEMPT_COUNT
+        is_downward = self._channel.roster.get_role(packet.destination) is Role.HANDHELD
+        return (
+            _MESSAGE_ATTEMPT_COUNT
+            if packet.kind == PacketKind.MESSAGE and is_downward
+            else _ATTEMPT_COUNT_MAX
+        )
+
+    def _send_attempt(self, pending: PendingDelivery, now_s: float) -> None:
+        channel, destination, flags = self._channel, pending.packet.destination, pending.flags
+        if destination == COMMAND_ADDRESS:
+            recipients = channel.roster.list_short_addresses(Role.COORDINATOR)
+        elif channel.roster.get_role(destination) is Role.COORDINATOR:
+            recipients = [destination]
+        elif not flags & DeliveryFlag.SEARCH and (gateway := self._state.get_location(destination)):
+            recipients = [gateway]
+        else:
+            recipients = channel.roster.list_short_addresses(Role.GATEWAY)
+            # Forwarding only finds a handheld that two gateways have conceded to each other.
+            flags |= DeliveryFlag.SEARCH | DeliveryFlag.NO_FORWARDING * (pending.attempt_count != 2)
+        delivery = Delivery(channel.own_short_address, pending.delivery_id, flags, 0, pending.packet)
+        channel.send_to_members(recipients, MessageType.DELIVERY, delivery.encode(), now_s)
+        pending.due_s = now_s + min(_TIMEOUT_MIN_S * 2**pending.attempt_count, _TIMEOUT_MAX_S)
+        pending.attempt_count += 1
+        pending.flags |= DeliveryFlag.SEARCH
+
+    def _store_deliveries(self, deliveries: list[PendingDelivery]) -> None:
+        self._state.store_deliveries(deliveries)
+        self.timer_s = min((pending.due_s for pending in deliveries), default=math.inf)

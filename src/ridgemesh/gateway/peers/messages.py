@@ -1,0 +1,116 @@
+"""Layouts of the channel messages that carry radio packets and say where handhelds were heard."""
+
+import struct
+from collections.abc import Sequence
+from enum import IntEnum, IntFlag
+from typing import NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX, Packet, PacketKind
+
+MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF)
+RECENT_SIGHTING_S = 60.0
+RETRY_DELAY_MAX_S = 255
+
+_RADIO_PACKET_HEADER = struct.Struct(">BHH?")  # kind, source, destination, is_emergency
+RADIO_PACKET_BYTES_MAX = _RADIO_PACKET_HEADER.size + PAYLOAD_BYTES_MAX
+_DELIVERY_HEADER = struct.Struct(">HIBB")  # The fields of `Delivery` before its packet.
+_DELIVERY_RESULT = struct.Struct(">IHBB")
+_REPORT_HEADER = struct.Struct(">?BH")  # The fields of `SightingReport` after its sightings.
+_SIGHTING = struct.Struct(">Hf")
+_SIGHTINGS_PER_MESSAGE = 64  # Keeps a message within the backbone's MTU.
+
+
+class DeliveryFlag(IntFlag):
+    ALTERNATIVE = 2  # One of several coordinators' replies to a message for command. They share one id.
+    SEARCH = 4  # Every gateway gets it, so one that cannot deliver it sends no result.
+    NO_FORWARDING = 8
+
+
+class Result(IntEnum):
+    ACCEPTED = 0
+    BUSY = 1  # The sender should try the same gateway again.
+    UNKNOWN = 2  # The sender should try all gateways.
+
+
+class Delivery(NamedTuple):
+    """A radio packet on the backbone. `origin` keeps a copy until it gets the result ACCEPTED."""
+
+    origin: int
+    delivery_id: int
+    flags: int
+    hop_count: int
+    packet: Packet
+
+    def encode(self) -> bytes:
+        return _DELIVERY_HEADER.pack(*self[:-1]) + encode_radio_packet(self.packet)
+
+
+class DeliveryResult(NamedTuple):
+    delivery_id: int
+    destination: int  # That of the packet.
+    result: int
+    retry_delay_s: int = 0  # With BUSY: the radio has no room, so the sender keeps the packet for this long.
+
+    def encode(self) -> bytes:
+        return _DELIVERY_RESULT.pack(*self)
+
+
+class Sighting(NamedTuple):
+    """The sending gateway serves `handheld`, and heard it `age_s` ago."""
+
+    handheld: int
+    age_s: float
+
+    @property
+    def is_recent(self) -> bool:
+        return self.age_s < RECENT_SIGHTING_S
+
+
+class SightingReport(NamedTuple):
+    sightings: Sequence[Sighting] = ()
+    has_come_online: bool = False
+    lease_ticks: int = 0  # For the owner of the hub path, whose entry must last as long as the sender's.
+    listing_relay: int = 0  # The relay that listed the handhelds, if they were not heard themselves.
+
+    def list_reachable_handhelds(self) -> list[int]:
+        """Return the handhelds for which a sender should repeat its pending packets."""
+        return [
+            sighting.handheld for sighting in self.sightings if self.has_come_online or sighting.is_recent
+        ]
+
+    def encode_messages(self) -> list[bytes]:
+        records = [_SIGHTING.pack(*sighting) for sighting in self.sightings] or [b""]
+        return [
+            _REPORT_HEADER.pack(*self[1:]) + b"".join(records[start : start + _SIGHTINGS_PER_MESSAGE])
+            for start in range(0, len(records), _SIGHTINGS_PER_MESSAGE)
+        ]
+
+
+def parse_report(content: bytes) -> SightingReport:
+    """May raise `struct.error`, as `parse_delivery` does."""
+    sightings = tuple(map(Sighting._make, _SIGHTING.iter_unpack(content[_REPORT_HEADER.size :])))
+    return SightingReport(sightings, *_REPORT_HEADER.unpack_from(content))
+
+
+def parse_result(content: bytes) -> DeliveryResult:
+    return DeliveryResult._make(_DELIVERY_RESULT.unpack(content))
+
+
+def parse_delivery(content: bytes) -> Delivery:
+    packet = parse_radio_packet(content[_DELIVERY_HEADER.size :])
+    return Delivery._make((*_DELIVERY_HEADER.unpack_from(content), packet))
+
+
+def encode_radio_packet(packet: Packet) -> bytes:
+    header = _RADIO_PACKET_HEADER.pack(packet.kind, packet.source, packet.destination, packet.is_emergency)
+    return header + packet.payload
+
+
+def parse_radio_packet(data: bytes) -> Packet:
+    if not 0 <= len(data) - _RADIO_PACKET_HEADER.size <= PAYLOAD_BYTES_MAX:
+        raise MalformedPacketError(f"forwarded radio packet has an invalid size of {len(data)} bytes")
+    kind, source, destination, is_emergency = _RADIO_PACKET_HEADER.unpack_from(data)
+    if not PacketKind.MESSAGE <= kind <= PacketKind.LINK:
+        raise MalformedPacketError(f"forwarded radio packet has invalid kind {kind}")
+    return Packet(PacketKind(kind), source, destination, data[_RADIO_PACKET_HEADER.size :], is_emergency)

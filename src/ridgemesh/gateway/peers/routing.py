@@ -1,0 +1,151 @@
+"""Takes a packet for a handheld to the radio of the gateway that serves it."""
+
+from random import Random
+
+from ridgemesh.backbone.member_channel import MessageType
+from ridgemesh.core.arena import Arena
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.proof import parse_signed_share
+from ridgemesh.crypto.roster import Role
+from ridgemesh.gateway.forwarding.aggregation import ProofAggregator
+from ridgemesh.gateway.forwarding.backlog import RadioBacklog
+from ridgemesh.gateway.peers.attachments import Attachments
+from ridgemesh.gateway.peers.channel import PeerChannel
+from ridgemesh.gateway.peers.dispatch import Dispatcher, PendingDelivery
+from ridgemesh.gateway.peers.hold_queue import HoldQueue
+from ridgemesh.gateway.peers.messages import MEMBER_KINDS, Delivery, DeliveryFlag, DeliveryResult, Result
+from ridgemesh.gateway.whitelist.entries import LocalEntry
+from ridgemesh.gateway.whitelist.filter import Verdict
+from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
+from ridgemesh.radio.wire.proofs import parse_aggregate_proof
+
+ACCEPTED_ID_COUNT = 16  # The copies of a delivery arrive within 2 s, in which the radio sends 4 packets.
+
+_HOP_COUNT_MAX = 4
+
+
+class DeliveryRouter:
+    """It is also the `DeliveryState` of its `dispatcher`."""
+
+    STATE_BYTES = 4 * ACCEPTED_ID_COUNT
+
+    def __init__(
+        self,
+        arena: Arena,
+        channel: PeerChannel,
+        attachments: Attachments,
+        backlog: RadioBacklog,
+        cache: HandheldCache,
+        hold_queue: HoldQueue,
+        aggregator: ProofAggregator,
+        random: Random,
+    ) -> None:
+        self.dispatcher = Dispatcher(channel, self, random, self._transmit_if_attached)
+        self._channel = channel
+        self._attachments = attachments
+        self._backlog = backlog
+        self._cache = cache
+        self._hold_queue = hold_queue
+        self._aggregator = aggregator
+        self._accepted_ids = memoryview(arena.allocate_buffer("delivery_ids", self.STATE_BYTES)).cast("I")
+
+    def load_deliveries(self) -> list[PendingDelivery]:
+        return self._hold_queue.load_deliveries()
+
+    def store_deliveries(self, deliveries: list[PendingDelivery]) -> None:
+        for pending in self._hold_queue.store_deliveries(deliveries):
+            # Without the copy, no timeout would show that this gateway has died.
+            self.set_location(pending.packet.destination, 0)
+
+    def get_location(self, handheld: int) -> int:
+        gateway = self._cache.get_value(Fact.LOCATION, handheld)
+        if gateway is None and (entry := self._attachments.get_entry(handheld)) and not entry.is_attached:
+            return entry.peer
+        return gateway or 0
+
+    def set_location(self, handheld: int, gateway: int) -> None:
+        if gateway != self._channel.own_short_address:
+            self._cache.set_value(Fact.LOCATION, handheld, gateway)
+
+    def send_to_handheld(self, packet: Packet, now_s: float) -> Verdict:
+        """Queue an outsider's packet or a refusal on the radio, or send it to the serving gateway."""
+        entry = self._attachments.get_entry(packet.destination)
+        if entry is not None and not entry.is_attached:
+            self.dispatcher.send_packet(packet, now_s)
+        elif not self._attachments.radio.send_packet(packet, now_s):
+            return Verdict.RADIO_UNAVAILABLE
+        return Verdict.ADMITTED
+
+    def return_to_radio(self, packet: Packet, is_online: bool, now_s: float) -> bool | None:
+        """Return whether the radio took its own upward `packet`, or None if that needs the backbone."""
+        radio, entry = self._attachments.radio, self._attachments.get_entry(packet.destination)
+        has_route = radio.has_route(packet.destination)
+        if entry is not None and entry.is_attached:
+            is_queued = self._transmit_packet(packet, entry, now_s)
+            return is_queued if is_queued or has_route else None
+        is_queued = has_route and radio.send_packet(packet, now_s)
+        # The route has outlasted the lease, so another gateway may have the handheld.
+        return is_queued if has_route and not is_online else None
+
+    def receive_delivery(self, delivery: Delivery, is_online: bool, now_s: float) -> Verdict:
+        """Handle a packet for a handheld. Its destination passes the same whitelist as any other's."""
+        packet = delivery.packet
+        if packet.kind in MEMBER_KINDS and self._channel.roster.get_role(packet.source) is None:
+            return Verdict.UNAUTHENTICATED
+        if parse_aggregate_proof(packet):  # The handhelds in its payload would bypass the whitelist.
+            return Verdict.MALFORMED
+        entry = self._attachments.get_entry(packet.destination)
+        if entry is not None and not entry.is_attached and delivery.hop_count >= _HOP_COUNT_MAX:
+            # The pointers form a cycle: each gateway in it has conceded the handheld to the next.
+            self._attachments.record_server(packet.destination, entry, self._channel.own_short_address, now_s)
+        if entry is not None and entry.is_attached:
+            return self._accept_delivery(delivery, entry, now_s)
+        if entry is not None and not delivery.flags & DeliveryFlag.NO_FORWARDING:
+            content = delivery._replace(hop_count=delivery.hop_count + 1).encode()
+            if self._channel.send_message(entry.peer, MessageType.DELIVERY, content, now_s):
+                return Verdict.ADMITTED
+        if not delivery.flags & DeliveryFlag.SEARCH:
+            self.send_result(delivery, Result.UNKNOWN if is_online else Result.BUSY, now_s)
+        # Until the whitelist is restored, the origin's copy waits for the verdict.
+        return Verdict.UNLISTED if is_online else Verdict.CHALLENGED
+
+    def send_result(self, delivery: Delivery, result: Result, now_s: float, retry_delay_s: int = 0) -> None:
+        content = DeliveryResult(
+            delivery.delivery_id, delivery.packet.destination, result, retry_delay_s
+        ).encode()
+        if delivery.origin == self._channel.own_short_address:
+            self.dispatcher.receive_result(delivery.origin, content, now_s)
+        else:
+            self._channel.send_message(delivery.origin, MessageType.DELIVERY_RESULT, content, now_s)
+
+    def _accept_delivery(self, delivery: Delivery, entry: LocalEntry, now_s: float) -> Verdict:
+        packet, accepted_ids = delivery.packet, self._accepted_ids
+        self.dispatcher.record_location(packet.source, delivery.origin)
+        if packet.kind == PacketKind.PROOF and not delivery.flags & DeliveryFlag.ALTERNATIVE:
+            packet = packet._replace(source=UPLINK_ADDRESS)  # The handheld knows who has to sign it.
+        if delivery.delivery_id not in accepted_ids:
+            # A gateway has little room for copies, and its packet has already cost the airtime to get there.
+            if self._channel.roster.get_role(
+                delivery.origin
+            ) is Role.COORDINATOR and self._backlog.must_defer(packet):
+                is_queued = False
+            elif packet.kind == PacketKind.PROOF and (share := parse_signed_share(packet.payload)):
+                is_queued = self._aggregator.send_share(packet.destination, share, packet.is_emergency, now_s)
+            else:
+                is_queued = self._transmit_packet(packet, entry, now_s)
+            if not is_queued:
+                self.send_result(delivery, Result.BUSY, now_s, self._backlog.compute_retry_delay_s())
+                return Verdict.RADIO_UNAVAILABLE
+            accepted_ids[1:] = accepted_ids[:-1]
+            accepted_ids[0] = delivery.delivery_id
+        self.send_result(delivery, Result.ACCEPTED, now_s)
+        return Verdict.ADMITTED
+
+    def _transmit_if_attached(self, packet: Packet, now_s: float) -> bool:
+        entry = self._attachments.get_entry(packet.destination)
+        return bool(entry and entry.is_attached and self._transmit_packet(packet, entry, now_s))
+
+    def _transmit_packet(self, packet: Packet, entry: LocalEntry, now_s: float) -> bool:
+        if packet.kind == PacketKind.MESSAGE:
+            self._attachments.record_transmitted_message(packet.destination, entry, now_s)
+        return self._attachments.radio.send_packet(packet, now_s)

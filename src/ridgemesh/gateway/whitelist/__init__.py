@@ -1,0 +1,1 @@
+"""The boundary filter, its tables and their copy on flash."""

@@ -1,0 +1,1 @@
+"""The outbox, retries, reception and proofs of members' messages."""

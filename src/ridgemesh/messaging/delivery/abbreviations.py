@@ -1,0 +1,162 @@
+"""Short forms of routine texts and position reports, which omit the digits that the recipient already knows.
+
+The recipient completes the time from its clock, and a position from the sender's newest one. The envelope's
+tag covers the whole record, so a wrong completion fails authentication. The recipient then answers with
+`REJECTION`, and gets the whole record. Abbreviations are never stored. docs/messaging.md has the layouts.
+"""
+
+import math
+from collections import OrderedDict
+from collections.abc import Sequence
+
+from ridgemesh.core.bounded import insert_bounded
+from ridgemesh.core.errors import InputError
+from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.delivery.records import (
+    CREATED_AT_S_MAX,
+    ID_PREFIX_BYTES,
+    MESSAGE_HEADER_BYTES,
+    SEQUENCE_COUNT,
+    MessageRecord,
+    ReportRecord,
+    create_location,
+    encode_compressed_text,
+    encode_record,
+    parse_record,
+    quantize_location,
+)
+from ridgemesh.messaging.model import Location, OutboxMessage
+from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
+
+REJECTION = ReportRecord(bytes(ID_PREFIX_BYTES), 0, 0)
+SUSPENSION_S = 3600.0  # A pair whose clocks disagree takes one more round trip in this time.
+
+_REJECTION_INTERVAL_S = 28.0  # Below the shortest timeout, so that each retry is answered.
+_TIME_COUNT = 2048
+_CLOCK_LEAD_S_MAX = 600  # The rest of `_TIME_COUNT` covers a late attempt, its transit, and a slow clock.
+_ACCURACY_COUNT = 67
+# A text's first two bits are set. Each position is below 0xBF in its first byte, which the envelope reserves.
+_TEXT_HEADER_BYTES = 3
+_TEXT_HEADER_MIN = 0xC00000
+# By size in bytes: the moduli of latitude and longitude, in units of 1e-5 degrees, and of altitude in meters.
+_LOCATION_MODULI = {6: (1_740, 1_740, 500), 7: (13_900, 13_900, 2_000), 10: (18_000_001, 36_000_001, 10_000)}
+_GLOBAL_BYTES = max(_LOCATION_MODULI)
+_GLOBAL_ORIGIN = Location(0, 0, 4_500)  # The center of the ranges of `_GLOBAL_BYTES`.
+_UNPROVEN_FIX_COUNT_MAX = 8
+_PEER_COUNT_MAX = 1024
+
+
+def abbreviate_record(plaintext: bytes, utc_s: float, references: Sequence[Location | None]) -> bytes | None:
+    """Return the shortest form of `plaintext` that expands correctly with each of `references`, if any."""
+    record = parse_record(plaintext)
+    if not isinstance(record, MessageRecord):
+        return None
+    forms = []
+    if isinstance(record.content, str):
+        header = _TEXT_HEADER_MIN + record.sequence * _TIME_COUNT + record.created_at_s % _TIME_COUNT
+        forms.append(header.to_bytes(_TEXT_HEADER_BYTES) + plaintext[MESSAGE_HEADER_BYTES:])
+    elif isinstance(record.content, Location):
+        for size_bytes, moduli in _LOCATION_MODULI.items():
+            number, values = 0, (*quantize_location(record.content), record.created_at_s)
+            for value, modulus in zip(values, (*moduli, _ACCURACY_COUNT, _TIME_COUNT), strict=True):
+                number = number * modulus + value % modulus
+            forms.append(number.to_bytes(size_bytes))
+    for form in forms:
+        if all(expand_record(form, utc_s, reference) == plaintext for reference in references or [None]):
+            return form
+    return None
+
+
+def expand_record(abbreviation: bytes, utc_s: float, reference: Location | None) -> bytes | None:
+    """Return the record that `abbreviation` stands for at `utc_s` and near `reference`, or None."""
+    earliest_s = min(max(round(utc_s) + _CLOCK_LEAD_S_MAX - _TIME_COUNT, 0), CREATED_AT_S_MAX - _TIME_COUNT)
+    header = int.from_bytes(abbreviation[:_TEXT_HEADER_BYTES])
+    if header >= _TEXT_HEADER_MIN:
+        created_at_s = _restore_value(header, _TIME_COUNT, earliest_s)
+        sequence = header // _TIME_COUNT % SEQUENCE_COUNT
+        return encode_compressed_text(created_at_s, sequence, abbreviation[_TEXT_HEADER_BYTES:])
+    moduli = _LOCATION_MODULI.get(len(abbreviation))
+    origin = _GLOBAL_ORIGIN if len(abbreviation) == _GLOBAL_BYTES else reference
+    if moduli is None or origin is None:
+        return None
+    number, time_digit = divmod(int.from_bytes(abbreviation), _TIME_COUNT)
+    number, accuracy_m = divmod(number, _ACCURACY_COUNT)
+    values = [accuracy_m]
+    for modulus, center in reversed(list(zip(moduli, quantize_location(origin), strict=False))):
+        number, digit = divmod(number, modulus)
+        values.insert(0, _restore_value(digit, modulus, center - modulus // 2))
+    try:
+        location = create_location(values)
+    except InputError:
+        return None
+    return encode_record(
+        MessageRecord(_restore_value(time_digit, _TIME_COUNT, earliest_s), 0, False, location)
+    )
+
+
+def _restore_value(residue: int, modulus: int, minimum: int) -> int:
+    return minimum + (residue - minimum) % modulus
+
+
+def _start_interval(times_s: OrderedDict[bytes, float], peer: bytes, duration_s: float, now_s: float) -> bool:
+    """Return False, and change nothing, if the previous interval of `peer` has not ended."""
+    if now_s < times_s.get(peer, -math.inf) + duration_s:
+        return False
+    insert_bounded(times_s, peer, now_s, _PEER_COUNT_MAX)
+    return True
+
+
+class Abbreviator:
+    """Supplies the clock and the reference positions, at both ends."""
+
+    def __init__(self, context: MessagingContext) -> None:
+        self._context = context
+        self._suspension_times_s: OrderedDict[bytes, float] = OrderedDict()  # By recipient.
+        self._rejection_times_s: OrderedDict[bytes, float] = OrderedDict()  # By sender.
+
+    def acquire_rejection(self, sender: bytes, now_s: float) -> bool:
+        """Return whether an envelope from `sender` that failed authentication is answered."""
+        return _start_interval(self._rejection_times_s, sender, _REJECTION_INTERVAL_S, now_s)
+
+    def suspend_abbreviations(self, recipient: bytes, now_s: float) -> bool:
+        """Return False if they are already suspended."""
+        return _start_interval(self._suspension_times_s, recipient, SUSPENSION_S, now_s)
+
+    def abbreviate_record(self, message: OutboxMessage, plaintext: bytes, now_s: float) -> bytes | None:
+        if now_s < self._suspension_times_s.get(message.recipient, -math.inf) + SUSPENSION_S:
+            return None
+        if self._has_backlog(message.recipient):
+            return None
+        references = self._list_references(message.recipient) if isinstance(message.content, Location) else []
+        return abbreviate_record(plaintext, self._context.get_utc_s(), references)
+
+    def expand_record(self, sender: bytes, abbreviation: bytes) -> bytes | None:
+        rows = self._context.store.execute_statement(
+            "SELECT lat, lon, altitude_m FROM contacts CROSS JOIN inbox ON row_id = position_row_id"
+            " WHERE address = ?",
+            sender,
+        )
+        return expand_record(abbreviation, self._context.get_utc_s(), Location(*rows[0]) if rows else None)
+
+    def _has_backlog(self, recipient: bytes) -> bool:
+        """Old messages are sent whole, so after a rejection they would overtake the newest position."""
+        query = (
+            "SELECT 1 FROM outbox WHERE status = 'pending' AND +recipient = ? AND written_at_s < ? LIMIT 1"
+        )
+        written_before_s = self._context.get_utc_s() - PROMPT_AGE_S_MAX
+        return bool(self._context.store.execute_statement(query, recipient, written_before_s))
+
+    def _list_references(self, recipient: bytes) -> list[Location]:
+        """Return the fixes that may be the newest at `recipient`: the last that it proved, and later ones."""
+        rows = self._context.store.execute_statement(
+            "SELECT lat, lon, altitude_m, recipient = ? AND signature IS NOT NULL FROM outbox"
+            " WHERE fix_order_key IS NOT NULL ORDER BY fix_order_key DESC LIMIT ?",
+            recipient,
+            _UNPROVEN_FIX_COUNT_MAX + 1,
+        )
+        references = []
+        for *coordinates, is_proven in rows:
+            references.append(Location(*coordinates))
+            if is_proven:
+                return references
+        return []

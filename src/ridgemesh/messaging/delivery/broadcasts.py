@@ -1,0 +1,240 @@
+"""The signed, encrypted broadcast of a group message, and the pacing of its proofs.
+
+A broadcast holds the same record as each member's unicast copy. Both give the same message id, so the inbox
+shows the message once, and one proof answers either.
+"""
+
+import math
+import struct
+from collections import OrderedDict
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from ridgemesh.core.bounded import insert_bounded
+from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.envelope import Label, decrypt_group_envelope, encrypt_group_envelope
+from ridgemesh.crypto.identity import SIGNATURE_BYTES, verify_signature
+from ridgemesh.crypto.proof import compute_message_id
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
+from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.delivery.aggregate_proofs import ProofSigner
+from ridgemesh.messaging.delivery.records import (
+    MessageRecord,
+    encode_canonical_message,
+    encode_record,
+    parse_message_record,
+)
+from ridgemesh.messaging.delivery.repairs import REPAIR_INTERVAL_S
+from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice, NoticeKind, OutboxMessage
+from ridgemesh.radio.broadcast import (
+    BROADCAST_BYTES_MAX,
+    BROADCAST_HEADER_BYTES,
+    GROUP_EVERYONE,
+    encode_broadcast_header,
+)
+from ridgemesh.radio.payloads import COMMAND_ADDRESS
+
+# A copy is twice as long as a unicast envelope and a cell gets up to three, so unicast is cheaper below this.
+HANDHELD_COUNT_MIN = 10
+
+# A repetition reaches members that were off or out of range, sooner than the `RepairQueue` serves them all.
+REPEAT_INTERVAL_S = 600.0
+REPEAT_UNPROVEN_COUNT_MIN = int(REPEAT_INTERVAL_S / REPAIR_INTERVAL_S)
+
+_NEARBY_KINDS = (NoticeKind.SOS, NoticeKind.SOS_CANCEL)
+_REPEAT_INTERVAL_GROWTH = 2
+_UNVERIFIED_COUNT_MAX = 16
+_SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
+_HEADER = struct.Struct(">HH")  # sender, proof window in seconds
+_PROOF_WINDOW_BASE_S = 120.0  # A small group may be in one cell.
+_PROOF_INTERVAL_S = 3.0
+_PROOF_RANGE = (0.07, 1.0)  # The start of the window is left to the broadcast's first copies.
+# Of the window. An earlier repair would mostly duplicate a proof that waits in a busy tree.
+_REPAIR_DELAY_SHARE = 0.75
+_EXPIRY_MIN_S = 2 * _PROOF_WINDOW_BASE_S * (1 + _REPAIR_DELAY_SHARE)
+_PROOF_WINDOW_MAX_S = 450.0  # A large group is spread over many cells, unless a handheld gets the proofs.
+
+
+class Broadcast(NamedTuple):
+    packet: Packet
+    proof_window_s: int
+    recipients: frozenset[bytes]  # The handhelds.
+    group_key: bytes
+
+    def get_repair_delay_s(self, message: OutboxMessage) -> float:
+        """Return how long the unicast copy `message` waits for a proof of the broadcast."""
+        if message.recipient not in self.recipients:
+            return 0.0
+        message_id, window_s = message.message_id, self.proof_window_s
+        return _compute_delay_s(message_id, window_s) + _REPAIR_DELAY_SHARE * window_s
+
+
+def _compute_delay_s(message_id: bytes, window_s: float) -> float:
+    """Return the time that `message_id` selects for its proof within `window_s`."""
+    start, end = _PROOF_RANGE
+    return window_s * (start + (end - start) * int.from_bytes(message_id[-2:]) / 2**16)
+
+
+def _compute_window_s(handheld_count: int, is_from_radio: bool, expiry_s: float) -> int:
+    """Return the proof window. Every repair is due in the first half of `expiry_s`."""
+    window_s = _PROOF_WINDOW_BASE_S + handheld_count * _PROOF_INTERVAL_S
+    if not is_from_radio:
+        window_s = min(window_s, _PROOF_WINDOW_MAX_S)
+    return int(min(window_s, expiry_s / 2 / (1 + _REPAIR_DELAY_SHARE)))
+
+
+class _HeldProof(NamedTuple):
+    due_s: float
+    packet: Packet
+
+
+@dataclass(slots=True)
+class _Repetition:
+    due_s: float
+    interval_s: float = REPEAT_INTERVAL_S
+    message_ids: list[bytes] = field(default_factory=list)  # Of the unicast copies.
+
+
+class BroadcastExchange:
+    def __init__(
+        self,
+        context: MessagingContext,
+        send_reply: Callable[[Packet, float], None],
+        is_pending: Callable[[bytes], bool],
+    ) -> None:
+        self.timer_s = math.inf
+        self._context = context
+        self._send_reply = send_reply
+        self._is_pending = is_pending
+        self._signer = ProofSigner(context)
+        self._repetitions: dict[Broadcast, _Repetition] = {}
+        self._held_proofs: list[_HeldProof] = []  # After a restart, unicast repair replaces these.
+        self._accepted_payload = b""
+        self.unverified_payloads: OrderedDict[bytes, None] = OrderedDict()  # A roster update may verify them.
+
+    def create_broadcast(
+        self, members: Sequence[Member], record: MessageRecord, expiry_s: float
+    ) -> Broadcast | None:
+        """Return the broadcast of `record` to the whole group `members`, or None if it needs unicast."""
+        context = self._context
+        handhelds = [member for member in members if member.role is Role.HANDHELD]
+        group_key = context.group_keys.get_confidential_group_key() if context.group_keys else None
+        window_s = _compute_window_s(len(handhelds), context.profile.is_radio, expiry_s)
+        if group_key is None or len(handhelds) < HANDHELD_COUNT_MIN or expiry_s < _EXPIRY_MIN_S:
+            return None
+        assert isinstance(record.content, Notice)
+        roster_team = (m for m in context.list_other_members() if m.team == record.content.team)
+        if record.content.team and handhelds != [m for m in roster_team if m.role is Role.HANDHELD]:
+            return None  # Relays know only the roster's teams, not those of the day.
+        group = handhelds[0].short_address if record.content.team else GROUP_EVERYONE
+        envelope = self._create_envelope(record, window_s, group_key)
+        payload = encode_broadcast_header(group) + envelope
+        if len(payload) > BROADCAST_BYTES_MAX:
+            return None
+        packet = Packet(PacketKind.GROUP, context.short_address, UPLINK_ADDRESS, payload)
+        return Broadcast(packet, window_s, frozenset(member.address for member in handhelds), group_key)
+
+    def send_nearby(self, record: MessageRecord, now_s: float) -> bool:
+        """Send an SOS or its cancellation to the handhelds in range, which return no proof.
+
+        It uses the oldest accepted key, which all of them have, even if a revoked member has it too.
+        """
+        context = self._context
+        if context.group_keys is None:
+            return False
+        envelope = self._create_envelope(record, 0, context.group_keys.list_group_keys()[-1])
+        payload = encode_broadcast_header(GROUP_EVERYONE) + envelope
+        packet = Packet(PacketKind.GROUP, context.short_address, NEARBY_ADDRESS, payload, True)
+        return context.offer_packet(packet, now_s)
+
+    def _create_envelope(self, record: MessageRecord, window_s: int, group_key: bytes) -> bytes:
+        body = _HEADER.pack(self._context.short_address, window_s) + encode_record(record)
+        return encrypt_group_envelope(group_key, body + self._context.identity.sign(_SIGNATURE_DOMAIN + body))
+
+    def record_copies(self, broadcast: Broadcast, messages: Sequence[OutboxMessage], sent_s: float) -> None:
+        """Repeat `broadcast`, first sent at `sent_s`, while many of its `messages` have no proof."""
+        repetition = self._repetitions.setdefault(broadcast, _Repetition(sent_s + REPEAT_INTERVAL_S))
+        repetition.message_ids += [
+            message.message_id for message in messages if message.recipient in broadcast.recipients
+        ]
+        self.timer_s = min(self.timer_s, repetition.due_s)
+
+    def receive_broadcast(self, payload: bytes, now_s: float) -> None:
+        """Save and show the message in `payload` if it addresses this member, and schedule its proof."""
+        context = self._context
+        if payload == self._accepted_payload or context.roster is None or context.group_keys is None:
+            return
+        insert_bounded(self.unverified_payloads, payload, None, _UNVERIFIED_COUNT_MAX)
+        plaintext = decrypt_group_envelope(
+            context.group_keys.list_group_keys(), payload[BROADCAST_HEADER_BYTES:]
+        )
+        body, signature = plaintext[:-SIGNATURE_BYTES], plaintext[-SIGNATURE_BYTES:]
+        if len(body) <= _HEADER.size:
+            raise MalformedPacketError(f"broadcast of {len(payload)} bytes has no record")
+        source, window_s = _HEADER.unpack_from(body)
+        sender = context.roster.get_member(source)
+        if (
+            sender is None
+            or sender.role not in MEMBER_ENDPOINT_ROLES
+            or not verify_signature(sender.public_key, signature, _SIGNATURE_DOMAIN + body)
+        ):
+            raise MalformedPacketError(f"broadcast lacks the signature of an endpoint at {source=}")
+        del self.unverified_payloads[payload]
+        record = parse_message_record(body[_HEADER.size :])
+        notice, own_member = record.content, context.roster.get_member(context.short_address)
+        if not isinstance(notice, Notice) or notice.kind not in (*GROUP_NOTICE_KINDS, *_NEARBY_KINDS):
+            raise MalformedPacketError(f"broadcast from {source=} is not a group message")
+        if own_member is None or own_member == sender or notice.team not in ("", own_member.team):
+            return
+        key = context.get_pairwise_keys(sender.address).receive_key
+        message_id = compute_message_id(key, encode_canonical_message(record))
+        is_from_command = sender.role is Role.COORDINATOR
+        if notice.kind in _NEARBY_KINDS:  # It is repeated for hours, so it does not count as prompt.
+            context.accept_record(message_id, sender.address, record, Label.DELAYED)
+        elif context.accept_record(message_id, sender.address, record, Label.PROMPT, False, is_from_command):
+            proof = self._signer.create_first_proof(sender, message_id)
+            # The proof is held for minutes, in which the author's shift may end.
+            destination = COMMAND_ADDRESS if is_from_command else source
+            packet = Packet(PacketKind.PROOF, context.short_address, destination, proof)
+            self._held_proofs.append(_HeldProof(now_s + _compute_delay_s(message_id, window_s), packet))
+            self._update_timer()
+        self._accepted_payload = payload
+
+    def retry_unverified_payloads(self, now_s: float) -> None:
+        """Call this after the roster or the group keys have changed."""
+        for payload in list(self.unverified_payloads):
+            with suppress(MalformedPacketError, StorageError):
+                self.receive_broadcast(payload, now_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s < self.timer_s:
+            return
+        for broadcast, repetition in list(self._repetitions.items()):
+            if repetition.due_s <= now_s:
+                self._repeat_broadcast(broadcast, repetition, now_s)
+        for proof in list(self._held_proofs):
+            if proof.due_s <= now_s:
+                self._held_proofs.remove(proof)
+                self._send_reply(proof.packet, now_s)
+        self._update_timer()
+
+    def _update_timer(self) -> None:
+        due_times_s = [proof.due_s for proof in self._held_proofs]
+        due_times_s += [repetition.due_s for repetition in self._repetitions.values()]
+        self.timer_s = min(due_times_s, default=math.inf)
+
+    def _repeat_broadcast(self, broadcast: Broadcast, repetition: _Repetition, now_s: float) -> None:
+        """A revocation ends the repetitions, because the revoked member has their key."""
+        assert self._context.group_keys is not None
+        if (
+            sum(map(self._is_pending, repetition.message_ids)) < REPEAT_UNPROVEN_COUNT_MIN
+            or broadcast.group_key != self._context.group_keys.get_confidential_group_key()
+        ):
+            del self._repetitions[broadcast]
+            return
+        self._context.offer_packet(broadcast.packet, now_s)
+        repetition.interval_s *= _REPEAT_INTERVAL_GROWTH
+        repetition.due_s = now_s + repetition.interval_s

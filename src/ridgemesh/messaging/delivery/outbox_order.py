@@ -1,0 +1,127 @@
+"""New message records, with order keys that never decrease, whatever the wall clock does.
+
+A key normally consists of the record's creation time and sequence, and then takes no bytes. While the clock
+is behind an earlier message, the key continues from that message and is sent explicitly.
+"""
+
+from dataclasses import replace
+
+from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.delivery.records import (
+    CREATED_AT_S_MAX,
+    SEQUENCE_COUNT,
+    MessageRecord,
+    encode_short_location,
+    parse_message_record,
+)
+from ridgemesh.messaging.model import Content, Location, Notice, OutboxMessage
+from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
+
+_CURRENT_FIX_AGE_S_MAX = 2.0
+
+
+class RecordFactory:
+    def __init__(self, context: MessagingContext) -> None:
+        self._context = context
+        self._last_key, self._last_fix_key = map(self._read_last_key, ("order_key", "fix_order_key"))
+        self._last_fix: Location | None = None
+        self._has_drawn_key = False
+
+    def create_record(self, content: Content, is_emergency: bool) -> MessageRecord:
+        """Return a new text, notice or point of interest."""
+        created_at_s = _round_time_s(self._context.get_utc_s())
+        record = MessageRecord(created_at_s, 0, is_emergency, content, is_point=isinstance(content, Location))
+        if self._context.incident_log:  # The record also follows those of other coordinators.
+            self._last_key = max(self._last_key, self._read_last_key("order_key"))
+        key = self._draw_key(max(created_at_s, self._last_key // SEQUENCE_COUNT + 1))
+        # The first key is always random, so that a sender that was restored from a backup repeats no id.
+        if self._has_drawn_key and key // SEQUENCE_COUNT > created_at_s:
+            key = self._last_key + 1
+        self._last_key, self._has_drawn_key = key, True
+        if isinstance(content, Notice) and content.location:
+            implied_key = record.get_fix_order_key()
+            assert implied_key is not None
+            fix_key = self._advance_fix_key(implied_key, content.location)
+            record = record._replace(fix_order_key=None if fix_key == implied_key else fix_key)
+        return _set_order_key(record, key)
+
+    def create_report(
+        self, location: Location, is_emergency: bool, fix_time_s: float | None, is_fix_current: bool
+    ) -> MessageRecord:
+        """Return a new report of this device's position.
+
+        The short form has no sequence. If a restored sender repeats a position with the same time in that
+        form, it is the report that the recipient already has.
+        """
+        time_s = fix_time_s or self._context.get_utc_s()
+        record = MessageRecord(_round_time_s(time_s), 0, is_emergency, location)
+        is_short = encode_short_location(record, location) is not None
+        key = record.get_order_key() if is_short else self._draw_key(record.created_at_s)
+        if key <= self._last_fix_key and not is_fix_current and self._is_before_last_fix(time_s):
+            return _set_order_key(record, key)
+        return _set_order_key(record, self._advance_fix_key(key, location))
+
+    def repeat_record(self, message: OutboxMessage) -> MessageRecord:
+        """Return a record with a new id, but with the time and the keys of `message`."""
+        log = self._context.incident_log
+        if log and message.author and message.order_key is None:  # Schema 3 left it in the log.
+            message = replace(
+                message,
+                order_key=parse_message_record(log.find_plaintext(message.message_id)).get_order_key(),
+            )
+        record = MessageRecord(_round_time_s(message.written_at_s), 0, message.is_emergency, message.content)
+        return record._replace(
+            sequence=self._context.random.randrange(SEQUENCE_COUNT),
+            order_key=record.get_order_key() if message.order_key is None else message.order_key,
+            fix_order_key=message.fix_order_key,
+        )
+
+    def restore_record(self, message: OutboxMessage) -> MessageRecord:
+        """Return the record with which the text or notice `message` was written."""
+        record = MessageRecord(_round_time_s(message.written_at_s), 0, message.is_emergency, message.content)
+        if message.fix_order_key != record.get_fix_order_key():
+            record = record._replace(fix_order_key=message.fix_order_key)
+        return record if message.order_key is None else _set_order_key(record, message.order_key)
+
+    def reserve_keys(self, record: MessageRecord) -> None:
+        """Make later keys exceed those of `record`, whose sequence may have been advanced for a new id."""
+        self._last_fix_key = max(self._last_fix_key, record.get_fix_order_key() or -1)
+
+    def is_prompt(self, message: OutboxMessage) -> bool:
+        """Return whether neither the clock nor a later message shows `message` to be old."""
+        streams = (message.order_key, self._last_key), (message.fix_order_key, self._last_fix_key)
+        return self._context.get_utc_s() - message.written_at_s <= PROMPT_AGE_S_MAX and all(
+            key is None or last_key - key <= PROMPT_AGE_S_MAX * SEQUENCE_COUNT for key, last_key in streams
+        )
+
+    def _read_last_key(self, column: str) -> int:
+        query = f"SELECT coalesce(max({column}), -1) FROM outbox WHERE {column} IS NOT NULL"
+        return int(self._context.store.execute_statement(query)[0][0])
+
+    def _draw_key(self, time_s: int) -> int:
+        return time_s * SEQUENCE_COUNT + self._context.random.randrange(SEQUENCE_COUNT)
+
+    def _advance_fix_key(self, key: int, location: Location) -> int:
+        """Return the key of the newest fix. Its copies for several recipients share one."""
+        if (key, location) != (self._last_fix_key, self._last_fix):
+            self._last_fix_key, self._last_fix = max(key, self._last_fix_key + 1), location
+        return self._last_fix_key
+
+    def _is_before_last_fix(self, fix_time_s: float) -> bool:
+        """Return whether a caller submitted an older fix, as opposed to the clock having been set back."""
+        context = self._context
+        if abs(context.get_utc_s() - fix_time_s) <= _CURRENT_FIX_AGE_S_MAX:
+            return False
+        rows = context.store.execute_statement(
+            "SELECT written_at_s - clock_offset_s FROM outbox WHERE fix_order_key = ?", self._last_fix_key
+        )
+        return bool(rows and fix_time_s - context.clock.get_offset_s() < rows[0][0])
+
+
+def _round_time_s(time_s: float) -> int:
+    return min(max(round(time_s), 0), CREATED_AT_S_MAX)
+
+
+def _set_order_key(record: MessageRecord, key: int) -> MessageRecord:
+    time_s, sequence = divmod(key, SEQUENCE_COUNT)
+    return record._replace(sequence=sequence, order_key=None if time_s == record.created_at_s else key)

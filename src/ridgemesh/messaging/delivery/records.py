@@ -1,0 +1,404 @@
+"""The plaintext of member envelopes: messages, fragments, and queries with their reports.
+
+The top three bits of a record's first byte give its type. docs/messaging.md has the layouts.
+"""
+
+import struct
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.envelope import TAG_BYTES
+from ridgemesh.crypto.identity import KEY_BYTES
+from ridgemesh.crypto.roster import NAME_BYTES_MAX
+from ridgemesh.messaging.field_records import (
+    FIELD_CODE_MIN,
+    encode_answer,
+    encode_marker,
+    parse_field_content,
+)
+from ridgemesh.messaging.model import (
+    NOTICE_ID_BYTES,
+    TEXT_BYTES_MAX,
+    Answer,
+    Content,
+    Location,
+    Marker,
+    Notice,
+    NoticeKind,
+)
+from ridgemesh.messaging.text.compression import compress_text, decompress_text
+
+ENVELOPE_BYTES_MAX = 120  # The radio carries a payload of this size without fragmenting it.
+SEQUENCE_COUNT = 1 << 11
+ROUND_COUNT = 1 << 4
+ORDER_KEY_COUNT = 1 << 44  # Twice what creation times and sequences can express.
+ID_PREFIX_BYTES = 6
+CREATED_AT_S_MAX = 2**32 - 1
+
+_MESSAGE_HEADER = struct.Struct(">HI")  # type 3, emergency 1, variant 1, sequence 11 bits; creation time
+_CONTROL_HEADER = struct.Struct(f">B{ID_PREFIX_BYTES}s")  # type 3, flag 1, round 4 bits; message id prefix
+_WIDE_LOCATION = struct.Struct(">iiii")
+_NOTICE_HEADER = struct.Struct(f">B{NOTICE_ID_BYTES}s")  # kind 4, compressed 1, team 1, location 2 bits; id
+_FIX_AGE_BYTES = 3
+_NOTICE_OVERHEAD_BYTES_MAX = _NOTICE_HEADER.size + _WIDE_LOCATION.size + _FIX_AGE_BYTES + 1 + NAME_BYTES_MAX
+_ENVELOPE_HEADER_CODE = 0xF0  # type 3, one 1, zero 1, repetition 1, has salt 1, has author 1 bits
+_ORDER_KEY_BYTES = 6
+# type 3, zero 1, variant 1, point 1, has fix order key 1, has order key 1 bits; the keys
+_EXTENSION_BYTES_MAX = 1 + 2 * _ORDER_KEY_BYTES
+_MESSAGE_BYTES_MAX = _EXTENSION_BYTES_MAX + _MESSAGE_HEADER.size + _NOTICE_OVERHEAD_BYTES_MAX + TEXT_BYTES_MAX
+
+MESSAGE_HEADER_BYTES = _MESSAGE_HEADER.size
+FRAGMENT_DATA_BYTES = ENVELOPE_BYTES_MAX - TAG_BYTES - _CONTROL_HEADER.size - 2
+FRAGMENT_COUNT_MAX = -(-_MESSAGE_BYTES_MAX // FRAGMENT_DATA_BYTES)
+
+_UNITS_PER_DEGREE = 100_000
+_COMPACT_LOCATION_BYTES = 9
+_NOTICE_LOCATION_SIZES = (0, _COMPACT_LOCATION_BYTES, _WIDE_LOCATION.size)
+_NOTICE_KINDS = tuple(NoticeKind)
+# Mixed-radix digits: latitude, longitude, altitude, accuracy. The product of the radixes is below 2**72.
+_COMPACT_LOCATION_RANGES = (
+    range(-9_000_000, 9_000_001),
+    range(-18_000_000, 18_000_001),
+    range(-500, 9_500),
+    range(728),
+)
+# The usual location record is 5 flag bits and one number, whose last digits are an accuracy of up to 85 m,
+# a creation time from 2026 to 2061, and sequence 0. Its size tells it from the general form.
+_SHORT_LOCATION_RECORD_BYTES = 13
+_SHORT_LOCATION_BITS = 8 * _SHORT_LOCATION_RECORD_BYTES - 5
+_SHORT_LOCATION_RANGES = (
+    *_COMPACT_LOCATION_RANGES[:3],
+    range(86),
+    range(1_767_225_600, 2_903_299_200),
+    range(1),
+)
+
+
+class _RecordType(IntEnum):
+    LOCATION = 0
+    TEXT = 1
+    COMPRESSED_TEXT = 2
+    FRAGMENT = 3
+    QUERY = 4
+    REPORT = 5
+    NOTICE = 6
+    EXTENSION = 7  # Rare fields that precede a message, or an `EnvelopeHeader`.
+
+
+_MESSAGE_TYPES = (_RecordType.LOCATION, _RecordType.TEXT, _RecordType.COMPRESSED_TEXT, _RecordType.NOTICE)
+
+
+class MessageRecord(NamedTuple):
+    created_at_s: int
+    sequence: int
+    is_emergency: bool
+    content: Content
+    variant: int = 0  # One bit outside the message id that changes the envelope's bytes.
+    is_point: bool = False  # `content` is a point of interest.
+    order_key: int | None = None  # None if it follows from the other fields.
+    fix_order_key: int | None = None  # The same, for the position in a notice.
+
+    def get_order_key(self) -> int:
+        return (
+            self.created_at_s * SEQUENCE_COUNT + self.sequence if self.order_key is None else self.order_key
+        )
+
+    def get_fix_order_key(self) -> int | None:
+        """Return the order among the sender's own fixes, or None if the message has none."""
+        match self.content:
+            case Location() if not self.is_point:
+                return self.get_order_key()
+            case Notice(location=Location(), fix_age_s=fix_age_s):
+                implied_key = max(0, self.created_at_s - fix_age_s) * SEQUENCE_COUNT
+                return implied_key if self.fix_order_key is None else self.fix_order_key
+        return None
+
+
+class FragmentRecord(NamedTuple):
+    """Part of an encoded `MessageRecord`."""
+
+    id_prefix: bytes
+    round_number: int
+    requests_report: bool
+    fragment_index: int
+    fragment_count: int
+    data: bytes
+
+
+class QueryRecord(NamedTuple):
+    """Requests the proof of a message, or a `ReportRecord` if the message is not saved."""
+
+    id_prefix: bytes
+    round_number: int
+
+
+class ReportRecord(NamedTuple):
+    """States that a message is not saved. Bit i of `received_mask` is set if fragment i is held."""
+
+    id_prefix: bytes
+    round_number: int
+    received_mask: int
+
+
+Record = MessageRecord | FragmentRecord | QueryRecord | ReportRecord
+
+
+class EnvelopeHeader(NamedTuple):
+    """Rare fields of one attempt, outside the message id. With the defaults, it takes no bytes."""
+
+    author: int = 0  # The short address of the author of a message from `command`, if another transmits it.
+    salt: bytes = b""  # That of the id of a message to `command`, if it is not the envelope key's.
+    is_repetition: bool = False  # The sender needs no proof.
+
+    def encode(self) -> bytes:
+        flags = sum(bool(value) << index for index, value in enumerate(self))
+        author = self.author.to_bytes(2) if self.author else b""
+        return bytes([_ENVELOPE_HEADER_CODE | flags]) + author + self.salt if flags else b""
+
+
+def split_envelope_header(plaintext: bytes) -> tuple[EnvelopeHeader, bytes]:
+    """Return the header and the encoded record, which is empty if `plaintext` is truncated."""
+    if not plaintext or plaintext[0] & 0xF8 != _ENVELOPE_HEADER_CODE:
+        return EnvelopeHeader(), plaintext
+    flags = plaintext[0]
+    salt_start = 1 + 2 * (flags & 1)
+    salt_end = salt_start + KEY_BYTES * (flags >> 1 & 1)
+    author = int.from_bytes(plaintext[1:salt_start])
+    return EnvelopeHeader(author, plaintext[salt_start:salt_end], bool(flags & 4)), plaintext[salt_end:]
+
+
+def encode_canonical_message(message: MessageRecord) -> bytes:
+    """Return the bytes that the message id covers: no compression, and variant 0."""
+    return _encode_extension(message) + _encode_plain_message(message._replace(variant=0))
+
+
+def _encode_plain_message(message: MessageRecord) -> bytes:
+    if isinstance(message.content, Location):
+        return _encode_message_header(_RecordType.LOCATION, message) + _encode_location(message.content)
+    if isinstance(message.content, Notice):
+        return _encode_message_header(_RecordType.NOTICE, message) + _encode_notice(message.content, None)
+    if isinstance(message.content, Marker):
+        return _encode_message_header(_RecordType.NOTICE, message) + encode_marker(message.content, None)
+    if isinstance(message.content, Answer):
+        return _encode_message_header(_RecordType.NOTICE, message) + encode_answer(message.content)
+    return _encode_message_header(_RecordType.TEXT, message) + message.content.encode()
+
+
+def set_variant(encoded_message: bytes, variant: int) -> bytes:
+    """Return `encoded_message` with its variant set to the low bit of `variant`."""
+    return bytes([encoded_message[0] & 0xF7 | (variant & 1) << 3]) + encoded_message[1:]
+
+
+def encode_record(record: Record) -> bytes:
+    match record:
+        case MessageRecord():
+            encoded = _encode_extension(record) + _encode_shortest_message(record._replace(variant=0))
+            return set_variant(encoded, record.variant)
+        case FragmentRecord():
+            flags = _RecordType.FRAGMENT << 5 | record.requests_report << 4
+            body = bytes([record.fragment_index, record.fragment_count]) + record.data
+        case QueryRecord():
+            flags, body = _RecordType.QUERY << 5, b""
+        case ReportRecord():
+            flags = _RecordType.REPORT << 5
+            body = record.received_mask.to_bytes((record.received_mask.bit_length() + 7) // 8)
+    return _CONTROL_HEADER.pack(flags | record.round_number, record.id_prefix) + body
+
+
+def parse_record(plaintext: bytes) -> Record:
+    try:
+        record_type = _RecordType(plaintext[0] >> 5)
+        if plaintext[0] >= _ENVELOPE_HEADER_CODE:
+            raise ValueError(f"first byte {plaintext[0]:#x} starts no record")
+        if record_type is _RecordType.EXTENSION:
+            return _parse_extended_message(plaintext)
+        if record_type in _MESSAGE_TYPES:
+            return _parse_message(record_type, plaintext)
+        return _parse_control_record(record_type, plaintext)
+    except (IndexError, ValueError, struct.error) as error:
+        raise MalformedPacketError(f"invalid record of {len(plaintext)} bytes: {error}") from error
+
+
+def parse_message_record(plaintext: bytes) -> MessageRecord:
+    record = parse_record(plaintext)
+    if not isinstance(record, MessageRecord):
+        raise MalformedPacketError(f"record is a {type(record).__name__}, expected a MessageRecord")
+    return record
+
+
+def encode_compressed_text(created_at_s: int, sequence: int, compressed: bytes) -> bytes:
+    """Return the record of a routine text."""
+    message = MessageRecord(created_at_s, sequence, False, "")
+    return _encode_message_header(_RecordType.COMPRESSED_TEXT, message) + compressed
+
+
+def _encode_shortest_message(message: MessageRecord) -> bytes:
+    match message.content:
+        case str(text) if compressed := compress_text(text):
+            return _encode_message_header(_RecordType.COMPRESSED_TEXT, message) + compressed
+        case Notice() as notice if compressed := compress_text(notice.text):
+            return _encode_message_header(_RecordType.NOTICE, message) + _encode_notice(notice, compressed)
+        case Marker() as marker if compressed := compress_text(marker.text):
+            return _encode_message_header(_RecordType.NOTICE, message) + encode_marker(marker, compressed)
+        case Location() as location if encoded := encode_short_location(message, location):
+            return encoded
+    return _encode_plain_message(message)
+
+
+def _encode_extension(message: MessageRecord) -> bytes:
+    keys = message.order_key, message.fix_order_key
+    flags = message.is_point << 2 | sum(1 << index for index, key in enumerate(keys) if key is not None)
+    encoded_keys = b"".join(key.to_bytes(_ORDER_KEY_BYTES) for key in keys if key is not None)
+    return bytes([_RecordType.EXTENSION << 5 | flags]) + encoded_keys if flags else b""
+
+
+def _parse_extended_message(plaintext: bytes) -> MessageRecord:
+    flags, body = plaintext[0], plaintext[1:]
+    keys: list[int | None] = [None, None]
+    for index in range(len(keys)):
+        if flags >> index & 1:
+            key, body = int.from_bytes(body[:_ORDER_KEY_BYTES]), body[_ORDER_KEY_BYTES:]
+            if key >= ORDER_KEY_COUNT:
+                raise ValueError(f"order {key=} is not below {ORDER_KEY_COUNT}")
+            keys[index] = key
+    record_type = _RecordType(body[0] >> 5)
+    if record_type not in _MESSAGE_TYPES:
+        raise ValueError(f"extension precedes {record_type=}, expected a message")
+    return _parse_message(record_type, body)._replace(
+        variant=flags >> 3 & 1, is_point=bool(flags & 4), order_key=keys[0], fix_order_key=keys[1]
+    )
+
+
+def _encode_message_header(record_type: _RecordType, message: MessageRecord) -> bytes:
+    flags = record_type << 13 | message.is_emergency << 12 | message.variant << 11 | message.sequence
+    return _MESSAGE_HEADER.pack(flags, message.created_at_s)
+
+
+def _parse_message(record_type: _RecordType, plaintext: bytes) -> MessageRecord:
+    if record_type is _RecordType.LOCATION and len(plaintext) == _SHORT_LOCATION_RECORD_BYTES:
+        return _parse_short_location(plaintext)
+    flags, created_at_s = _MESSAGE_HEADER.unpack_from(plaintext)
+    body = plaintext[_MESSAGE_HEADER.size :]
+    content: Content
+    if record_type is _RecordType.LOCATION:
+        content = _parse_location(body)
+    elif record_type is _RecordType.NOTICE:
+        content = (
+            _parse_notice(body) if body[0] >> 4 < FIELD_CODE_MIN else parse_field_content(body, _parse_text)
+        )
+    else:
+        content = _parse_text(body, record_type is _RecordType.COMPRESSED_TEXT)
+    return MessageRecord(
+        created_at_s, flags % SEQUENCE_COUNT, bool(flags >> 12 & 1), content, flags >> 11 & 1
+    )
+
+
+def _parse_text(body: bytes, is_compressed: bool) -> str:
+    text = decompress_text(body) if is_compressed else body.decode()
+    if len(text.encode()) > TEXT_BYTES_MAX:
+        raise ValueError(f"text exceeds {TEXT_BYTES_MAX} bytes")
+    return text
+
+
+def _encode_notice(notice: Notice, compressed_text: bytes | None) -> bytes:
+    body = _encode_location(notice.location) if notice.location else b""
+    flags = _NOTICE_KINDS.index(notice.kind) << 4 | bool(compressed_text) << 3 | bool(notice.team) << 2
+    flags |= _NOTICE_LOCATION_SIZES.index(len(body))
+    if notice.location:
+        body += notice.fix_age_s.to_bytes(_FIX_AGE_BYTES)
+    if team := notice.team.encode():
+        body += bytes([len(team)]) + team
+    if notice.kind is NoticeKind.TEAM:
+        body += bytes([len(notice.members)]) + notice.members
+    return _NOTICE_HEADER.pack(flags, notice.notice_id) + body + (compressed_text or notice.text.encode())
+
+
+def _parse_notice(body: bytes) -> Notice:
+    flags, notice_id = _NOTICE_HEADER.unpack_from(body)
+    offset = _NOTICE_HEADER.size
+    location, fix_age, team = None, b"", b""
+    if location_bytes := _NOTICE_LOCATION_SIZES[flags & 3]:
+        encoded_location, fix_age = struct.unpack_from(f"{location_bytes}s{_FIX_AGE_BYTES}s", body, offset)
+        location = _parse_location(encoded_location)
+        offset += location_bytes + _FIX_AGE_BYTES
+    if flags & 4:
+        (team,) = struct.unpack_from(f"x{body[offset]}s", body, offset)
+        offset += 1 + len(team)
+    kind, members = _NOTICE_KINDS[flags >> 4], b""
+    if kind is NoticeKind.TEAM:
+        (members,) = struct.unpack_from(f"x{body[offset]}s", body, offset)
+        offset += 1 + len(members)
+    text = _parse_text(body[offset:], bool(flags & 8))
+    return Notice(kind, notice_id, text, location, int.from_bytes(fix_age), team.decode(), members)
+
+
+def _parse_control_record(record_type: _RecordType, plaintext: bytes) -> Record:
+    flags, id_prefix = _CONTROL_HEADER.unpack_from(plaintext)
+    round_number, body = flags % ROUND_COUNT, plaintext[_CONTROL_HEADER.size :]
+    if record_type is _RecordType.QUERY:
+        return QueryRecord(id_prefix, round_number)
+    if record_type is _RecordType.REPORT:
+        return ReportRecord(id_prefix, round_number, int.from_bytes(body))
+    index, count, data = body[0], body[1], body[2:]
+    if not index < count <= FRAGMENT_COUNT_MAX or len(data) > FRAGMENT_DATA_BYTES:
+        raise ValueError(f"fragment {index=}, {count=} or size {len(data)} is out of range")
+    return FragmentRecord(id_prefix, round_number, bool(flags >> 4 & 1), index, count, data)
+
+
+def encode_short_location(message: MessageRecord, location: Location) -> bytes | None:
+    values = *quantize_location(location), message.created_at_s, message.sequence
+    number = _pack_digits(values, _SHORT_LOCATION_RANGES)
+    if number is None:
+        return None
+    flags = _RecordType.LOCATION << 2 | message.is_emergency << 1 | message.variant
+    return (flags << _SHORT_LOCATION_BITS | number).to_bytes(_SHORT_LOCATION_RECORD_BYTES)
+
+
+def _parse_short_location(plaintext: bytes) -> MessageRecord:
+    flags, number = divmod(int.from_bytes(plaintext), 1 << _SHORT_LOCATION_BITS)
+    *values, created_at_s, sequence = _unpack_digits(number, _SHORT_LOCATION_RANGES)
+    return MessageRecord(created_at_s, sequence, bool(flags & 2), create_location(values), flags & 1)
+
+
+def _encode_location(location: Location) -> bytes:
+    values = quantize_location(location)
+    number = _pack_digits(values, _COMPACT_LOCATION_RANGES)
+    return _WIDE_LOCATION.pack(*values) if number is None else number.to_bytes(_COMPACT_LOCATION_BYTES)
+
+
+def _parse_location(body: bytes) -> Location:
+    if len(body) == _COMPACT_LOCATION_BYTES:
+        return create_location(_unpack_digits(int.from_bytes(body), _COMPACT_LOCATION_RANGES))
+    return create_location(_WIDE_LOCATION.unpack(body))
+
+
+def quantize_location(location: Location) -> tuple[int, ...]:
+    lat, lon = location.lat * _UNITS_PER_DEGREE, location.lon * _UNITS_PER_DEGREE
+    return round(lat), round(lon), round(location.altitude_m), round(location.accuracy_m)
+
+
+def create_location(values: Sequence[int]) -> Location:
+    lat, lon, altitude_m, accuracy_m = values
+    return Location(lat / _UNITS_PER_DEGREE, lon / _UNITS_PER_DEGREE, altitude_m, accuracy_m)
+
+
+def _pack_digits(values: Sequence[int], ranges: Sequence[range]) -> int | None:
+    """Return `values` as one mixed-radix number, or None if one is outside its range."""
+    number = 0
+    for value, value_range in zip(values, ranges, strict=True):
+        if value not in value_range:
+            return None
+        number = number * len(value_range) + value_range.index(value)
+    return number
+
+
+def _unpack_digits(number: int, ranges: Sequence[range]) -> list[int]:
+    values: list[int] = []
+    for value_range in reversed(ranges):
+        number, digit = divmod(number, len(value_range))
+        values.insert(0, value_range[digit])
+    if number:
+        raise ValueError("latitude exceeds 90 degrees")
+    return values

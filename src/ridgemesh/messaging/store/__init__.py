@@ -1,0 +1,1 @@
+"""The message database. All SQL is in this package."""

@@ -1,0 +1,144 @@
+"""Detection of damage in a message database: in its pages, its schema, or the values of a row."""
+
+import sqlite3
+from collections.abc import Iterator
+from contextlib import closing
+from functools import cache
+
+from ridgemesh.backbone.lxmf import parse_message
+from ridgemesh.backbone.serialization import unpack_value
+from ridgemesh.core.errors import StorageError
+from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT
+from ridgemesh.messaging.store.conversations import list_conversations
+from ridgemesh.messaging.store.database import SCHEMA_VERSION, open_database, read_schema_version
+from ridgemesh.messaging.store.messages import MessageStore, is_corruption
+
+# A larger file gets the check that omits comparing indexes with tables, which takes linear time.
+_FULL_CHECK_PAGE_COUNT_MAX = 4096
+_CONVERSATION_COUNT_MAX = 1000
+_IS_VALID_POSITION = (
+    "text IS NULL AND notice_kind IS NULL AND abs(lat) <= 90 AND abs(lon) <= 180"
+    " AND abs(altitude_m) <= 1e6 AND accuracy_m BETWEEN 0 AND 1e6"
+)
+# Nearly all rows are positions, which SQL can check much faster than the store can parse them.
+_IS_VALID_WITHOUT_PARSING = {
+    "inbox": _IS_VALID_POSITION,
+    "outbox": f"{_IS_VALID_POSITION} AND status = 'delivered' AND scheme IN ('ed25519', 'bls12381')",
+}
+
+
+def find_damaged_definitions(database: sqlite3.Connection, schema_version: int) -> dict[bytes, bytes]:
+    """Return the SQL, by name, of each object of `schema_version` that `database` lacks or has altered."""
+    actual = _read_definitions(database)
+    return {
+        name: sql
+        for name, sql in _get_expected_definitions(schema_version).items()
+        if sql.split() != actual.get(name, b"").split()
+    }
+
+
+@cache
+def _get_expected_definitions(schema_version: int) -> dict[bytes, bytes]:
+    with closing(open_database(":memory:", schema_version)) as database:
+        return _read_definitions(database)
+
+
+def _read_definitions(database: sqlite3.Connection) -> dict[bytes, bytes]:
+    query = "SELECT CAST(name AS BLOB), CAST(sql AS BLOB) FROM sqlite_master WHERE sql IS NOT NULL"
+    return dict(database.execute(query))
+
+
+def has_structural_damage(database: sqlite3.Connection) -> bool:
+    """Check the pages and the schema of any version. A later release's database counts as intact."""
+    try:
+        version = read_schema_version(database)
+        if version > SCHEMA_VERSION:
+            return False
+        (page_count,) = database.execute("PRAGMA page_count").fetchone()
+        check = "integrity_check" if page_count <= _FULL_CHECK_PAGE_COUNT_MAX else "quick_check"
+        return (
+            database.execute(f"PRAGMA {check}(1)").fetchall() != [("ok",)]
+            or (version <= 0 and bool(_read_definitions(database)))
+            or bool(find_damaged_definitions(database, version))
+        )
+    except (sqlite3.Error, UnicodeDecodeError) as error:
+        if not is_damage(error):
+            raise
+        return True
+
+
+def is_damage(error: Exception) -> bool:
+    """Return whether `error` follows from the file's content, and not from the disk or another process."""
+    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF  # A decoding error has none.
+    return is_corruption(error) or code in (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_TOOBIG)
+
+
+def generate_invalid_messages(database: sqlite3.Connection) -> Iterator[tuple[str, int]]:
+    """Yield the table and row id of each message that the node could not read. The schema is current."""
+    store = MessageStore(database)
+    for table, is_valid in _IS_VALID_WITHOUT_PARSING.items():
+        has_valid_types = _format_type_check(database, table)
+        if table == "outbox":  # New keys continue from the greatest.
+            has_valid_types += (
+                f" AND max(coalesce(order_key, 0), coalesce(fix_order_key, 0)) < {ORDER_KEY_COUNT}"
+            )
+        query = f"SELECT row_id, {has_valid_types} AS is_typed FROM {table}"
+        for row_id, is_typed in database.execute(f"{query} WHERE NOT (is_typed AND coalesce({is_valid}, 0))"):
+            if not (is_typed and _can_parse_message(store, table, row_id)):
+                yield table, row_id
+
+
+def has_invalid_rows(database: sqlite3.Connection) -> bool:
+    """Check the values in every table. The schema is current."""
+    try:
+        clauses = list_mistyped_row_clauses(database)
+        has_mistyped_row = any(database.execute(f"SELECT 1 {clause}").fetchall() for clause in clauses)
+        if has_mistyped_row or any(generate_invalid_messages(database)):
+            return True
+        list_conversations(MessageStore(database), limit=_CONVERSATION_COUNT_MAX)
+        return False
+    except IndexError:  # A summary names a conversation that has no message.
+        return True
+    except sqlite3.Error as error:
+        if not is_damage(error):
+            raise
+        return True
+
+
+def list_mistyped_row_clauses(database: sqlite3.Connection) -> list[str]:
+    """Return a FROM and WHERE clause for each table but the inbox and outbox."""
+    tables = (table for table in list_tables(database) if table not in _IS_VALID_WITHOUT_PARSING)
+    return [f"FROM {table} WHERE NOT ({_format_type_check(database, table)})" for table in tables]
+
+
+def list_tables(database: sqlite3.Connection) -> list[str]:
+    query = "SELECT name FROM sqlite_master WHERE type = 'table' AND name NOT LIKE 'sqlite%' ORDER BY rowid"
+    return [name for (name,) in database.execute(query)]
+
+
+def _format_type_check(database: sqlite3.Connection, table: str) -> str:
+    """Return an SQL condition on the columns that hold text or bytes. A number may be of either class."""
+    conditions = [
+        f"typeof({name}) IN ('null', '{kind.lower()}')"
+        if kind in ("TEXT", "BLOB")
+        else f"typeof({name}) NOT IN ('text', 'blob')"
+        for name, kind in database.execute("SELECT name, type FROM pragma_table_info(?)", (table,))
+        if kind
+    ]
+    return " AND ".join(conditions) or "1"
+
+
+def _can_parse_message(store: MessageStore, table: str, row_id: int) -> bool:
+    select_messages = store.select_inbox if table == "inbox" else store.select_outbox
+    query = "SELECT plaintext FROM outbox WHERE row_id = ? AND status = 'pending' AND is_lxmf"
+    try:
+        messages = select_messages("WHERE row_id = ?", row_id)
+        for (plaintext,) in store.execute_statement(query, row_id) if table == "outbox" else ():
+            list(map(parse_message, unpack_value(plaintext)[1]))
+    except StorageError as error:
+        if not (isinstance(error.__cause__, Exception) and is_damage(error.__cause__)):
+            raise
+        return False
+    except Exception:  # A flipped bit can make a parser fail in any way.
+        return False
+    return any(message.content is not None for message in messages)

@@ -1,0 +1,134 @@
+"""Where an arriving message belongs among the earlier ones of its sender.
+
+A sender has two streams, each ordered by its own keys: the fixes of its position, and everything else.
+An SOS with a position is in both. A stored key is the sender's key plus a multiple of `_EPOCH_KEYS`, which
+rises when the sender has lost its database and its keys restart from a lower value.
+"""
+
+from typing import Any, NamedTuple
+
+from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, SEQUENCE_COUNT
+from ridgemesh.messaging.model import (
+    EXPIRY_S_MAX,
+    Answer,
+    InboxMessage,
+    Location,
+    Notice,
+    NoticeKind,
+    is_position_report,
+)
+from ridgemesh.messaging.store.messages import MessageStore
+
+PROMPT_AGE_S_MAX = 600
+# A prompt message cannot have been overtaken by one that was written this much later.
+_RESTART_GAP_KEYS = 3 * PROMPT_AGE_S_MAX * SEQUENCE_COUNT
+_EPOCH_KEYS = ORDER_KEY_COUNT
+_STORED_KEY_MAX = 2**63 - 1
+_UNASSIGNED_KEY_ERROR = 2 * SEQUENCE_COUNT  # The key of a row from schema 2 is within 2 s of its creation.
+_STREAMS = {"order_key": "NOT is_report", "fix_order_key": "fix_order_key IS NOT NULL"}
+
+
+class WrittenOrder(NamedTuple):
+    """`is_prompt` states that the message was sent within `PROMPT_AGE_S_MAX` of being written."""
+
+    key: int
+    fix_key: int | None
+    is_prompt: bool
+    is_key_unique: bool = True  # False if the keys come from a timestamp alone.
+
+
+def derive_order(message: InboxMessage) -> WrittenOrder:
+    """Return the order of a message that has only a timestamp. It is prompt if both clocks agree."""
+    key, content = round(message.created_at_s * SEQUENCE_COUNT), message.content
+    fix_key = key if isinstance(content, Location) else None
+    if isinstance(content, Notice) and content.location:
+        fix_key = max(0, key - content.fix_age_s * SEQUENCE_COUNT)
+    is_prompt = abs(message.received_at_s - message.created_at_s) <= PROMPT_AGE_S_MAX
+    return WrittenOrder(key, fix_key, is_prompt, is_key_unique=False)
+
+
+def is_duplicate(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> bool:
+    is_saved = store.find_inbox_id(message.sender, message.message_id) is not None
+    return is_saved or _has_other_copy(store, message, order)
+
+
+def _has_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> bool:
+    """Return whether `message` is saved under another id, as happens when its sender resends it."""
+    content = message.content
+    if isinstance(content, Notice):
+        query = "SELECT text FROM inbox WHERE notice_kind = ? AND notice_id = ? AND +sender = ?"
+        rows = store.execute_statement(query, content.kind, content.notice_id, message.sender)
+        # A repetition of an SOS may have only the start of its text.
+        end = len(content.text) if content.kind is NoticeKind.SOS else None
+        return any(text[:end] == content.text for (text,) in rows)
+    if isinstance(content, Location) or not order.is_key_unique:
+        return False
+    key = _add_epoch(store, message.sender, "order_key", order.key, False)
+    if isinstance(content, Answer):
+        clause = "WHERE notice_kind = 'answer' AND notice_id = ? AND +sender = ? AND order_key = ?"
+        return bool(store.select_inbox(clause, content.callout_prefix, message.sender, key))
+    clause = (
+        f"WHERE sender = ?1 AND NOT is_report AND order_key BETWEEN ?2 - {_UNASSIGNED_KEY_ERROR} AND ?2"
+        " AND coalesce(assigned_order_key, ?2) = ?2 AND created_at_s = ?3"
+    )
+    copies = store.select_inbox(clause, message.sender, key, message.created_at_s)
+    return any(copy.content == content for copy in copies)
+
+
+def compute_order_columns(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> dict[str, Any]:
+    """Return the inbox columns that sort the new `message`."""
+    columns: dict[str, Any] = {"is_prompt": order.is_prompt}
+    sender = message.sender
+    if order.fix_key is not None:
+        fix_key = _add_epoch(store, sender, "fix_order_key", order.fix_key, order.is_prompt)
+        columns["assigned_fix_order_key"] = fix_key
+        columns["assigned_fixed_at_s"] = _compute_fix_time_s(store, message, fix_key)
+    if is_position_report(message):
+        stream, key = "fix_order_key", fix_key
+    else:
+        stream, key = "order_key", _add_epoch(store, sender, "order_key", order.key, order.is_prompt)
+    successor = _find_neighbor(store, sender, stream, key, is_successor=True)
+    return columns | {"assigned_order_key": key, "successor_row_id": successor and successor.list_row_id}
+
+
+class _Neighbor(NamedTuple):
+    key: int
+    list_row_id: int
+    fixed_at_s: float
+    sender_fixed_at_s: float
+
+
+def _find_neighbor(
+    store: MessageStore, sender: bytes, stream: str, key: int, *, is_successor: bool
+) -> _Neighbor | None:
+    operator, direction = (">", "ASC") if is_successor else ("<=", "DESC")
+    rows = store.execute_statement(
+        f"SELECT {stream}, list_row_id, fixed_at_s, created_at_s - fix_age_s FROM inbox"
+        f" WHERE sender = ? AND {_STREAMS[stream]} AND {stream} {operator} ?"
+        f" ORDER BY {stream} {direction}, row_id {direction} LIMIT 1",
+        sender,
+        key,
+    )
+    return _Neighbor(*rows[0]) if rows else None
+
+
+def _add_epoch(store: MessageStore, sender: bytes, stream: str, key: int, is_prompt: bool) -> int:
+    newest = _find_neighbor(store, sender, stream, _STORED_KEY_MAX, is_successor=False)
+    epoch, newest_key = divmod(max(newest.key, 0) if newest else 0, _EPOCH_KEYS)
+    epoch += is_prompt and newest_key - key > _RESTART_GAP_KEYS
+    return min(epoch * _EPOCH_KEYS + key, _STORED_KEY_MAX)
+
+
+def _compute_fix_time_s(store: MessageStore, message: InboxMessage, fix_key: int) -> float:
+    """Return the sender's time of the fix, limited by the reception and by the adjacent fixes."""
+    fix_age_s = message.content.fix_age_s if isinstance(message.content, Notice) else 0
+    sender_time_s = message.created_at_s - fix_age_s
+    # No message is retried for longer than `EXPIRY_S_MAX`, so a greater age means that a clock is wrong.
+    is_plausible = 0 <= message.received_at_s - message.created_at_s <= EXPIRY_S_MAX
+    time_s = sender_time_s if is_plausible else message.received_at_s - fix_age_s
+    if successor := _find_neighbor(store, message.sender, "fix_order_key", fix_key, is_successor=True):
+        interval_s = successor.sender_fixed_at_s - sender_time_s
+        time_s = min(time_s, successor.fixed_at_s - (interval_s if 0 < interval_s <= EXPIRY_S_MAX else 0))
+    if predecessor := _find_neighbor(store, message.sender, "fix_order_key", fix_key, is_successor=False):
+        time_s = max(time_s, min(predecessor.fixed_at_s, message.received_at_s))
+    return time_s

@@ -1,0 +1,263 @@
+"""Conversion between frame bytes and their fields. docs/radio-protocol.md gives the layout."""
+
+from collections import Counter
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.result_cache import cache_in_simulation
+from ridgemesh.radio.wire.addresses import ADDRESS_MASK, encode_compact_address, parse_compact_address
+from ridgemesh.radio.wire.routing_items import (
+    ADVERTISEMENT_BYTES,
+    Advertisement,
+    Beacon,
+    Solicitation,
+    encode_advertisement,
+    encode_beacon,
+    parse_advertisement,
+    parse_beacon,
+    parse_solicitation,
+)
+
+TAG_BYTES = 4
+FRAME_OVERHEAD_BYTES = 9  # The header and tag of a relay's frame, with one-byte addresses.
+SEQUENCE_MODULUS = 8
+ATTEMPT_ID_COUNT = 4
+ACK_BYTES = 2
+ITEM_PAYLOAD_BYTES_MAX = 127
+ITEM_HEADER_BYTES_MAX = 8
+PACKET_OVERHEAD_BYTES_MAX = FRAME_OVERHEAD_BYTES + 4 + ITEM_HEADER_BYTES_MAX
+
+# The first byte of a frame.
+_HANDHELD_FRAME = 0x80
+_RELAY_FRAME = 0x40
+_LENGTHS_FLAG = 0x20  # Each packet has a length. Otherwise the only packet ends at the tag.
+_RETRY_FLAG = 0x40  # In a handheld's frame.
+_TO_CELL, _UPWARD, _DOWNWARD = 0x00, 0x08, 0x10  # In a relay's frame.
+_DIRECTION_MASK = 0x18
+# The first byte of an item.
+_FEEDBACK_ITEM = 0xC0  # With counts of acknowledgements and notices. If both are 0, a beacon follows.
+_FEEDBACK_COUNT_MAX = 7
+_EMERGENCY_FLAG = 0x08
+_RELAY_FLAG = 0x04
+# A packet's peer is the destination of an upward packet, and the source of a downward one.
+_PROOF_WITHOUT_PEER = 11
+_CODES_WITH_PEER = PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.FRAGMENT
+_KINDS_BY_CODE = {kind.value: kind for kind in PacketKind} | {_PROOF_WITHOUT_PEER: PacketKind.PROOF}
+_BYTE_CLASSES: dict[int, str] = {
+    PacketKind.ATTACH: "control",
+    PacketKind.ROUTING: "control",
+    PacketKind.GATEWAY_CONTROL: "control",
+    PacketKind.HEALTH: "control",
+    PacketKind.PROOF: "proof",
+    PacketKind.OUTSIDER_PROOF: "proof",
+}
+
+
+class StandaloneType(IntEnum):
+    """Frames with one body, which need no mesh time. The values are bits of the first byte."""
+
+    SOLICITATION = 0x00
+    UPDATE = 0x20  # The frame has its own tag.
+
+
+class Hop(NamedTuple):
+    """A packet on one link. Upward is toward the root of the routing tree.
+
+    `relay` is that of an upward packet's source, or of a downward packet's destination. `attempt_id`
+    tells a sender's new attempt from a retransmission of the previous one.
+    """
+
+    packet: Packet
+    next_hop: int
+    is_upward: bool
+    relay: int = 0
+    attempt_id: int = 0
+
+
+class Frame(NamedTuple):
+    """All `hops` have one next hop, except in a relay's frame to handhelds of its own cell."""
+
+    sender: int
+    hops: Sequence[Hop] = ()
+    acks: Sequence[bytes] = ()
+    notices: bytes = b""
+    is_retry: bool = False  # Only from a handheld.
+    advertisement: Advertisement | None = None  # This and the next two only from a relay.
+    sequence: int = 0
+    beacon: Beacon | None = None
+    solicitation: Solicitation | None = None
+    update: bytes | None = None
+    frame_id: bytes = b""
+
+    @property
+    def is_for_nearby(self) -> bool:
+        """Whether this is a handheld's broadcast to the handhelds in range."""
+        return self.advertisement is None and bool(self.hops) and self.hops[0].next_hop == NEARBY_ADDRESS
+
+
+def get_frame_id(data: bytes) -> bytes:
+    """Return the bytes that acknowledge the frame `data`."""
+    return data[-ACK_BYTES:]
+
+
+def encode_standalone_frame(frame_type: StandaloneType, sender: int, body: bytes) -> bytes:
+    """Return the frame without its tag."""
+    return (frame_type << 8 | sender).to_bytes(2) + body
+
+
+def encode_frame(frame: Frame) -> bytes:
+    """Return a handheld's or relay's `frame` without its tag."""
+    hops = frame.hops
+    flags = _LENGTHS_FLAG * (len(hops) > 1)
+    next_hop = encode_compact_address(hops[0].next_hop if hops else 0)
+    if frame.advertisement is None:
+        flags |= _HANDHELD_FRAME | _RETRY_FLAG * frame.is_retry
+        parts = [(flags << 8 | frame.sender).to_bytes(2), next_hop]
+    else:
+        if all(hop.next_hop == hop.packet.destination and not hop.is_upward for hop in hops):
+            direction, next_hop = _TO_CELL, b""
+        else:
+            direction = _UPWARD if hops[0].is_upward else _DOWNWARD
+        parts = [
+            (_RELAY_FRAME | flags | direction | frame.sequence).to_bytes(),
+            encode_compact_address(frame.sender),
+            encode_advertisement(frame.advertisement),
+            next_hop,
+        ]
+    if frame.beacon:
+        body = encode_beacon(frame.beacon)
+        parts += bytes((_FEEDBACK_ITEM, len(body))), body
+    for index in range(0, max(len(frame.acks), len(frame.notices)), _FEEDBACK_COUNT_MAX):
+        end = index + _FEEDBACK_COUNT_MAX
+        acks, notices = frame.acks[index:end], frame.notices[index:end]
+        parts += (_FEEDBACK_ITEM | len(acks) << 3 | len(notices)).to_bytes(), *acks, notices
+    parts += (encode_hop(hop, frame.sender, frame.advertisement is None, len(hops) > 1) for hop in hops)
+    return b"".join(parts)
+
+
+def _get_implied_peer(next_hop: int, is_from_handheld: bool) -> int:
+    return NEARBY_ADDRESS if is_from_handheld and next_hop == NEARBY_ADDRESS else UPLINK_ADDRESS
+
+
+def can_encode_packet(packet: Packet, is_upward: bool) -> bool:
+    """Return False if `packet` has a peer address for which its kind has no field."""
+    if packet.kind in _CODES_WITH_PEER:
+        return True
+    if is_upward:
+        return packet.destination in (UPLINK_ADDRESS, NEARBY_ADDRESS)
+    return packet.source == UPLINK_ADDRESS
+
+
+def encode_hop(hop: Hop, sender: int, is_from_handheld: bool, has_length: bool) -> bytes:
+    """Encode `hop`, omitting each address that the frame implies."""
+    packet = hop.packet
+    member, peer = packet.source, packet.destination
+    if not hop.is_upward:
+        member, peer = peer, member
+    is_peer_implied = peer == _get_implied_peer(hop.next_hop, is_from_handheld)
+    code = _PROOF_WITHOUT_PEER if packet.kind is PacketKind.PROOF and is_peer_implied else packet.kind
+    assert code in _CODES_WITH_PEER or is_peer_implied
+    flags = code << 4 | _EMERGENCY_FLAG * packet.is_emergency | hop.attempt_id
+    fields = b"" if is_from_handheld else encode_compact_address(member)
+    if code in _CODES_WITH_PEER:
+        fields += encode_compact_address(peer)
+    implied_relay = sender if hop.is_upward else hop.next_hop
+    if hop.relay not in (0, implied_relay) and not is_from_handheld and hop.next_hop != member:
+        flags |= _RELAY_FLAG
+        fields += encode_compact_address(hop.relay)
+    return flags.to_bytes() + fields + len(packet.payload).to_bytes() * has_length + packet.payload
+
+
+@cache_in_simulation(64)
+def parse_frame(data: bytes) -> Frame:
+    """Parse a whole frame, tag included, without authenticating it."""
+    try:
+        return _parse_body(data[:-TAG_BYTES], get_frame_id(data))
+    except IndexError as error:
+        raise MalformedPacketError(f"frame of {len(data)} bytes is truncated") from error
+
+
+def _parse_body(body: bytes, frame_id: bytes) -> Frame:
+    flags, sender = body[0], (body[0] << 8 | body[1]) & ADDRESS_MASK
+    advertisement = beacon = None
+    if flags & _HANDHELD_FRAME:
+        direction, (next_hop, offset) = _UPWARD, parse_compact_address(body, 2)
+    elif flags & _RELAY_FRAME:
+        direction, (sender, offset) = flags & _DIRECTION_MASK, parse_compact_address(body, 1)
+        advertisement = parse_advertisement(body[offset : offset + ADVERTISEMENT_BYTES])
+        next_hop, offset = 0, offset + ADVERTISEMENT_BYTES
+        if direction != _TO_CELL:
+            next_hop, offset = parse_compact_address(body, offset)
+    elif flags & StandaloneType.UPDATE:
+        return Frame(sender, update=body[2:])
+    else:
+        return Frame(sender, solicitation=parse_solicitation(body[2:]))
+    acks: list[bytes] = []
+    notices, hops = b"", []
+    while offset < len(body):
+        if (item := body[offset]) == _FEEDBACK_ITEM:
+            start, offset = offset + 2, offset + 2 + body[offset + 1]
+            beacon = advertisement and parse_beacon(body[start:offset])
+        elif item > _FEEDBACK_ITEM:
+            start = offset + 1 + (item >> 3 & _FEEDBACK_COUNT_MAX) * ACK_BYTES
+            acks += (body[index : index + ACK_BYTES] for index in range(offset + 1, start, ACK_BYTES))
+            offset = start + (item & _FEEDBACK_COUNT_MAX)
+            notices += body[start:offset]
+        else:
+            hop, offset = _parse_hop(body, offset, sender, next_hop, direction)
+            hops.append(hop)
+    if offset != len(body):
+        raise MalformedPacketError(f"last item ends at byte {offset}, but the tag starts at byte {len(body)}")
+    is_retry = advertisement is None and bool(flags & _RETRY_FLAG)
+    sequence = flags % SEQUENCE_MODULUS if advertisement else 0
+    return Frame(sender, hops, acks, notices, is_retry, advertisement, sequence, beacon, frame_id=frame_id)
+
+
+def _parse_hop(body: bytes, offset: int, sender: int, next_hop: int, direction: int) -> tuple[Hop, int]:
+    """Return the hop at `offset`, and the offset after it."""
+    flags, is_from_handheld, is_upward = body[offset], body[0] & _HANDHELD_FRAME, direction == _UPWARD
+    member, offset = (sender, offset + 1) if is_from_handheld else parse_compact_address(body, offset + 1)
+    peer = _get_implied_peer(next_hop, bool(is_from_handheld))
+    if flags >> 4 in _CODES_WITH_PEER:
+        peer, offset = parse_compact_address(body, offset)
+    relay = next_hop if is_from_handheld or direction == _DOWNWARD else sender
+    if flags & _RELAY_FLAG:
+        relay, offset = parse_compact_address(body, offset)
+    end = len(body)
+    if body[0] & _LENGTHS_FLAG:
+        offset, end = offset + 1, offset + 1 + body[offset]
+    if end - offset > ITEM_PAYLOAD_BYTES_MAX:
+        raise MalformedPacketError(f"payload has {end - offset} bytes, more than {ITEM_PAYLOAD_BYTES_MAX}")
+    source, destination = (member, peer) if is_upward else (peer, member)
+    kind, is_emergency = _KINDS_BY_CODE[flags >> 4], bool(flags & _EMERGENCY_FLAG)
+    packet = Packet(kind, source, destination, body[offset:end], is_emergency)
+    next_hop = member if direction == _TO_CELL else next_hop
+    return Hop(packet, next_hop, is_upward, relay, flags % ATTEMPT_ID_COUNT), end
+
+
+def extract_packets(frame: bytes) -> list[Packet]:
+    return [hop.packet for hop in parse_frame(frame).hops]
+
+
+def classify_packet(packet: Packet) -> str:
+    """Return the class of the packet's bytes: payload, proof or control."""
+    kind = packet.payload[0] if packet.kind is PacketKind.FRAGMENT and packet.payload else packet.kind
+    return _BYTE_CLASSES.get(kind, "payload")
+
+
+def measure_frame(frame: bytes) -> dict[str, int]:
+    """Return the frame's byte count by class: payload, proof, header and control."""
+    parsed = parse_frame(frame)
+    sizes = Counter(payload=0, proof=0)
+    sizes["control"] = len(parsed.acks) * ACK_BYTES + len(parsed.notices)
+    if parsed.beacon:
+        sizes["control"] += len(encode_beacon(parsed.beacon))
+    elif parsed.solicitation or parsed.update is not None:
+        sizes["control"] += len(frame) - 2 - TAG_BYTES
+    for packet, *_ in parsed.hops:
+        sizes[classify_packet(packet)] += len(packet.payload)
+    sizes["header"] = len(frame) - sizes.total()
+    return dict(sizes)

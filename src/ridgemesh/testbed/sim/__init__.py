@@ -1,0 +1,1 @@
+"""The virtual-time driver, and the models of radio, backbone and flash."""

@@ -1,0 +1,134 @@
+"""The virtual-time driver: the production nodes, with real bytes and cryptography, in one process."""
+
+from typing import Any, TextIO
+
+from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.crypto.roster import Role
+from ridgemesh.messaging.groups import GroupService
+from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.notices import get_notice, list_deliveries
+from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.node.config import ROUTER_ROLES
+from ridgemesh.node.endpoint import EndpointNode
+from ridgemesh.node.factory import create_node
+from ridgemesh.node.gateway import GatewayNode
+from ridgemesh.testbed.runner import ScenarioRunner
+from ridgemesh.testbed.scenario.district import create_district
+from ridgemesh.testbed.scenario.model import CalloutEvent, Disk, Scenario, SendEvent
+from ridgemesh.testbed.sim.flash import SimulatedFlash
+from ridgemesh.testbed.sim.host import NodeFactory, SimulatedHost
+from ridgemesh.testbed.sim.scheduler import VirtualScheduler
+
+_BACKLOG_INTERVAL_S = 5
+
+
+class Simulator:
+    """Implements `Driver`. Construction powers every node on at time 0.
+
+    An exception in a node is a bug: it ends the run, with a note that names the node and the time.
+    """
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        trace_file: TextIO | None = None,
+        is_plain_tnc: bool = False,
+        node_factory: NodeFactory = create_node,
+    ) -> None:
+        self.scenario = scenario
+        self.district = create_district(scenario)
+        self.scheduler = VirtualScheduler()
+        self.runner: ScenarioRunner = ScenarioRunner(
+            scenario, self.district, self.scheduler, self, trace_file, is_plain_tnc
+        )
+        self.hosts: dict[str, SimulatedHost] = {
+            name: SimulatedHost(name, scenario, self.district, self.scheduler, self.runner)
+            for name in scenario.roles
+        }
+        self._node_factory = node_factory
+        self._snapshots: dict[tuple[str, int], bytes] = {}
+        self._gateways = [self.hosts[name] for name in scenario.get_names(Role.GATEWAY)]
+        self.runner.start_run()
+        self._poll_backlogs()
+
+    def run_scenario(self) -> dict[str, Any]:
+        """Run to the scenario's end and return the report."""
+        self.scheduler.run_until(self.scenario.end_s)
+        return self.create_report()
+
+    def create_report(self) -> dict[str, Any]:
+        """Audit every node and return the report of the run so far."""
+        self.runner.request_statuses()
+        for name, host in self.hosts.items():
+            if host.database:
+                self.runner.recorder.audit_store(name, MessageStore(host.database))
+        return self.runner.finish_run()
+
+    def start_node(self, name: str) -> None:
+        self.hosts[name].power_on(self._node_factory)
+        if self.hosts[name].role in ROUTER_ROLES:
+            self.request_status(name)  # Heap growth is measured from here.
+
+    def stop_node(self, name: str) -> None:
+        self.hosts[name].power_off()
+
+    def pause_node(self, name: str) -> None:
+        self.hosts[name].pause()
+
+    def resume_node(self, name: str) -> None:
+        self.hosts[name].resume()
+
+    def save_disk(self, name: str, snapshot_id: int) -> None:
+        if flash := self.hosts[name].flash:
+            self._snapshots[name, snapshot_id] = bytes(flash.data)
+
+    def replace_disk(self, name: str, disk: Disk, snapshot_id: int) -> None:
+        self.hosts[name].membership = self.district.get_membership(name)
+        if self.hosts[name].flash:
+            self.hosts[name].flash = SimulatedFlash(
+                self._snapshots[name, snapshot_id] if disk == "stale" else None
+            )
+
+    def submit_message(self, event: SendEvent, recipient_address: bytes) -> None:
+        host = self.hosts[event.sender]
+        assert isinstance(host.node, EndpointNode)
+        try:
+            message = host.node.messenger.send_message(
+                recipient_address,
+                event.content if isinstance(event.content, str) else Location(**event.content),
+                host.now_s,
+                expiry_s=event.expiry_s,
+                is_emergency=event.is_emergency,
+                is_private=True,
+            )
+        except (InputError, StorageError) as error:
+            self.runner.recorder.record_skip(event, str(error))
+        else:
+            self.runner.recorder.record_submission(event, message.message_id)
+        host.schedule_timer()
+
+    def submit_callout(self, event: CalloutEvent) -> None:
+        host = self.hosts[event.sender]
+        assert isinstance(host.node, EndpointNode)
+        try:
+            callout = GroupService(host.node.messenger).send_group_message(
+                None, event.text, host.now_s, is_callout=True, expiry_s=event.expiry_s
+            )
+        except (InputError, StorageError) as error:
+            self.runner.recorder.record_skip(event, str(error))
+        else:
+            copies = list_deliveries(host.node.messenger.store, get_notice(callout.message))
+            self.runner.recorder.record_callout(event, {copy.recipient: copy.message_id for copy in copies})
+        host.schedule_timer()
+
+    def request_status(self, name: str) -> None:
+        self.runner.recorder.record_status(name, self.hosts[name].measure_status())
+
+    def _poll_backlogs(self) -> None:
+        """A whole status is too costly to take this often, and a retry would hide a drop before the next."""
+        for host in self._gateways:
+            if isinstance(host.node, GatewayNode) and not self.runner.has_fault("pause", host.name):
+                self.runner.recorder.boundary.record_backlog(
+                    host.name, host.node.boundary.backlog.get_status(), 0
+                )
+        self.scheduler.call_at(self.scheduler.now_s + _BACKLOG_INTERVAL_S, self._poll_backlogs)
