@@ -7,7 +7,7 @@ import sys
 
 from ridgemesh.core.result_cache import enable_result_caches
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, encode_revocation
-from ridgemesh.messaging.groups import GroupService
+from ridgemesh.incident.groups import GroupService
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 from ridgemesh.testbed.scenario.model import parse_scenario
 from ridgemesh.testbed.sim.authority import publish_changes

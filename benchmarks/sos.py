@@ -18,9 +18,8 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 from support.simulation import call_node, create_chain, create_simulation
 
 from ridgemesh.crypto.roster import create_member
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
-from ridgemesh.messaging.notices import get_notice
-from ridgemesh.messaging.sos import SosService
+from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, get_notice
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.positions import Position
 

@@ -4,6 +4,7 @@ import ast
 import re
 import subprocess
 import sys
+from graphlib import TopologicalSorter
 from pathlib import Path
 
 import pytest
@@ -54,3 +55,33 @@ def test_node_process_loads_no_optional_module(tmp_path):
     modules = {line.rpartition("|")[2].strip() for line in result.stderr.splitlines()}
     assert result.returncode == 2 and "ridgemesh.daemon.service" in modules
     assert modules.isdisjoint({"_ssl", "click", "difflib", "sqlite3", "tempfile"})
+
+
+def list_modules():
+    """Return the path of each module by its dotted name."""
+    paths = SOURCE_DIRECTORY.rglob("*.py")
+    return {".".join(path.relative_to(SOURCE_DIRECTORY.parent).with_suffix("").parts): path for path in paths}
+
+
+def test_only_the_store_has_sql():
+    sql_pattern = re.compile(
+        r"\b(SELECT .* FROM|WHERE|INSERT INTO|DELETE FROM|PRAGMA) |\.(execute_statement|select_(in|out)box)\("
+        r"|import sqlite3|from sqlite3 import (?!Connection$)",  # Other modules may pass a connection on.
+        re.M,
+    )
+    # The console reads map tiles from an MBTiles file, and the testbed simulates and audits disks.
+    exempt_prefixes = "ridgemesh.messaging.store.", "ridgemesh.daemon.console.", "ridgemesh.testbed."
+    names = [name for name, path in list_modules().items() if sql_pattern.search(path.read_text())]
+    assert "ridgemesh.messaging.store.messages" in names
+    assert [name for name in names if not name.startswith(exempt_prefixes)] == []
+
+
+@pytest.mark.xfail(strict=True, reason="node/base.py and node/updates/updater.py import each other")
+def test_modules_have_no_import_cycle():
+    """Lazy imports and those for type checking count too."""
+    modules, sorter = list_modules(), TopologicalSorter()
+    for path, parts in list_imports("."):
+        imported_path = modules.get(".".join(parts)) or modules.get(".".join(parts[:-1]))
+        if imported_path:
+            sorter.add(path, imported_path)
+    assert len(list(sorter.static_order())) > len(modules) / 2  # A cycle raises `CycleError`, which lists it.

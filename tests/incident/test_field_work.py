@@ -8,13 +8,21 @@ from support.simulation import call_node, create_chain, create_simulation
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import create_member
 from ridgemesh.incident.accountability import Accountability
-from ridgemesh.incident.callouts import answer_callout, list_answers, list_received_group_messages
+from ridgemesh.incident.assignments import list_assigned_members, list_teammates, read_assignments
+from ridgemesh.incident.callouts import answer_callout, list_answers
+from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.markers import list_markers, remove_marker
-from ridgemesh.incident.teams import TeamService, get_assignment_status
-from ridgemesh.messaging.assignments import list_assigned_members, list_teammates, read_assignments
-from ridgemesh.messaging.groups import GroupService
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind, Notice, NoticeKind
-from ridgemesh.messaging.notices import get_notice
+from ridgemesh.incident.team_changes import TeamService, get_assignment_status
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    Location,
+    Marker,
+    MarkerKind,
+    Notice,
+    NoticeKind,
+    get_notice,
+)
+from ridgemesh.messaging.store.groups import list_received_group_messages
 
 HANDHELD_COUNT = 12
 

@@ -16,17 +16,16 @@ from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.proof import get_signed_bytes
 from ridgemesh.crypto.stored_proof import StoredProof
+from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.log_entries import MessageEntry, OutcomeEntry, parse_entry
 from ridgemesh.incident.messages import BatchRequest, encode_message
+from ridgemesh.incident.sos import SosService
+from ridgemesh.incident.team_status import list_last_contacts
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
-from ridgemesh.messaging.groups import GroupService
-from ridgemesh.messaging.log_entries import MessageEntry, OutcomeEntry, parse_entry
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
-from ridgemesh.messaging.notices import get_notice
-from ridgemesh.messaging.sos import SosService
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, get_notice
 from ridgemesh.messaging.store.conversations import list_conversation_messages
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.positions import list_newest_positions, list_track
-from ridgemesh.messaging.teams import list_last_contacts
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 
 

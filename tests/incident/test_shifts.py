@@ -7,10 +7,10 @@ import pytest
 from support.membership import revoke_node
 from support.simulation import call_node, create_chain, create_simulation
 
-from ridgemesh.messaging.groups import GroupService
-from ridgemesh.messaging.model import COMMAND_RECIPIENT
-from ridgemesh.messaging.notices import get_notice, resend_message
-from ridgemesh.messaging.sos import SosService
+from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, get_notice
+from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.conversations import list_conversation_messages
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode

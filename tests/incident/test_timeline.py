@@ -15,13 +15,13 @@ from support.simulation import create_simulation
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.incident.archive import remove_positions
-from ridgemesh.incident.incidents import close_incident, list_incidents, open_incident, resolve_incident
+from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.incidents import close_incident, open_incident, resolve_incident
+from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.timeline import Timeline
-from ridgemesh.messaging.groups import GroupService
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind
-from ridgemesh.messaging.notices import get_notice
-from ridgemesh.messaging.sos import SosService
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind, get_notice
 from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.incidents import list_incidents
 from ridgemesh.messaging.store.positions import list_track
 from ridgemesh.node.layout import read_api_token
 
@@ -62,8 +62,8 @@ def list_events(node, **filters):
 def test_every_coordinator_has_the_same_timeline_with_each_event_once(simulation):
     (day, night), handheld = simulation.coordinators, simulation.handhelds[0]
     send_message(simulation, handheld, COMMAND_RECIPIENT, "before")
-    incident = open_incident(get_context(day), " Lost  hiker ")
-    assert open_incident(get_context(day), "LOST HIKER") == incident
+    incident = open_incident(day.node.messenger, " Lost  hiker ")
+    assert open_incident(day.node.messenger, "LOST HIKER") == incident
     run_step(
         simulation, day, GroupService(day.node.messenger).send_group_message, None, "Muster", is_callout=True
     )
@@ -80,7 +80,7 @@ def test_every_coordinator_has_the_same_timeline_with_each_event_once(simulation
         get_notice(alert.message).notice_id,
     )
     send_message(simulation, night, handheld.address, "Stay", is_private=False)
-    close_incident(get_context(night), resolve_incident(night.store, "lost hiker"))
+    close_incident(night.node.messenger, resolve_incident(night.store, "lost hiker"))
     night.host.schedule_timer()
     simulation.advance_time(5)
     send_message(simulation, handheld, COMMAND_RECIPIENT, "after")
@@ -102,18 +102,18 @@ def test_every_coordinator_has_the_same_timeline_with_each_event_once(simulation
         ("message", "confidential"),
     }
     with pytest.raises(InputError, match="only a coordinator"):
-        open_incident(get_context(handheld), "Mine")
+        open_incident(handheld.node.messenger, "Mine")
 
 
 def test_closures_on_both_sides_of_a_partition_converge_on_the_later(simulation):
     day, night = simulation.coordinators
-    incident = open_incident(get_context(day), "Search")
+    incident = open_incident(day.node.messenger, "Search")
     for node, absent in (night, day), (day, night):
         simulation.crash_node(absent)
         simulation.advance_time(10)
         if node.node is None:
             simulation.restart_node(node)
-        closed = close_incident(get_context(node), incident)
+        closed = close_incident(node.node.messenger, incident)
     simulation.restart_node(night)
     simulation.advance_time(30)
     assert list_incidents(day.store) == list_incidents(night.store) == [closed]
@@ -122,17 +122,17 @@ def test_closures_on_both_sides_of_a_partition_converge_on_the_later(simulation)
 def test_archived_position_is_proven_and_not_shown_again_and_other_incidents_keep_theirs(simulation):
     (day, night), handheld = simulation.coordinators, simulation.handhelds[0]
     simulation.crash_node(night)
-    incident = open_incident(get_context(day), "First")
+    incident = open_incident(day.node.messenger, "First")
     simulation.advance_time(5)
     message = handheld.node.messenger.send_message(COMMAND_RECIPIENT, Location(1, 1), handheld.host.now_s)
     old_database = open_database(":memory:")
     handheld.host.database.backup(old_database)
     handheld.host.schedule_timer()
     simulation.advance_time(40)
-    open_incident(get_context(day), "Second")
+    open_incident(day.node.messenger, "Second")
     for lat in 2, 3:
         send_message(simulation, handheld, COMMAND_RECIPIENT, Location(lat, 1))
-    incident = close_incident(get_context(day), incident)
+    incident = close_incident(day.node.messenger, incident)
     assert remove_positions(day.host.database, incident, day.host.get_utc_s()) == 1
 
     simulation.crash_node(handheld)

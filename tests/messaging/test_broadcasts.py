@@ -11,6 +11,7 @@ from support.traffic import assert_delivered, list_radio_packets
 
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, UPLINK_ADDRESS
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, create_member, encode_revocation
+from ridgemesh.incident.groups import GroupService
 from ridgemesh.messaging.delivery.broadcasts import (
     HANDHELD_COUNT_MIN,
     REPEAT_INTERVAL_S,
@@ -19,7 +20,6 @@ from ridgemesh.messaging.delivery.broadcasts import (
 )
 from ridgemesh.messaging.delivery.records import MessageRecord
 from ridgemesh.messaging.delivery.repairs import REPAIR_BURST_COUNT, REPAIR_INTERVAL_S
-from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import MessageStatus, Notice, NoticeKind
 from ridgemesh.radio.broadcast import CELL_COPY_COUNT_MAX, CellBroadcaster, is_broadcast_part
 from ridgemesh.radio.wire.frame import extract_packets

@@ -14,8 +14,8 @@ from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.envelope import MessageKey
 from ridgemesh.crypto.identity import generate_identity, verify_signature
 from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, create_member, encode_addition
+from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
-from ridgemesh.messaging.sos import SosService
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.names import format_call_sign, resolve_address
 from ridgemesh.provisioning.merge import merge_rosters

@@ -5,8 +5,8 @@ from unittest.mock import Mock
 import pytest
 from support.simulation import create_simulation
 
-from ridgemesh.messaging.notices import get_notice
-from ridgemesh.messaging.sos import SosService
+from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.model import get_notice
 
 
 def call_sos_service(node, method, argument):

@@ -11,7 +11,7 @@ from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store import conversations
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import RECOVERY_COUNTER, MessageStore
-from ridgemesh.messaging.store.recovery import prepare_database
+from ridgemesh.node.recovery import prepare_database
 
 PAGE_BYTES = 4096
 MESSAGE_COUNT = 60

@@ -3,7 +3,7 @@
 import pytest
 from support.messaging import MemberNetwork
 
-from ridgemesh.messaging.groups import GroupService
+from ridgemesh.incident.groups import GroupService
 
 RECIPIENT_COUNT = 7
 

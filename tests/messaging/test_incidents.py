@@ -8,8 +8,10 @@ from support.messaging import MemberNetwork
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import NAME_BYTES_MAX, Role
+from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.sos import SosService
+from ridgemesh.incident.team_status import INACTIVE_AFTER_S, LastContact, list_team_statuses
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record, parse_record
-from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
     TEXT_BYTES_MAX,
@@ -17,11 +19,11 @@ from ridgemesh.messaging.model import (
     Location,
     Notice,
     NoticeKind,
+    get_notice,
 )
-from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_message
-from ridgemesh.messaging.sos import SosService
+from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store import conversations, positions
-from ridgemesh.messaging.teams import INACTIVE_AFTER_S, LastContact, list_team_statuses
+from ridgemesh.messaging.store.notices import list_deliveries
 
 SUMMIT = Location(46.55832, 7.83521, 2140, 5)
 ALPHA, BRAVO, CHARLIE, REVOKED, BASE, AIR_DESK = range(6)
@@ -145,7 +147,7 @@ def test_resent_alert_does_not_replace_a_newer_own_position(network, sender, rec
     network.advance_time(70)
     sender.send_message(recipient, Location(47, 8))
     resend_message(sender.messenger, sender.store.list_outbox()[-1], network.now_s)
-    assert positions.find_own_position(sender.messenger.context).location == Location(47, 8)
+    assert sender.messenger.context.find_own_position().location == Location(47, 8)
 
 
 def test_point_of_interest_goes_to_an_outsider_as_text(sender):

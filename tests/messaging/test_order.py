@@ -3,12 +3,12 @@
 import pytest
 from support.messaging import MemberNetwork
 
+from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
+from ridgemesh.incident.team_status import INACTIVE_AFTER_S, list_last_contacts, list_team_statuses
 from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.messaging.store import positions
 from ridgemesh.messaging.store.conversations import list_conversation_messages
 from ridgemesh.messaging.store.database import open_database
-from ridgemesh.messaging.teams import INACTIVE_AFTER_S, list_last_contacts, list_team_statuses
 
 DAY_S = 86_400
 CLOCK_ERRORS_S = [-1.7e9, -5 * DAY_S, -3600, -20, 0, 3600, 3650 * DAY_S]
@@ -97,7 +97,7 @@ def test_older_fix_that_is_submitted_later_is_not_the_newest(network, sender, re
         sender.send_message(recipient, Location(lat, 7), fix_time_s=sender.get_utc_s() - age_s)
         network.advance_time(10)
     assert positions.list_newest_positions(recipient.store)[0].location.lat == 2
-    assert positions.find_own_position(sender.messenger.context).location.lat == 2
+    assert sender.messenger.context.find_own_position().location.lat == 2
 
 
 @pytest.mark.parametrize("is_disk_kept", [True, False])

@@ -8,8 +8,8 @@ from support.messaging import MemberNetwork
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
-from ridgemesh.messaging.notices import get_notice
-from ridgemesh.messaging.sos import SOS_EXPIRY_S, SosService
+from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
+from ridgemesh.messaging.model import get_notice
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.radio.payloads import COMMAND_ADDRESS
 

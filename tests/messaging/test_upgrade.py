@@ -17,7 +17,7 @@ from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.conversations import list_conversation_messages
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.positions import list_track
-from ridgemesh.messaging.store.recovery import prepare_database
+from ridgemesh.node.recovery import prepare_database
 
 
 @pytest.fixture

@@ -8,8 +8,8 @@ import pytest
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, is_proven, reboot_nodes
 
+from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.sos import SosService
 from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.testbed.field.cases import CASES, STABILITY_CASES
 from ridgemesh.testbed.field.overloads import build_sos_burst

@@ -11,9 +11,9 @@ from support.processes import TIMEOUT_S, create_identity, start_command, wait_un
 
 from ridgemesh.crypto.roster import Role, create_member, sign_roster
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.incident.log import IncidentLog
+from ridgemesh.incident.log_entries import MessageEntry
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
-from ridgemesh.messaging.incident_log import IncidentLog
-from ridgemesh.messaging.log_entries import MessageEntry
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore

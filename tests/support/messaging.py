@@ -17,8 +17,8 @@ from ridgemesh.crypto.roster import (
     encode_revocation,
     sign_roster,
 )
+from ridgemesh.incident.messenger import IncidentMessenger
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
@@ -102,7 +102,7 @@ class Endpoint:
             host=self if self.boot_count else None,
         )
         self._get_network_utc_s = network.get_utc_s
-        self.messenger = network.timer_owners[self.short_address] = Messenger(context, network.now_s)
+        self.messenger = network.timer_owners[self.short_address] = IncidentMessenger(context, network.now_s)
 
     def reboot_host(self):
         self.boot_count, self.booted_at_s = self.boot_count + 1, self.network.now_s

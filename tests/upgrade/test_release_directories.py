@@ -21,8 +21,8 @@ from support.processes import RUN_WITH_CLOCK_ERROR, start_command, start_process
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
-from ridgemesh.messaging.store.recovery import prepare_database
 from ridgemesh.node.directory import load_node
+from ridgemesh.node.recovery import prepare_database
 
 NODES_DIRECTORY = Path("district/nodes")
 

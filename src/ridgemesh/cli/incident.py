@@ -106,7 +106,7 @@ def list_incidents(directory: Path, as_json: bool) -> None:
     """List the incidents, newest first. The node may be stopped."""
     node = _load_coordinator(directory)
     with open_current_snapshot(node.layout.database) as database:
-        items = incidents.list_incidents(MessageStore(database))
+        items = list_incidents(MessageStore(database))
     roster = node.membership.roster if node.membership else None
     print_records(
         [format_incident(item, roster) for item in items], _format_incident, as_json, "No incidents."

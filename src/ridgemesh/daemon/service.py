@@ -126,7 +126,7 @@ class NodeService:
             )
 
     async def _prepare_database(self) -> None:
-        from ridgemesh.messaging.store.recovery import prepare_database
+        from ridgemesh.node.recovery import prepare_database
 
         # Checking or upgrading a large file takes longer than the watchdog lets the event loop stall.
         node = self._provisioned

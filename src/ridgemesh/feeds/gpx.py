@@ -4,7 +4,8 @@ from collections.abc import Iterator
 from html import escape
 
 from ridgemesh.feeds.text import format_utc, replace_invalid_characters
-from ridgemesh.feeds.tracks import Point, TrackQuery
+from ridgemesh.feeds.tracks import TrackQuery
+from ridgemesh.messaging.store.tracks import Point
 
 
 def _format_elements(**texts: str) -> str:

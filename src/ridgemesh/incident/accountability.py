@@ -5,15 +5,15 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
-from ridgemesh.messaging.assignments import list_other_assigned_members
-from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.teams import (
+from ridgemesh.incident.assignments import list_other_assigned_members
+from ridgemesh.incident.team_status import (
     TeamState,
     TeamStatus,
     list_callout_times_s,
     list_last_contacts,
     list_team_statuses,
 )
+from ridgemesh.messaging.context import MessagingContext
 
 
 class MemberStatus(NamedTuple):

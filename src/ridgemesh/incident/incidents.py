@@ -1,39 +1,18 @@
 """Incidents: named periods of the log, which any coordinator opens and closes."""
 
 import math
-from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
+from ridgemesh.incident.log_entries import IncidentEntry
+from ridgemesh.incident.messenger import IncidentMessenger
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.log_entries import IncidentEntry
+from ridgemesh.messaging.store.incidents import Incident, list_incidents
 from ridgemesh.messaging.store.messages import MessageStore
 
 NAME_LENGTH_MAX = 80
 
 _ID_BYTES = 4
 _CLOCK_TOLERANCE_S = 60
-
-
-class Incident(NamedTuple):
-    """Times are Unix seconds. `archived_at_s` is that of this node, and the rest is the same everywhere."""
-
-    incident_id: bytes
-    name: str
-    opened_at_s: float
-    opened_by: bytes
-    closed_at_s: float | None
-    closed_by: bytes | None
-    archived_at_s: float | None
-
-    @property
-    def end_s(self) -> float:
-        return math.inf if self.closed_at_s is None else self.closed_at_s
-
-
-def list_incidents(store: MessageStore) -> list[Incident]:
-    """Return all incidents, newest first."""
-    query = f"SELECT {', '.join(Incident._fields)} FROM incidents ORDER BY opened_at_s DESC, incident_id"
-    return list(map(Incident._make, store.execute_statement(query)))
 
 
 def resolve_incident(store: MessageStore, name: str | None) -> Incident:
@@ -54,9 +33,9 @@ def resolve_incident(store: MessageStore, name: str | None) -> Incident:
     return matches[0]
 
 
-def open_incident(context: MessagingContext, name: str, opened_at_s: float | None = None) -> Incident:
+def open_incident(messenger: IncidentMessenger, name: str, opened_at_s: float | None = None) -> Incident:
     """Repeating the name of an open incident returns that one."""
-    name = _normalize_name(name)
+    context, name = messenger.context, _normalize_name(name)
     if not (0 < len(name) <= NAME_LENGTH_MAX and name.isprintable()):
         raise InputError(f"name is {name!r:.90}, expected 1 to {NAME_LENGTH_MAX} printable characters")
     for incident in list_incidents(context.store):
@@ -64,17 +43,18 @@ def open_incident(context: MessagingContext, name: str, opened_at_s: float | Non
             return incident
     time_s = _select_time_s(context, opened_at_s, 0, "1970")
     entry = IncidentEntry(context.random.randbytes(_ID_BYTES), name, time_s, context.identity.address)
-    return _save_entry(context, entry)
+    return _save_entry(messenger, entry)
 
 
 def close_incident(
-    context: MessagingContext, incident: Incident, closed_at_s: float | None = None
+    messenger: IncidentMessenger, incident: Incident, closed_at_s: float | None = None
 ) -> Incident:
     """A closed incident stays as it is."""
     if incident.closed_at_s is not None:
         return incident
+    context = messenger.context
     time_s = _select_time_s(context, closed_at_s, incident.opened_at_s, "the incident's opening")
-    return _save_entry(context, IncidentEntry(*incident[:4], time_s, context.identity.address))
+    return _save_entry(messenger, IncidentEntry(*incident[:4], time_s, context.identity.address))
 
 
 def _normalize_name(name: str) -> str:
@@ -88,8 +68,8 @@ def _select_time_s(context: MessagingContext, time_s: float | None, time_s_min: 
     return float(max(utc_s, time_s_min) if time_s is None else time_s)
 
 
-def _save_entry(context: MessagingContext, entry: IncidentEntry) -> Incident:
-    if context.incident_log is None:
+def _save_entry(messenger: IncidentMessenger, entry: IncidentEntry) -> Incident:
+    if messenger.log is None:
         raise InputError("only a coordinator can open or close an incident")
-    context.incident_log.merge_entries([entry.encode()], math.inf, 0)
-    return resolve_incident(context.store, entry.incident_id.hex())
+    messenger.log.merge_entries([entry.encode()], math.inf, 0)
+    return resolve_incident(messenger.store, entry.incident_id.hex())

@@ -12,17 +12,15 @@ from ridgemesh.messaging.model import (
     NOTICE_ID_BYTES,
     InboxMessage,
     Marker,
-    MarkerKind,
     Notice,
     NoticeKind,
     OutboxMessage,
 )
+from ridgemesh.messaging.store.markers import list_marker_messages, read_removed_marker_ids
 from ridgemesh.messaging.store.messages import MessageStore
 
 MARKER_LIFETIME_S = 72 * 3600  # On maps and in live feeds.
 REMOVAL_EXPIRY_S = 12 * 3600
-
-_MARKER_ROWS = f"WHERE notice_kind IN ({', '.join(repr(kind.value) for kind in MarkerKind)})"
 
 
 class MarkerReport(NamedTuple):
@@ -56,15 +54,9 @@ def _create_report(message: InboxMessage | OutboxMessage, own_address: bytes) ->
 
 def list_markers(store: MessageStore, own_address: bytes, since_s: float) -> list[MarkerReport]:
     """Return the markers that were saved from Unix time `since_s` on and not removed, newest first."""
-    messages: list[InboxMessage | OutboxMessage] = [
-        *store.select_inbox(f"{_MARKER_ROWS} AND received_at_s >= ?", since_s),
-        *store.select_outbox(f"{_MARKER_ROWS} AND created_at_s >= ? ORDER BY +row_id", since_s),
-    ]
+    messages = list_marker_messages(store, since_s)
     reports = (_create_report(message, own_address) for message in messages)
-    query = " UNION ".join(
-        f"SELECT notice_id FROM {table} WHERE notice_kind = ?1" for table in ("inbox", "outbox")
-    )
-    removed_ids = {marker_id for (marker_id,) in store.execute_statement(query, NoticeKind.MARKER_REMOVAL)}
+    removed_ids = read_removed_marker_ids(store)
     unique_reports = {r.marker_id: r for r in reports if r.marker_id not in removed_ids}.values()
     return sorted(unique_reports, key=lambda report: (report.created_at_s, report.marker_id), reverse=True)
 

@@ -4,7 +4,7 @@ from typing import NamedTuple, get_args, get_origin
 
 from ridgemesh.backbone.serialization import pack_value, unpack_value
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.messaging.incident_log import LogBatch
+from ridgemesh.incident.log import LogBatch
 
 # What remains of a 500-byte packet after its header, the member channel and a message's other fields.
 DATA_BYTES_MAX = 385

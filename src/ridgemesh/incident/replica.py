@@ -24,8 +24,8 @@ from ridgemesh.incident.messages import (
     encode_message,
     parse_message,
 )
+from ridgemesh.incident.messenger import IncidentMessenger
 from ridgemesh.incident.transfer import DIGEST_DISTANCES, BatchFetcher, BatchServer
-from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import EventKind, MessageEvent
 
 REPLY_TIMEOUT_S = 2.5  # Proofs wait this long for a first reply. A later reply resumes the join.
@@ -49,15 +49,16 @@ class Replica:
 
     def __init__(
         self,
-        context: MessagingContext,
+        messenger: IncidentMessenger,
         send_datagram: Callable[[int, bytes, float], None],
         now_s: float,
     ) -> None:
-        assert context.incident_log is not None and context.roster is not None
+        context = messenger.context
+        assert messenger.log is not None and context.roster is not None
         self.leases = Leases(context.short_address, self._send_to_peers)
         self._context = context
         self._roster = context.roster
-        self._log = context.incident_log
+        self._log = messenger.log
         self._send_datagram = send_datagram
         self._server = BatchServer(self._log, self._send_message)
         self._fetcher = BatchFetcher(self._log, self._send_message, self._merge_entries)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from itertools import count
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.incident.log import IncidentLog, LogBatch
 from ridgemesh.incident.messages import (
     DATA_BYTES_MAX,
     BatchFragment,
@@ -14,7 +15,6 @@ from ridgemesh.incident.messages import (
     encode_message,
     parse_message,
 )
-from ridgemesh.messaging.incident_log import IncidentLog, LogBatch
 
 # The prefixes that a coordinator names, in rows before its head. Logs usually differ in the last few rows.
 DIGEST_DISTANCES = (*range(12), *(2**exponent for exponent in range(4, 27)))

@@ -11,17 +11,17 @@ from contextlib import suppress
 from typing import Protocol
 
 from ridgemesh.core.errors import StorageError
+from ridgemesh.messaging.store.checkpoints import (
+    ClockCheckpoint,
+    read_checkpoint,
+    read_last_steady_time_s,
+    write_checkpoint,
+)
 from ridgemesh.messaging.store.messages import MessageStore
 
 CHECKPOINT_INTERVAL_S = 60.0  # A power loss discards at most this much steady time.
 
 _CLOCK_STEP_MIN_S = 2.0
-_LAST_STEADY_TIME = """
-    SELECT max(steady_s) FROM (
-        SELECT steady_s FROM clock
-        UNION ALL SELECT (SELECT received_at_s - clock_offset_s FROM inbox ORDER BY row_id DESC)
-        UNION ALL SELECT (SELECT created_at_s - clock_offset_s FROM outbox ORDER BY row_id DESC)
-    )"""
 
 
 class HostPort(Protocol):
@@ -46,11 +46,11 @@ class SteadyClock:
         self._boot_start_s = -math.inf  # The steady time of the node's first start after the boot.
         if host is None:
             return
-        rows = store.execute_statement("SELECT boot_id, boot_origin_s, boot_start_s FROM clock")
-        if rows and rows[0]["boot_id"] == host.get_boot_id():
-            _, self._boot_origin_s, self._boot_start_s = rows[0]
+        checkpoint = read_checkpoint(store)
+        if checkpoint and checkpoint.boot_id == host.get_boot_id():
+            self._boot_origin_s, self._boot_start_s = checkpoint.boot_origin_s, checkpoint.boot_start_s
         else:
-            self._boot_start_s = store.execute_statement(_LAST_STEADY_TIME)[0][0] if rows else get_utc_s()
+            self._boot_start_s = read_last_steady_time_s(store) if checkpoint else get_utc_s()
             self._boot_origin_s = self._boot_start_s - host.get_uptime_s()
         self.save_checkpoint()
 
@@ -76,4 +76,4 @@ class SteadyClock:
         assert self._host is not None
         values = self._host.get_boot_id(), self._boot_origin_s, self._boot_start_s, self.get_steady_s()
         with suppress(StorageError):  # After a restart, lifetimes then err on the long side.
-            self._store.execute_statement("REPLACE INTO clock VALUES (0, ?, ?, ?, ?)", *values)
+            write_checkpoint(self._store, ClockCheckpoint(*values))

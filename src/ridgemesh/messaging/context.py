@@ -14,8 +14,7 @@ from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Member, Role, Roster
 from ridgemesh.messaging.clock import HostPort, SteadyClock
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
-from ridgemesh.messaging.incident_log import IncidentLog
-from ridgemesh.messaging.log_entries import ContactEntry, MessageEntry
+from ridgemesh.messaging.log_port import IncidentLogPort
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
     Content,
@@ -32,11 +31,10 @@ from ridgemesh.messaging.store.inbox_order import (
     is_duplicate,
 )
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.positions import Position, find_last_sent_fix
 from ridgemesh.messaging.store.quota import charge_quota
 
 _KEY_CACHE_SIZE = 1024
-_CONTACT_INTERVAL_S = 60  # The incident log gets at most one contact of a member in this time.
-_CONTACT_RESOLUTION_S = 5  # Coordinators that hear the same packet then mostly log the same entry.
 
 
 def list_recipient_addresses(member: Member) -> list[bytes]:
@@ -66,18 +64,11 @@ class MessagingContext:
     group_keys: GroupKeys | None = None
     host: HostPort | None = None  # None if the driver guarantees a correct UTC and enough storage.
     is_own_device_revoked: Callable[[], bool] = lambda: False
-    # Returns whether this coordinator sends an author's shared messages now. By default, only its own.
-    acquire_outbox_lease: Callable[[bytes, float], bool] | None = None
+    incident_log: IncidentLogPort | None = None  # Only a coordinator has one.
 
     @cached_property
     def clock(self) -> SteadyClock:
         return SteadyClock(self.store, self.host, self.get_utc_s)
-
-    @cached_property
-    def incident_log(self) -> IncidentLog | None:
-        """Only a coordinator has one."""
-        is_coordinator = self.roster and self.roster.read_record(self.short_address).role is Role.COORDINATOR
-        return IncidentLog(self.store, self.identity.address, self.roster) if is_coordinator else None
 
     @cached_property
     def get_pairwise_keys(self) -> Callable[[bytes], PairwiseKeys]:
@@ -129,17 +120,19 @@ class MessagingContext:
         age_s = self.clock.measure_age_s(message.created_at_s, message.clock_offset_s)
         return message.expires_at_s - message.created_at_s - age_s
 
+    def find_own_position(self) -> Position | None:
+        """Return the newest fix of itself that this device has sent."""
+        fix = find_last_sent_fix(self.store)
+        if fix is None:
+            return None
+        fixed_at_s = self.clock.convert_time_s(fix.fixed_at_s, fix.clock_offset_s)
+        return Position(self.identity.address, fix.location, fixed_at_s)
+
     def record_contact(self, address: bytes, heard_at_s: float, is_shared: bool) -> None:
         """Note that the member was heard. Unless a shared message shows that, tell the other coordinators."""
         offset_s, member = self.clock.get_offset_s(), self.find_member(address)
         if self.incident_log and not is_shared and member and member.role is Role.HANDHELD:
-            steady_s = heard_at_s - offset_s
-            if (
-                steady_s // _CONTACT_INTERVAL_S
-                > self.store.get_contact_time_s(address) // _CONTACT_INTERVAL_S
-            ):
-                time_s = max(int(heard_at_s) // _CONTACT_RESOLUTION_S * _CONTACT_RESOLUTION_S, 0)
-                self.incident_log.append_entry(ContactEntry(address, time_s))
+            self.incident_log.append_contact(address, heard_at_s, offset_s)
         self.store.record_contact(address, heard_at_s, offset_s)
 
     def offer_packet(self, packet: Packet, now_s: float) -> bool:
@@ -178,10 +171,7 @@ class MessagingContext:
             if is_to_command and self.incident_log:
                 if self.incident_log.is_archived(message):
                     return False
-                copies, plaintext = [(message_id, COMMAND_RECIPIENT)], encode_record(record)
-                self.incident_log.append_entry(
-                    MessageEntry(author, copies, plaintext, message.received_at_s, is_prompt=order.is_prompt)
-                )
+                self.incident_log.append_reception(message, encode_record(record), order.is_prompt)
             saved_message = self._save_message(message, order)
             if saved_message and not is_to_command and order.is_prompt:
                 self.record_contact(author, message.received_at_s, is_from_command)

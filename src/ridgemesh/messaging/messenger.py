@@ -32,9 +32,7 @@ from ridgemesh.messaging.model import (
     PendingReason,
 )
 from ridgemesh.messaging.network import POLL_INTERVAL_S
-from ridgemesh.messaging.shared_outbox import SharedOutbox
 from ridgemesh.messaging.sharing import is_message_shared
-from ridgemesh.messaging.sos_repeats import SosRepeater
 from ridgemesh.messaging.store.messages import LOST_MESSAGE_COUNTER, RECOVERY_COUNTER
 from ridgemesh.messaging.store.quota import QuotaError
 from ridgemesh.radio.payloads import Payload
@@ -70,10 +68,6 @@ class Messenger:
         for message, is_lxmf, plaintext in self.store.list_pending_messages(context.incident_log is None):
             transfer = self._get_exchange(is_lxmf).create_transfer(message, plaintext)
             self._outbox.add_message(message, transfer, context.measure_lifetime_s(message), now_s)
-        self._shared_outbox = (
-            SharedOutbox(context, self._outbox, self._members, now_s) if context.incident_log else None
-        )
-        self._sos_repeater = SosRepeater(context, self._members, self.broadcasts, self.fanout, now_s)
 
     def send_message(
         self,
@@ -198,7 +192,7 @@ class Messenger:
         record = records.repeat_record(original) if original else records.create_record(notice, is_emergency)
         is_shared &= self.context.incident_log is not None
         messages = self.fanout.send_notice(recipients, record, expiry_s, idempotency_key, now_s, is_shared)
-        self._sos_repeater.handle_submission(notice, now_s)
+        self._handle_sent_notice(notice, now_s)
         return messages
 
     def start_group_notice(
@@ -230,7 +224,7 @@ class Messenger:
             else:
                 record = self._members.receive_envelope(packet, now_s)
                 if isinstance(record, MessageRecord) and isinstance(record.content, Notice):
-                    self._sos_repeater.handle_reception(record.content, now_s)
+                    self._handle_received_notice(record.content, now_s)
 
     def receive_payload(self, payload: Payload, now_s: float) -> None:
         """Handle LXMF traffic or a gateway's answer. Other payload types are ignored."""
@@ -254,8 +248,6 @@ class Messenger:
             self._outsiders.get_timer(),
             self.broadcasts.timer_s,
             self.fanout.timer_s,
-            self._sos_repeater.timer_s,
-            self._shared_outbox.get_timer() if self._shared_outbox else math.inf,
             self._checkpoint_timer_s,
             self._reply_timer_s,
         )
@@ -271,13 +263,7 @@ class Messenger:
         if now_s >= self._checkpoint_timer_s:
             self._clock.save_checkpoint()
             self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S
-        if self._shared_outbox:
-            self._shared_outbox.handle_timer(now_s)
-        self._sos_repeater.handle_timer(now_s)
-        self.broadcasts.handle_timer(now_s)
-        self.fanout.handle_timer(now_s)
-        self._outsiders.handle_timer(now_s)
-        self._outbox.handle_timer(now_s)
+        self._handle_delivery_timers(now_s)
 
     def list_warnings(self) -> list[str]:
         return [MISSING_KEY_WARNING] if self._members.command_keys.is_key_missing else []
@@ -291,6 +277,18 @@ class Messenger:
             "storage_errors": self._storage_error_count,
             "last_storage_error": self._last_storage_error,
         }
+
+    def _handle_delivery_timers(self, now_s: float) -> None:
+        self.broadcasts.handle_timer(now_s)
+        self.fanout.handle_timer(now_s)
+        self._outsiders.handle_timer(now_s)
+        self._outbox.handle_timer(now_s)
+
+    def _handle_sent_notice(self, notice: Notice, now_s: float) -> None:
+        """Called after the commit of `send_notice`. A subclass may override it."""
+
+    def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
+        """Called for each notice in one envelope, even a duplicate. A subclass may override it."""
 
     def _get_exchange(self, is_lxmf: bool) -> MemberExchange | OutsiderExchange:
         return self._outsiders if is_lxmf else self._members

@@ -200,6 +200,11 @@ class InboxMessage:
         return self.is_to_command or self.author is not None
 
 
+def get_notice(message: InboxMessage | OutboxMessage) -> Notice:
+    assert isinstance(message.content, Notice)
+    return message.content
+
+
 class EventKind(StrEnum):
     SHOWN = "shown"
     DELIVERED = "delivered"

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.messaging.messenger import Messenger
@@ -11,28 +10,13 @@ from ridgemesh.messaging.model import (
     EXPIRY_S_MAX,
     FIX_AGE_S_MAX,
     NOTICE_ID_BYTES,
-    InboxMessage,
     Location,
     MessageStatus,
     Notice,
     OutboxMessage,
+    get_notice,
 )
-from ridgemesh.messaging.store.messages import LOST_MESSAGE_TEXT, MessageStore, get_resend_key
-
-
-class Delivery(NamedTuple):
-    """The fields in which the outbox entries of one notice differ."""
-
-    recipient: bytes
-    message_id: bytes
-    status: str
-    proven_at_s: float | None
-    signer: bytes | None
-
-
-def get_notice(message: InboxMessage | OutboxMessage) -> Notice:
-    assert isinstance(message.content, Notice)
-    return message.content
+from ridgemesh.messaging.store.messages import LOST_MESSAGE_TEXT, get_resend_key
 
 
 def clamp_fix_age_s(age_s: float) -> int:
@@ -54,17 +38,6 @@ def submit_notice(
     notice = replace(notice, notice_id=messenger.context.random.randbytes(NOTICE_ID_BYTES))
     save_notice(notice)
     return notice.notice_id
-
-
-def list_deliveries(store: MessageStore, notice: Notice) -> list[Delivery]:
-    """Return one outbox entry per recipient: a proven one, else a pending one, else the newest."""
-    rows = store.execute_statement(
-        "SELECT recipient, message_id, status, proven_at_s, signer FROM outbox"
-        " WHERE notice_kind = ? AND notice_id = ? ORDER BY signature IS NOT NULL, status = 'pending', row_id",
-        notice.kind,
-        notice.notice_id,
-    )
-    return list({row[0]: Delivery(*row) for row in rows}.values())
 
 
 def resend_notice(

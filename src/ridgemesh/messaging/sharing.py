@@ -6,6 +6,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, is_position_report
+from ridgemesh.messaging.store.conversations import has_private_message
 from ridgemesh.messaging.store.messages import EncodedMessage
 
 
@@ -24,11 +25,7 @@ def is_message_shared(
         return not is_private
     if member.role is not Role.HANDHELD:
         return False
-    clause = (
-        "WHERE sender = ? AND NOT is_report AND NOT is_to_command"
-        " AND coalesce(notice_kind, '') NOT IN ('group', 'callout') LIMIT 1"
-    )
-    if context.store.select_inbox(clause, recipient):
+    if has_private_message(context.store, recipient):
         raise InputError(
             f"{member.call_sign!r} has written to this coordinator privately, so choose who sees this: "
             "--shared (is_private false) for all coordinators, or --private (is_private true)"

@@ -2,15 +2,12 @@
 
 import os
 import shutil
-import sqlite3
-from contextlib import closing
 from itertools import count
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.messaging.store.damage import has_structural_damage
-from ridgemesh.messaging.store.snapshot import open_snapshot
+from ridgemesh.core.errors import InputError
+from ridgemesh.messaging.store.snapshot import copy_database
 from ridgemesh.node.directory import load_node, lock_directory
 from ridgemesh.node.files import convert_storage_errors, stage_directory, sync_directory
 from ridgemesh.node.layout import NodeLayout
@@ -81,7 +78,8 @@ def _copy_node(source: NodeLayout, target: NodeLayout) -> None:
     target.directory.chmod(0o700)
     if source.database.exists():
         target.state_directory.mkdir(mode=0o700)
-        _copy_database(source.database, target.database)
+        target.database.touch(0o600)
+        copy_database(source.database, target.database)
         sync_directory(target.state_directory)
     sync_directory(target.directory)
 
@@ -93,14 +91,3 @@ def _copy_file(source_path: str, target_path: str) -> None:
         shutil.copyfileobj(source, target)
         target.flush()
         os.fsync(descriptor)
-
-
-def _copy_database(source_path: Path, target_path: Path) -> None:
-    target_path.touch(0o600)
-    with open_snapshot(source_path) as source, closing(sqlite3.connect(target_path)) as target:
-        try:
-            source.backup(target)
-        except sqlite3.Error as error:
-            raise StorageError(f"cannot copy {source_path}: {error}") from error
-        if has_structural_damage(target):
-            raise InputError(f"{source_path} is damaged; starting a node on it recovers what is readable")

@@ -7,15 +7,15 @@ from ridgemesh.core.radio_packet import UPLINK_ADDRESS
 from ridgemesh.node.base import Node, NodeContext
 
 if TYPE_CHECKING:
+    from ridgemesh.incident.messenger import IncidentMessenger
     from ridgemesh.incident.replica import Replica
-    from ridgemesh.messaging.messenger import Messenger
     from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
 
 
 class EndpointNode(Node):
     """A handheld, coordinator or outsider. After a call to `messenger`, the driver rereads `get_timer`."""
 
-    messenger: "Messenger"
+    messenger: "IncidentMessenger"
     replica: "Replica | None" = None  # Only a coordinator has one.
 
 
@@ -25,10 +25,10 @@ def create_messenger(
     profile: "NetworkProfile",
     now_s: float,
     acquire_outbox_lease: Callable[[bytes, float], bool] | None = None,
-) -> "Messenger":
+) -> "IncidentMessenger":
     # Drivers import this module for every role, and relays must not load SQLite.
+    from ridgemesh.incident.messenger import IncidentMessenger
     from ridgemesh.messaging.context import MessagingContext
-    from ridgemesh.messaging.messenger import Messenger
     from ridgemesh.messaging.store.messages import MessageStore
 
     ports, membership = context.endpoint, context.membership
@@ -46,6 +46,5 @@ def create_messenger(
         group_keys=membership,
         host=ports.host,
         is_own_device_revoked=lambda: membership is not None and membership.is_revoked,
-        acquire_outbox_lease=acquire_outbox_lease,
     )
-    return Messenger(messaging_context, now_s)
+    return IncidentMessenger(messaging_context, now_s, acquire_outbox_lease)

@@ -29,6 +29,7 @@ from ridgemesh.messaging.model import (
     MarkerKind,
     OutboxMessage,
 )
+from ridgemesh.messaging.store.groups import find_own_answer, list_received_group_messages
 from ridgemesh.messaging.store.positions import Position
 from ridgemesh.node.names import format_call_sign, resolve_address
 
@@ -109,7 +110,7 @@ class FieldApi:
 
     async def _list_received_group_messages(self, request: Request) -> dict[str, list[ReceivedGroupRecord]]:
         page = parse_query(request, limit=PAGE_SIZE_RANGE, offset=INTEGER_RANGE)
-        messages = callouts.list_received_group_messages(self._store, **page)
+        messages = list_received_group_messages(self._store, **page)
         return {"messages": list(map(self._format_received_group, messages))}
 
     async def _get_received_group_message(self, request: Request, notice_id: str) -> ReceivedGroupRecord:
@@ -130,7 +131,7 @@ class FieldApi:
         return callouts.get_received_group_message(self._store, parse_hexadecimal("notice_id", notice_id))
 
     def _format_received_group(self, message: InboxMessage) -> ReceivedGroupRecord:
-        answer = callouts.find_own_answer(self._store, message)
+        answer = find_own_answer(self._store, message)
         return {
             **self._mailbox.format_inbox_message(message),
             "own_answer": self._mailbox.format_outbox_message(answer) if answer else None,

@@ -26,14 +26,15 @@ from ridgemesh.daemon.api.validation import (
     parse_hexadecimal,
     parse_query,
 )
+from ridgemesh.incident.assignments import list_assigned_members
 from ridgemesh.incident.callouts import list_answers
-from ridgemesh.messaging.assignments import list_assigned_members
-from ridgemesh.messaging.groups import GroupMessage, GroupService
-from ridgemesh.messaging.model import Location, NoticeKind, OutboxMessage
-from ridgemesh.messaging.notices import Delivery, get_notice, list_deliveries, resend_message
-from ridgemesh.messaging.sos import SosAlert, SosService
-from ridgemesh.messaging.sos_repeats import is_nearby_alerted
+from ridgemesh.incident.groups import GroupMessage, GroupService
+from ridgemesh.incident.sos import SosAlert, SosService
+from ridgemesh.incident.sos_repeats import is_nearby_alerted
+from ridgemesh.messaging.model import Location, NoticeKind, OutboxMessage, get_notice
+from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store import conversations, positions
+from ridgemesh.messaging.store.notices import Delivery, list_deliveries
 from ridgemesh.messaging.store.positions import Position
 from ridgemesh.node.names import match_team, resolve_address
 
@@ -240,7 +241,7 @@ class IncidentApi:
         """Return the newer of the GPS fix and the last fix of itself that this node sent."""
         address, fix = self._context.identity.address, self._get_fix()
         candidates = (
-            positions.find_own_position(self._context),
+            self._context.find_own_position(),
             Position(address, *fix) if fix else None,
         )
         return max(filter(None, candidates), key=lambda position: position.fixed_at_s, default=None)

@@ -11,11 +11,11 @@ from ridgemesh.daemon.api.mailbox import Mailbox
 from ridgemesh.daemon.api.schema import API_PREFIX
 from ridgemesh.daemon.api.validation import parse_body
 from ridgemesh.incident.accountability import Accountability, MemberStatus
-from ridgemesh.incident.teams import TeamService, find_newest_assignment, get_assignment_status
-from ridgemesh.messaging.assignments import Assignment, list_other_assigned_members, read_assignments
+from ridgemesh.incident.assignments import Assignment, list_other_assigned_members, read_assignments
+from ridgemesh.incident.sos import SosService
+from ridgemesh.incident.team_changes import TeamService, find_newest_assignment, get_assignment_status
+from ridgemesh.incident.team_status import TeamState
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
-from ridgemesh.messaging.sos import SosService
-from ridgemesh.messaging.teams import TeamState
 from ridgemesh.node.names import normalize_name, resolve_address
 
 

@@ -23,6 +23,7 @@ from ridgemesh.daemon.api.validation import (
 from ridgemesh.feeds.timeline import TIMELINE_GENERATORS
 from ridgemesh.incident import incidents
 from ridgemesh.incident.timeline import Timeline, TimelineEvent
+from ridgemesh.messaging.store.incidents import Incident, list_incidents
 from ridgemesh.messaging.store.messages import PAGE_SIZE_DEFAULT
 from ridgemesh.messaging.store.snapshot import open_snapshot
 from ridgemesh.node.names import format_call_sign
@@ -32,7 +33,7 @@ _FLAG_RANGES = {"has_positions": range(2), "has_private": range(2)}
 _Result = TypeVar("_Result")
 
 
-def format_incident(incident: incidents.Incident, roster: Roster | None) -> IncidentRecord:
+def format_incident(incident: Incident, roster: Roster | None) -> IncidentRecord:
     return IncidentRecord(
         incident_id=incident.incident_id.hex(),
         name=incident.name,
@@ -62,20 +63,20 @@ class TimelineApi:
             server.route(API_PREFIX + path, [method])(handler)
 
     async def _list_incidents(self, request: Request) -> dict[str, list[IncidentRecord]]:
-        items = incidents.list_incidents(self._context.store)
+        items = list_incidents(self._context.store)
         return {"incidents": [format_incident(incident, self._context.roster) for incident in items]}
 
     async def _open_incident(self, request: Request) -> IncidentRecord:
         values = parse_body(request, name=str, opened_at_s=float)
         with self._mailbox.open_submission():
-            incident = incidents.open_incident(self._context, values.pop("name", ""), **values)
+            incident = incidents.open_incident(self._mailbox.messenger, values.pop("name", ""), **values)
         return format_incident(incident, self._context.roster)
 
     async def _close_incident(self, request: Request, incident_id: str) -> IncidentRecord:
         values = parse_body(request, closed_at_s=float) if request.body else {}
         incident = incidents.resolve_incident(self._context.store, incident_id)
         with self._mailbox.open_submission():
-            incident = incidents.close_incident(self._context, incident, **values)
+            incident = incidents.close_incident(self._mailbox.messenger, incident, **values)
         return format_incident(incident, self._context.roster)
 
     async def _list_events(self, request: Request, incident_id: str) -> dict[str, Any]:

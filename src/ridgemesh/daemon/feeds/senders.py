@@ -22,11 +22,10 @@ from ridgemesh.daemon.tasks import wait_for_first
 from ridgemesh.feeds.cot import STALE_AFTER_S, encode_alert, encode_marker, encode_position
 from ridgemesh.incident.markers import MARKER_LIFETIME_S, list_markers
 from ridgemesh.incident.replica import Replica
+from ridgemesh.incident.sos import SosAlert, SosService
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import InboxMessage
-from ridgemesh.messaging.notices import get_notice
-from ridgemesh.messaging.sos import SosAlert, SosService
+from ridgemesh.messaging.model import InboxMessage, get_notice
 from ridgemesh.messaging.store.positions import Position, list_newest_positions, list_shared_position_senders
 from ridgemesh.node.config import NodeConfig, parse_tcp_address
 

@@ -27,6 +27,7 @@ from ridgemesh.messaging.delivery.records import (
 )
 from ridgemesh.messaging.model import Location, OutboxMessage
 from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
+from ridgemesh.messaging.store.positions import find_newest_location, list_fixes_since_proof
 
 REJECTION = ReportRecord(bytes(ID_PREFIX_BYTES), 0, 0)
 SUSPENSION_S = 3600.0  # A pair whose clocks disagree takes one more round trip in this time.
@@ -125,38 +126,15 @@ class Abbreviator:
     def abbreviate_record(self, message: OutboxMessage, plaintext: bytes, now_s: float) -> bytes | None:
         if now_s < self._suspension_times_s.get(message.recipient, -math.inf) + SUSPENSION_S:
             return None
-        if self._has_backlog(message.recipient):
+        store, utc_s = self._context.store, self._context.get_utc_s()
+        # Old messages are sent whole, so after a rejection they would overtake the newest position.
+        if store.has_pending_message(message.recipient, written_before_s=utc_s - PROMPT_AGE_S_MAX):
             return None
-        references = self._list_references(message.recipient) if isinstance(message.content, Location) else []
-        return abbreviate_record(plaintext, self._context.get_utc_s(), references)
+        references = []
+        if isinstance(message.content, Location):
+            references = list_fixes_since_proof(store, message.recipient, _UNPROVEN_FIX_COUNT_MAX)
+        return abbreviate_record(plaintext, utc_s, references)
 
     def expand_record(self, sender: bytes, abbreviation: bytes) -> bytes | None:
-        rows = self._context.store.execute_statement(
-            "SELECT lat, lon, altitude_m FROM contacts CROSS JOIN inbox ON row_id = position_row_id"
-            " WHERE address = ?",
-            sender,
-        )
-        return expand_record(abbreviation, self._context.get_utc_s(), Location(*rows[0]) if rows else None)
-
-    def _has_backlog(self, recipient: bytes) -> bool:
-        """Old messages are sent whole, so after a rejection they would overtake the newest position."""
-        query = (
-            "SELECT 1 FROM outbox WHERE status = 'pending' AND +recipient = ? AND written_at_s < ? LIMIT 1"
-        )
-        written_before_s = self._context.get_utc_s() - PROMPT_AGE_S_MAX
-        return bool(self._context.store.execute_statement(query, recipient, written_before_s))
-
-    def _list_references(self, recipient: bytes) -> list[Location]:
-        """Return the fixes that may be the newest at `recipient`: the last that it proved, and later ones."""
-        rows = self._context.store.execute_statement(
-            "SELECT lat, lon, altitude_m, recipient = ? AND signature IS NOT NULL FROM outbox"
-            " WHERE fix_order_key IS NOT NULL ORDER BY fix_order_key DESC LIMIT ?",
-            recipient,
-            _UNPROVEN_FIX_COUNT_MAX + 1,
-        )
-        references = []
-        for *coordinates, is_proven in rows:
-            references.append(Location(*coordinates))
-            if is_proven:
-                return references
-        return []
+        reference = find_newest_location(self._context.store, sender)
+        return expand_record(abbreviation, self._context.get_utc_s(), reference)

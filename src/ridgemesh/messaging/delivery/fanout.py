@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from ridgemesh.core.errors import StorageError
-from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.roster import Member
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.broadcasts import Broadcast, BroadcastExchange
@@ -19,6 +18,7 @@ from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.delivery.records import MessageRecord, parse_message_record
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.sharing import is_group_shared
+from ridgemesh.messaging.store.fanouts import StoredFanout, add_fanout, delete_fanout, list_fanouts
 
 BATCH_SIZE = 500  # journal/large-groups.md has the measurements.
 
@@ -52,10 +52,7 @@ class NoticeFanout:
         self._members = members
         self._broadcasts = broadcasts
         self._submissions: deque[_Submission] = deque()
-        for plaintext, data, created_at_s, offset_s, expiry_s in self._store.execute_statement(
-            "SELECT plaintext, recipients, created_at_s, clock_offset_s, expiry_s FROM fanouts ORDER BY rowid"
-        ):
-            recipients = [data[start : start + ADDRESS_BYTES] for start in range(0, len(data), ADDRESS_BYTES)]
+        for plaintext, recipients, created_at_s, expiry_s, offset_s in list_fanouts(self._store):
             start_s = now_s - context.clock.measure_age_s(created_at_s, offset_s)
             record = parse_message_record(plaintext)
             is_shared = context.incident_log is not None  # Such a large group has handhelds.
@@ -162,12 +159,10 @@ class NoticeFanout:
             if log := self._context.incident_log:
                 log.append_submission([copy for copy in messages if copy.is_shared], encoded.plaintext)
             if submission.is_stored:
-                store.execute_statement("DELETE FROM fanouts WHERE notice_id = ?", notice_id)
+                delete_fanout(store, notice_id)
             if remainder:
-                values = notice_id, encoded.plaintext, b"".join(remainder), created_at_s, expiry_s
-                store.execute_statement(
-                    "INSERT INTO fanouts VALUES (?, ?, ?, ?, ?, ?)", *values, submission.clock_offset_s
-                )
+                times_s = created_at_s, expiry_s, submission.clock_offset_s
+                add_fanout(store, notice_id, StoredFanout(encoded.plaintext, remainder, *times_s))
         return messages, encoded.plaintext
 
     def _schedule_entries(

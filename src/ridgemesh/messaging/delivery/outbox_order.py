@@ -16,6 +16,7 @@ from ridgemesh.messaging.delivery.records import (
 )
 from ridgemesh.messaging.model import Content, Location, Notice, OutboxMessage
 from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
+from ridgemesh.messaging.store.positions import find_sent_fix_time_s
 
 _CURRENT_FIX_AGE_S_MAX = 2.0
 
@@ -23,7 +24,8 @@ _CURRENT_FIX_AGE_S_MAX = 2.0
 class RecordFactory:
     def __init__(self, context: MessagingContext) -> None:
         self._context = context
-        self._last_key, self._last_fix_key = map(self._read_last_key, ("order_key", "fix_order_key"))
+        self._last_key = context.store.get_last_order_key("order_key")
+        self._last_fix_key = context.store.get_last_order_key("fix_order_key")
         self._last_fix: Location | None = None
         self._has_drawn_key = False
 
@@ -32,7 +34,7 @@ class RecordFactory:
         created_at_s = _round_time_s(self._context.get_utc_s())
         record = MessageRecord(created_at_s, 0, is_emergency, content, is_point=isinstance(content, Location))
         if self._context.incident_log:  # The record also follows those of other coordinators.
-            self._last_key = max(self._last_key, self._read_last_key("order_key"))
+            self._last_key = max(self._last_key, self._context.store.get_last_order_key("order_key"))
         key = self._draw_key(max(created_at_s, self._last_key // SEQUENCE_COUNT + 1))
         # The first key is always random, so that a sender that was restored from a backup repeats no id.
         if self._has_drawn_key and key // SEQUENCE_COUNT > created_at_s:
@@ -94,10 +96,6 @@ class RecordFactory:
             key is None or last_key - key <= PROMPT_AGE_S_MAX * SEQUENCE_COUNT for key, last_key in streams
         )
 
-    def _read_last_key(self, column: str) -> int:
-        query = f"SELECT coalesce(max({column}), -1) FROM outbox WHERE {column} IS NOT NULL"
-        return int(self._context.store.execute_statement(query)[0][0])
-
     def _draw_key(self, time_s: int) -> int:
         return time_s * SEQUENCE_COUNT + self._context.random.randrange(SEQUENCE_COUNT)
 
@@ -112,10 +110,8 @@ class RecordFactory:
         context = self._context
         if abs(context.get_utc_s() - fix_time_s) <= _CURRENT_FIX_AGE_S_MAX:
             return False
-        rows = context.store.execute_statement(
-            "SELECT written_at_s - clock_offset_s FROM outbox WHERE fix_order_key = ?", self._last_fix_key
-        )
-        return bool(rows and fix_time_s - context.clock.get_offset_s() < rows[0][0])
+        last_steady_s = find_sent_fix_time_s(context.store, self._last_fix_key)
+        return last_steady_s is not None and fix_time_s - context.clock.get_offset_s() < last_steady_s
 
 
 def _round_time_s(time_s: float) -> int:

@@ -9,7 +9,7 @@ from itertools import chain, islice
 from typing import NamedTuple
 
 from ridgemesh.messaging.model import InboxMessage, OutboxMessage
-from ridgemesh.messaging.store.messages import PAGE_SIZE_DEFAULT, MessageStore
+from ridgemesh.messaging.store.messages import PAGE_SIZE_DEFAULT, MessageStore, format_placeholders
 
 ROW_ID_MAX = 2**63 - 1
 # The incident log adds rows out of order, so row ids only break ties. LXMF and schema 2 have no order keys.
@@ -75,7 +75,7 @@ def list_conversation_messages(
     selection = f"NOT is_report AND {_select_conversation(is_shared)}"
     directions: list[Sequence[InboxMessage | OutboxMessage]] = [
         store.select_inbox(
-            f"WHERE sender = ? AND {selection} AND ({columns}) < ({', '.join('?' * len(values))})"
+            f"WHERE sender = ? AND {selection} AND ({columns}) < ({format_placeholders(values)})"
             " ORDER BY order_key DESC, row_id DESC LIMIT ?",
             peer,
             *values,
@@ -140,3 +140,12 @@ def list_urgent_messages(store: MessageStore) -> list[InboxMessage]:
 def dismiss_urgent_message(store: MessageStore, message_id: bytes) -> None:
     statement = "DELETE FROM urgent_messages WHERE row_id = (SELECT row_id FROM inbox WHERE message_id = ?)"
     store.execute_statement(statement, message_id)
+
+
+def has_private_message(store: MessageStore, sender: bytes) -> bool:
+    """Return whether `sender` has written to this node alone. Position reports do not count."""
+    clause = (
+        "WHERE sender = ? AND NOT is_report AND NOT is_to_command"
+        " AND coalesce(notice_kind, '') NOT IN ('group', 'callout') LIMIT 1"
+    )
+    return bool(store.select_inbox(clause, sender))

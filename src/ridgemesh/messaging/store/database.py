@@ -2,11 +2,14 @@
 
 import os
 import sqlite3
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from os import PathLike
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, EXPIRY_S_MAX
+
+DatabaseError = sqlite3.Error  # Raised by the functions that take a connection and not a `MessageStore`.
 
 _SHARED_INDEX_ERRORS = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE)
 _MESSAGE_COLUMNS = """
@@ -362,6 +365,14 @@ def connect_database(path: str | PathLike[str]) -> sqlite3.Connection:
             database = sqlite3.connect(path, isolation_level=None)
             database.execute("PRAGMA locking_mode=EXCLUSIVE")
     return database
+
+
+@contextmanager
+def open_unjournaled_database(path: str | PathLike[str]) -> Iterator[sqlite3.Connection]:
+    """Write with no journal, so that a full disk fails a statement and not a checkpoint, which is silent."""
+    with closing(sqlite3.connect(path, isolation_level=None)) as database:
+        database.executescript("PRAGMA journal_mode=MEMORY; PRAGMA synchronous=FULL;")
+        yield database
 
 
 def open_database(path: str | PathLike[str], schema_version: int = SCHEMA_VERSION) -> sqlite3.Connection:

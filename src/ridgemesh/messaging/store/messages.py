@@ -2,10 +2,10 @@
 
 import sqlite3
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Sized
 from contextlib import contextmanager
 from dataclasses import astuple, replace
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES, Statement
@@ -166,6 +166,22 @@ class MessageStore:
     def has_outbox_message(self, message_id: bytes) -> bool:
         return bool(self.execute_statement("SELECT 1 FROM outbox WHERE message_id = ?", message_id))
 
+    def get_plaintext(self, message_id: bytes) -> bytes:
+        """Return the record of an outbox message, or no bytes unless it is pending."""
+        rows = self.execute_statement("SELECT plaintext FROM outbox WHERE message_id = ?", message_id)
+        return bytes(rows[0][0] or b"") if rows else b""
+
+    def get_last_order_key(self, column: Literal["order_key", "fix_order_key"]) -> int:
+        """Return the greatest value of `column` in the outbox, or -1."""
+        query = f"SELECT coalesce(max({column}), -1) FROM outbox WHERE {column} IS NOT NULL"
+        return int(self.execute_statement(query)[0][0])
+
+    def has_pending_message(self, recipient: bytes, written_before_s: float) -> bool:
+        query = (
+            "SELECT 1 FROM outbox WHERE status = 'pending' AND +recipient = ? AND written_at_s < ? LIMIT 1"
+        )
+        return bool(self.execute_statement(query, recipient, written_before_s))
+
     def find_by_idempotency_key(self, idempotency_key: str) -> OutboxMessage | None:
         rows = self.execute_statement("SELECT * FROM outbox WHERE idempotency_key = ?", idempotency_key)
         return _parse_outbox_row(rows[0]) if rows else None
@@ -208,7 +224,7 @@ class MessageStore:
 
         An empty `recipients` selects all.
         """
-        condition = f"recipient IN ({', '.join('?' * len(recipients))})" if recipients else "1"
+        condition = f"recipient IN ({format_placeholders(recipients)})" if recipients else "1"
         rows = self.execute_statement(
             "SELECT * FROM outbox INDEXED BY outbox_unproven_failures WHERE message_id BETWEEN ? AND ?"
             " AND status = 'failed' AND signature IS NULL AND NOT is_lxmf"
@@ -262,6 +278,10 @@ class MessageStore:
             message_id,
         )
         return _parse_outbox_row(rows[0])
+
+    def set_status(self, message_id: bytes, status: MessageStatus) -> None:
+        """Replace even a final status, with the outcome that another coordinator has logged."""
+        self.execute_statement("UPDATE outbox SET status = ? WHERE message_id = ?", status, message_id)
 
     def save_proof(self, message_id: bytes, proof: StoredProof, proven_at_s: float) -> OutboxMessage:
         """Store `proof`. A pending message becomes delivered or received; a failed one stays failed."""
@@ -378,8 +398,7 @@ class MessageStore:
         return self.execute_statement(query, *filters.values(), limit)
 
     def _write_row(self, command: str, values: dict[str, Any]) -> list[sqlite3.Row]:
-        placeholders = ", ".join("?" * len(values))
-        statement = f"{command} ({', '.join(values)}) VALUES ({placeholders}) RETURNING *"
+        statement = f"{command} ({', '.join(values)}) VALUES ({format_placeholders(values)}) RETURNING *"
         return self.execute_statement(statement, *values.values())
 
     def execute_statement(self, statement: str, *parameters: object) -> list[sqlite3.Row]:
@@ -393,6 +412,10 @@ class MessageStore:
         except sqlite3.Error as error:
             remedy = "; restart the node to recover it" if is_corruption(error) else ""
             raise StorageError(f"message database failed: {error}{remedy}") from error
+
+
+def format_placeholders(values: Sized) -> str:
+    return ", ".join("?" * len(values))
 
 
 def is_corruption(error: Exception) -> bool:

@@ -3,7 +3,6 @@
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Roster
-from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store.messages import MessageStore
 
@@ -18,6 +17,12 @@ class Position(NamedTuple):
     address: bytes
     location: Location
     fixed_at_s: float
+
+
+class SentFix(NamedTuple):
+    location: Location
+    fixed_at_s: float
+    clock_offset_s: float
 
 
 def is_position_source(store: MessageStore, roster: Roster | None, address: bytes) -> bool:
@@ -51,17 +56,52 @@ def list_track(
     return _select_positions(store, query, sender, since_s, limit)[::-1]
 
 
-def find_own_position(context: MessagingContext) -> Position | None:
+def find_newest_location(store: MessageStore, sender: bytes) -> Location | None:
+    """Return the coordinates of the newest position of `sender`, without their accuracy."""
+    query = (
+        "SELECT lat, lon, altitude_m FROM contacts CROSS JOIN inbox ON row_id = position_row_id"
+        " WHERE address = ?"
+    )
+    rows = store.execute_statement(query, sender)
+    return Location(*rows[0]) if rows else None
+
+
+def find_last_sent_fix(store: MessageStore) -> SentFix | None:
     """Return the newest fix of itself that this device has sent. Its first outbox row has the fix's time."""
-    rows = context.store.execute_statement(
+    rows = store.execute_statement(
         f"SELECT clock_offset_s, {_POSITION_COLUMNS} FROM outbox WHERE fix_order_key IS NOT NULL"
         " ORDER BY fix_order_key DESC, row_id LIMIT 1"
     )
     if not rows:
         return None
     clock_offset_s, fixed_at_s, *coordinates = rows[0]
-    fixed_at_s = context.clock.convert_time_s(fixed_at_s, clock_offset_s)
-    return Position(context.identity.address, Location(*coordinates), fixed_at_s)
+    return SentFix(Location(*coordinates), fixed_at_s, clock_offset_s)
+
+
+def find_sent_fix_time_s(store: MessageStore, fix_order_key: int) -> float | None:
+    """Return the steady time at which the outbox message with `fix_order_key` was written."""
+    query = "SELECT written_at_s - clock_offset_s FROM outbox WHERE fix_order_key = ?"
+    rows = store.execute_statement(query, fix_order_key)
+    return rows[0][0] if rows else None
+
+
+def list_fixes_since_proof(store: MessageStore, recipient: bytes, unproven_count_max: int) -> list[Location]:
+    """Return the fixes that may be the newest at `recipient`: the last that it proved, and later ones.
+
+    The result is empty if there are more than `unproven_count_max` later ones.
+    """
+    rows = store.execute_statement(
+        "SELECT lat, lon, altitude_m, recipient = ? AND signature IS NOT NULL FROM outbox"
+        " WHERE fix_order_key IS NOT NULL ORDER BY fix_order_key DESC LIMIT ?",
+        recipient,
+        unproven_count_max + 1,
+    )
+    locations = []
+    for *coordinates, is_proven in rows:
+        locations.append(Location(*coordinates))
+        if is_proven:
+            return locations
+    return []
 
 
 def _select_positions(store: MessageStore, query: str, *parameters: object) -> list[Position]:

@@ -1,14 +1,10 @@
 """Copies what is readable in a damaged message database to a new one, and records what the outbox lost."""
 
-import math
 import sqlite3
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
-from typing import Any
+from typing import Any, Protocol
 
-from ridgemesh.crypto.roster import Roster
-from ridgemesh.messaging.incident_log import IncidentLog
-from ridgemesh.messaging.log_entries import ArchivedEntry
 from ridgemesh.messaging.store.conversations import mark_read
 from ridgemesh.messaging.store.damage import (
     find_damaged_definitions,
@@ -40,13 +36,18 @@ def _ignore_damage() -> Iterator[None]:
             raise
 
 
-class Salvager:
-    """Reads `source`. A coordinator passes `own_address` and `roster`, with which its log is replayed."""
+class RestorableLog(Protocol):
+    def restore_entry(self, key: bytes, body: object, clock_offset_s: float) -> None: ...
 
-    def __init__(self, source: sqlite3.Connection, own_address: bytes, roster: Roster | None) -> None:
+
+class Salvager:
+    """Reads `source`. `create_log` returns the incident log of the new database, for the replay."""
+
+    def __init__(
+        self, source: sqlite3.Connection, create_log: Callable[[MessageStore], RestorableLog]
+    ) -> None:
         self._source = source
-        self._own_address = own_address
-        self._roster = roster
+        self._create_log = create_log
         source.text_factory = lambda data: data.decode(errors="replace")
         self._schema_version = SCHEMA_VERSION
         with _ignore_damage():
@@ -112,12 +113,10 @@ class Salvager:
 
     def _replay_incident_log(self, store: MessageStore) -> None:
         """Restore the messages of the readable entries. The digests are new, so peers supply the rest."""
-        log = IncidentLog(store, self._own_address, self._roster)
+        log = self._create_log(store)
         offsets = store.execute_statement("SELECT clock_offset_s FROM inbox ORDER BY row_id DESC LIMIT 1")
         for _, key, body in self._read_rows("incident_log", ["row_id", "key", "body"]):
-            body = body or ArchivedEntry(key).encode()
-            if isinstance(body, bytes) and log.compute_key(body) == key:
-                log.merge_entries([body], math.inf, offsets[0][0] if offsets else 0.0)
+            log.restore_entry(key, body, offsets[0][0] if offsets else 0.0)
 
     def _report_lost_messages(self, store: MessageStore, saved_at_s: float) -> None:
         """Count the outbox rows that only an index still names. A pending text gets a failed substitute."""

@@ -6,7 +6,8 @@ from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
-from ridgemesh.core.errors import StorageError
+from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.messaging.store.damage import has_structural_damage
 from ridgemesh.messaging.store.database import (
     SCHEMA_VERSION,
     check_schema_version,
@@ -41,3 +42,14 @@ def open_current_snapshot(path: Path) -> Iterator[sqlite3.Connection]:
         database.backup(copy)
         upgrade_schema(copy)
         yield copy
+
+
+def copy_database(source_path: Path, target_path: Path) -> None:
+    """Write a snapshot to `target_path`. Raises `InputError` if its pages or its schema are damaged."""
+    with open_snapshot(source_path) as source, closing(sqlite3.connect(target_path)) as target:
+        try:
+            source.backup(target)
+        except sqlite3.Error as error:
+            raise StorageError(f"cannot copy {source_path}: {error}") from error
+        if has_structural_damage(target):
+            raise InputError(f"{source_path} is damaged; starting a node on it recovers what is readable")

@@ -4,10 +4,10 @@ from typing import Any, TextIO
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.messaging.groups import GroupService
-from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.notices import get_notice, list_deliveries
+from ridgemesh.incident.groups import GroupService
+from ridgemesh.messaging.model import Location, get_notice
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.notices import list_deliveries
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.endpoint import EndpointNode
 from ridgemesh.node.factory import create_node

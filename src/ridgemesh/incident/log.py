@@ -11,8 +11,7 @@ from typing import NamedTuple
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.crypto.stored_proof import StoredProof
-from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, MessageRecord, parse_message_record
-from ridgemesh.messaging.log_entries import (
+from ridgemesh.incident.log_entries import (
     ArchivedEntry,
     ContactEntry,
     IncidentEntry,
@@ -24,6 +23,7 @@ from ridgemesh.messaging.log_entries import (
     list_outcome_keys,
     parse_entry,
 )
+from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, MessageRecord, parse_message_record
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
     InboxMessage,
@@ -31,6 +31,8 @@ from ridgemesh.messaging.model import (
     OutboxMessage,
     is_position_report,
 )
+from ridgemesh.messaging.store import log_rows
+from ridgemesh.messaging.store.contacts import has_later_reception
 from ridgemesh.messaging.store.conversations import dismiss_urgent_message
 from ridgemesh.messaging.store.inbox_order import (
     PROMPT_AGE_S_MAX,
@@ -38,20 +40,18 @@ from ridgemesh.messaging.store.inbox_order import (
     compute_order_columns,
     is_duplicate,
 )
+from ridgemesh.messaging.store.incidents import Incident, save_incident
+from ridgemesh.messaging.store.log_rows import EMPTY_DIGEST, EMPTY_PREFIX, LogPosition, LogRow
 from ridgemesh.messaging.store.messages import ConstraintError, EncodedMessage, MessageStore
 
-EMPTY_DIGEST = 0
 ALARM_AGE_S_MAX = 72 * 3600  # An older emergency message is history, and is only unread.
 
 _DIGEST_MODULUS = 2**63
 _REJECTION_COUNTER = "rejected_log_entries"
 _COPY_COUNT_MAX = 16  # In one entry, which then fills about three packets.
 _READ_ROW_COUNT_MAX = 250
-
-
-class LogPosition(NamedTuple):
-    row_id: int
-    digest: int
+_CONTACT_INTERVAL_S = 60  # The incident log gets at most one contact of a member in this time.
+_CONTACT_RESOLUTION_S = 5  # Coordinators that hear the same packet then mostly log the same entry.
 
 
 class LogBatch(NamedTuple):
@@ -76,9 +76,8 @@ class IncidentLog:
         """Return False if the log already has `entry`."""
         key, head = entry.compute_key(), self.read_head()
         digest = (head.digest + int.from_bytes(key)) % _DIGEST_MODULUS
-        statement = "INSERT OR IGNORE INTO incident_log VALUES (?, ?, ?, ?) RETURNING 1"
         body = b"" if isinstance(entry, ArchivedEntry) else entry.encode()
-        is_new = bool(self._store.execute_statement(statement, head.row_id + 1, key, digest, body))
+        is_new = log_rows.add_row(self._store, LogRow(head.row_id + 1, key, digest, body))
         self.change_count += is_new
         return is_new
 
@@ -97,6 +96,18 @@ class IncidentLog:
         self.append_entry(
             OutcomeEntry(message.message_id, is_failed, message.proven_at_s or 0, message.proof)
         )
+
+    def append_reception(self, message: InboxMessage, plaintext: bytes, is_prompt: bool) -> None:
+        copies = [(message.message_id, COMMAND_RECIPIENT)]
+        self.append_entry(
+            MessageEntry(message.sender, copies, plaintext, message.received_at_s, is_prompt=is_prompt)
+        )
+
+    def append_contact(self, address: bytes, heard_at_s: float, clock_offset_s: float) -> None:
+        interval_index = (heard_at_s - clock_offset_s) // _CONTACT_INTERVAL_S
+        if interval_index > self._store.get_contact_time_s(address) // _CONTACT_INTERVAL_S:
+            time_s = max(int(heard_at_s) // _CONTACT_RESOLUTION_S * _CONTACT_RESOLUTION_S, 0)
+            self.append_entry(ContactEntry(address, time_s))
 
     def merge_entries(
         self, bodies: Sequence[bytes], utc_s: float, clock_offset_s: float
@@ -119,61 +130,51 @@ class IncidentLog:
                     dismiss_urgent_message(self._store, message.message_id)
         return messages
 
-    @staticmethod
-    def compute_key(body: bytes) -> bytes:
-        return _parse_any_entry(body).compute_key()
+    def restore_entry(self, key: bytes, body: object, clock_offset_s: float) -> None:
+        """Merge a row from a damaged database, unless its `body` no longer matches its `key`."""
+        body = body or ArchivedEntry(key).encode()
+        if isinstance(body, bytes) and _parse_any_entry(body).compute_key() == key:
+            self.merge_entries([body], math.inf, clock_offset_s)
 
     def is_archived(self, message: InboxMessage) -> bool:
         """Only a position report can be, so a peer cannot suppress a text or an SOS in this way."""
-        query = "SELECT 1 FROM incident_log WHERE key = ? AND body = x''"
         is_routine = is_position_report(message) and not message.is_emergency
-        return is_routine and bool(
-            self._store.execute_statement(query, compute_message_key(message.message_id))
-        )
+        return is_routine and log_rows.is_archived(self._store, compute_message_key(message.message_id))
 
     def count_rejected_entries(self) -> int:
         return self._store.get_counter(_REJECTION_COUNTER)
 
     def find_plaintext(self, message_id: bytes) -> bytes:
         """Return the record of a shared outbox message, or no bytes. Only a pending one has it in its row."""
-        query = "SELECT plaintext FROM outbox WHERE message_id = ? AND length(plaintext)"
-        if rows := self._store.execute_statement(query, message_id):
-            return bytes(rows[0][0])
-        query = (
-            "SELECT row_id, body FROM incident_log WHERE row_id < ? AND instr(body, ?)"
-            " ORDER BY row_id DESC LIMIT 1"
-        )
-        row_id = math.inf
-        while rows := self._store.execute_statement(query, row_id, message_id):
-            row_id, entry = rows[0][0], _parse_any_entry(rows[0][1])
+        if plaintext := self._store.get_plaintext(message_id):
+            return plaintext
+        for entry in map(_parse_any_entry, log_rows.search_bodies(self._store, message_id)):
             if isinstance(entry, MessageEntry):
                 return entry.plaintext
         return b""
 
     def read_head(self) -> LogPosition:
-        query = "SELECT row_id, digest FROM incident_log ORDER BY row_id DESC LIMIT 1"
-        rows = self._store.execute_statement(query)
-        return LogPosition(*rows[0]) if rows else LogPosition(0, EMPTY_DIGEST)
+        return log_rows.read_head(self._store)
 
     def list_digests(self, distances: Sequence[int]) -> list[int]:
         """Return the digests of the prefixes that end `distances` rows before the head, longest first."""
         head_row_id = self.read_head().row_id
         row_ids = [head_row_id - distance for distance in distances if distance < head_row_id]
-        return [position.digest for position in self._select_positions("row_id", row_ids)] or [EMPTY_DIGEST]
+        positions = log_rows.list_positions(self._store, "row_id", row_ids)
+        return [position.digest for position in positions] or [EMPTY_DIGEST]
 
     def find_longest_prefix(self, digests: Sequence[int]) -> LogPosition:
         """Return the end of the longest prefix that has one of `digests`, or else of the empty prefix."""
-        return next(iter(self._select_positions("digest", digests)), LogPosition(0, EMPTY_DIGEST))
+        return next(iter(log_rows.list_positions(self._store, "digest", digests)), EMPTY_PREFIX)
 
     def has_prefix(self, digest: int) -> bool:
         return self.find_longest_prefix([digest]).digest == digest
 
     def read_batch(self, start: LogPosition, end: LogPosition, size_bytes_max: int) -> LogBatch:
         """Return entries after `start` and up to `end`. Only the first may exceed `size_bytes_max`."""
-        query = "SELECT * FROM incident_log WHERE row_id > ? AND row_id <= ? ORDER BY row_id"
         last_row_id = min(end.row_id, start.row_id + _READ_ROW_COUNT_MAX)
         bodies: list[bytes] = []
-        for row_id, key, digest, body in self._store.execute_statement(query, start.row_id, last_row_id):
+        for row_id, key, digest, body in log_rows.list_rows(self._store, start.row_id, last_row_id):
             body = body or ArchivedEntry(key).encode()
             size_bytes_max -= len(body) + 3  # With its length prefix.
             if bodies and size_bytes_max < 0:
@@ -181,11 +182,6 @@ class IncidentLog:
             bodies.append(body)
             start = LogPosition(row_id, digest)
         return LogBatch(bodies, start.digest, start.row_id >= end.row_id)
-
-    def _select_positions(self, column: str, values: Sequence[int]) -> list[LogPosition]:
-        placeholders = ", ".join("?" * len(values))
-        query = f"SELECT row_id, digest FROM incident_log WHERE {column} IN ({placeholders})"
-        return sorted(map(LogPosition._make, self._store.execute_statement(query, *values)), reverse=True)
 
     def _apply_entry(
         self, entry: LogEntry | OpaqueEntry, utc_s: float, clock_offset_s: float
@@ -197,13 +193,8 @@ class IncidentLog:
                 self._apply_outcome(entry, utc_s, clock_offset_s)
             case ContactEntry():
                 self._store.record_contact(entry.address, min(entry.heard_at_s, utc_s), clock_offset_s)
-            case IncidentEntry():  # Of two closures, the later one prevails.
-                self._store.execute_statement(
-                    "INSERT INTO incidents VALUES (?, ?, ?, ?, ?, ?, NULL) ON CONFLICT DO UPDATE"
-                    " SET (closed_at_s, closed_by) = (?5, ?6)"
-                    " WHERE closed_by IS NULL OR (closed_at_s, closed_by) < (?5, ?6)",
-                    *entry,
-                )
+            case IncidentEntry():
+                save_incident(self._store, Incident(*entry, archived_at_s=None))
             case OpaqueEntry():
                 raise MalformedPacketError(f"log entry of {len(entry.body)} bytes has an unknown layout")
         return []
@@ -237,8 +228,7 @@ class IncidentLog:
 
     def _apply_logged_outcomes(self, message_id: bytes, utc_s: float, clock_offset_s: float) -> None:
         """An outcome precedes its message if the announcement of the message was lost."""
-        query = "SELECT body FROM incident_log WHERE key IN (?, ?, ?)"
-        for (body,) in self._store.execute_statement(query, *list_outcome_keys(message_id)):
+        for body in log_rows.list_bodies(self._store, list_outcome_keys(message_id)):
             if isinstance(outcome := _parse_any_entry(body), OutcomeEntry):
                 self._apply_outcome(outcome, utc_s, clock_offset_s)
 
@@ -251,11 +241,7 @@ class IncidentLog:
             0, message_id, entry.author, *fields, is_to_command=True, clock_offset_s=clock_offset_s
         )
         # A prompt message counts as its sender's newest, so history must not be taken for one.
-        is_overtaken = store.execute_statement(
-            "SELECT 1 FROM contacts WHERE address = ? AND received_steady_s > ?",
-            entry.author,
-            entry.saved_at_s - clock_offset_s,
-        )
+        is_overtaken = has_later_reception(store, entry.author, entry.saved_at_s - clock_offset_s)
         is_prompt = entry.is_prompt and not is_overtaken
         order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), is_prompt)
         if is_duplicate(store, message, order):
@@ -276,7 +262,7 @@ class IncidentLog:
                 message_id, message.proof or entry.proof, message.proven_at_s or entry.proven_at_s
             )
             status = MessageStatus.FAILED if entry.is_failed else MessageStatus.DELIVERED
-            store.execute_statement("UPDATE outbox SET status = ? WHERE message_id = ?", status, message_id)
+            store.set_status(message_id, status)
             store.record_contact(entry.proof.signer, min(entry.proven_at_s, utc_s), clock_offset_s)
 
     def _verify_proof(self, message: OutboxMessage, proof: StoredProof) -> bool:

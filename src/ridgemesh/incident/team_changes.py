@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.crypto.roster import Member, Role, check_name_size
-from ridgemesh.messaging.assignments import (
+from ridgemesh.incident.assignments import (
     Assignment,
     encode_members,
     list_assigned_members,
@@ -13,6 +13,7 @@ from ridgemesh.messaging.assignments import (
 )
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import NOTICE_ID_BYTES, MessageStatus, Notice, NoticeKind, OutboxMessage
+from ridgemesh.messaging.store.teams import get_newest_team_notice_id
 
 TEAM_SIZE_MAX = 50
 ASSIGNMENT_BYTES_MAX = 1000
@@ -115,8 +116,7 @@ class TeamService:
 
     def _draw_id(self) -> bytes:
         """The version is the Unix time, unless a known notice has a later one, as after a clock error."""
-        query = "SELECT coalesce(max(notice_id), x'') FROM outbox WHERE notice_kind = 'team'"
-        ((newest_id,),) = self._context.store.execute_statement(query)
+        newest_id = get_newest_team_notice_id(self._context.store)
         version = max(int(self._context.get_utc_s()), int.from_bytes(newest_id[:_VERSION_BYTES]) + 1)
         suffix = self._context.random.randbytes(NOTICE_ID_BYTES - _VERSION_BYTES)
         return min(version, 256**_VERSION_BYTES - 1).to_bytes(_VERSION_BYTES) + suffix

@@ -8,6 +8,8 @@ from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.store.contacts import list_last_confirmations, list_last_receptions
+from ridgemesh.messaging.store.groups import read_callout_times_s
 
 INACTIVE_AFTER_S = 72 * 3600  # A longer silence is attributed to the end of an incident.
 
@@ -29,9 +31,8 @@ class TeamStatus(NamedTuple):
 
 
 class LastContact(NamedTuple):
-    heard_at_s: (
-        float  # When the sender's newest message was written or its proof arrived, by this node's wall clock.
-    )
+    # When the sender's newest message was written or its proof arrived, by this node's wall clock.
+    heard_at_s: float
     confirmed_silence_s: float  # The time since the last reception that no single wall clock can inflate.
 
 
@@ -40,12 +41,9 @@ def list_last_contacts(context: MessagingContext) -> dict[bytes, LastContact]:
     clock = context.clock
     recent_messages = (m for m in context.store.list_inbox(limit=20) if context.find_member(m.sender))
     confirmed_utc_s = next((min(m.created_at_s, m.received_at_s) for m in recent_messages), 0.0)
-    rows = context.store.execute_statement(
-        "SELECT address, heard_at_s, heard_offset_s, received_steady_s, received_by_s FROM contacts"
-        " WHERE heard_at_s IS NOT NULL"
-    )
+    rows = list_last_receptions(context.store)
     steady_s = clock.get_steady_s()
-    silences_s = {row["address"]: steady_s - (row["heard_at_s"] - row["heard_offset_s"]) for row in rows}
+    silences_s = {row.address: steady_s - (row.heard_at_s - row.clock_offset_s) for row in rows}
     contacts = {
         address: LastContact(
             clock.convert_time_s(heard_at_s, offset_s),
@@ -53,10 +51,7 @@ def list_last_contacts(context: MessagingContext) -> dict[bytes, LastContact]:
         )
         for address, heard_at_s, offset_s, received_steady_s, received_by_s in rows
     }
-    query = (
-        "SELECT address, confirmed_at_s, confirmed_offset_s FROM contacts WHERE confirmed_at_s IS NOT NULL"
-    )
-    for address, time_s, offset_s in context.store.execute_statement(query):
+    for address, time_s, offset_s in list_last_confirmations(context.store):
         silence_s = steady_s - (time_s - offset_s)
         if silence_s < silences_s.get(address, math.inf) - _TIME_TOLERANCE_S:
             silence_s = max(silence_s, confirmed_utc_s - time_s)
@@ -66,13 +61,7 @@ def list_last_contacts(context: MessagingContext) -> dict[bytes, LastContact]:
 
 def list_callout_times_s(context: MessagingContext) -> dict[bytes, float]:
     """Return when each member was last called out, within `INACTIVE_AFTER_S`."""
-    rows = context.store.execute_statement(
-        "SELECT recipient, max(written_at_s) FROM outbox WHERE notice_kind = 'callout' AND notice_id IN ("
-        " SELECT sent_notices.notice_id FROM sent_notices CROSS JOIN outbox ON row_id = first_row_id"
-        " WHERE sent_notices.notice_kind = 'callout' AND written_at_s > ?) GROUP BY recipient",
-        context.get_utc_s() - INACTIVE_AFTER_S,
-    )
-    return {row["recipient"]: row[1] for row in rows}
+    return read_callout_times_s(context.store, context.get_utc_s() - INACTIVE_AFTER_S)
 
 
 def list_team_statuses(

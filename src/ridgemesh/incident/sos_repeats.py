@@ -12,7 +12,7 @@ from ridgemesh.core.errors import StorageError
 from ridgemesh.core.radio_packet import Packet
 from ridgemesh.crypto.envelope import TAG_BYTES
 from ridgemesh.crypto.roster import Role
-from ridgemesh.messaging.assignments import list_teammates
+from ridgemesh.incident.assignments import list_teammates
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.broadcasts import BroadcastExchange
 from ridgemesh.messaging.delivery.fanout import NoticeFanout
@@ -22,13 +22,14 @@ from ridgemesh.messaging.delivery.records import ENVELOPE_BYTES_MAX, MessageReco
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
     DEFAULT_EXPIRY_S,
-    InboxMessage,
     MessageStatus,
     Notice,
     NoticeKind,
     OutboxMessage,
 )
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
+from ridgemesh.messaging.store.sos import count_alert_senders, list_uncancelled_alert_ids
 
 OPEN_INTERVAL_S = 140.0  # With its transit, a repetition reaches a new coordinator within 3 minutes.
 ACKNOWLEDGED_INTERVAL_S = 900.0
@@ -51,10 +52,6 @@ _NEARBY_INTERVAL_MIN_S = 120.0
 _NEARBY_INTERVAL_MAX_S = 1800.0
 _NEARBY_CANCELLATION_COUNT = 3
 _RECORD_BYTES_MAX = ENVELOPE_BYTES_MAX - TAG_BYTES - 1  # With the envelope header.
-
-_UNFINISHED_ALERTS = """
-    SELECT DISTINCT notice_id FROM outbox WHERE notice_kind = 'sos'
-    AND notice_id NOT IN (SELECT notice_id FROM outbox WHERE notice_kind = 'sos_cancel')"""
 
 
 def is_nearby_alerted(store: MessageStore, notice_id: bytes) -> bool:
@@ -95,7 +92,7 @@ class SosRepeater:
         self._broadcasts = broadcasts
         self._fanout = fanout
         self._alerts: dict[bytes, _Alert] = {}
-        for (notice_id,) in self._store.execute_statement(_UNFINISHED_ALERTS):
+        for notice_id in list_uncancelled_alert_ids(self._store):
             if not self._has_ended(notice_id):
                 self._add_alert(notice_id, now_s)
 
@@ -111,7 +108,7 @@ class SosRepeater:
         """Repeat a cancellation that the acknowledging coordinator has evidently missed."""
         if notice.kind is not NoticeKind.SOS_ACK:
             return
-        for copy in self._list_copies(NoticeKind.SOS_CANCEL, notice.notice_id):
+        for copy in list_sent_copies(self._store, NoticeKind.SOS_CANCEL, notice.notice_id):
             if copy.recipient == COMMAND_RECIPIENT and copy.status is not MessageStatus.PENDING:
                 for packet in self._members.create_repetition(copy.recipient, self._create_record(copy), 0):
                     self._context.offer_packet(packet, now_s)
@@ -141,7 +138,7 @@ class SosRepeater:
         if alert.has_ended:
             self._cancel_nearby(alert, now_s)
             return
-        copies = self._list_copies(NoticeKind.SOS, alert.notice_id)
+        copies = list_sent_copies(self._store, NoticeKind.SOS, alert.notice_id)
         alert.is_acknowledged = self._is_acknowledged(alert.notice_id, copies)
         if alert.nearby_due_s <= now_s:
             self._alert_nearby(alert, copies, now_s)
@@ -214,12 +211,7 @@ class SosRepeater:
 
     def _count_other_alerts(self, duration_s: float) -> int:
         """Return how many other members' alerts this node has received in the last `duration_s`."""
-        rows = self._store.execute_statement(
-            "SELECT count(DISTINCT sender) FROM inbox WHERE notice_kind = 'sos'"
-            " AND received_at_s - clock_offset_s > ?",
-            self._context.clock.get_steady_s() - duration_s,
-        )
-        return int(rows[0][0])
+        return count_alert_senders(self._store, self._context.clock.get_steady_s() - duration_s)
 
     def _alert_teammates(self, copies: list[OutboxMessage], now_s: float) -> bool:
         """Return whether there are any. Their copies are routine messages, which delay no other SOS."""
@@ -261,9 +253,12 @@ class SosRepeater:
     def _has_ended(self, notice_id: bytes) -> bool:
         return bool(
             self._context.is_own_device_revoked()
-            or self._list_copies(NoticeKind.SOS_CANCEL, notice_id)
+            or list_sent_copies(self._store, NoticeKind.SOS_CANCEL, notice_id)
             or any(
-                map(self._context.is_from_coordinator, self._list_updates(NoticeKind.SOS_CLOSE, notice_id))
+                map(
+                    self._context.is_from_coordinator,
+                    list_received_copies(self._store, NoticeKind.SOS_CLOSE, notice_id),
+                )
             )
         )
 
@@ -273,15 +268,8 @@ class SosRepeater:
         return any(
             update.sender in recipients
             or (COMMAND_RECIPIENT in recipients and self._context.is_from_coordinator(update))
-            for update in self._list_updates(NoticeKind.SOS_ACK, notice_id)
+            for update in list_received_copies(self._store, NoticeKind.SOS_ACK, notice_id)
         )
-
-    def _list_copies(self, kind: NoticeKind, notice_id: bytes) -> list[OutboxMessage]:
-        clause = "WHERE notice_kind = ? AND notice_id = ? ORDER BY +row_id"
-        return self._store.select_outbox(clause, kind, notice_id)
-
-    def _list_updates(self, kind: NoticeKind, notice_id: bytes) -> list[InboxMessage]:
-        return self._store.select_inbox("WHERE notice_kind = ? AND notice_id = ?", kind, notice_id)
 
     def _draw_delay_s(self, delay_max_s: float) -> float:
         return delay_max_s * self._context.random.uniform(*_JITTER_RANGE)

@@ -1,19 +1,24 @@
 """The start-up check of the message database, and the replacement of a damaged file."""
 
 import os
-import sqlite3
 from contextlib import closing, suppress
 from itertools import count
 from pathlib import Path
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.roster import Roster
+from ridgemesh.incident.log import IncidentLog
 from ridgemesh.messaging.store.damage import (
     generate_invalid_messages,
     has_invalid_rows,
     has_structural_damage,
 )
-from ridgemesh.messaging.store.database import connect_database, open_database
+from ridgemesh.messaging.store.database import (
+    DatabaseError,
+    connect_database,
+    open_database,
+    open_unjournaled_database,
+)
 from ridgemesh.messaging.store.salvage import Salvager
 
 _FILE_SUFFIXES = ("-shm", "-wal")
@@ -31,13 +36,14 @@ def prepare_database(path: Path, own_address: bytes = b"", roster: Roster | None
             return None
     except StorageError:
         raise
-    except (sqlite3.Error, OSError) as error:
+    except (DatabaseError, OSError) as error:
         raise StorageError(f"cannot check message database {path}: {error}") from error
     try:
         with closing(connect_database(path)) as source:
-            _write_recovered_file(Salvager(source, own_address, roster), recovered_path)
+            salvager = Salvager(source, lambda store: IncidentLog(store, own_address, roster))
+            _write_recovered_file(salvager, recovered_path)
         return _replace_file(path, recovered_path)
-    except (sqlite3.Error, OSError) as error:
+    except (DatabaseError, OSError) as error:
         recovered_path.unlink(missing_ok=True)
         raise StorageError(
             f"message database {path} is damaged and cannot be recovered: {error}."
@@ -54,13 +60,11 @@ def _is_damaged(path: Path) -> bool:
 
 
 def _write_recovered_file(salvager: Salvager, path: Path) -> None:
-    """Write with no journal, so that a full disk fails a statement and not a checkpoint, which is silent."""
     invalid_rows: set[tuple[str, int]] = set()
     while True:
         for suffix in (*_FILE_SUFFIXES, ""):
             Path(f"{path}{suffix}").unlink(missing_ok=True)
-        with closing(sqlite3.connect(path, isolation_level=None)) as target:
-            target.executescript("PRAGMA journal_mode=MEMORY; PRAGMA synchronous=FULL;")
+        with open_unjournaled_database(path) as target:
             salvager.copy_tables(target, invalid_rows)
             # Only the current schema can be parsed, so invalid rows are found after the copy.
             new_invalid_rows = set(generate_invalid_messages(target)) - invalid_rows

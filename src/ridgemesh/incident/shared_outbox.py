@@ -6,23 +6,33 @@ because another coordinator may have delivered them meanwhile.
 """
 
 import math
+from collections.abc import Callable
 from contextlib import suppress
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.incident.log import IncidentLog
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.members import MemberExchange
 from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.model import OutboxMessage
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 
+AcquireLease = Callable[[bytes, float], bool]
+
 
 class SharedOutbox:
     def __init__(
-        self, context: MessagingContext, outbox: Outbox, members: MemberExchange, now_s: float
+        self,
+        context: MessagingContext,
+        log: IncidentLog,
+        outbox: Outbox,
+        members: MemberExchange,
+        acquire_lease: AcquireLease | None,
+        now_s: float,
     ) -> None:
-        assert context.incident_log is not None
         self._context = context
-        self._log = context.incident_log
+        self._log = log
+        self._acquire_lease = acquire_lease or (lambda author, now_s: author == context.identity.address)
         self._outbox = outbox
         self._members = members
         self._change_count = self._log.change_count
@@ -78,12 +88,6 @@ class SharedOutbox:
                 self._receive_own_copy(message, author, now_s)
             else:
                 self._outbox.set_standby(message.message_id, False, now_s)
-
-    def _acquire_lease(self, author: bytes, now_s: float) -> bool:
-        context = self._context
-        if context.acquire_outbox_lease is None:
-            return author == context.identity.address
-        return context.acquire_outbox_lease(author, now_s)
 
     def _receive_own_copy(self, message: OutboxMessage, author: bytes, now_s: float) -> None:
         plaintext = self._log.find_plaintext(message.message_id)

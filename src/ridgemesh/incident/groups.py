@@ -5,15 +5,20 @@ from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES
-from ridgemesh.messaging.assignments import list_other_assigned_members
+from ridgemesh.incident.assignments import list_other_assigned_members
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import DEFAULT_EXPIRY_S, MessageStatus, Notice, NoticeKind, OutboxMessage
-from ridgemesh.messaging.notices import get_notice, list_deliveries, resend_notice, submit_notice
-from ridgemesh.messaging.store.conversations import OUTBOX_ORDER
-
-GROUP_PAGE_SIZE_DEFAULT = 20
-
-_GROUP_ROWS = "SELECT first_row_id FROM sent_notices WHERE notice_kind IN ('group', 'callout')"
+from ridgemesh.messaging.model import (
+    DEFAULT_EXPIRY_S,
+    MessageStatus,
+    Notice,
+    NoticeKind,
+    OutboxMessage,
+    get_notice,
+)
+from ridgemesh.messaging.notices import resend_notice, submit_notice
+from ridgemesh.messaging.store import groups
+from ridgemesh.messaging.store.groups import GROUP_PAGE_SIZE_DEFAULT
+from ridgemesh.messaging.store.notices import list_deliveries
 
 
 class GroupMessage(NamedTuple):
@@ -78,26 +83,20 @@ class GroupService:
         return group_message
 
     def get_group_message(self, notice_id: bytes) -> GroupMessage:
-        messages = self._store.select_outbox(f"WHERE row_id = ({_GROUP_ROWS} AND notice_id = ?)", notice_id)
-        if not messages:
+        message = groups.find_sent_message(self._store, notice_id)
+        if message is None:
             raise NotFoundError(f"no group message has the id {notice_id.hex():.80}")
-        return self._count_proofs(messages[0])
+        return self._count_proofs(message)
 
     def list_group_messages(
         self, limit: int = GROUP_PAGE_SIZE_DEFAULT, offset: int = 0
     ) -> list[GroupMessage]:
         """Return one page of the group messages sent here or in the incident log, newest first."""
-        clause = f"WHERE row_id IN ({_GROUP_ROWS}) ORDER BY {OUTBOX_ORDER} DESC, row_id DESC LIMIT ? OFFSET ?"
-        messages = self._store.select_outbox(clause, limit, offset)
+        messages = groups.list_sent_messages(self._store, limit, offset)
         return list(map(self._count_proofs, messages))
 
     def _count_proofs(self, message: OutboxMessage) -> GroupMessage:
         notice = get_notice(message)
-        ((member_count, proven_count),) = self._store.execute_statement(
-            "SELECT count(*), count(proven_at_s) FROM (SELECT min(proven_at_s) AS proven_at_s FROM outbox"
-            " WHERE notice_kind = ? AND notice_id = ? GROUP BY recipient)",
-            notice.kind,
-            notice.notice_id,
-        )
+        member_count, proven_count = groups.count_proofs(self._store, notice)
         member_count += self._messenger.fanout.count_remaining_recipients(notice.notice_id)
         return GroupMessage(message, member_count, proven_count)

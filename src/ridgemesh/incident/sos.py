@@ -5,6 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
+from ridgemesh.incident.team_status import LastContact, list_last_contacts
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
@@ -14,27 +15,22 @@ from ridgemesh.messaging.model import (
     Notice,
     NoticeKind,
     OutboxMessage,
+    get_notice,
 )
-from ridgemesh.messaging.notices import Delivery, clamp_fix_age_s, get_notice, list_deliveries, submit_notice
+from ridgemesh.messaging.notices import clamp_fix_age_s, submit_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
+from ridgemesh.messaging.store.notices import (
+    Delivery,
+    list_deliveries,
+    list_received_copies,
+    list_sent_copies,
+)
 from ridgemesh.messaging.store.positions import Position
-from ridgemesh.messaging.teams import LastContact, list_last_contacts
+from ridgemesh.messaging.store.sos import list_alert_messages
 
 SOS_EXPIRY_S = 6 * 3600
 ALERT_PAGE_SIZE_DEFAULT = 50
 
-# Selects the rows of SOS notices in `table` that are recent, or may still need a person.
-_LISTED_ALERTS = """
-    WHERE notice_kind = 'sos' AND (
-        notice_id IN (SELECT notice_id FROM {table} WHERE notice_kind = 'sos'
-                      GROUP BY notice_id ORDER BY min(row_id) DESC LIMIT ?)
-        OR notice_id NOT IN (SELECT notice_id FROM inbox WHERE notice_kind IN ('sos_ack', 'sos_close'))
-        AND notice_id NOT IN (SELECT notice_id FROM outbox WHERE notice_kind IN ('sos_ack', 'sos_close')
-                              AND (status != 'failed' OR signature IS NOT NULL OR expires_at_s >= (
-                                  SELECT max(coalesce(heard_at_s, 0), coalesce(confirmed_at_s, 0))
-                                  FROM contacts WHERE address = recipient)))
-        AND ({key}) NOT IN (SELECT {key} FROM {table} WHERE notice_kind = 'sos_cancel')
-    ) ORDER BY +row_id DESC"""
 
 _Message = InboxMessage | OutboxMessage
 
@@ -128,7 +124,7 @@ class SosService:
         if isinstance(alert.message, InboxMessage):
             raise InputError(f"SOS {notice_id.hex()} is another member's; only its sender can cancel it")
         if alert.cancellation is None:
-            copies = self._store.select_outbox("WHERE notice_kind = 'sos' AND notice_id = ?", notice_id)
+            copies = list_sent_copies(self._store, NoticeKind.SOS, notice_id)
             notice = Notice(NoticeKind.SOS_CANCEL, notice_id)
             for is_emergency, expiry_s in (True, SOS_EXPIRY_S), (False, DEFAULT_EXPIRY_S):
                 recipients = dict.fromkeys(c.recipient for c in copies if c.is_emergency == is_emergency)
@@ -140,10 +136,7 @@ class SosService:
 
     def list_alerts(self, limit: int = ALERT_PAGE_SIZE_DEFAULT) -> list[SosAlert]:
         """Return every open alert, and the newest `limit` sent and received ones, newest first."""
-        messages: list[_Message] = [
-            *self._store.select_inbox(_LISTED_ALERTS.format(table="inbox", key="notice_id, sender"), limit),
-            *self._store.select_outbox(_LISTED_ALERTS.format(table="outbox", key="notice_id"), limit),
-        ]
+        messages = list_alert_messages(self._store, limit)
         notice_ids = dict.fromkeys(get_notice(message).notice_id for message in messages)
         contacts = list_last_contacts(self._context) if notice_ids else {}
         alerts = (self._create_alert(notice_id, contacts) for notice_id in notice_ids)
@@ -195,9 +188,8 @@ class SosService:
 
     def _list_notices(self, kind: NoticeKind, notice_id: bytes) -> list[_Message]:
         """Return the sent ones first."""
-        clause = "WHERE notice_kind = ? AND notice_id = ? ORDER BY +row_id"
         store = self._store
-        return [*store.select_outbox(clause, kind, notice_id), *store.select_inbox(clause, kind, notice_id)]
+        return [*list_sent_copies(store, kind, notice_id), *list_received_copies(store, kind, notice_id)]
 
     def _send_answer(self, kind: NoticeKind, alert: InboxMessage, now_s: float) -> None:
         """The incident log tells the other coordinators, unless the SOS named its recipients."""

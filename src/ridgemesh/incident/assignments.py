@@ -10,6 +10,7 @@ from typing import NamedTuple
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, OutboxMessage
+from ridgemesh.messaging.store.teams import list_received_team_notices, list_sent_team_notices
 
 _SHORT_ADDRESS = struct.Struct(">H")
 
@@ -61,12 +62,7 @@ def list_teammates(context: MessagingContext) -> list[Member]:
 
 
 def _read_sent_assignments(context: MessagingContext) -> dict[bytes, Assignment]:
-    """Among a member's copies of one notice, a proven one prevails, and then the last resend."""
-    messages = context.store.select_outbox(
-        "WHERE row_id IN (SELECT row_id FROM (SELECT row_id, row_number() OVER ("
-        " PARTITION BY recipient ORDER BY notice_id DESC, proven_at_s IS NULL, row_id DESC"
-        ") AS rank FROM outbox WHERE notice_kind = 'team') WHERE rank = 1) AND team != ''"
-    )
+    messages = list_sent_team_notices(context.store)
     return {
         message.recipient: Assignment(message.content, message)
         for message in messages
@@ -75,7 +71,7 @@ def _read_sent_assignments(context: MessagingContext) -> dict[bytes, Assignment]
 
 
 def _read_own_assignment(context: MessagingContext) -> dict[bytes, Assignment]:
-    for message in context.store.select_inbox("WHERE notice_kind = 'team' ORDER BY notice_id DESC"):
+    for message in list_received_team_notices(context.store):
         sender, notice = context.find_member(message.sender), message.content
         if message.sender != COMMAND_RECIPIENT and not (sender and sender.role is Role.COORDINATOR):
             continue

@@ -1,0 +1,49 @@
+"""The messenger that nodes run: delivery, with SOS repetitions and a coordinator's shared outbox."""
+
+import math
+from dataclasses import replace
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.incident.log import IncidentLog
+from ridgemesh.incident.shared_outbox import AcquireLease, SharedOutbox
+from ridgemesh.incident.sos_repeats import SosRepeater
+from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.messenger import Messenger
+from ridgemesh.messaging.model import Notice
+
+
+class IncidentMessenger(Messenger):
+    """A coordinator gets a `log`, which is also the `incident_log` of its `context`.
+
+    `acquire_outbox_lease(author, now_s)` returns whether this coordinator sends the shared messages of
+    `author` now. Without it, a coordinator sends only its own.
+    """
+
+    def __init__(
+        self, context: MessagingContext, now_s: float, acquire_outbox_lease: AcquireLease | None = None
+    ) -> None:
+        roster = context.roster
+        is_coordinator = roster and roster.read_record(context.short_address).role is Role.COORDINATOR
+        self.log = IncidentLog(context.store, context.identity.address, roster) if is_coordinator else None
+        context = replace(context, incident_log=self.log)
+        super().__init__(context, now_s)
+        self._shared_outbox = self.log and SharedOutbox(
+            context, self.log, self._outbox, self._members, acquire_outbox_lease, now_s
+        )
+        self._sos_repeater = SosRepeater(context, self._members, self.broadcasts, self.fanout, now_s)
+
+    def get_timer(self) -> float:
+        shared_timer_s = self._shared_outbox.get_timer() if self._shared_outbox else math.inf
+        return min(super().get_timer(), self._sos_repeater.timer_s, shared_timer_s)
+
+    def _handle_delivery_timers(self, now_s: float) -> None:
+        if self._shared_outbox:
+            self._shared_outbox.handle_timer(now_s)
+        self._sos_repeater.handle_timer(now_s)
+        super()._handle_delivery_timers(now_s)
+
+    def _handle_sent_notice(self, notice: Notice, now_s: float) -> None:
+        self._sos_repeater.handle_submission(notice, now_s)
+
+    def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
+        self._sos_repeater.handle_reception(notice, now_s)

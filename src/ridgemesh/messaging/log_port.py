@@ -1,0 +1,28 @@
+"""What the messaging layer requires of a coordinator's incident log."""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from ridgemesh.messaging.model import InboxMessage, OutboxMessage
+
+
+class IncidentLogPort(Protocol):
+    """Call each `append_*` method in the transaction that saves the change."""
+
+    def append_submission(self, messages: Sequence[OutboxMessage], plaintext: bytes) -> None:
+        """Log `messages`, which are copies of the record `plaintext`."""
+
+    def append_outcome(self, message: OutboxMessage) -> None:
+        """Log the final state of `message`."""
+
+    def append_reception(self, message: InboxMessage, plaintext: bytes, is_prompt: bool) -> None:
+        """Log `message`, which was sent to `command` as the record `plaintext`."""
+
+    def append_contact(self, address: bytes, heard_at_s: float, clock_offset_s: float) -> None:
+        """Log that the handheld at `address` was heard. Call it before the store records that contact."""
+
+    def is_archived(self, message: InboxMessage) -> bool:
+        """Return whether `message` was received before and then archived, so that it must not be saved."""
+
+    def find_plaintext(self, message_id: bytes) -> bytes:
+        """Return the record of a shared outbox message, or no bytes."""

@@ -1,0 +1,43 @@
+"""Queries for when each correspondent was last heard."""
+
+from typing import NamedTuple
+
+from ridgemesh.messaging.store.messages import MessageStore
+
+
+class LastReception(NamedTuple):
+    """The times that the inbox has for one sender."""
+
+    address: bytes
+    heard_at_s: float
+    clock_offset_s: float
+    received_steady_s: float
+    received_by_s: float
+
+
+class LastConfirmation(NamedTuple):
+    """The arguments of the newest `MessageStore.record_contact` for one address."""
+
+    address: bytes
+    heard_at_s: float
+    clock_offset_s: float
+
+
+def list_last_receptions(store: MessageStore) -> list[LastReception]:
+    query = (
+        "SELECT address, heard_at_s, heard_offset_s, received_steady_s, received_by_s FROM contacts"
+        " WHERE heard_at_s IS NOT NULL"
+    )
+    return list(map(LastReception._make, store.execute_statement(query)))
+
+
+def list_last_confirmations(store: MessageStore) -> list[LastConfirmation]:
+    query = (
+        "SELECT address, confirmed_at_s, confirmed_offset_s FROM contacts WHERE confirmed_at_s IS NOT NULL"
+    )
+    return list(map(LastConfirmation._make, store.execute_statement(query)))
+
+
+def has_later_reception(store: MessageStore, sender: bytes, steady_s: float) -> bool:
+    query = "SELECT 1 FROM contacts WHERE address = ? AND received_steady_s > ?"
+    return bool(store.execute_statement(query, sender, steady_s))

@@ -1,0 +1,88 @@
+"""Queries for group messages, call-outs and their answers."""
+
+from typing import NamedTuple
+
+from ridgemesh.messaging.model import CALLOUT_PREFIX_BYTES, InboxMessage, Notice, OutboxMessage, get_notice
+from ridgemesh.messaging.store.conversations import OUTBOX_ORDER
+from ridgemesh.messaging.store.messages import MessageStore
+
+GROUP_PAGE_SIZE_DEFAULT = 20
+
+_SENT_ROWS = "SELECT first_row_id FROM sent_notices WHERE notice_kind IN ('group', 'callout')"
+_RECEIVED_ROWS = "WHERE notice_kind IN ('group', 'callout')"
+_ANSWER_ROWS = "WHERE notice_kind = 'answer' AND notice_id = ?"
+
+
+class MemberAnswer(NamedTuple):
+    address: bytes
+    answered_at_s: float
+    arrival_delay_s: int | None  # None means not available.
+
+
+def find_sent_message(store: MessageStore, notice_id: bytes) -> OutboxMessage | None:
+    """Return the first member's outbox entry."""
+    clause = f"WHERE row_id = ({_SENT_ROWS} AND notice_id = ?)"
+    return next(iter(store.select_outbox(clause, notice_id)), None)
+
+
+def list_sent_messages(store: MessageStore, limit: int, offset: int) -> list[OutboxMessage]:
+    """Return one page, newest first, with the first member's outbox entry of each group message."""
+    clause = f"WHERE row_id IN ({_SENT_ROWS}) ORDER BY {OUTBOX_ORDER} DESC, row_id DESC LIMIT ? OFFSET ?"
+    return store.select_outbox(clause, limit, offset)
+
+
+def count_proofs(store: MessageStore, notice: Notice) -> tuple[int, int]:
+    """Return how many recipients of `notice` have an outbox entry, and how many of them have proven one."""
+    ((member_count, proven_count),) = store.execute_statement(
+        "SELECT count(*), count(proven_at_s) FROM (SELECT min(proven_at_s) AS proven_at_s FROM outbox"
+        " WHERE notice_kind = ? AND notice_id = ? GROUP BY recipient)",
+        notice.kind,
+        notice.notice_id,
+    )
+    return member_count, proven_count
+
+
+def find_received_message(store: MessageStore, notice_id: bytes) -> InboxMessage | None:
+    clause = f"{_RECEIVED_ROWS} AND notice_id = ? ORDER BY +row_id"
+    return next(iter(store.select_inbox(clause, notice_id)), None)
+
+
+def list_received_group_messages(
+    store: MessageStore, limit: int = GROUP_PAGE_SIZE_DEFAULT, offset: int = 0
+) -> list[InboxMessage]:
+    """Return one page, newest first."""
+    clause = f"{_RECEIVED_ROWS} ORDER BY sent_at_s DESC, row_id DESC LIMIT ? OFFSET ?"
+    return store.select_inbox(clause, limit, offset)
+
+
+def find_own_answer(store: MessageStore, callout: InboxMessage) -> OutboxMessage | None:
+    """Return this node's last answer, in its last resent copy."""
+    clause = f"{_ANSWER_ROWS} AND author IS NULL ORDER BY order_key DESC, row_id DESC LIMIT 1"
+    return next(iter(store.select_outbox(clause, get_notice(callout).notice_id[:CALLOUT_PREFIX_BYTES])), None)
+
+
+def list_last_answers(store: MessageStore, own_address: bytes, notice_id: bytes) -> list[MemberAnswer]:
+    """Return the last answer of each recipient of the call-out `notice_id`, which may include this node."""
+    rows = store.execute_statement(
+        "SELECT address, time_s, arrival_delay_s, max(order_key) FROM ("
+        " SELECT sender AS address, sent_at_s AS time_s, arrival_delay_s, order_key"
+        f" FROM inbox {_ANSWER_ROWS}1 UNION ALL"
+        f" SELECT ?2, written_at_s, arrival_delay_s, order_key FROM outbox {_ANSWER_ROWS}1 AND author IS NULL"
+        ") WHERE address IN (SELECT recipient FROM outbox WHERE notice_kind = 'callout' AND notice_id = ?3)"
+        " GROUP BY address",
+        notice_id[:CALLOUT_PREFIX_BYTES],
+        own_address,
+        notice_id,
+    )
+    return [MemberAnswer(*row[:3]) for row in rows]
+
+
+def read_callout_times_s(store: MessageStore, after_s: float) -> dict[bytes, float]:
+    """Return when each member was last called out, if that was after the Unix time `after_s`."""
+    rows = store.execute_statement(
+        "SELECT recipient, max(written_at_s) FROM outbox WHERE notice_kind = 'callout' AND notice_id IN ("
+        " SELECT sent_notices.notice_id FROM sent_notices CROSS JOIN outbox ON row_id = first_row_id"
+        " WHERE sent_notices.notice_kind = 'callout' AND written_at_s > ?) GROUP BY recipient",
+        after_s,
+    )
+    return {row["recipient"]: row[1] for row in rows}

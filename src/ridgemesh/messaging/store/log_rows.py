@@ -1,0 +1,70 @@
+"""The rows of the incident log. A body is opaque here, and is empty once its entry is archived."""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import Literal, NamedTuple
+
+from ridgemesh.messaging.store.messages import MessageStore, format_placeholders
+
+EMPTY_DIGEST = 0
+
+
+class LogPosition(NamedTuple):
+    row_id: int
+    digest: int
+
+
+EMPTY_PREFIX = LogPosition(0, EMPTY_DIGEST)
+
+
+class LogRow(NamedTuple):
+    row_id: int
+    key: bytes
+    digest: int
+    body: bytes
+
+
+def add_row(store: MessageStore, row: LogRow) -> bool:
+    """Return False if the log already has the key of `row`."""
+    return bool(
+        store.execute_statement("INSERT OR IGNORE INTO incident_log VALUES (?, ?, ?, ?) RETURNING 1", *row)
+    )
+
+
+def is_archived(store: MessageStore, key: bytes) -> bool:
+    return bool(store.execute_statement("SELECT 1 FROM incident_log WHERE key = ? AND body = x''", key))
+
+
+def read_head(store: MessageStore) -> LogPosition:
+    rows = store.execute_statement("SELECT row_id, digest FROM incident_log ORDER BY row_id DESC LIMIT 1")
+    return LogPosition(*rows[0]) if rows else EMPTY_PREFIX
+
+
+def list_rows(store: MessageStore, after_row_id: int, last_row_id: int) -> list[LogRow]:
+    query = "SELECT * FROM incident_log WHERE row_id > ? AND row_id <= ? ORDER BY row_id"
+    return list(map(LogRow._make, store.execute_statement(query, after_row_id, last_row_id)))
+
+
+def list_positions(
+    store: MessageStore, column: Literal["row_id", "digest"], values: Sequence[int]
+) -> list[LogPosition]:
+    """Return the positions whose `column` has one of `values`, the last one first."""
+    query = f"SELECT row_id, digest FROM incident_log WHERE {column} IN ({format_placeholders(values)})"
+    return sorted(map(LogPosition._make, store.execute_statement(query, *values)), reverse=True)
+
+
+def list_bodies(store: MessageStore, keys: Sequence[bytes]) -> list[bytes]:
+    query = f"SELECT body FROM incident_log WHERE key IN ({format_placeholders(keys)})"
+    return [body for (body,) in store.execute_statement(query, *keys)]
+
+
+def search_bodies(store: MessageStore, substring: bytes) -> Iterator[bytes]:
+    """Yield the bodies that contain `substring`, newest first. The scan ends where the caller stops."""
+    query = (
+        "SELECT row_id, body FROM incident_log WHERE row_id < ? AND instr(body, ?)"
+        " ORDER BY row_id DESC LIMIT 1"
+    )
+    row_id = math.inf
+    while rows := store.execute_statement(query, row_id, substring):
+        row_id, body = rows[0]
+        yield body

@@ -1,0 +1,21 @@
+"""Queries for markers and their removals."""
+
+from ridgemesh.messaging.model import InboxMessage, MarkerKind, NoticeKind, OutboxMessage
+from ridgemesh.messaging.store.messages import MessageStore
+
+_MARKER_ROWS = f"WHERE notice_kind IN ({', '.join(repr(kind.value) for kind in MarkerKind)})"
+
+
+def list_marker_messages(store: MessageStore, since_s: float) -> list[InboxMessage | OutboxMessage]:
+    """Return the received and then the sent markers that were saved from Unix time `since_s` on."""
+    return [
+        *store.select_inbox(f"{_MARKER_ROWS} AND received_at_s >= ?", since_s),
+        *store.select_outbox(f"{_MARKER_ROWS} AND created_at_s >= ? ORDER BY +row_id", since_s),
+    ]
+
+
+def read_removed_marker_ids(store: MessageStore) -> set[bytes]:
+    query = " UNION ".join(
+        f"SELECT notice_id FROM {table} WHERE notice_kind = ?1" for table in ("inbox", "outbox")
+    )
+    return {marker_id for (marker_id,) in store.execute_statement(query, NoticeKind.MARKER_REMOVAL)}

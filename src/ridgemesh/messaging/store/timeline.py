@@ -1,0 +1,71 @@
+"""The query for all that was received and sent in a period."""
+
+from collections.abc import Iterator
+from sqlite3 import Connection
+from typing import NamedTuple
+
+from ridgemesh.messaging.model import COMMAND_RECIPIENT
+
+IS_POSITION_REPORT = "is_report AND notice_kind IS NULL AND NOT is_emergency"
+
+_CONTENT = (
+    "coalesce(notice_kind, CASE WHEN is_emergency THEN 'emergency' WHEN is_point THEN 'point'"
+    " WHEN is_report THEN 'position' ELSE 'message' END) AS kind,"
+    " text, lat, lon, altitude_m, accuracy_m, team, members, arrival_delay_s, NOT is_shared AS is_private"
+)
+_FILTER = f"(is_shared OR :has_private) AND (:has_positions OR NOT ({IS_POSITION_REPORT}))"
+# A notice has a row for each recipient, and one of them may be this node.
+_QUERY = f"""
+    SELECT received_at_s AS time_s, created_at_s AS written_at_s, message_id,
+        coalesce(author, sender) AS source, iif(is_to_command, :command, :own) AS target, NULL AS status,
+        0 AS recipient_count, 0 AS proven_count, {_CONTENT}
+    FROM inbox NOT INDEXED WHERE received_at_s BETWEEN :start AND :end AND {_FILTER}
+    AND (notice_kind IS NULL OR NOT EXISTS (
+        SELECT 1 FROM outbox WHERE notice_kind = inbox.notice_kind AND notice_id = inbox.notice_id
+        AND coalesce(author, :own) = coalesce(inbox.author, inbox.sender)
+    ))
+    UNION ALL SELECT min(created_at_s), min(coalesce(written_at_s, created_at_s)), min(message_id),
+        coalesce(author, :own), coalesce(min(nullif(recipient, :command)), :command),
+        iif(max(recipient != :command), min(iif(recipient = :command, NULL, status)), NULL),
+        count(DISTINCT nullif(recipient, :command)),
+        count(DISTINCT iif(proven_at_s IS NULL, NULL, nullif(recipient, :command))), {_CONTENT}
+    FROM outbox WHERE created_at_s BETWEEN :start AND :end AND {_FILTER}
+    GROUP BY author, notice_kind, coalesce(notice_id, message_id), text, team, arrival_delay_s
+    ORDER BY time_s, message_id"""
+
+
+class TimelineRow(NamedTuple):
+    """A received message, or all copies of a sent one."""
+
+    time_s: float
+    written_at_s: float
+    message_id: bytes
+    source: bytes
+    target: bytes
+    status: str | None
+    recipient_count: int
+    proven_count: int
+    kind: str
+    text: str | None
+    lat: float | None
+    lon: float | None
+    altitude_m: float | None
+    accuracy_m: float | None
+    team: str | None
+    members: bytes
+    arrival_delay_s: int | None
+    is_private: int
+
+
+def generate_timeline_rows(
+    database: Connection,
+    own_address: bytes,
+    start_s: float,
+    end_s: float,
+    has_positions: bool,
+    has_private: bool,
+) -> Iterator[TimelineRow]:
+    """Yield the messages saved from Unix time `start_s` to `end_s`, oldest first, in constant memory."""
+    parameters = {"start": start_s, "end": end_s, "own": own_address, "command": COMMAND_RECIPIENT}
+    parameters |= {"has_positions": has_positions, "has_private": has_private}
+    return map(TimelineRow._make, database.execute(_QUERY, parameters))
