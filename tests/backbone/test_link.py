@@ -3,7 +3,7 @@ from random import Random
 
 import pytest
 
-from ridgemesh.backbone.link import LinkData, LinkNotice, LinkState, accept_link, open_link
+from ridgemesh.backbone.link import LinkData, LinkSignal, LinkState, accept_link, open_link
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.identity import generate_identity, verify_signature
 from ridgemesh.crypto.token import TokenMode
@@ -23,7 +23,7 @@ def start_handshake(mode=TokenMode.AES_256, responder_identity=RESPONDER_IDENTIT
 def establish_link(**options):
     initiator, responder, packets = start_handshake(**options)
     for link in initiator, responder:
-        assert link.receive_packet(packets.pop(), 0) is LinkNotice.ESTABLISHED
+        assert link.receive_packet(packets.pop(), 0) is LinkSignal.ESTABLISHED
     return initiator, responder, packets
 
 
@@ -47,7 +47,7 @@ def test_data_is_proved_only_on_request(mode):
 def test_link_proof_by_other_identity_is_ignored_until_timeout():
     initiator, _, packets = start_handshake(responder_identity=INITIATOR_IDENTITY)
     assert initiator.receive_packet(packets.pop(), 1) is None
-    assert initiator.handle_timer(initiator.get_timer()) is LinkNotice.CLOSED
+    assert initiator.handle_timer(initiator.get_timer()) is LinkSignal.CLOSED
     assert (packets, initiator.get_timer()) == ([], math.inf)
 
 
@@ -57,7 +57,7 @@ def test_initiator_identifies_once_and_with_own_key():
     mismatched_identity.public_key = INITIATOR_IDENTITY.public_key
     for identity in mismatched_identity, INITIATOR_IDENTITY, RESPONDER_IDENTITY:
         initiator.send_identity(identity)
-    assert [responder.receive_packet(packet, 1) for packet in packets] == [None, LinkNotice.IDENTIFIED, None]
+    assert [responder.receive_packet(packet, 1) for packet in packets] == [None, LinkSignal.IDENTIFIED, None]
     assert responder.peer_public_key == INITIATOR_IDENTITY.public_key
 
 
@@ -66,7 +66,7 @@ def test_close_is_authenticated():
     initiator.close()
     assert responder.receive_packet(packets[0]._replace(body=bytes(80)), 1) is None
     assert responder.state is LinkState.ACTIVE
-    assert responder.receive_packet(packets[0], 1) is LinkNotice.CLOSED
+    assert responder.receive_packet(packets[0], 1) is LinkSignal.CLOSED
 
 
 def test_keepalive_postpones_stale_timeout():
@@ -77,7 +77,7 @@ def test_keepalive_postpones_stale_timeout():
         responder.receive_packet(packets.pop(), now_s)
         initiator.receive_packet(packets.pop(), now_s)
     assert responder.handle_timer(1799) is None
-    assert responder.handle_timer(1800) is LinkNotice.CLOSED
+    assert responder.handle_timer(1800) is LinkSignal.CLOSED
 
 
 @pytest.mark.parametrize("body", [b"", b"k" * 65, bytes(64), b"k" * 64 + b"\xe0\x01\xf4"])

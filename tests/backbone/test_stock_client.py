@@ -8,7 +8,7 @@ from support.hubs import SessionDriver, StockHarness
 
 from ridgemesh.backbone import lxmf
 from ridgemesh.backbone.announce import AppData, encode_app_data, parse_announce, parse_app_data
-from ridgemesh.backbone.link import KEEPALIVE_RESPONSE, LinkNotice, accept_link, open_link
+from ridgemesh.backbone.link import KEEPALIVE_RESPONSE, LinkSignal, accept_link, open_link
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof, verify_proof
 from ridgemesh.crypto.identity import compute_address
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
@@ -51,7 +51,7 @@ class Conversation:
         request = self.driver.pop_packet(packet_type=PacketType.LINK_REQUEST)
         self.hub.advance_time(0.5)  # The client's receipt timeout is six times the setup round trip.
         link = accept_link(self.identity, request, self.send_packet, self.hub.random, self.hub.now_s)
-        assert self.receive_link_event(link) is LinkNotice.ESTABLISHED
+        assert self.receive_link_event(link) is LinkSignal.ESTABLISHED
         return link
 
 
@@ -112,7 +112,7 @@ def test_direct_message_from_client_is_proved(conversation):
     assert lxmf.parse_message(data.plaintext).content.decode() == content
     link.prove_packet(data.packet_hash)
     assert conversation.wait_for_event("delivered")["content"] == content
-    assert conversation.receive_link_event(link) is LinkNotice.IDENTIFIED
+    assert conversation.receive_link_event(link) is LinkSignal.IDENTIFIED
     assert compute_address(link.peer_public_key) == conversation.client.address
 
     packet_hash = link.send_data(conversation.create_message(b"reply").encode_direct())
@@ -122,7 +122,7 @@ def test_direct_message_from_client_is_proved(conversation):
 
 def test_client_accepts_our_link(hub, conversation):
     link = open_link(conversation.client_announce.public_key, conversation.send_packet, hub.random, hub.now_s)
-    assert conversation.receive_link_event(link) is LinkNotice.ESTABLISHED
+    assert conversation.receive_link_event(link) is LinkSignal.ESTABLISHED
     packet_hash = link.send_data(conversation.create_message(b"direct").encode_direct())
     assert conversation.receive_link_event(link).packet_hash == packet_hash
     event = conversation.wait_for_event("received")
@@ -138,7 +138,7 @@ def test_client_accepts_our_link(hub, conversation):
 def test_rejected_resource_fails_at_client(conversation):
     content = "x" * (lxmf.DIRECT_CONTENT_BYTES_MAX + 1)
     conversation.client.send_message(conversation.identity.address, content, is_direct=True)
-    assert conversation.receive_link_event(conversation.accept_client_link()) is LinkNotice.RESOURCE_REJECTED
+    assert conversation.receive_link_event(conversation.accept_client_link()) is LinkSignal.RESOURCE_REJECTED
     assert conversation.wait_for_event("failed")["content"] == content
 
 

@@ -109,7 +109,7 @@ def test_id_cache_yields_its_rows_to_addresses_and_overwrites_no_fact():
     random, table = Random(1), HashTable(Arena(20_000), "remote", 700, 4)
     cache, facts, addresses, first_ids = FirstIdCache(table), HandheldCache(table), [], {}
     for handheld in range(1, 1501):
-        facts.set_value(Fact.LOCATION, handheld, 7)
+        facts.set_value(Fact.SERVING_GATEWAY, handheld, 7)
     for _ in range(200):
         addresses.append(random.randbytes(16))
         table.set_value(addresses[-1], 1)
@@ -120,4 +120,4 @@ def test_id_cache_yields_its_rows_to_addresses_and_overwrites_no_fact():
         assert table.get_value(address) == 1
         table.remove_key(address)
         assert all(cache.get_first_id(key) in (None, value) for key, value in first_ids.items())
-    assert facts.get_value(Fact.LOCATION, 1) == 7
+    assert facts.get_value(Fact.SERVING_GATEWAY, 1) == 7

@@ -50,15 +50,17 @@ def test_whitelist_takes_its_rows_back_without_corrupting_the_handheld_cache():
         while len(keys) != key_count:
             for handheld in random.sample(range(1, 100), 10):
                 values[handheld] = random.randrange(8000)
-                cache.set_value(Fact.LOCATION, handheld, values[handheld])
+                cache.set_value(Fact.SERVING_GATEWAY, handheld, values[handheld])
             if len(keys) < key_count:
                 keys.append(bytes([len(keys)]) + b"\x20\x01\xff\xff\xff" * 3)  # It looks like three facts.
                 table.set_value(keys[-1], 1)
             else:
                 table.remove_key(keys.pop())
             assert [key for key, _ in table.iterate_items()] == keys
-            assert cache.get_value(Fact.LOCATION, handheld) == values[handheld]
-            assert all(cache.get_value(Fact.LOCATION, key) in (None, value) for key, value in values.items())
+            assert cache.get_value(Fact.SERVING_GATEWAY, handheld) == values[handheld]
+            assert all(
+                cache.get_value(Fact.SERVING_GATEWAY, key) in (None, value) for key, value in values.items()
+            )
 
 
 def test_handhelds_stay_reachable_while_full_whitelists_leave_no_room_for_the_cache():

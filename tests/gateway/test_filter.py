@@ -86,12 +86,12 @@ def test_flood_changes_no_state_and_retains_no_memory():
 @pytest.mark.parametrize(
     ("packet_type", "body_bytes"), [(PacketType.DATA, 208), (PacketType.LINK_REQUEST, 64)]
 )
-def test_targeted_junk_takes_under_five_percent_of_airtime(packet_type, body_bytes):
+def test_targeted_flood_takes_under_five_percent_of_airtime(packet_type, body_bytes):
     rig, gateway, target = create_attached_rig(gateway_count=1)
     gateway.attach_handheld(target + 1)
-    junk = []
+    flood_packets = []
     for step in range(1500):
-        junk += gateway.inject_packet(
+        flood_packets += gateway.inject_packet(
             BackbonePacket(packet_type, rig.identities[target].address, rig.random.randbytes(body_bytes))
         )
         if step % 500 == 499:
@@ -99,7 +99,11 @@ def test_targeted_junk_takes_under_five_percent_of_airtime(packet_type, body_byt
                 BackbonePacket(PacketType.DATA, rig.identities[target + 1].address, bytes(480))
             )
         rig.advance_time(0.24)
-    assert 0 < sum(RadioParameters().get_airtime_s(len(packet.payload) + 16) for packet in junk) < 0.05 * 360
+    assert (
+        0
+        < sum(RadioParameters().get_airtime_s(len(packet.payload) + 16) for packet in flood_packets)
+        < 0.05 * 360
+    )
     rig.assert_reachable(target)
 
 

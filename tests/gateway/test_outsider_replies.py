@@ -68,7 +68,7 @@ def test_unproven_packets_fall_back_to_the_guaranteed_share(mention, burst_count
         rig.advance_time(50.5)
         assert not is_data_admitted(
             rig, handheld, 97
-        )  # Junk of an invalid size shows that the flood goes on.
+        )  # A packet of an invalid size shows that the flood goes on.
         rig.advance_time(50.5)
 
 
@@ -118,7 +118,7 @@ def test_retry_detector_passes_an_attempt_of_every_stock_message():
 
 def test_accepted_links_leave_room_for_other_links_and_expire_unless_used():
     rig, gateway, target = create_attached_rig(gateway_count=1)
-    junk = [accept_link(gateway, target) for _ in range(40)]
+    flood_packets = [accept_link(gateway, target) for _ in range(40)]
     used_link = accept_link(gateway, target + 1)
     gateway.deliver_payload(
         target + 1, payloads.LinkProof(used_link.destination[:4], Context.NONE, bytes(96))
@@ -127,7 +127,7 @@ def test_accepted_links_leave_room_for_other_links_and_expire_unless_used():
         accept_link(gateway, handheld)
     assert gateway.inject_packet(open_link(gateway, target, generate_identity(rig.random)))
     rig.advance_time(1200)
-    assert not gateway.inject_packet(junk[0])
+    assert not gateway.inject_packet(flood_packets[0])
     assert gateway.inject_packet(used_link)
 
 

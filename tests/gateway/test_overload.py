@@ -101,9 +101,9 @@ def test_table_queue_and_cache_share_rows_without_corrupting_each_other():
             else:
                 table.remove_key(entries.popitem()[0])
             handheld = random.randrange(1, 2000)
-            assert cache.get_value(Fact.LOCATION, handheld) in (None, facts.get(handheld))
+            assert cache.get_value(Fact.SERVING_GATEWAY, handheld) in (None, facts.get(handheld))
             facts[handheld] = random.randrange(8000)
-            cache.set_value(Fact.LOCATION, handheld, facts[handheld])
+            cache.set_value(Fact.SERVING_GATEWAY, handheld, facts[handheld])
             assert region.buffer.startswith(queued_data)
             limits_bytes.add(region.limit_bytes)
         assert dict(table.iterate_items()) == entries

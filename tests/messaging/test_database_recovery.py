@@ -15,7 +15,7 @@ from ridgemesh.node.recovery import prepare_database
 
 PAGE_BYTES = 4096
 MESSAGE_COUNT = 60
-PAGE_ROW_COUNT_MAX = 14
+BLOCK_ROW_COUNT_MAX = 14
 
 
 @pytest.mark.slow
@@ -43,7 +43,7 @@ def test_any_zeroed_page_leaves_a_working_database_and_the_damaged_file(tmp_path
             if page_number == 1 or b"CREATE" in data[offset : offset + PAGE_BYTES]:
                 continue  # Without the schema, no row can be found.
             missing = set(expected_messages) - set(store.list_inbox())
-            assert len(missing) <= {"inbox": MESSAGE_COUNT, None: PAGE_ROW_COUNT_MAX}.get(root_name, 0)
+            assert len(missing) <= {"inbox": MESSAGE_COUNT, None: BLOCK_ROW_COUNT_MAX}.get(root_name, 0)
             assert len(store.list_outbox()) == (root_name != "outbox")
             assert store.get_counter("lost_outbox_messages") == (root_name == "outbox")
             assert root_name == "conversations" or conversations.count_unread_messages(store) == 0

@@ -22,7 +22,7 @@ from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.testbed.scenario.model import FloodKind
 
-JUNK_AIRTIME_SHARE_MAX = 0.05
+FLOOD_AIRTIME_SHARE_MAX = 0.05
 MEMBER_KINDS = {PacketKind.MESSAGE, PacketKind.PROOF}
 
 
@@ -39,8 +39,8 @@ def record_uplink_packets(simulation):
     return packets
 
 
-def measure_junk_share(simulation, since_s):
-    """Return the share of time that gateway0 spent on frames with junk, less the members' bytes in them."""
+def measure_flood_share(simulation, since_s):
+    """Return the share of time that gateway0 spent on flood frames, less the members' bytes in them."""
     airtime_s = 0
     for item in list_transmissions(simulation, since_s):
         if item.node == "gateway0" and {hop.packet.kind for hop in item.hops} - MEMBER_KINDS:
@@ -67,7 +67,7 @@ def test_messages_stay_on_time_under_every_flood_kind(target):
 @pytest.mark.parametrize("rate_per_s", [1, pytest.param(5000, marks=pytest.mark.slow)])
 @pytest.mark.parametrize("kind", ["data", "link_request"])
 @pytest.mark.parametrize("condition", ["lossless", "lossy", "powered_off"])
-def test_targeted_junk_takes_at_most_five_percent_of_airtime(condition, kind, rate_per_s):
+def test_targeted_flood_takes_at_most_five_percent_of_airtime(condition, kind, rate_per_s):
     simulation = create_simulation(loss=0.2 * (condition == "lossy"), startup_s=300)
     target, coordinator = simulation.handhelds[0], simulation.coordinators[0]
     if condition == "powered_off":  # No transmission is acknowledged.
@@ -76,12 +76,12 @@ def test_targeted_junk_takes_at_most_five_percent_of_airtime(condition, kind, ra
     for end_s in range(450, 1201, 150):
         assert_two_way_contact(simulation, simulation.handhelds[condition == "powered_off"], coordinator)
         simulation.scheduler.run_until(end_s)
-    assert 0 < measure_junk_share(simulation, 300) <= JUNK_AIRTIME_SHARE_MAX
+    assert 0 < measure_flood_share(simulation, 300) <= FLOOD_AIRTIME_SHARE_MAX
     assert simulation.gateways[0].get_node_status()["whitelist"]["remote_addresses"]["count"] == 1
     simulation.assert_promises_kept()
 
 
-def test_junk_stays_within_five_percent_after_a_contact_with_an_outsider():
+def test_flood_stays_within_five_percent_after_a_contact_with_an_outsider():
     simulation = create_simulation(outsider_count=1)
     target = simulation.handhelds[0]
     target.send_text(simulation.outsiders[0].address, "Status?")
@@ -89,7 +89,7 @@ def test_junk_stays_within_five_percent_after_a_contact_with_an_outsider():
     simulation.crash_node(target)
     simulation.apply_event("backbone_flood", kind="data", rate_per_s=1, duration_s=900, target=target)
     simulation.advance_time(900)
-    assert 0 < measure_junk_share(simulation, 300) <= JUNK_AIRTIME_SHARE_MAX
+    assert 0 < measure_flood_share(simulation, 300) <= FLOOD_AIRTIME_SHARE_MAX
 
 
 def test_retransmissions_do_not_use_the_allowance_for_an_outsiders_reply():

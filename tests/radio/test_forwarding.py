@@ -43,7 +43,7 @@ def test_retransmissions_differ_on_the_air_and_are_delivered_once():
         mesh.advance_time(60)
     frames = list_frames(mesh, "h1", b"report")
     # A frame that repeats another within one period of the tag is padded, or it would count as a replay.
-    assert any(parse_frame(frame).notices for frame in frames)
+    assert any(parse_frame(frame).indications for frame in frames)
     assert len(set(frames)) == len(frames)
     assert gateway.radio.get_status(gateway.get_time_s())["frames_rejected"] == 0
     assert gateway.list_payloads() == [b"report"]

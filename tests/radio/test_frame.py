@@ -75,7 +75,7 @@ def test_frame_round_trips(direction, data):
 @settings(seeded, max_examples=30)
 @given(st.data())
 def test_overhead_of_one_packet_stays_within_its_bound(direction, data):
-    frame = data.draw(draw_frame(direction, 1))._replace(acks=(), notices=b"", beacon=None)
+    frame = data.draw(draw_frame(direction, 1))._replace(acks=(), indications=b"", beacon=None)
     payload_bytes = sum(len(hop.packet.payload) for hop in frame.hops)
     assert len(encode_frame(frame)) + TAG_BYTES - payload_bytes <= PACKET_OVERHEAD_BYTES_MAX
 

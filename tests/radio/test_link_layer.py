@@ -9,7 +9,7 @@ from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, LOADED_ROUTE, cre
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.link.builder import select_entries
-from ridgemesh.radio.link.feedback import NOTICE_COPY_COUNT, create_notice
+from ridgemesh.radio.link.feedback import INDICATION_COPY_COUNT, create_indication
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.link.queue import compute_digest
 from ridgemesh.radio.wire.frame import Frame, Hop
@@ -179,17 +179,19 @@ def test_frames_after_a_last_hop_proof_name_its_handheld():
     link = create_link(FIRST_HANDHELD)
     enqueue_packet(link, PROOF)
     transmit_packets(link, b"f0", 0)
-    for now_s in range(NOTICE_COPY_COUNT):
-        assert list(link.feedback.list_notices()) == [create_notice(FIRST_HANDHELD)]
+    for now_s in range(INDICATION_COPY_COUNT):
+        assert list(link.feedback.list_indications()) == [create_indication(FIRST_HANDHELD)]
         transmit_packets(link, b"f1", now_s)
-    assert link.feedback.list_notices() == b""
+    assert link.feedback.list_indications() == b""
 
 
 @pytest.mark.parametrize(
     ("named_handheld", "has_proof", "expected"),
     [(MESSAGE.source, False, [MESSAGE]), (MESSAGE.source, True, []), (MESSAGE.source + 1, False, [])],
 )
-def test_handheld_repeats_its_message_if_a_notice_shows_a_missed_proof(named_handheld, has_proof, expected):
+def test_handheld_repeats_its_message_if_an_indication_shows_a_missed_proof(
+    named_handheld, has_proof, expected
+):
     link = create_link(FIRST_RELAY, own_address=MESSAGE.source)
     enqueue_packet(link, MESSAGE, is_upward=True)
     link.expect_proof(compute_digest(MESSAGE, True))
@@ -197,7 +199,7 @@ def test_handheld_repeats_its_message_if_a_notice_shows_a_missed_proof(named_han
     receive_frame(link, FIRST_RELAY, 2, acks=[b"f0"])
     if has_proof:  # Of an earlier message.
         link.record_proof(Frame(FIRST_RELAY, sequence=1), 5)
-    receive_frame(link, FIRST_RELAY, 9, sequence=2, notices=bytes([create_notice(named_handheld)]))
+    receive_frame(link, FIRST_RELAY, 9, sequence=2, indications=bytes([create_indication(named_handheld)]))
     assert list_sendable_packets(link) == expected
 
 

@@ -121,8 +121,8 @@ class InputGenerator:
             for hop in self.draw_hops(sender, *route, is_from_handheld)
         ]
         acks = self.draw_list(lambda: get_frame_id(random.choice(self.frames[-8:])), 30)
-        notices = bytes(self.draw_list(lambda: self.draw_address() % 256, 30))
-        frame = Frame(sender, hops, acks, notices, self.draw_flag())
+        indications = bytes(self.draw_list(lambda: self.draw_address() % 256, 30))
+        frame = Frame(sender, hops, acks, indications, self.draw_flag())
         if is_from_handheld:
             return frame
         return frame._replace(

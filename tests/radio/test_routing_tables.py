@@ -11,7 +11,12 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.link.estimator import NEIGHBOR_COUNT_MAX
 from ridgemesh.radio.routing.budget import CONTROL_AIRTIME_SHARE, CONTROL_BURST_S
 from ridgemesh.radio.routing.handheld import HandheldRouter
-from ridgemesh.radio.routing.locations import HANDHELD_COUNT_MAX, RELAY_COUNT_MAX, LocationTable, RelayTree
+from ridgemesh.radio.routing.handheld_routes import (
+    HANDHELD_COUNT_MAX,
+    RELAY_COUNT_MAX,
+    HandheldRouteTable,
+    RelayTree,
+)
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX
 from ridgemesh.radio.wire.addresses import parse_addresses
@@ -42,7 +47,7 @@ def collect_payloads(router, kind, times_s):
 
 @pytest.mark.parametrize("excess_count", [0, 1, 50])
 def test_full_location_table_forgets_the_handhelds_heard_least_recently(excess_count):
-    table = LocationTable(create_context(GATEWAY))
+    table = HandheldRouteTable(create_context(GATEWAY))
     handhelds = range(FIRST_HANDHELD, FIRST_HANDHELD + HANDHELD_COUNT_MAX + excess_count)
     for handheld in handhelds:
         table.set_relay(handhelds[0], GATEWAY)
@@ -97,7 +102,7 @@ def test_beacon_has_the_newest_four_pages_and_nonces():
     for handheld in handhelds:
         router.receive_solicitation(Solicitation(GATEWAY, handheld.to_bytes(4)), handheld, 0)
     beacon = router.create_beacon(1)
-    assert beacon.pages == tuple(map(int.from_bytes, beacon.nonces)) == tuple(handhelds[1:])
+    assert beacon.paging_requests == tuple(map(int.from_bytes, beacon.nonces)) == tuple(handhelds[1:])
 
 
 @pytest.mark.parametrize("handheld_count", [24, 25, 100])
@@ -105,7 +110,7 @@ def test_relay_lists_a_large_cell_in_several_packets(handheld_count):
     router = RelayRouter(create_context(FIRST_RELAY), 0)
     handhelds = tuple(range(FIRST_HANDHELD, FIRST_HANDHELD + handheld_count))
     for handheld in handhelds:
-        router.locations.set_relay(handheld, FIRST_RELAY)
+        router.handheld_routes.set_relay(handheld, FIRST_RELAY)
     observe_beacon(router, GATEWAY)
     payloads = collect_payloads(router, PacketKind.ATTACH, range(60))
     assert parse_addresses(b"".join(payloads)) == handhelds

@@ -52,7 +52,7 @@ class LinkState(StrEnum):
     CLOSED = "closed"
 
 
-class LinkNotice(StrEnum):
+class LinkSignal(StrEnum):
     """Events without data."""
 
     ESTABLISHED = "established"
@@ -80,7 +80,7 @@ class LinkReceipt(NamedTuple):
     public_key: bytes
 
 
-LinkEvent = LinkNotice | LinkData | LinkReceipt
+LinkEvent = LinkSignal | LinkData | LinkReceipt
 PacketSender = Callable[[BackbonePacket], object]
 
 
@@ -154,7 +154,7 @@ class Link:
             return None
         if now_s >= self._expires_at_s:
             self.close()
-            return LinkNotice.CLOSED
+            return LinkSignal.CLOSED
         self._keepalive_at_s = math.inf
         self._send_body(Context.KEEPALIVE, KEEPALIVE_REQUEST)
         return None
@@ -167,7 +167,7 @@ class Link:
             mode = _parse_mode(packet.body[SIGNATURE_BYTES + KEY_BYTES :])
             self._activate_link(derive_token_key(secret, self.link_id, mode), mode, now_s)
             self._send_encrypted(Context.LINK_RTT, pack_value(float(now_s - self._created_at_s)))
-            return LinkNotice.ESTABLISHED
+            return LinkSignal.ESTABLISHED
         # A request without signalling does not state its mode, so the first token decides.
         for mode in TokenMode:
             token_key = derive_token_key(self._secret, self.link_id, mode)
@@ -177,7 +177,7 @@ class Link:
                 continue
             self._activate_link(token_key, mode, now_s)
             if packet.context == Context.LINK_RTT:
-                return LinkNotice.ESTABLISHED
+                return LinkSignal.ESTABLISHED
             return self._receive_active_packet(packet)  # The radio lost or delayed the RTT packet.
         return None
 
@@ -210,15 +210,15 @@ class Link:
                 public_key, signature = plaintext[:PUBLIC_KEY_BYTES], plaintext[PUBLIC_KEY_BYTES:]
                 if verify_signature(public_key, signature, self.link_id + public_key):
                     self.peer_public_key = public_key
-                    return LinkNotice.IDENTIFIED
+                    return LinkSignal.IDENTIFIED
             case Context.LINK_CLOSE if plaintext == self.link_id:
                 self.state = LinkState.CLOSED
-                return LinkNotice.CLOSED
+                return LinkSignal.CLOSED
             case Context.RESOURCE_ADVERTISEMENT:
                 match unpack_value(plaintext):
                     case {"h": bytes() as resource_hash} if len(resource_hash) == HASH_BYTES:
                         self._send_encrypted(Context.RESOURCE_REJECT, resource_hash)
-                        return LinkNotice.RESOURCE_REJECTED
+                        return LinkSignal.RESOURCE_REJECTED
         return None
 
     def _send_encrypted(self, context: Context, plaintext: bytes) -> BackbonePacket:

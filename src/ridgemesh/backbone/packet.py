@@ -55,7 +55,7 @@ class Context(IntEnum):
     CACHE_REQUEST = 0x08
     PATH_RESPONSE = 0x0B
     CHANNEL = 0x0E
-    MINORITY_NOTICE = 0xE0  # Not part of Reticulum. Only our hub sends it, and only to our nodes.
+    MINORITY_WARNING = 0xE0  # Not part of Reticulum. Only our hub sends it, and only to our nodes.
     KEEPALIVE = 0xFA
     LINK_IDENTIFY = 0xFB
     LINK_CLOSE = 0xFC

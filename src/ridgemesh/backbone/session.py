@@ -145,7 +145,7 @@ class UplinkSession:
 
     def receive_own_announce(self, packet: BackbonePacket, now_s: float) -> None:
         """Handle an announce for this node's address. An unsolicited one costs no signature check."""
-        if packet.context == Context.MINORITY_NOTICE and packet.transport_id is None:
+        if packet.context == Context.MINORITY_WARNING and packet.transport_id is None:
             self._penalty_ends_s[self.hub_index] = now_s + MINORITY_PENALTY_S
             if self.is_ready and self._deadline_s == math.inf:
                 self._deadline_s = now_s

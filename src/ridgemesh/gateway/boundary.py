@@ -356,7 +356,7 @@ class Boundary:
             self._advance_phase(now_s)
         elif message_type == MessageType.RADIO:
             self._attachments.radio.receive_peer_message(peer, content, now_s)
-        elif message_type == MessageType.SIGHTINGS:
+        elif message_type == MessageType.OBSERVATIONS:
             report = parse_report(content)
             for packet in self._attachments.receive_report(peer, report, self.phase is Phase.ONLINE, now_s):
                 # A queued proof has lost its source, but a peer admits only a member's proof.

@@ -23,7 +23,7 @@ MARKER_LIFETIME_S = 72 * 3600  # On maps and in live feeds.
 REMOVAL_EXPIRY_S = 12 * 3600
 
 
-class MarkerReport(NamedTuple):
+class StoredMarker(NamedTuple):
     """`marker_id` is the same at every coordinator, and for a message and its resent copy."""
 
     marker_id: bytes
@@ -33,7 +33,7 @@ class MarkerReport(NamedTuple):
     message: InboxMessage | OutboxMessage
 
 
-def _create_report(message: InboxMessage | OutboxMessage, own_address: bytes) -> MarkerReport:
+def _create_report(message: InboxMessage | OutboxMessage, own_address: bytes) -> StoredMarker:
     marker = message.content
     assert isinstance(marker, Marker)
     if isinstance(message, InboxMessage):
@@ -49,10 +49,10 @@ def _create_report(message: InboxMessage | OutboxMessage, own_address: bytes) ->
             message.created_at_s,
         )
     marker_id = sha256(author + int(written_at_s).to_bytes(8) + encode_marker(marker, None)).digest()
-    return MarkerReport(marker_id[:NOTICE_ID_BYTES], author, marker, min(written_at_s, saved_at_s), message)
+    return StoredMarker(marker_id[:NOTICE_ID_BYTES], author, marker, min(written_at_s, saved_at_s), message)
 
 
-def list_markers(store: MessageStore, own_address: bytes, since_s: float) -> list[MarkerReport]:
+def list_markers(store: MessageStore, own_address: bytes, since_s: float) -> list[StoredMarker]:
     """Return the markers that were saved from Unix time `since_s` on and not removed, newest first."""
     messages = list_marker_messages(store, since_s)
     reports = (_create_report(message, own_address) for message in messages)

@@ -12,11 +12,11 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.peers.dispatch import CoordinatorDeliveryState, Dispatcher, PendingDelivery
 from ridgemesh.gateway.peers.messages import (
     MEMBER_KINDS,
+    AttachmentReport,
     Delivery,
     DeliveryFlag,
     DeliveryResult,
     Result,
-    SightingReport,
     parse_delivery,
     parse_report,
 )
@@ -82,7 +82,7 @@ class MemberTransport:
             self._receive_delivery(sender.short_address, parse_delivery(content), now_s)
         elif message_type == MessageType.DELIVERY_RESULT:
             self.dispatcher.receive_result(sender.short_address, content, now_s)
-        elif message_type == MessageType.SIGHTINGS and sender.role is Role.GATEWAY:
+        elif message_type == MessageType.OBSERVATIONS and sender.role is Role.GATEWAY:
             self._receive_report(sender.short_address, parse_report(content), now_s)
 
     def _receive_delivery(self, sender: int, delivery: Delivery, now_s: float) -> None:
@@ -97,19 +97,19 @@ class MemberTransport:
         if (sender, delivery.delivery_id) in self._delivery_ids:
             return
         insert_bounded(self._delivery_ids, (sender, delivery.delivery_id), None, _DELIVERY_ID_COUNT_MAX)
-        self.dispatcher.record_location(packet.source, sender)
+        self.dispatcher.record_serving_gateway(packet.source, sender)
         self._command_delivery = delivery if is_for_command else None
         try:
             self._receive_packet(packet, now_s)
         finally:
             self._command_delivery = None
 
-    def _receive_report(self, gateway: int, report: SightingReport, now_s: float) -> None:
+    def _receive_report(self, gateway: int, report: AttachmentReport, now_s: float) -> None:
         handhelds = report.list_reachable_handhelds()
         repeated_handhelds = set(self.dispatcher.list_message_destinations())
         self.dispatcher.repeat_packets(handhelds, now_s)
         for handheld in filter(None, map(self._channel.roster.get_member, handhelds)):
-            self.dispatcher.record_location(handheld.short_address, gateway)
+            self.dispatcher.record_serving_gateway(handheld.short_address, gateway)
             age_s = now_s - self._message_times_s.get(handheld.short_address, -math.inf)
             if age_s > _CROSSING_TIME_S and handheld.short_address not in repeated_handhelds:
                 self._resend_pending(handheld.address, now_s)

@@ -21,7 +21,7 @@ from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_digest
 from ridgemesh.radio.routing.forwarder import Forwarder
 from ridgemesh.radio.routing.handheld import HandheldRouter
-from ridgemesh.radio.routing.locations import Presence
+from ridgemesh.radio.routing.handheld_routes import Presence
 from ridgemesh.radio.routing.peers import PeerGateways, PeerPort
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
@@ -189,7 +189,7 @@ class RadioNetwork:
     def list_route(self, destination: int) -> list[int]:
         """Return the nodes from this relay to a relay or handheld below it, both included, or nothing."""
         router = self._get_relay_router()
-        if (record := router.locations.get_record(destination)) and router.has_route(destination):
+        if (record := router.handheld_routes.get_record(destination)) and router.has_route(destination):
             return [*router.tree.find_path(record.relay), destination]
         return router.tree.find_path(destination)
 
@@ -199,7 +199,7 @@ class RadioNetwork:
 
     def remove_route(self, short_address: int, now_s: float) -> list[Packet]:
         """Note that another gateway serves the handheld, and give back the packets that it can take over."""
-        self._get_relay_router().locations.set_presence(short_address, Presence.DEPARTED)
+        self._get_relay_router().handheld_routes.set_presence(short_address, Presence.DEPARTED)
         queue = self._link.queue
         packets = {
             entry: packet

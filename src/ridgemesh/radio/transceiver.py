@@ -91,7 +91,9 @@ class Transceiver:
     def build_frame(self, limit_bytes: int, congestion_level: float, now_s: float) -> tuple[bytes, Frame]:
         """Return the next frame and its fields. Its packets are then in the modem."""
         router, link = self._router, self._link
-        frame = Frame(self._context.own_address, (), link.feedback.list_acks(), link.feedback.list_notices())
+        frame = Frame(
+            self._context.own_address, (), link.feedback.list_acks(), link.feedback.list_indications()
+        )
         if isinstance(router, HandheldRouter):
             kinds = {entry.kind for entry in link.queue.list_entries()}
             router.select_relay(now_s, PacketKind.FRAGMENT in kinds)
@@ -103,7 +105,7 @@ class Transceiver:
                 beacon=router.create_beacon(now_s) if is_due else None,
             )
         while len(encode_frame(frame)) + TAG_BYTES > limit_bytes:  # Only on a radio with a small MTU.
-            frame = frame._replace(acks=frame.acks[:-1], notices=frame.notices[:-1])
+            frame = frame._replace(acks=frame.acks[:-1], indications=frame.indications[:-1])
         room_bytes = limit_bytes - len(encode_frame(frame)) - _RESERVED_BYTES - TAG_BYTES
         entries = select_entries(self._context, link, room_bytes, now_s)
         frame = frame._replace(
@@ -132,7 +134,7 @@ class Transceiver:
             )
             if authenticator.record_own_frame(data, now_s):
                 return data
-            frame = frame._replace(notices=frame.notices[:-1] + self._context.random.randbytes(1))
+            frame = frame._replace(indications=frame.indications[:-1] + self._context.random.randbytes(1))
 
     def receive_frame(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
         """Return the frame if it is authentic and current.

@@ -339,8 +339,8 @@ class Hub:
         address = self._connections[connection_id].session_address
         if address and self.federation.is_in_minority(now_s):
             # The body only brings the packet to the minimum size.
-            notice = BackbonePacket(PacketType.ANNOUNCE, address, b"\0", context=Context.MINORITY_NOTICE)
-            self._forward_packet(connection_id, notice)
+            warning = BackbonePacket(PacketType.ANNOUNCE, address, b"\0", context=Context.MINORITY_WARNING)
+            self._forward_packet(connection_id, warning)
 
     def _schedule_rebroadcast(self, path: Path, now_s: float) -> None:
         due_s = now_s + self._random.uniform(0, REBROADCAST_JITTER_S)

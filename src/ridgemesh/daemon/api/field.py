@@ -20,7 +20,7 @@ from ridgemesh.daemon.api.validation import (
 )
 from ridgemesh.incident import callouts
 from ridgemesh.incident.coordinates import parse_coordinates
-from ridgemesh.incident.markers import MARKER_LIFETIME_S, MarkerReport, list_markers, remove_marker
+from ridgemesh.incident.markers import MARKER_LIFETIME_S, StoredMarker, list_markers, remove_marker
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
     InboxMessage,
@@ -137,7 +137,7 @@ class FieldApi:
             "own_answer": self._mailbox.format_outbox_message(answer) if answer else None,
         }
 
-    def _format_marker(self, report: MarkerReport) -> MarkerRecord:
+    def _format_marker(self, report: StoredMarker) -> MarkerRecord:
         return MarkerRecord(
             address=report.author.hex(),
             call_sign=format_call_sign(report.author, self._context.roster),

@@ -167,7 +167,7 @@ class OutboundForwarder:
 
     def _record_source(self, handheld: Member, packet: Packet, now_s: float) -> LocalEntry:
         previous_entry = self._whitelist.get_local(handheld.address)
-        entry = self._attachments.record_sighting(handheld, packet, now_s)
+        entry = self._attachments.record_observation(handheld, packet, now_s)
         self._paths.observe_packet(handheld, packet, previous_entry, entry, now_s)
         if previous_entry is None or not previous_entry.is_attached:
             self._router.dispatcher.repeat_packets([handheld.short_address], now_s)

@@ -49,6 +49,6 @@ class RetransmissionLimiter:
                 self._stop_retries(packet)
 
     def observe_outbound_packet(self, packet: Packet) -> None:
-        """Restore the allowance of a handheld that proves a message: what it received was no junk."""
+        """Restore the allowance of a handheld that proves a message: what it received was valid."""
         if packet.kind is PacketKind.OUTSIDER_PROOF:
             self._limiter.reset_allowance(_TRANSMISSION_LIMIT, packet.source.to_bytes(2))

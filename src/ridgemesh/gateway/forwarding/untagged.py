@@ -2,7 +2,7 @@
 
 Each class of packets has a guaranteed share for every handheld, drawn from a pool of the whole gateway.
 Beyond that share, possible replies take spare airtime for as long as the radio has any, unless they turn
-out to be junk.
+out to be a flood.
 """
 
 from collections.abc import Callable
@@ -14,7 +14,7 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import Packet, PacketKind
-from ridgemesh.gateway.forwarding.junk_detector import JunkDetector
+from ridgemesh.gateway.forwarding.flood_detector import FloodDetector
 from ridgemesh.gateway.forwarding.limiter import SLOT_BYTES, Limit, RateLimiter
 from ridgemesh.gateway.forwarding.retransmissions import FRAME_OVERHEAD_BYTES, is_link_request
 from ridgemesh.gateway.forwarding.retries import RetryDetector
@@ -22,7 +22,7 @@ from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES
 from ridgemesh.gateway.whitelist.filter import Verdict
 from ridgemesh.radio.payloads import LinkData, LinkProof, parse_payload
 
-# Junk for handhelds without a contact can exhaust only the open pool.
+# A flood for handhelds without a contact can exhaust only the open pool.
 _OPEN_POOL = Limit(b"open", 0.06, 24)
 _RESERVED_POOL = Limit(b"reserved", 0.15, 90)
 # The next two hops of a packet keep the gateway from transmitting for twice as long again.
@@ -51,13 +51,13 @@ class TrafficClass(Enum):
 
 
 class UntaggedAirtime:
-    STATE_BYTES = _SLOT_COUNT * SLOT_BYTES + JunkDetector.STATE_BYTES
+    STATE_BYTES = _SLOT_COUNT * SLOT_BYTES + FloodDetector.STATE_BYTES
 
     def __init__(self, arena: Arena, parameters: RadioParameters) -> None:
         self._parameters = parameters
         self._pools = RateLimiter(arena, "airtime_pools", _POOL_COUNT)
         self.limits = RateLimiter(arena, "airtime_limits", _SLOT_COUNT - _POOL_COUNT)
-        self._junk = JunkDetector(arena)
+        self._flood_detector = FloodDetector(arena)
         self.retries = RetryDetector(self.limits)
 
     def admit_packet(
@@ -71,7 +71,7 @@ class UntaggedAirtime:
         """Call `send_packet` if there is airtime for `packet`, and charge it if the radio takes it."""
         (limit, pool), key = traffic_class.value, packet.destination.to_bytes(2)
         cost_s = self._compute_cost_s(packet)
-        may_use_spare = pool is _RESERVED_POOL and not self._junk.record_arrival(
+        may_use_spare = pool is _RESERVED_POOL and not self._flood_detector.record_arrival(
             _compute_flow_id(packet.destination, traffic_class), cost_s, now_s
         )
         if not self._has_guaranteed_share(limit, pool, key, cost_s, now_s):
@@ -90,18 +90,20 @@ class UntaggedAirtime:
         return verdict
 
     def record_malformed_packet(self, handheld: int, now_s: float) -> None:
-        """Note that a flood continues. Most junk has no valid size, so the rest of it leaves long gaps."""
-        self._junk.record_arrival(_compute_flow_id(handheld, TrafficClass.DATA_AFTER_CONTACT), 0, now_s)
+        """Note that a flood continues. Few of its packets have a valid size, and those have long gaps."""
+        self._flood_detector.record_arrival(
+            _compute_flow_id(handheld, TrafficClass.DATA_AFTER_CONTACT), 0, now_s
+        )
 
     def observe_outbound_packet(self, packet: Packet) -> None:
         """Restore the spare airtime of a handheld that answers what it has received."""
         self.retries.observe_outbound_packet(packet)
         for traffic_class in _list_answered_classes(packet):
-            self._junk.record_proof(_compute_flow_id(packet.source, traffic_class))
+            self._flood_detector.record_proof(_compute_flow_id(packet.source, traffic_class))
 
     def _compute_cost_s(self, packet: Packet) -> float:
         cost_s = self._parameters.get_airtime_s(len(packet.payload) + FRAME_OVERHEAD_BYTES)
-        if is_link_request(packet):  # Even a junk request is answered.
+        if is_link_request(packet):  # Even a forged request is answered.
             cost_s += self._parameters.get_airtime_s(_LINK_ACCEPT_BYTES + FRAME_OVERHEAD_BYTES)
         return cost_s
 

@@ -1,8 +1,8 @@
 """Which gateway serves each handheld: the one that heard it last. A change costs no airtime.
 
 A gateway that hears a handheld which it does not serve attaches it, and tells the adjacent gateways. The
-former server concedes and keeps a pointer to the new one. If such a notice is lost, two gateways serve the
-handheld until one of them reports the age of its sighting: when it comes online, or gets a retry.
+former server concedes and keeps a pointer to the new one. If such a report is lost, two gateways serve the
+handheld until one of them reports the age of its observation: when it comes online, or gets a retry.
 
 A relay that joins a tree lists its handhelds, some of which may have left unheard. Such a claim fails if the
 server reaches the handheld through another relay.
@@ -16,7 +16,7 @@ from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.gateway.peers.channel import PeerChannel
-from ridgemesh.gateway.peers.messages import RECENT_SIGHTING_S, Sighting, SightingReport
+from ridgemesh.gateway.peers.messages import RECENT_OBSERVATION_S, AttachmentReport, Observation
 from ridgemesh.gateway.whitelist.entries import (
     LOCAL_LIFETIME_TICKS,
     REPLY_LIFETIME_TICKS,
@@ -29,9 +29,9 @@ from ridgemesh.gateway.whitelist.tables import LOCAL_REFRESH_TICKS, Mention, Whi
 
 CONGESTED_BACKLOG_BYTES = 1500  # With the next two hops, this occupies the channel for over 36 s.
 
-# Sightings that are closer than the backbone's latency have no known order. The lower short address wins.
+# Observations that are closer than the backbone's latency have no known order. The lower short address wins.
 _TIE_S = 1.0
-_LISTED_AGE_S = 5.0  # Lets the server answer a listing with a newer sighting.
+_LISTED_AGE_S = 5.0  # Lets the server answer a listing with a newer observation.
 _REPORT_INTERVAL_PER_RECIPIENT_S = 0.05
 _RETRY_DELAY_MIN_S = 10.0  # An earlier message belongs to the same burst.
 _CONTACT_LIFETIME_S = (REPLY_LIFETIME_TICKS - 1) * TICK_S
@@ -89,7 +89,7 @@ class Attachments:
     def is_radio_congested(self) -> bool:
         return self.radio.queued_bytes > CONGESTED_BACKLOG_BYTES
 
-    def record_sighting(self, handheld: Member, packet: Packet, now_s: float) -> LocalEntry:
+    def record_observation(self, handheld: Member, packet: Packet, now_s: float) -> LocalEntry:
         """Store that the radio has delivered a `packet` that names `handheld`.
 
         May raise `MentionRefusedError`.
@@ -105,7 +105,7 @@ class Attachments:
         if (
             packet.kind == PacketKind.ATTACH
             or (is_claim and self._get_age_s(short_address, entry, now_s) > TICK_S)
-            or unanswered_s > RECENT_SIGHTING_S
+            or unanswered_s > RECENT_OBSERVATION_S
         ):
             self._schedule_report(entry, now_s)
         if is_claim or entry.lifetime_ticks <= LOCAL_LIFETIME_TICKS - LOCAL_REFRESH_TICKS:
@@ -115,10 +115,10 @@ class Attachments:
         self._whitelist.record_mentions([mention], None, packet.is_emergency, now_s)
         cache.remove_fact(Fact.UNANSWERED_MESSAGE, short_address)
         age_s = _LISTED_AGE_S if listing_relay else 0
-        cache.set_time(Fact.SIGHTING, short_address, now_s - age_s)
+        cache.set_time(Fact.OBSERVATION, short_address, now_s - age_s)
         if is_claim or packet.kind == PacketKind.ATTACH:
-            cache.remove_fact(Fact.LOCATION, short_address)
-            claim = SightingReport([Sighting(short_address, age_s)], listing_relay=listing_relay)
+            cache.remove_fact(Fact.SERVING_GATEWAY, short_address)
+            claim = AttachmentReport([Observation(short_address, age_s)], listing_relay=listing_relay)
             self._send_report(self._channel.list_adjacent_gateways(), claim, now_s)
         return entry
 
@@ -128,7 +128,8 @@ class Attachments:
         if unanswered_s < 0:
             self._cache.set_time(Fact.UNANSWERED_MESSAGE, handheld, now_s)
         elif (
-            unanswered_s > _RETRY_DELAY_MIN_S and self._get_age_s(handheld, entry, now_s) >= RECENT_SIGHTING_S
+            unanswered_s > _RETRY_DELAY_MIN_S
+            and self._get_age_s(handheld, entry, now_s) >= RECENT_OBSERVATION_S
         ):
             self._schedule_report(entry, now_s)
             self._update_entry(handheld, entry, now_s)
@@ -137,7 +138,7 @@ class Attachments:
         entry.is_attached = server == self._channel.own_short_address
         if not entry.is_attached:
             entry.peer = server
-            self._cache.set_value(Fact.LOCATION, handheld, server)
+            self._cache.set_value(Fact.SERVING_GATEWAY, handheld, server)
         self._update_entry(handheld, entry, now_s)
 
     def record_outsider_contact(self, handheld: Member, entry: LocalEntry, now_s: float) -> None:
@@ -164,28 +165,28 @@ class Attachments:
 
         The `server` to which it forwards now may still claim the handheld, so that one is told too.
         """
-        sighting = Sighting(handheld, self._get_age_s(handheld, entry, now_s))
+        observation = Observation(handheld, self._get_age_s(handheld, entry, now_s))
         peers = sorted({owner, server} - {0, self._channel.own_short_address})
-        self._send_report(peers, SightingReport([sighting], lease_ticks=entry.lifetime_ticks), now_s)
+        self._send_report(peers, AttachmentReport([observation], lease_ticks=entry.lifetime_ticks), now_s)
 
     def report_all_handhelds(self, has_come_online: bool, now_s: float) -> None:
-        """Tell the other gateways, which answer with newer sightings, and once online coordinators too."""
+        """Tell the other gateways, which answer with newer observations, and once online coordinators too."""
         recipients = self._list_all_members() if has_come_online else self._channel.list_peers()
-        if (sightings := self._take_sightings(-1, now_s)) or has_come_online:
-            self._send_report(recipients, SightingReport(sightings, has_come_online), now_s)
+        if (observations := self._take_observations(-1, now_s)) or has_come_online:
+            self._send_report(recipients, AttachmentReport(observations, has_come_online), now_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self.timer_s:
             self.timer_s = math.inf
-            if sightings := self._take_sightings(_REPORT_MASK, now_s):
+            if observations := self._take_observations(_REPORT_MASK, now_s):
                 recipients = self._list_all_members()
                 self._report_allowed_s = now_s + len(recipients) * _REPORT_INTERVAL_PER_RECIPIENT_S
-                self._send_report(recipients, SightingReport(sightings), now_s)
+                self._send_report(recipients, AttachmentReport(observations), now_s)
 
     def receive_report(
-        self, peer: int, report: SightingReport, is_online: bool, now_s: float
+        self, peer: int, report: AttachmentReport, is_online: bool, now_s: float
     ) -> list[Packet]:
-        """Concede the handhelds that `peer` has heard later, and answer with the sightings of the others.
+        """Concede the handhelds that `peer` has heard later, and answer with the observations of the others.
 
         An empty answer tells `peer` that the two gateways are adjacent. Routes stay unless `is_online`,
         because until then this radio may be the relay through which `peer` hears the handhelds.
@@ -193,24 +194,24 @@ class Attachments:
         """
         was_adjacent = peer in self._channel.list_adjacent_gateways()
         shares_handheld = False
-        newer_sightings = []
+        newer_observations = []
         packets = []
-        for sighting in report.sightings:
-            handheld, entry = sighting.handheld, self.get_entry(sighting.handheld)
+        for observation in report.observations:
+            handheld, entry = observation.handheld, self.get_entry(observation.handheld)
             shares_handheld |= entry is not None
             if entry and entry.is_attached and is_online and self._has_other_relay(handheld, report):
-                self._cache.set_time(Fact.SIGHTING, handheld, now_s)
+                self._cache.set_time(Fact.OBSERVATION, handheld, now_s)
             if entry is None:
                 if (
                     is_online
-                    and sighting.is_recent
+                    and observation.is_recent
                     and self._channel.roster.get_role(handheld) is Role.HANDHELD
                 ):
-                    self._cache.remove_fact(Fact.LOCATION, handheld)
+                    self._cache.remove_fact(Fact.SERVING_GATEWAY, handheld)
                     packets += self.radio.remove_route(handheld, now_s)  # A route can outlast the lease.
-            elif entry.is_attached and not self._is_superseded(entry, peer, sighting, now_s):
-                newer_sightings.append(Sighting(handheld, self._get_age_s(handheld, entry, now_s)))
-            elif entry.is_attached or sighting.is_recent or report.lease_ticks:
+            elif entry.is_attached and not self._is_superseded(entry, peer, observation, now_s):
+                newer_observations.append(Observation(handheld, self._get_age_s(handheld, entry, now_s)))
+            elif entry.is_attached or observation.is_recent or report.lease_ticks:
                 if entry.is_attached and entry.has_outsider_contact:
                     self._send_outsider_contact([peer], handheld, now_s)
                 entry.lifetime_ticks = max(
@@ -219,38 +220,40 @@ class Attachments:
                 self.record_server(handheld, entry, peer, now_s)
                 if is_online:
                     packets += self.radio.remove_route(handheld, now_s)
-        if shares_handheld or report == SightingReport():
+        if shares_handheld or report == AttachmentReport():
             self._channel.add_adjacent_gateway(peer)
-        if newer_sightings or (report.has_come_online if was_adjacent else shares_handheld):
-            self._send_report([peer], SightingReport(newer_sightings), now_s)
+        if newer_observations or (report.has_come_online if was_adjacent else shares_handheld):
+            self._send_report([peer], AttachmentReport(newer_observations), now_s)
         return packets
 
-    def _has_other_relay(self, handheld: int, report: SightingReport) -> bool:
+    def _has_other_relay(self, handheld: int, report: AttachmentReport) -> bool:
         relay = report.listing_relay
         return relay != 0 and self.radio.get_working_relay(handheld) not in (0, relay)
 
-    def _is_superseded(self, entry: LocalEntry, peer: int, sighting: Sighting, now_s: float) -> bool:
-        difference_s = self._get_age_s(sighting.handheld, entry, now_s) - sighting.age_s
+    def _is_superseded(self, entry: LocalEntry, peer: int, observation: Observation, now_s: float) -> bool:
+        difference_s = self._get_age_s(observation.handheld, entry, now_s) - observation.age_s
         return difference_s > (-_TIE_S if peer < self._channel.own_short_address else _TIE_S)
 
     def _get_age_s(self, handheld: int, entry: LocalEntry, now_s: float) -> float:
         """Fall back on the lease. It stopped while the gateway was off, so a restored one is oldest."""
         age_ticks = LOCAL_LIFETIME_TICKS * (1 if entry.is_heard else 2) - entry.lifetime_ticks
-        return self._cache.get_age_s(Fact.SIGHTING, handheld, now_s, RECENT_SIGHTING_S + age_ticks * TICK_S)
+        return self._cache.get_age_s(
+            Fact.OBSERVATION, handheld, now_s, RECENT_OBSERVATION_S + age_ticks * TICK_S
+        )
 
     def _schedule_report(self, entry: LocalEntry, now_s: float) -> None:
         entry.is_report_due = True
         self.timer_s = max(now_s, self._report_allowed_s)
 
-    def _take_sightings(self, mask: int, now_s: float) -> list[Sighting]:
-        sightings = []
+    def _take_observations(self, mask: int, now_s: float) -> list[Observation]:
+        observations = []
         for handheld, entry in self._iterate_handhelds(mask):
             if entry.is_report_due:
                 entry.is_report_due = False
                 self._update_entry(handheld, entry, now_s)
             if entry.is_attached:
-                sightings.append(Sighting(handheld, self._get_age_s(handheld, entry, now_s)))
-        return sightings
+                observations.append(Observation(handheld, self._get_age_s(handheld, entry, now_s)))
+        return observations
 
     def _iterate_handhelds(self, mask: int) -> Iterable[tuple[int, LocalEntry]]:
         for address, entry in self._whitelist.iterate_locals(mask):
@@ -264,9 +267,9 @@ class Attachments:
         address = self._channel.roster.read_record(handheld).address
         self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
 
-    def _send_report(self, recipients: list[int], report: SightingReport, now_s: float) -> None:
+    def _send_report(self, recipients: list[int], report: AttachmentReport, now_s: float) -> None:
         for content in report.encode_messages():
-            self._channel.send_to_members(recipients, MessageType.SIGHTINGS, content, now_s)
+            self._channel.send_to_members(recipients, MessageType.OBSERVATIONS, content, now_s)
 
     def _send_outsider_contact(self, peers: list[int], handheld: int, now_s: float) -> None:
         age_s = min(self._cache.get_age_s(Fact.OUTSIDER_CONTACT, handheld, now_s, 0), _CONTACT_LIFETIME_S)

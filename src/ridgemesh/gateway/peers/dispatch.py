@@ -40,10 +40,10 @@ class DeliveryState(Protocol):
 
     def store_deliveries(self, deliveries: list[PendingDelivery]) -> None: ...
 
-    def get_location(self, handheld: int) -> int:
+    def get_serving_gateway(self, handheld: int) -> int:
         """Return the gateway that last had `handheld`, or 0."""
 
-    def set_location(self, handheld: int, gateway: int) -> None: ...
+    def set_serving_gateway(self, handheld: int, gateway: int) -> None: ...
 
 
 class CoordinatorDeliveryState:
@@ -51,7 +51,7 @@ class CoordinatorDeliveryState:
 
     def __init__(self) -> None:
         self._deliveries: list[PendingDelivery] = []
-        self._locations: dict[int, int] = {}
+        self._serving_gateways: dict[int, int] = {}
 
     def load_deliveries(self) -> list[PendingDelivery]:
         return self._deliveries
@@ -59,11 +59,11 @@ class CoordinatorDeliveryState:
     def store_deliveries(self, deliveries: list[PendingDelivery]) -> None:
         self._deliveries = deliveries[-_COORDINATOR_PENDING_COUNT_MAX:]
 
-    def get_location(self, handheld: int) -> int:
-        return self._locations.get(handheld, 0)
+    def get_serving_gateway(self, handheld: int) -> int:
+        return self._serving_gateways.get(handheld, 0)
 
-    def set_location(self, handheld: int, gateway: int) -> None:
-        self._locations[handheld] = gateway
+    def set_serving_gateway(self, handheld: int, gateway: int) -> None:
+        self._serving_gateways[handheld] = gateway
 
 
 class Dispatcher:
@@ -92,17 +92,17 @@ class Dispatcher:
         others = [other for other in self._state.load_deliveries() if other.packet != pending.packet]
         self._store_deliveries([*others, pending])
 
-    def record_location(self, handheld: int, gateway: int) -> None:
+    def record_serving_gateway(self, handheld: int, gateway: int) -> None:
         get_role = self._channel.roster.get_role
         if (get_role(handheld), get_role(gateway)) == (Role.HANDHELD, Role.GATEWAY):
-            self._state.set_location(handheld, gateway)
+            self._state.set_serving_gateway(handheld, gateway)
 
     def receive_result(self, sender: int, content: bytes, now_s: float) -> None:
         delivery_id, destination, result, retry_delay_s = parse_result(content)
         if result != Result.UNKNOWN:
-            self.record_location(destination, sender)
-        elif self._state.get_location(destination):
-            self._state.set_location(destination, 0)
+            self.record_serving_gateway(destination, sender)
+        elif self._state.get_serving_gateway(destination):
+            self._state.set_serving_gateway(destination, 0)
         deliveries = self._state.load_deliveries()
         for pending in [pending for pending in deliveries if pending.delivery_id == delivery_id]:
             if result == Result.ACCEPTED:
@@ -169,7 +169,7 @@ class Dispatcher:
             recipients = channel.roster.list_short_addresses(Role.COORDINATOR)
         elif channel.roster.get_role(destination) is Role.COORDINATOR:
             recipients = [destination]
-        elif not flags & DeliveryFlag.SEARCH and (gateway := self._state.get_location(destination)):
+        elif not flags & DeliveryFlag.SEARCH and (gateway := self._state.get_serving_gateway(destination)):
             recipients = [gateway]
         else:
             recipients = channel.roster.list_short_addresses(Role.GATEWAY)

@@ -9,16 +9,16 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX, Packet, PacketKind
 
 MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF)
-RECENT_SIGHTING_S = 60.0
+RECENT_OBSERVATION_S = 60.0
 RETRY_DELAY_MAX_S = 255
 
 _RADIO_PACKET_HEADER = struct.Struct(">BHH?")  # kind, source, destination, is_emergency
 RADIO_PACKET_BYTES_MAX = _RADIO_PACKET_HEADER.size + PAYLOAD_BYTES_MAX
 _DELIVERY_HEADER = struct.Struct(">HIBB")  # The fields of `Delivery` before its packet.
 _DELIVERY_RESULT = struct.Struct(">IHBB")
-_REPORT_HEADER = struct.Struct(">?BH")  # The fields of `SightingReport` after its sightings.
-_SIGHTING = struct.Struct(">Hf")
-_SIGHTINGS_PER_MESSAGE = 64  # Keeps a message within the backbone's MTU.
+_REPORT_HEADER = struct.Struct(">?BH")  # The fields of `AttachmentReport` after its observations.
+_OBSERVATION = struct.Struct(">Hf")
+_OBSERVATIONS_PER_MESSAGE = 64  # Keeps a message within the backbone's MTU.
 
 
 class DeliveryFlag(IntFlag):
@@ -56,7 +56,7 @@ class DeliveryResult(NamedTuple):
         return _DELIVERY_RESULT.pack(*self)
 
 
-class Sighting(NamedTuple):
+class Observation(NamedTuple):
     """The sending gateway serves `handheld`, and heard it `age_s` ago."""
 
     handheld: int
@@ -64,11 +64,11 @@ class Sighting(NamedTuple):
 
     @property
     def is_recent(self) -> bool:
-        return self.age_s < RECENT_SIGHTING_S
+        return self.age_s < RECENT_OBSERVATION_S
 
 
-class SightingReport(NamedTuple):
-    sightings: Sequence[Sighting] = ()
+class AttachmentReport(NamedTuple):
+    observations: Sequence[Observation] = ()
     has_come_online: bool = False
     lease_ticks: int = 0  # For the owner of the hub path, whose entry must last as long as the sender's.
     listing_relay: int = 0  # The relay that listed the handhelds, if they were not heard themselves.
@@ -76,21 +76,23 @@ class SightingReport(NamedTuple):
     def list_reachable_handhelds(self) -> list[int]:
         """Return the handhelds for which a sender should repeat its pending packets."""
         return [
-            sighting.handheld for sighting in self.sightings if self.has_come_online or sighting.is_recent
+            observation.handheld
+            for observation in self.observations
+            if self.has_come_online or observation.is_recent
         ]
 
     def encode_messages(self) -> list[bytes]:
-        records = [_SIGHTING.pack(*sighting) for sighting in self.sightings] or [b""]
+        records = [_OBSERVATION.pack(*observation) for observation in self.observations] or [b""]
         return [
-            _REPORT_HEADER.pack(*self[1:]) + b"".join(records[start : start + _SIGHTINGS_PER_MESSAGE])
-            for start in range(0, len(records), _SIGHTINGS_PER_MESSAGE)
+            _REPORT_HEADER.pack(*self[1:]) + b"".join(records[start : start + _OBSERVATIONS_PER_MESSAGE])
+            for start in range(0, len(records), _OBSERVATIONS_PER_MESSAGE)
         ]
 
 
-def parse_report(content: bytes) -> SightingReport:
+def parse_report(content: bytes) -> AttachmentReport:
     """May raise `struct.error`, as `parse_delivery` does."""
-    sightings = tuple(map(Sighting._make, _SIGHTING.iter_unpack(content[_REPORT_HEADER.size :])))
-    return SightingReport(sightings, *_REPORT_HEADER.unpack_from(content))
+    observations = tuple(map(Observation._make, _OBSERVATION.iter_unpack(content[_REPORT_HEADER.size :])))
+    return AttachmentReport(observations, *_REPORT_HEADER.unpack_from(content))
 
 
 def parse_result(content: bytes) -> DeliveryResult:

@@ -55,17 +55,17 @@ class DeliveryRouter:
     def store_deliveries(self, deliveries: list[PendingDelivery]) -> None:
         for pending in self._hold_queue.store_deliveries(deliveries):
             # Without the copy, no timeout would show that this gateway has died.
-            self.set_location(pending.packet.destination, 0)
+            self.set_serving_gateway(pending.packet.destination, 0)
 
-    def get_location(self, handheld: int) -> int:
-        gateway = self._cache.get_value(Fact.LOCATION, handheld)
+    def get_serving_gateway(self, handheld: int) -> int:
+        gateway = self._cache.get_value(Fact.SERVING_GATEWAY, handheld)
         if gateway is None and (entry := self._attachments.get_entry(handheld)) and not entry.is_attached:
             return entry.peer
         return gateway or 0
 
-    def set_location(self, handheld: int, gateway: int) -> None:
+    def set_serving_gateway(self, handheld: int, gateway: int) -> None:
         if gateway != self._channel.own_short_address:
-            self._cache.set_value(Fact.LOCATION, handheld, gateway)
+            self._cache.set_value(Fact.SERVING_GATEWAY, handheld, gateway)
 
     def send_to_handheld(self, packet: Packet, now_s: float) -> Verdict:
         """Queue an outsider's packet or a refusal on the radio, or send it to the serving gateway."""
@@ -120,7 +120,7 @@ class DeliveryRouter:
 
     def _accept_delivery(self, delivery: Delivery, entry: LocalEntry, now_s: float) -> Verdict:
         packet, accepted_ids = delivery.packet, self._accepted_ids
-        self.dispatcher.record_location(packet.source, delivery.origin)
+        self.dispatcher.record_serving_gateway(packet.source, delivery.origin)
         if packet.kind == PacketKind.PROOF and not delivery.flags & DeliveryFlag.ALTERNATIVE:
             packet = packet._replace(source=UPLINK_ADDRESS)  # The handheld knows who has to sign it.
         if delivery.delivery_id not in accepted_ids:

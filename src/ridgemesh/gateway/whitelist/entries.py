@@ -111,7 +111,7 @@ class LocalEntry(_BitFields):
 
     @property
     def may_await_outsider(self) -> bool:
-        """The notice of a contact through another gateway can be lost, so a moved handheld has one."""
+        """The report of a contact through another gateway can be lost, so a moved handheld has one."""
         return bool(self.has_outsider_contact or (self.peer and not self.is_attached))
 
 

@@ -7,16 +7,17 @@ from ridgemesh.gateway.whitelist.hash_table import HashTable
 
 _VALUE_BYTES = 3  # A table row then holds exactly three records.
 _VALUE_RANGE = 1 << 8 * _VALUE_BYTES
-_RECORD_COUNT_MAX = 1500  # A sighting and a location for each of 600 handhelds, and 300 other facts.
+# An observation and a serving gateway for each of 600 handhelds, and 300 other facts.
+_RECORD_COUNT_MAX = 1500
 FACT_BYTES_MAX = _RECORD_COUNT_MAX * (KEY_BYTES + _VALUE_BYTES)
 _TICKS_PER_S = 8  # Times wrap after 24 days.
 _SHORT_ADDRESS_BITS = 13
 
 
 class Fact(IntEnum):
-    LOCATION = 1  # The other gateway that last had the handheld. All others are times.
-    SIGHTING = 2
-    UNANSWERED_MESSAGE = 3  # The first one that was transmitted since the sighting.
+    SERVING_GATEWAY = 1  # The other gateway that last had the handheld. All others are times.
+    OBSERVATION = 2
+    UNANSWERED_MESSAGE = 3  # The first one that was transmitted since the observation.
     OUTSIDER_CONTACT = 4
     ANNOUNCE_REQUEST = 5
 

@@ -10,8 +10,8 @@ from ridgemesh.crypto.identity import ADDRESS_BYTES
 BUCKET_COUNT = 256
 CAPACITY_MAX = 0xFFFF
 SUFFIX_BYTES = ADDRESS_BYTES - 1
-PAGE_ROW_COUNT = 50
-LENT_PAGE_COUNT_MAX = 16  # 12,000 bytes, which take the radio about five minutes.
+BLOCK_ROW_COUNT = 50
+LENT_BLOCK_COUNT_MAX = 16  # 12,000 bytes, which take the radio about five minutes.
 
 
 def compute_table_bytes(capacity: int, value_bits: int, spare_row_count: int = 0) -> int:
@@ -144,9 +144,9 @@ class HashTable:
 
 
 class LendingHashTable(HashTable):
-    """Keeps its rows behind a `region` of `own_row_count` spare rows, to which it lends unused pages.
+    """Keeps its rows behind a `region` of `own_row_count` spare rows, to which it lends unused blocks.
 
-    It lends only the pages that neither its entries nor `cache_bytes` at its end need. A growing table
+    It lends only the blocks that neither its entries nor `cache_bytes` at its end need. A growing table
     therefore takes them back long before it has to have them, which gives the borrower time to drain.
     """
 
@@ -181,8 +181,8 @@ class LendingHashTable(HashTable):
 
     def _resize_region(self) -> None:
         unused_row_count = max(0, self.capacity - len(self) - 1 - self._cache_row_count)
-        page_count = min(unused_row_count // PAGE_ROW_COUNT, LENT_PAGE_COUNT_MAX)
-        row_count = self._own_row_count + page_count * PAGE_ROW_COUNT
+        block_count = min(unused_row_count // BLOCK_ROW_COUNT, LENT_BLOCK_COUNT_MAX)
+        row_count = self._own_row_count + block_count * BLOCK_ROW_COUNT
         self.region.limit_bytes = row_count * self.row_bytes
         if row_delta := max(row_count, _count_rows(self.region.used_bytes)) - self.index[0]:
             start, distance = self.index[0] * self.row_bytes, row_delta * self.row_bytes

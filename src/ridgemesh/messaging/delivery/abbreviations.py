@@ -17,8 +17,8 @@ from ridgemesh.messaging.delivery.records import (
     ID_PREFIX_BYTES,
     MESSAGE_HEADER_BYTES,
     SEQUENCE_COUNT,
+    FragmentStatusRecord,
     MessageRecord,
-    ReportRecord,
     create_location,
     encode_compressed_text,
     encode_record,
@@ -29,7 +29,7 @@ from ridgemesh.messaging.model import Location, OutboxMessage
 from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
 from ridgemesh.messaging.store.positions import find_newest_location, list_fixes_since_proof
 
-REJECTION = ReportRecord(bytes(ID_PREFIX_BYTES), 0, 0)
+REJECTION = FragmentStatusRecord(bytes(ID_PREFIX_BYTES), 0, 0)
 SUSPENSION_S = 3600.0  # A pair whose clocks disagree takes one more round trip in this time.
 
 _REJECTION_INTERVAL_S = 28.0  # Below the shortest timeout, so that each retry is answered.

@@ -9,8 +9,8 @@ from ridgemesh.messaging.delivery.records import (
     FRAGMENT_DATA_BYTES,
     ROUND_COUNT,
     FragmentRecord,
+    FragmentStatusRecord,
     QueryRecord,
-    ReportRecord,
     encode_record,
     set_variant,
 )
@@ -50,13 +50,13 @@ class AttemptPlanner:
             return self._create_fragments()
         return [set_variant(self._plaintext, self._round_number if self._is_emergency else 0)]
 
-    def is_report_current(self, report: ReportRecord) -> bool:
-        """Return whether `report` answers an unanswered attempt: a round trip can outlast several."""
-        return (self._round_number - report.round_number) % ROUND_COUNT < self._unanswered_count
+    def is_status_current(self, status: FragmentStatusRecord) -> bool:
+        """Return whether `status` answers an unanswered attempt: a round trip can outlast several."""
+        return (self._round_number - status.round_number) % ROUND_COUNT < self._unanswered_count
 
-    def apply_report(self, report: ReportRecord) -> bool:
+    def apply_status(self, status: FragmentStatusRecord) -> bool:
         """Replace the known mask, as a recipient that restarts loses fragments. Return whether it grew."""
-        received_mask = report.received_mask % (1 << self._fragment_count)
+        received_mask = status.received_mask % (1 << self._fragment_count)
         has_progressed = received_mask.bit_count() > self._received_mask.bit_count()
         self._received_mask, self._unanswered_count = received_mask, 0
         return has_progressed

@@ -26,10 +26,10 @@ from ridgemesh.messaging.delivery.records import (
     SEQUENCE_COUNT,
     EnvelopeHeader,
     FragmentRecord,
+    FragmentStatusRecord,
     MessageRecord,
     QueryRecord,
     Record,
-    ReportRecord,
     encode_canonical_message,
     encode_record,
     parse_message_record,
@@ -286,32 +286,32 @@ class MemberExchange:
                 )
             case FragmentRecord() | QueryRecord():
                 return self._receive_fragment_or_query(reception, record, now_s)
-            case ReportRecord():
-                self._receive_report(reception.sender, record, now_s)
+            case FragmentStatusRecord():
+                self._receive_fragment_status(reception.sender, record, now_s)
         return None
 
-    def _receive_report(self, sender: Member, report: ReportRecord, now_s: float) -> None:
-        for address in list_recipient_addresses(sender) if report == REJECTION else ():
+    def _receive_fragment_status(self, sender: Member, status: FragmentStatusRecord, now_s: float) -> None:
+        for address in list_recipient_addresses(sender) if status == REJECTION else ():
             if self._abbreviator.suspend_abbreviations(address, now_s):
                 self._outbox.restart_attempts(address, now_s)
-        for message, transfer in self._outbox.find_transfers((report.id_prefix,)):
+        for message, transfer in self._outbox.find_transfers((status.id_prefix,)):
             if (
                 message.recipient in list_recipient_addresses(sender)
                 and isinstance(transfer, MemberTransfer)
-                and transfer.planner.is_report_current(report)
+                and transfer.planner.is_status_current(status)
             ):
                 transfer.unanswered_count = 0
                 if self.command_keys.is_key_missing:  # The next fragments are then for this coordinator.
                     self._context.record_contact(sender.address, self._context.get_utc_s(), is_shared=True)
                 self._outbox.continue_transfer(
-                    message.message_id, transfer.planner.apply_report(report), now_s
+                    message.message_id, transfer.planner.apply_status(status), now_s
                 )
 
     def _receive_fragment_or_query(
         self, reception: _Reception, record: FragmentRecord | QueryRecord, now_s: float
     ) -> Packet | None:
         packet, sender, is_new = reception.packet, reception.sender, False
-        requests_reply = isinstance(record, QueryRecord) or record.requests_report
+        requests_reply = isinstance(record, QueryRecord) or record.requests_status
         store = self._context.store
         message_id = store.find_inbox_id(reception.author.address, record.id_prefix)
         if message_id is None and reception.is_from_command:
@@ -328,10 +328,10 @@ class MemberExchange:
                 reception, message_id, is_new, record.round_number, packet.is_emergency
             )
         reassembly = self._reassemblies.get_reassembly(sender.short_address, record.id_prefix)
-        report = ReportRecord(
+        status = FragmentStatusRecord(
             record.id_prefix, record.round_number, reassembly.received_mask if reassembly else 0
         )
-        return self._create_record_packet(sender, report, packet.is_emergency)
+        return self._create_record_packet(sender, status, packet.is_emergency)
 
     def _save_reassembly(
         self, reception: _Reception, id_prefix: bytes, now_s: float

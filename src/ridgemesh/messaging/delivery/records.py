@@ -1,4 +1,4 @@
-"""The plaintext of member envelopes: messages, fragments, and queries with their reports.
+"""The plaintext of member envelopes: messages, fragments, queries and fragment statuses.
 
 The top three bits of a record's first byte give its type. docs/messaging.md has the layouts.
 """
@@ -82,7 +82,7 @@ class _RecordType(IntEnum):
     COMPRESSED_TEXT = 2
     FRAGMENT = 3
     QUERY = 4
-    REPORT = 5
+    FRAGMENT_STATUS = 5
     NOTICE = 6
     EXTENSION = 7  # Rare fields that precede a message, or an `EnvelopeHeader`.
 
@@ -121,20 +121,20 @@ class FragmentRecord(NamedTuple):
 
     id_prefix: bytes
     round_number: int
-    requests_report: bool
+    requests_status: bool
     fragment_index: int
     fragment_count: int
     data: bytes
 
 
 class QueryRecord(NamedTuple):
-    """Requests the proof of a message, or a `ReportRecord` if the message is not saved."""
+    """Requests the proof of a message, or a `FragmentStatusRecord` if the message is not saved."""
 
     id_prefix: bytes
     round_number: int
 
 
-class ReportRecord(NamedTuple):
+class FragmentStatusRecord(NamedTuple):
     """States that a message is not saved. Bit i of `received_mask` is set if fragment i is held."""
 
     id_prefix: bytes
@@ -142,7 +142,7 @@ class ReportRecord(NamedTuple):
     received_mask: int
 
 
-Record = MessageRecord | FragmentRecord | QueryRecord | ReportRecord
+Record = MessageRecord | FragmentRecord | QueryRecord | FragmentStatusRecord
 
 
 class EnvelopeHeader(NamedTuple):
@@ -197,12 +197,12 @@ def encode_record(record: Record) -> bytes:
             encoded = _encode_extension(record) + _encode_shortest_message(record._replace(variant=0))
             return set_variant(encoded, record.variant)
         case FragmentRecord():
-            flags = _RecordType.FRAGMENT << 5 | record.requests_report << 4
+            flags = _RecordType.FRAGMENT << 5 | record.requests_status << 4
             body = bytes([record.fragment_index, record.fragment_count]) + record.data
         case QueryRecord():
             flags, body = _RecordType.QUERY << 5, b""
-        case ReportRecord():
-            flags = _RecordType.REPORT << 5
+        case FragmentStatusRecord():
+            flags = _RecordType.FRAGMENT_STATUS << 5
             body = record.received_mask.to_bytes((record.received_mask.bit_length() + 7) // 8)
     return _CONTROL_HEADER.pack(flags | record.round_number, record.id_prefix) + body
 
@@ -339,8 +339,8 @@ def _parse_control_record(record_type: _RecordType, plaintext: bytes) -> Record:
     round_number, body = flags % ROUND_COUNT, plaintext[_CONTROL_HEADER.size :]
     if record_type is _RecordType.QUERY:
         return QueryRecord(id_prefix, round_number)
-    if record_type is _RecordType.REPORT:
-        return ReportRecord(id_prefix, round_number, int.from_bytes(body))
+    if record_type is _RecordType.FRAGMENT_STATUS:
+        return FragmentStatusRecord(id_prefix, round_number, int.from_bytes(body))
     index, count, data = body[0], body[1], body[2:]
     if not index < count <= FRAGMENT_COUNT_MAX or len(data) > FRAGMENT_DATA_BYTES:
         raise ValueError(f"fragment {index=}, {count=} or size {len(data)} is out of range")

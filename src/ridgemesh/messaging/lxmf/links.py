@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
-from ridgemesh.backbone.link import Link, LinkData, LinkEvent, LinkNotice, LinkState, accept_link, open_link
+from ridgemesh.backbone.link import Link, LinkData, LinkEvent, LinkSignal, LinkState, accept_link, open_link
 from ridgemesh.backbone.packet import BackbonePacket, Context, PacketType, compute_link_id
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import Packet
@@ -71,7 +71,7 @@ class LinkTable:
         event = link.receive_packet(create_link_packet(payload, link.link_id, 0), now_s)
         if isinstance(event, LinkData) and link.peer_public_key is None:
             self._delivery_prefixes.add(payload.link_prefix)
-        if event is LinkNotice.CLOSED and self._context.profile.is_radio:
+        if event is LinkSignal.CLOSED and self._context.profile.is_radio:
             # The gateway cannot authenticate the peer's close, so an empty one releases its entry.
             confirmation = payloads.LinkData(payload.link_prefix, Context.LINK_CLOSE, b"")
             self._packets.append(create_link_packet(confirmation, link.link_id, 0))

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from ridgemesh.backbone.announce import Announce
-from ridgemesh.backbone.link import Link, LinkData, LinkNotice, LinkState
+from ridgemesh.backbone.link import Link, LinkData, LinkSignal, LinkState
 from ridgemesh.backbone.lxmf import LxmfMessage, parse_message
 from ridgemesh.backbone.packet import HASH_BYTES, BackbonePacket, Context, PacketType
 from ridgemesh.core.errors import MalformedPacketError
@@ -97,7 +97,7 @@ class OutsiderExchange:
             case payloads.PathAnnounce():
                 self._receive_key(payload.public_key, parse_path_announce(payload), now_s)
             case payloads.InboundLinkRequest(body):
-                self._reply_links.record_junk(now_s)
+                self._reply_links.record_invalid_packet(now_s)
                 self._links.receive_request(body, now_s)
             case payloads.LinkData() | payloads.LinkProof():
                 self._receive_link_payload(payload, now_s)
@@ -134,7 +134,7 @@ class OutsiderExchange:
             body = restore_mac(identity, body)
             plaintext, token_mode = decrypt_with_identity(identity, body)
         except MalformedPacketError:
-            self._reply_links.record_junk(now_s)
+            self._reply_links.record_invalid_packet(now_s)
             raise
         message = parse_message(identity.address + plaintext)
         packet_hash = BackbonePacket(PacketType.DATA, identity.address, body).compute_hash()
@@ -146,13 +146,13 @@ class OutsiderExchange:
                 self._receive_message(
                     _Reception(parse_message(plaintext), packet_hash, now_s, link=link), now_s
                 )
-            case link, LinkNotice.ESTABLISHED:
+            case link, LinkSignal.ESTABLISHED:
                 self._reply_links.handle_link_established(link, now_s)
                 if link.is_initiator:
                     self._continue_transfers(
                         b"", lambda transfer: transfer.handle_link_established(link), now_s
                     )
-            case link, LinkNotice.IDENTIFIED if link.peer_public_key:
+            case link, LinkSignal.IDENTIFIED if link.peer_public_key:
                 if self._links.find_reply_link(link.peer_public_key) is link:
                     self._outbox.restart_attempts(compute_address(link.peer_public_key), now_s)
             case _, _ if isinstance(payload, payloads.LinkProof) and payload.context == Context.NONE:

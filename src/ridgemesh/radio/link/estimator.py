@@ -39,7 +39,7 @@ _LOST_SUSPICION = 9.2
 _LOST_SILENCE_MIN_S = 60.0
 _JOINT_SILENCE_MIN_S = 145.0
 _RECEPTION_RANGE = 0.4, 0.9
-_PAGE_MISS_COUNT = 3
+_PAGING_MISS_COUNT = 3
 # Costs, in perfect hops.
 _WEAK_LINK_COST = 26.0
 _WEAK_LINK_SCALE_DB = 2.4
@@ -165,7 +165,7 @@ class LinkEstimator:
         load = advertisement.cost, advertisement.interference
         neighbor = Neighbor(frame.sender, *link, frame.sequence, *load, has_uplink, *route)
         if beacon:
-            self.suspect_neighbors(beacon.pages)
+            self.suspect_neighbors(beacon.paging_requests)
             neighbor = self._apply_beacon(neighbor, beacon, now_s)
         self._table.put_record(neighbor)
         if previous and previous.has_uplink and not has_uplink:
@@ -218,7 +218,7 @@ class LinkEstimator:
     def suspect_neighbors(self, addresses: Iterable[int]) -> None:
         """Treat the neighbors among `addresses` as overdue until they are heard again."""
         for neighbor in filter(None, map(self._table.get_record, addresses)):
-            self._table.put_record(neighbor._replace(miss_count=max(neighbor.miss_count, _PAGE_MISS_COUNT)))
+            self._table.put_record(neighbor._replace(miss_count=max(neighbor.miss_count, _PAGING_MISS_COUNT)))
 
     def remove_silent_neighbors(self, now_s: float) -> None:
         self._unverified_mask *= now_s < self._startup_end_s + _LIFETIME_S * self._time_scale

@@ -1,4 +1,4 @@
-"""Acknowledgements and proof notices, which wait for this node's next frames and are sent in several."""
+"""Acknowledgements and proof indications, which wait for this node's next frames and are sent in several."""
 
 import math
 from typing import NamedTuple
@@ -6,14 +6,14 @@ from typing import NamedTuple
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.tables import RecordList
 
-NOTICE_COPY_COUNT = 3
+INDICATION_COPY_COUNT = 3
 
 _CAPACITY = 14
 _CELL_ACK_COPY_COUNT = 2
 _ACK_COPY_COUNT = 3  # A lost acknowledgement costs a whole frame, and a copy 2 bytes.
 
 
-def create_notice(handheld: int) -> int:
+def create_indication(handheld: int) -> int:
     return handheld % 256
 
 
@@ -23,8 +23,8 @@ class _Ack(NamedTuple):
     sent_count: int
 
 
-class _Notice(NamedTuple):
-    notice: int
+class _Indication(NamedTuple):
+    indication: int
     sent_count: int
 
 
@@ -33,7 +33,7 @@ class Feedback:
 
     def __init__(self, context: RadioContext) -> None:
         self._acks = RecordList(context.arena, "radio_acks", _CAPACITY, "H2sB", _Ack)
-        self._notices = RecordList(context.arena, "radio_notices", _CAPACITY, "BB", _Notice)
+        self._indications = RecordList(context.arena, "radio_indications", _CAPACITY, "BB", _Indication)
         self._is_handheld = context.is_handheld
         self.due_s = math.inf
 
@@ -42,11 +42,11 @@ class Feedback:
         self._acks.store_records([_Ack(neighbor, frame_id, 0), *others])
         self.due_s = min(self.due_s, due_s)
 
-    def add_notice(self, handheld: int) -> None:
+    def add_indication(self, handheld: int) -> None:
         """Name `handheld`, whose proof has just been sent. That makes further acknowledgements needless."""
-        notice = create_notice(handheld)
-        others = [other for other in self._notices.read_records() if other.notice != notice]
-        self._notices.store_records([_Notice(notice, 0), *others])
+        indication = create_indication(handheld)
+        others = [other for other in self._indications.read_records() if other.indication != indication]
+        self._indications.store_records([_Indication(indication, 0), *others])
         acks = self._acks.read_records()
         self._acks.store_records(ack for ack in acks if ack.neighbor != handheld or not ack.sent_count)
 
@@ -54,8 +54,8 @@ class Feedback:
         """Return the frame ids, the newest first."""
         return [ack.frame_id for ack in self._acks.read_records()]
 
-    def list_notices(self) -> bytes:
-        return bytes(notice for notice, _ in self._notices.read_records())
+    def list_indications(self) -> bytes:
+        return bytes(indication for indication, _ in self._indications.read_records())
 
     def record_frame(self) -> None:
         """Count a copy of each item."""
@@ -66,5 +66,9 @@ class Feedback:
             for ack in acks
             if ack.sent_count < (_CELL_ACK_COPY_COUNT if self._is_handheld(ack.neighbor) else _ACK_COPY_COUNT)
         )
-        notices = (_Notice(notice, count + 1) for notice, count in self._notices.read_records())
-        self._notices.store_records(notice for notice in notices if notice.sent_count < NOTICE_COPY_COUNT)
+        indications = (
+            _Indication(indication, count + 1) for indication, count in self._indications.read_records()
+        )
+        self._indications.store_records(
+            indication for indication in indications if indication.sent_count < INDICATION_COPY_COUNT
+        )

@@ -22,7 +22,7 @@ from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.feedback import NOTICE_COPY_COUNT, Feedback, create_notice
+from ridgemesh.radio.link.feedback import INDICATION_COPY_COUNT, Feedback, create_indication
 from ridgemesh.radio.link.queue import (
     AWAITS_PROOF_FLAG,
     FRAME_IDS_BYTES,
@@ -130,7 +130,11 @@ class LinkLayer:
             region or context.arena.allocate_region("radio_queue", _QUEUE_BYTES[context.role])
         )
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
-        self._answered_frame = 0, 0, -math.inf  # The sender, sequence and time of the last proof or notice.
+        self._answered_frame = (
+            0,
+            0,
+            -math.inf,
+        )  # The sender, sequence and time of the last proof or indication.
         self.message_pause_end_s = -math.inf  # No new message goes to a relay before this time.
         self._updated_s = 0.0
         self.retransmission_count = self.drop_count = 0
@@ -196,7 +200,7 @@ class LinkLayer:
             self.retransmission_count += entry.attempt_count > 0
             if entry.kind == PacketKind.PROOF and not (needs_ack(entry) or self._is_handheld):
                 for handheld in list_recipients(self.queue.read_packet(entry)):
-                    self.feedback.add_notice(handheld)
+                    self.feedback.add_indication(handheld)
             self.queue.store_entry(
                 entry._replace(
                     state=EntryState.IN_MODEM,
@@ -246,7 +250,7 @@ class LinkLayer:
                 sent_s = now_s - compute_age_s(entry.sent_stamp, now_s)
                 lost_entries += [entry] * (start_s - sent_s >= self._timing.feedback_delay_s)
         if self._is_handheld and frame.advertisement:
-            self._receive_notices(frame, now_s)
+            self._receive_indications(frame, now_s)
         if taken_entries or lost_entries:
             finished_entries = self._accept_entries(taken_entries, sender, now_s)
             is_addressed = any(hop.next_hop == self._context.own_address for hop in frame.hops)
@@ -281,15 +285,15 @@ class LinkLayer:
         return [] if strays or any(entry.state != EntryState.ACCEPTED for entry in fragments) else fragments
 
     def record_proof(self, frame: Frame, now_s: float) -> None:
-        """Note that `frame` had a proof for this handheld, so that its notices are no sign of a loss."""
+        """Note that `frame` had a proof for this handheld, so that its indications are no sign of a loss."""
         self._answered_frame = frame.sender, frame.sequence, now_s
 
-    def _receive_notices(self, frame: Frame, now_s: float) -> None:
-        if create_notice(self._context.own_address) not in frame.notices:
+    def _receive_indications(self, frame: Frame, now_s: float) -> None:
+        if create_indication(self._context.own_address) not in frame.indications:
             return
         sender, sequence, answered_s = self._answered_frame
         is_recent = sender == frame.sender and now_s - answered_s < _RETENTION_S * self._context.time_scale
-        if is_recent and (frame.sequence - sequence) % SEQUENCE_MODULUS <= NOTICE_COPY_COUNT:
+        if is_recent and (frame.sequence - sequence) % SEQUENCE_MODULUS <= INDICATION_COPY_COUNT:
             return
         if entries := [e for e in self.list_entries(EntryState.ACCEPTED) if e.flags & AWAITS_PROOF_FLAG]:
             self.record_proof(frame, now_s)

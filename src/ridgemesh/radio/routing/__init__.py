@@ -1,1 +1,1 @@
-"""Relay trees, and the location of each handheld."""
+"""Relay trees, and the route to each handheld."""

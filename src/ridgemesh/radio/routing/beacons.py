@@ -1,4 +1,4 @@
-"""When a relay sends its beacons, and the nonces and pages that they carry."""
+"""When a relay sends its beacons, and the nonces and paging requests that they carry."""
 
 import math
 from typing import NamedTuple, TypeVar
@@ -20,12 +20,12 @@ _SHARED_INTERVAL_COUNT = 1.5  # A relay that sends frames anyway adds a beacon t
 _ANSWER_WINDOW_S = 2.0
 _NONCE_COUNT = 4
 _REQUESTER_COUNT = 3
-_PAGE_COUNT = 4
+_PAGING_COUNT = 4
 _COPY_COUNT = 3
 _ANSWER_INTERVAL_S = 900.0
 _ADDRESSED_ANSWER_INTERVAL_S = 120.0
 _ANSWER_BURST_COUNT = 4
-_PAGE_INTERVAL_S = 60.0  # Pages bring a beacon forward at most this often.
+_PAGING_INTERVAL_S = 60.0  # Paging requests bring a beacon forward at most this often.
 
 
 def estimate_busy_share(interval_s: float) -> float:
@@ -44,12 +44,12 @@ class _Nonce(NamedTuple):
     nonce: bytes
 
 
-class _Page(NamedTuple):
+class _PagingRequest(NamedTuple):
     address: int
     remaining_count: int
 
 
-_RecordT = TypeVar("_RecordT", _Nonce, _Page)
+_RecordT = TypeVar("_RecordT", _Nonce, _PagingRequest)
 
 
 def _count_copies(table: AddressTable[_RecordT]) -> None:
@@ -71,12 +71,14 @@ class BeaconSchedule:
         self._neighbors = neighbors
         self._requesters = AddressTable(context.arena, "radio_requesters", _REQUESTER_COUNT, "d", _Requester)
         self._nonces = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "B4s", _Nonce)
-        self._pages = AddressTable(context.arena, "radio_pages", _PAGE_COUNT, "B", _Page)
+        self._paging_requests = AddressTable(
+            context.arena, "radio_paging_requests", _PAGING_COUNT, "B", _PagingRequest
+        )
         self._booted_s = self._measured_s = now_s
         self.busy_share = 0.0
         self.has_own_uplink = self._is_steady = False
         self._interval_s = _BEACON_INTERVAL_MIN_S
-        self._page_allowed_s = self._addressed_allowed_s = now_s
+        self._paging_allowed_s = self._addressed_allowed_s = now_s
         # By then a restarted relay has found its parent, and a gateway its uplink and its peers' time.
         has_peers = (
             context.role is Role.GATEWAY and len(context.roster.list_short_addresses(Role.GATEWAY)) > 1
@@ -119,14 +121,16 @@ class BeaconSchedule:
             self.due_s = max(now_s + self._context.draw_delay_s(0, window_s), self._first_s)
         self.early_s, self._is_steady = min(self.early_s, now_s), False
 
-    def add_page(self, handheld: int) -> None:
-        if not self._pages.get_record(handheld):
-            self._pages.put_record(_Page(handheld, _COPY_COUNT))
+    def add_paging_request(self, handheld: int) -> None:
+        if not self._paging_requests.get_record(handheld):
+            self._paging_requests.put_record(_PagingRequest(handheld, _COPY_COUNT))
 
-    def advance_pages(self, now_s: float) -> None:
-        """Bring the beacon forward if it has a new page."""
-        if now_s >= self._page_allowed_s and any(count == _COPY_COUNT for _, count in self._pages):
-            self._page_allowed_s = now_s + _PAGE_INTERVAL_S * self._context.time_scale
+    def advance_paging_requests(self, now_s: float) -> None:
+        """Bring the beacon forward if it has a new paging request."""
+        if now_s >= self._paging_allowed_s and any(
+            count == _COPY_COUNT for _, count in self._paging_requests
+        ):
+            self._paging_allowed_s = now_s + _PAGING_INTERVAL_S * self._context.time_scale
             self._advance_beacon(self.spread_s, now_s)
 
     def record_airtime(self, airtime_s: float, now_s: float) -> None:
@@ -159,7 +163,7 @@ class BeaconSchedule:
             path_version,
             root,
             path,
-            tuple(page.address for page in self._pages),
+            tuple(paging_request.address for paging_request in self._paging_requests),
             (*clock.list_handover_nonces(now_s), *(record.nonce for record in self._nonces)),
         )
 
@@ -169,8 +173,10 @@ class BeaconSchedule:
             steady_interval_s = self._compute_steady_interval_s()
             self._interval_s = min(2 * self._interval_s, steady_interval_s)
             _count_copies(self._nonces)
-            _count_copies(self._pages)
-            self._is_steady = self._interval_s == steady_interval_s and not (self._nonces or self._pages)
+            _count_copies(self._paging_requests)
+            self._is_steady = self._interval_s == steady_interval_s and not (
+                self._nonces or self._paging_requests
+            )
             early_count = _SHARED_INTERVAL_COUNT if self._is_steady else 0.5
             self.early_s = now_s + early_count * self._interval_s * self._context.time_scale
         if has_beacon or self._is_steady:

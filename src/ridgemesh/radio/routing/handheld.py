@@ -24,7 +24,7 @@ _UPDATE_WINDOW_S = 10.0
 _UPDATE_WINDOW_PER_MEMBER_S = 1.0  # When every handheld has the same reason for an update.
 _UPDATE_WINDOW_MAX_S = 600.0
 _FAILOVER_WINDOW_S = 120.0  # When a relay is silent although this handheld has not moved.
-_PAGE_INTERVAL_S = 150.0  # An earlier page is a copy of the last.
+_PAGING_INTERVAL_S = 150.0  # An earlier paging request is a copy of the last.
 _SEARCH_INTERVAL_S = 300.0, 500.0  # Without a relay. A dense district's beacons are rarer.
 _DENSE_INTERVAL_S = 600.0  # Relays with a longer beacon interval have many others in range.
 _ABSENCE_S = 240.0
@@ -55,7 +55,7 @@ class HandheldRouter(Router):
         self.timer_s = now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
         self._start_share = context.random.uniform(0.2, 1)
         self._update_due_s = math.inf
-        self._registered_s = self._appearance_s = self._uplink_heard_s = self._page_allowed_s = -math.inf
+        self._registered_s = self._appearance_s = self._uplink_heard_s = self._paging_allowed_s = -math.inf
 
     @property
     def busy_share(self) -> float:
@@ -131,8 +131,8 @@ class HandheldRouter(Router):
         if sender == self.parent:
             self.solicitor.stop_soliciting()
         if beacon := frame.beacon:
-            if self._context.own_address in beacon.pages and now_s >= self._page_allowed_s:
-                self._page_allowed_s = now_s + _PAGE_INTERVAL_S * self._context.time_scale
+            if self._context.own_address in beacon.paging_requests and now_s >= self._paging_allowed_s:
+                self._paging_allowed_s = now_s + _PAGING_INTERVAL_S * self._context.time_scale
                 self._schedule_update(_UPDATE_WINDOW_S, now_s)
             has_restarted = beacon.uptime_s + UPTIME_STEP_S < min(now_s - self._registered_s, UPTIME_MAX_S)
             if sender == self.registered_relay and has_restarted:

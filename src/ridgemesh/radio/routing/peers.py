@@ -11,7 +11,7 @@ from typing import NamedTuple, Protocol
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.routing.locations import RELAY_COUNT_MAX
+from ridgemesh.radio.routing.handheld_routes import RELAY_COUNT_MAX
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.addresses import encode_addresses, parse_addresses
@@ -20,7 +20,7 @@ from ridgemesh.radio.wire.routing_items import MESH_TIME_MAX_S
 PEER_COUNT_MAX = 16
 
 _HEADER = struct.Struct(">B4sd")  # `_MessageType`, timebase id, mesh time
-_HEARTBEAT = struct.Struct(">?B")  # accepts new messages, relay count; the relays and the pages follow
+_HEARTBEAT = struct.Struct(">?B")  # accepts new messages, relay count; relays and paging requests follow
 _HEARTBEAT_INTERVAL_S = 10.0
 _CURRENT_AGE_MAX_S = 12  # Of the last heartbeat of a gateway that gets frames, and of such a frame.
 _TIMEOUT_S = 22
@@ -75,7 +75,7 @@ class PeerGateways:
         self._router.page_gateways(silent_peers)
         self.send_heartbeat(accepts_messages, (), now_s)
 
-    def send_heartbeat(self, accepts_messages: bool, pages: Sequence[int], now_s: float) -> None:
+    def send_heartbeat(self, accepts_messages: bool, paging_requests: Sequence[int], now_s: float) -> None:
         self.timer_s = now_s + _HEARTBEAT_INTERVAL_S
         router = self._router
         if not router.has_own_uplink:
@@ -83,7 +83,7 @@ class PeerGateways:
         for root in {other.root for other in router.neighbors if other.has_uplink} - {0, router.root}:
             self._port.add_adjacent_gateway(root)
         relays = router.tree.list_relays()
-        body = _HEARTBEAT.pack(accepts_messages, len(relays)) + encode_addresses([*relays, *pages])
+        body = _HEARTBEAT.pack(accepts_messages, len(relays)) + encode_addresses([*relays, *paging_requests])
         self._send_message(self._port.list_adjacent_gateways(), _MessageType.HEARTBEAT, body, now_s)
 
     def pass_frame(self, data: bytes, next_hop: int, is_new_message: bool, now_s: float) -> bool:

@@ -9,7 +9,7 @@ from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.beacons import BeaconSchedule
-from ridgemesh.radio.routing.locations import LocationTable, Presence, RelayTree
+from ridgemesh.radio.routing.handheld_routes import HandheldRouteTable, Presence, RelayTree
 from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX, Reporter
 from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.wire.addresses import parse_addresses
@@ -35,7 +35,7 @@ _ROOT_COST_MEMORY_S = 300.0
 _SOLICITATION_COUNT = 3
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
-_PAGE_FAILURE_COUNT = 3
+_PAGING_FAILURE_COUNT = 3
 
 
 class RelayRouter(Router):
@@ -43,7 +43,7 @@ class RelayRouter(Router):
 
     def __init__(self, context: RadioContext, now_s: float) -> None:
         super().__init__(context, now_s)
-        self.locations = LocationTable(context)
+        self.handheld_routes = HandheldRouteTable(context)
         self.tree = RelayTree(context)
         self.beacons = BeaconSchedule(context, self.neighbors, now_s)
         self.has_own_uplink = False
@@ -53,7 +53,7 @@ class RelayRouter(Router):
         self._position = (0, context.own_address, False)  # parent, root, whether an uplink is reachable
         self._move_count, self._moved_s = 0.0, now_s  # Recent changes of the parent.
         self._first_report_s = now_s + _FIRST_REPORT_DELAY_S
-        self._reporter = Reporter(context, self.neighbors, self.locations, self.tree)
+        self._reporter = Reporter(context, self.neighbors, self.handheld_routes, self.tree)
         self.timer_s = now_s
         self.solicitor.start_soliciting(ANY_RELAY, _SOLICITATION_COUNT, now_s + context.draw_delay_s(0, 2))
 
@@ -164,7 +164,7 @@ class RelayRouter(Router):
             relay = frame.hops[0].next_hop if frame.hops else 0
             # A gateway learns over the backbone whether the frame arrived.
             if not self.has_own_uplink and self._context.is_relay(relay) and not self.tree.find_path(relay):
-                self.locations.set_presence(sender, Presence.DEPARTED)
+                self.handheld_routes.set_presence(sender, Presence.DEPARTED)
             return
         self.beacons.remove_nonce(sender)  # It has joined this timebase.
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
@@ -191,8 +191,8 @@ class RelayRouter(Router):
             self.tree.remove_relay(relay)
 
     def _observe_parent_beacon(self, beacon: Beacon, previous: Neighbor, now_s: float) -> None:
-        for handheld in beacon.pages:
-            self.beacons.add_page(handheld)
+        for handheld in beacon.paging_requests:
+            self.beacons.add_paging_request(handheld)
         is_affected = self.has_uplink or self._context.role is not Role.GATEWAY
         parent = self.neighbors.get_neighbor(self.parent)
         has_restarted = parent is not None and parent.booted_s > previous.booted_s
@@ -236,9 +236,9 @@ class RelayRouter(Router):
         """Learn the routes that a packet for this node shows, and return the handhelds that it locates."""
         packet, is_handheld = hop.packet, self._context.is_handheld
         if not hop.is_upward:
-            record = self.locations.get_record(packet.destination)
+            record = self.handheld_routes.get_record(packet.destination)
             if is_handheld(packet.destination) and not (record and record.relay == hop.relay):
-                self.locations.set_relay(packet.destination, hop.relay)
+                self.handheld_routes.set_relay(packet.destination, hop.relay)
             if self.get_working_relay(packet.source):
                 # The source may have left, and no acknowledgement would show that its proof got lost here.
                 self._count_failure(packet.source)
@@ -249,7 +249,7 @@ class RelayRouter(Router):
             listed_handhelds = filter(is_handheld, parse_addresses(packet.payload))
             handhelds = [handheld for handheld in listed_handhelds if not self.get_working_relay(handheld)]
         for handheld in handhelds:
-            self.locations.set_relay(handheld, hop.relay)
+            self.handheld_routes.set_relay(handheld, hop.relay)
         if self._context.is_relay(hop.relay) and not self.tree.find_path(hop.relay):
             self.tree.attach_branch(
                 hop.relay, sender if hop.next_hop == self._context.own_address else hop.next_hop
@@ -266,27 +266,27 @@ class RelayRouter(Router):
         if len(report.children) < REPORT_CHILD_COUNT_MAX:
             for child in set(self.tree.list_children(relay)).difference(report.children):
                 self.tree.remove_relay(child)
-        for record in filter(None, map(self.locations.get_record, report.lost_handhelds)):
+        for record in filter(None, map(self.handheld_routes.get_record, report.lost_handhelds)):
             if record.relay == relay and record.presence == Presence.PRESENT:
                 self._count_failure(record.address)
 
     def page_handhelds(self, handhelds: Iterable[int]) -> None:
         """Ask `handhelds` for an update, because their routes have failed."""
         for handheld in filter(self._context.is_handheld, handhelds):
-            self.beacons.add_page(handheld)
+            self.beacons.add_paging_request(handheld)
 
     def page_gateways(self, gateways: Iterable[int]) -> None:
         """Tell the neighbors of `gateways` that those have left the backbone, unless this one has."""
         for gateway in gateways if self.has_own_uplink else ():
-            self.beacons.add_page(gateway)
+            self.beacons.add_paging_request(gateway)
 
     def has_route(self, handheld: int) -> bool:
-        record = self.locations.get_record(handheld)
+        record = self.handheld_routes.get_record(handheld)
         return bool(record and record.presence != Presence.DEPARTED and self.tree.find_path(record.relay))
 
     def get_working_relay(self, handheld: int) -> int:
         """Return the handheld's last relay, or 0 if the route through it has failed."""
-        record = self.locations.get_record(handheld)
+        record = self.handheld_routes.get_record(handheld)
         return (
             record.relay if record and record.presence == Presence.PRESENT and self.has_route(handheld) else 0
         )
@@ -297,7 +297,7 @@ class RelayRouter(Router):
         next_hops[self._context.own_address] = []
         return [
             (record.address, next(iter(next_hops[record.relay]), record.address))
-            for record in self.locations
+            for record in self.handheld_routes
             if record.relay in next_hops and record.presence != Presence.DEPARTED
         ]
 
@@ -316,7 +316,7 @@ class RelayRouter(Router):
 
     def find_relay(self, destination: int) -> int:
         """Return the relay that a downward packet for `destination` names, or 0."""
-        record = self.locations.get_record(destination)
+        record = self.handheld_routes.get_record(destination)
         return record.relay if record else destination * self._context.is_relay(destination)
 
     def get_next_hop(self, entry: QueueEntry) -> int:
@@ -342,7 +342,7 @@ class RelayRouter(Router):
         if next_hop == self.parent:
             self.neighbors.record_ack(next_hop)
         elif self.has_route(next_hop):
-            self.locations.set_presence(next_hop, Presence.PRESENT)
+            self.handheld_routes.set_presence(next_hop, Presence.PRESENT)
 
     def record_failure(self, next_hop: int, now_s: float) -> None:
         if next_hop == self.parent:
@@ -350,23 +350,25 @@ class RelayRouter(Router):
             self._update_parent(now_s)
         else:
             self._count_failure(next_hop)
-            if (record := self.locations.get_record(next_hop)) and record.presence == _PAGE_FAILURE_COUNT:
+            if (
+                record := self.handheld_routes.get_record(next_hop)
+            ) and record.presence == _PAGING_FAILURE_COUNT:
                 self._reporter.add_lost_handheld(next_hop, now_s)
 
     def _count_failure(self, handheld: int) -> None:
         """Count across packets, because each retry of a sender restarts its packet's attempts."""
-        if (record := self.locations.get_record(handheld)) and record.is_present:
-            self.locations.set_presence(handheld, record.presence + 1)
+        if (record := self.handheld_routes.get_record(handheld)) and record.is_present:
+            self.handheld_routes.set_presence(handheld, record.presence + 1)
 
     def is_unreachable(self, handheld: int) -> bool:
-        record = self.locations.get_record(handheld)
+        record = self.handheld_routes.get_record(handheld)
         return record is not None and (
             record.presence == Presence.UNREACHABLE or not self.tree.find_path(record.relay)
         )
 
     def record_unreachable(self, handheld: int, now_s: float) -> None:
         if self.has_route(handheld):
-            self.locations.set_presence(handheld, Presence.UNREACHABLE)
+            self.handheld_routes.set_presence(handheld, Presence.UNREACHABLE)
         self._reporter.add_lost_handheld(handheld, now_s)
 
     def record_lost_update(self, now_s: float) -> None:
@@ -387,7 +389,7 @@ class RelayRouter(Router):
             self._reporter.schedule_report(self._context.random.uniform(0, self.beacons.spread_s), now_s)
 
     def _update_root_cost(self) -> None:
-        cost = _COST_PER_HANDHELD * self.locations.count_present_handhelds()
+        cost = _COST_PER_HANDHELD * self.handheld_routes.count_present_handhelds()
         self._root_cost += (cost - self._root_cost) * _RELAY_CHECK_INTERVAL_S / _ROOT_COST_MEMORY_S
 
     def handle_timer(self, now_s: float) -> list[Packet]:
@@ -398,7 +400,7 @@ class RelayRouter(Router):
             self._update_root_cost()
         self._update_parent(now_s)
         self._probe_parent(now_s)
-        self.beacons.advance_pages(now_s)
+        self.beacons.advance_paging_requests(now_s)
         packets = []
         if now_s >= self._report_due_s:
             payloads = self._reporter.take_payloads(self.parent, now_s)

@@ -5,7 +5,7 @@ import math
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import LinkEstimator
-from ridgemesh.radio.routing.locations import LocationTable, RelayTree
+from ridgemesh.radio.routing.handheld_routes import HandheldRouteTable, RelayTree
 from ridgemesh.radio.wire.addresses import encode_addresses
 from ridgemesh.radio.wire.routing_items import RelayReport, encode_relay_report
 
@@ -24,11 +24,15 @@ _CHANGE_MEMORY_S = 300.0
 
 class Reporter:
     def __init__(
-        self, context: RadioContext, neighbors: LinkEstimator, locations: LocationTable, tree: RelayTree
+        self,
+        context: RadioContext,
+        neighbors: LinkEstimator,
+        handheld_routes: HandheldRouteTable,
+        tree: RelayTree,
     ) -> None:
         self._context = context
         self._neighbors = neighbors
-        self._locations = locations
+        self._handheld_routes = handheld_routes
         self._tree = tree
         self.due_s = math.inf
         self._changed_s = self._loss_allowed_s = -math.inf
@@ -91,7 +95,7 @@ class Reporter:
         own_address, cursor = self._context.own_address, self._attach_cursor
         handhelds = sorted(
             record.address
-            for record in self._locations
+            for record in self._handheld_routes
             if record.is_present and record.relay == own_address and record.address > cursor
         )
         has_more = len(handhelds) > ATTACH_ADDRESS_COUNT_MAX

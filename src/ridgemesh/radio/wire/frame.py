@@ -38,7 +38,7 @@ _RETRY_FLAG = 0x40  # In a handheld's frame.
 _TO_CELL, _UPWARD, _DOWNWARD = 0x00, 0x08, 0x10  # In a relay's frame.
 _DIRECTION_MASK = 0x18
 # The first byte of an item.
-_FEEDBACK_ITEM = 0xC0  # With counts of acknowledgements and notices. If both are 0, a beacon follows.
+_FEEDBACK_ITEM = 0xC0  # With counts of acknowledgements and indications. If both are 0, a beacon follows.
 _FEEDBACK_COUNT_MAX = 7
 _EMERGENCY_FLAG = 0x08
 _RELAY_FLAG = 0x04
@@ -83,7 +83,7 @@ class Frame(NamedTuple):
     sender: int
     hops: Sequence[Hop] = ()
     acks: Sequence[bytes] = ()
-    notices: bytes = b""
+    indications: bytes = b""
     is_retry: bool = False  # Only from a handheld.
     advertisement: Advertisement | None = None  # This and the next two only from a relay.
     sequence: int = 0
@@ -130,10 +130,10 @@ def encode_frame(frame: Frame) -> bytes:
     if frame.beacon:
         body = encode_beacon(frame.beacon)
         parts += bytes((_FEEDBACK_ITEM, len(body))), body
-    for index in range(0, max(len(frame.acks), len(frame.notices)), _FEEDBACK_COUNT_MAX):
+    for index in range(0, max(len(frame.acks), len(frame.indications)), _FEEDBACK_COUNT_MAX):
         end = index + _FEEDBACK_COUNT_MAX
-        acks, notices = frame.acks[index:end], frame.notices[index:end]
-        parts += (_FEEDBACK_ITEM | len(acks) << 3 | len(notices)).to_bytes(), *acks, notices
+        acks, indications = frame.acks[index:end], frame.indications[index:end]
+        parts += (_FEEDBACK_ITEM | len(acks) << 3 | len(indications)).to_bytes(), *acks, indications
     parts += (encode_hop(hop, frame.sender, frame.advertisement is None, len(hops) > 1) for hop in hops)
     return b"".join(parts)
 
@@ -196,7 +196,7 @@ def _parse_body(body: bytes, frame_id: bytes) -> Frame:
     else:
         return Frame(sender, solicitation=parse_solicitation(body[2:]))
     acks: list[bytes] = []
-    notices, hops = b"", []
+    indications, hops = b"", []
     while offset < len(body):
         if (item := body[offset]) == _FEEDBACK_ITEM:
             start, offset = offset + 2, offset + 2 + body[offset + 1]
@@ -205,7 +205,7 @@ def _parse_body(body: bytes, frame_id: bytes) -> Frame:
             start = offset + 1 + (item >> 3 & _FEEDBACK_COUNT_MAX) * ACK_BYTES
             acks += (body[index : index + ACK_BYTES] for index in range(offset + 1, start, ACK_BYTES))
             offset = start + (item & _FEEDBACK_COUNT_MAX)
-            notices += body[start:offset]
+            indications += body[start:offset]
         else:
             hop, offset = _parse_hop(body, offset, sender, next_hop, direction)
             hops.append(hop)
@@ -213,7 +213,9 @@ def _parse_body(body: bytes, frame_id: bytes) -> Frame:
         raise MalformedPacketError(f"last item ends at byte {offset}, but the tag starts at byte {len(body)}")
     is_retry = advertisement is None and bool(flags & _RETRY_FLAG)
     sequence = flags % SEQUENCE_MODULUS if advertisement else 0
-    return Frame(sender, hops, acks, notices, is_retry, advertisement, sequence, beacon, frame_id=frame_id)
+    return Frame(
+        sender, hops, acks, indications, is_retry, advertisement, sequence, beacon, frame_id=frame_id
+    )
 
 
 def _parse_hop(body: bytes, offset: int, sender: int, next_hop: int, direction: int) -> tuple[Hop, int]:
@@ -252,7 +254,7 @@ def measure_frame(frame: bytes) -> dict[str, int]:
     """Return the frame's byte count by class: payload, proof, header and control."""
     parsed = parse_frame(frame)
     sizes = Counter(payload=0, proof=0)
-    sizes["control"] = len(parsed.acks) * ACK_BYTES + len(parsed.notices)
+    sizes["control"] = len(parsed.acks) * ACK_BYTES + len(parsed.indications)
     if parsed.beacon:
         sizes["control"] += len(encode_beacon(parsed.beacon))
     elif parsed.solicitation or parsed.update is not None:

@@ -51,7 +51,9 @@ class Beacon(NamedTuple):
     path_version: int  # Changes when the sender or one of its ancestors restarts or changes its parent.
     root: int
     path: bytes  # The path id of each relay between the sender and the root, the parent first.
-    pages: tuple[int, ...] = ()  # Handhelds that should send an update, and gateways that may have failed.
+    paging_requests: tuple[
+        int, ...
+    ] = ()  # Handhelds that should send an update, and gateways that may have failed.
     nonces: tuple[bytes, ...] = ()  # Of the solicitations that it answers.
 
 
@@ -90,10 +92,10 @@ def encode_beacon(beacon: Beacon) -> bytes:
         int(min(beacon.uptime_s, UPTIME_MAX_S) / UPTIME_STEP_S),
         round(beacon.interval_s / INTERVAL_STEP_S),
         beacon.path_version,
-        len(beacon.pages) << 4 | len(beacon.path),
+        len(beacon.paging_requests) << 4 | len(beacon.path),
     )
     route = encode_compact_address(beacon.root) + beacon.path
-    return header + route + encode_addresses(beacon.pages) + b"".join(beacon.nonces)
+    return header + route + encode_addresses(beacon.paging_requests) + b"".join(beacon.nonces)
 
 
 def parse_beacon(body: bytes) -> Beacon:
@@ -102,11 +104,11 @@ def parse_beacon(body: bytes) -> Beacon:
         root, path_offset = parse_compact_address(body, _BEACON.size)
     except (struct.error, IndexError) as error:
         raise MalformedPacketError(f"beacon of {len(body)} bytes is truncated") from error
-    page_count, depth = divmod(counts, 16)
-    page_offset = path_offset + depth
-    nonce_offset = page_offset + 2 * page_count
+    paging_count, depth = divmod(counts, 16)
+    paging_offset = path_offset + depth
+    nonce_offset = paging_offset + 2 * paging_count
     if len(body) < nonce_offset or (len(body) - nonce_offset) % NONCE_BYTES or depth >= DEPTH_MAX:
-        raise MalformedPacketError(f"beacon with {page_count=} and {depth=} cannot have {len(body)} bytes")
+        raise MalformedPacketError(f"beacon with {paging_count=} and {depth=} cannot have {len(body)} bytes")
     return Beacon(
         timebase_id,
         ticks / _TICKS_PER_S,
@@ -114,8 +116,8 @@ def parse_beacon(body: bytes) -> Beacon:
         max(interval, 1) * INTERVAL_STEP_S,
         path_version,
         root,
-        body[path_offset:page_offset],
-        parse_addresses(body[page_offset:nonce_offset]),
+        body[path_offset:paging_offset],
+        parse_addresses(body[paging_offset:nonce_offset]),
         tuple(body[offset : offset + NONCE_BYTES] for offset in range(nonce_offset, len(body), NONCE_BYTES)),
     )
 

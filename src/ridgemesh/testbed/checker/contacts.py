@@ -62,7 +62,7 @@ class ContactLog:
             if member_packet.payload in self.radio_payloads[gateway]:  # Otherwise it is only handed on.
                 self._record_contact(gateway, member_packet.source, member_packet.destination)
         elif handheld := self._handhelds.get(packet.destination):
-            # A probe or an announce. It is periodic, so it shows a new sighting only at a new gateway.
+            # A probe or an announce. It is periodic, so it shows a new observation only at a new gateway.
             self.mention_times_s[gateway, self._names[handheld]] = now_s
             if handheld in self._servers and self._servers[handheld][0] != gateway:
                 self._servers[handheld] = gateway, now_s

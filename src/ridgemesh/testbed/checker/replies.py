@@ -24,7 +24,7 @@ DEFERRAL_BACKLOG_BYTES = 400  # A gateway with less to send has room for a membe
 RECONNECTION_S = 30  # After an interruption, a node has its connection back within this time.
 REPLICATION_S = 60  # And its replicas within this time.
 ROUTE_REPAIR_S = 30
-# Replies look like junk, so only a silence or a proven reply shows that a flood has ended.
+# Replies look like flood packets, so only a silence or a proven reply shows that a flood has ended.
 FLOOD_SILENCE_S = 60
 FLOOD_RECOVERY_S = 240
 
@@ -41,7 +41,7 @@ class _Copy:
     body_checksum: int
     delivery_id: int | None
     has_no_replica: bool
-    is_amid_junk: bool
+    is_during_flood: bool
     recipient: str | None = None  # The node to which `gateway` has handed or returned it.
     handed_at_s: float = math.inf
     retry_at_s: float | None = None  # When `gateway` has told its sender to offer it again.
@@ -61,7 +61,7 @@ class ReplyChecker:
         self._alternative_times_s: dict[tuple[int, int] | None, float] = {}  # Of transmission, by id.
         self._delivery_ids: dict[bytes, int | None] = {}  # By content; of the arrival that made it pending.
         self._flood_ends_s: dict[str, float] = {}  # By handheld.
-        self._junk_times_s: dict[str, float] = {}  # By handheld: the latest reply that was amid junk.
+        self._flood_times_s: dict[str, float] = {}  # By handheld: the latest reply during a flood.
 
     def record_flood(self, handheld: str, end_s: float) -> None:
         self._flood_ends_s[handheld] = max(end_s, self._flood_ends_s.get(handheld, end_s))
@@ -147,15 +147,15 @@ class ReplyChecker:
         self, reply: Reply, gateway: str, packet: BackbonePacket, decoded: ChannelPacket
     ) -> _Copy:
         now_s, flood_end_s = self._context.scheduler.now_s, self._flood_ends_s.get(reply.handheld, -math.inf)
-        silence_s = now_s - max(flood_end_s, self._junk_times_s.get(reply.handheld, -math.inf))
-        is_amid_junk = (
+        silence_s = now_s - max(flood_end_s, self._flood_times_s.get(reply.handheld, -math.inf))
+        is_during_flood = (
             reply.is_anonymous and silence_s <= FLOOD_SILENCE_S and now_s <= flood_end_s + FLOOD_RECOVERY_S
         )
-        if is_amid_junk:
-            self._junk_times_s[reply.handheld] = now_s
+        if is_during_flood:
+            self._flood_times_s[reply.handheld] = now_s
         has_no_replica = self._is_every_replica_lost(reply, gateway)
         return _Copy(
-            reply, gateway, now_s, crc32(packet.body), decoded.delivery_id, has_no_replica, is_amid_junk
+            reply, gateway, now_s, crc32(packet.body), decoded.delivery_id, has_no_replica, is_during_flood
         )
 
     def _find_content(self, plaintext: bytes) -> bytes:
@@ -214,7 +214,7 @@ class ReplyChecker:
             return "backbone_down"
         if copy.has_no_replica:
             return "no_replica"
-        if copy.is_amid_junk:
+        if copy.is_during_flood:
             return "targeted_flood"
         if self._is_unreachable(copy, held_until_s):
             return "unreachable"

@@ -43,12 +43,12 @@ class _TreeLink(NamedTuple):
     parent: int
 
 
-class LocationTable:
+class HandheldRouteTable:
     """When full, it forgets the handheld that was heard least recently."""
 
     def __init__(self, context: RadioContext) -> None:
         self._records = AddressTable(
-            context.arena, "radio_locations", HANDHELD_COUNT_MAX, "H", HandheldRecord
+            context.arena, "radio_handheld_routes", HANDHELD_COUNT_MAX, "H", HandheldRecord
         )
         self.get_record = self._records.get_record
 

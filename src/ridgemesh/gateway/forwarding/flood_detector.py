@@ -1,4 +1,4 @@
-"""Tells junk from replies by the proofs that follow, since only the handheld can decrypt either."""
+"""Tells a flood from replies by the proofs that follow, since only the handheld can decrypt a packet."""
 
 import struct
 
@@ -16,7 +16,7 @@ _FLOW = struct.Struct(">HHH")  # flow id, unproven airtime in ms, latest arrival
 _TIME_MASK = 0xFFFF
 
 
-class JunkDetector:
+class FloodDetector:
     """Counts the unproven airtime that has arrived in each flow, whether it was admitted or not."""
 
     STATE_BYTES = _FLOW_COUNT * _FLOW.size
@@ -25,7 +25,7 @@ class JunkDetector:
         self._buffer = arena.allocate_buffer("unproven_airtime", self.STATE_BYTES)
 
     def record_arrival(self, flow_id: int, airtime_s: float, now_s: float) -> bool:
-        """Return whether the flow may be junk. So may any for which the table has no room."""
+        """Return whether the flow may be a flood. So may any for which the table has no room."""
         flows = {
             key: (unproven_ms, arrival_s)
             for key, unproven_ms, arrival_s in _FLOW.iter_unpack(self._buffer)
