@@ -1,6 +1,8 @@
 """Checks the promises on machines whose power is cut from outside. docs/testbed.md has the procedure.
 
 Keys and API tokens come from a public seed, so use an isolated network.
+
+Run: PYTHONPATH=tests uv run python benchmarks/power_loss.py COMMAND
 """
 
 import asyncio
@@ -10,12 +12,11 @@ from pathlib import Path
 from typing import Any
 
 import click
-
-from ridgemesh.testbed.power_loss.client import record_traffic
-from ridgemesh.testbed.power_loss.history import check_record
-from ridgemesh.testbed.power_loss.machine import provision_durable_node, run_nodes
-from ridgemesh.testbed.power_loss.server import serve_district
-from ridgemesh.testbed.power_loss.settings import API_PORTS, FAST_SCENARIO, NAMES, SCENARIO
+from support.power_loss.client import record_traffic
+from support.power_loss.history import check_record
+from support.power_loss.machine import provision_durable_node, run_nodes
+from support.power_loss.server import serve_district
+from support.power_loss.settings import API_PORTS, FAST_SCENARIO, NAMES, SCENARIO
 
 main = click.Group(help=__doc__)
 fast_radio_option = click.option(

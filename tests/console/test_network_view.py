@@ -6,7 +6,7 @@ from support.browser import LAPTOP, PHONE
 from support.processes import run_command, wait_until
 
 from ridgemesh.node.config import TcpAddress
-from ridgemesh.node.health_report import GATEWAY_INTERVAL_S
+from ridgemesh.node.health.report import GATEWAY_INTERVAL_S
 
 pytestmark = pytest.mark.browser
 

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from support.gateway_rig import COORDINATOR, Rig, create_attached_rig
 
+from ridgemesh.core import payloads
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import StorageError
@@ -19,7 +20,6 @@ from ridgemesh.gateway.whitelist.entries import EntryKind, Record
 from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
 from ridgemesh.gateway.whitelist.hash_table import HashTable
 from ridgemesh.gateway.whitelist.journal import Journal
-from ridgemesh.radio import payloads
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 

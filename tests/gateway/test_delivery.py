@@ -3,10 +3,10 @@
 import pytest
 from support.gateway_rig import COORDINATOR, Rig
 
+from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.gateway.peers.channel import ADJACENT_COUNT_MAX
 from ridgemesh.gateway.whitelist.entries import LOCAL_LIFETIME_TICKS
-from ridgemesh.radio.payloads import COMMAND_ADDRESS
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 GATEWAY_COUNTS = [3, ADJACENT_COUNT_MAX + 4]

@@ -13,6 +13,7 @@ from ridgemesh.backbone.framing import encode_frame
 from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.backbone.member_codec import DistrictCodec, encrypt_message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
+from ridgemesh.core import payloads
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
@@ -20,7 +21,6 @@ from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX, Packet, PacketKind
 from ridgemesh.gateway.peers.messages import Delivery
 from ridgemesh.gateway.whitelist.filter import BoundaryFilter, Verdict
 from ridgemesh.gateway.whitelist.hash_table import HashTable
-from ridgemesh.radio import payloads
 from ridgemesh.testbed.sim.load import generate_announces
 
 

@@ -7,11 +7,11 @@ from support.gateway_rig import create_attached_rig
 from support.mentions import open_link, request_path, send_data
 
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
+from ridgemesh.core import payloads
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.gateway.forwarding.limiter import RateLimiter
 from ridgemesh.gateway.forwarding.retries import RetryDetector
-from ridgemesh.radio import payloads
 
 STOCK_ATTEMPT_TIMES_S = (0, 11, 17, 27, 39)
 FULL_BACKLOG_BYTES = 3100

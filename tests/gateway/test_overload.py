@@ -7,12 +7,12 @@ from support.gateway_rig import COORDINATOR, create_attached_rig
 from support.mentions import send_data
 
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
+from ridgemesh.core import payloads
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.gateway.whitelist.handheld_cache import FACT_BYTES_MAX, Fact, HandheldCache
 from ridgemesh.gateway.whitelist.hash_table import LendingHashTable
-from ridgemesh.radio import payloads
 
 
 def test_deferred_message_stays_with_its_sender_until_there_is_room():

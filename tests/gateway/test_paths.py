@@ -14,11 +14,11 @@ from ridgemesh.backbone.packet import (
     compute_link_id,
     create_path_request,
 )
+from ridgemesh.core import payloads
 from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX
 from ridgemesh.crypto.token import restore_iv
 from ridgemesh.gateway.paths.state_machine import IDLE_HOLDOFF_S, REQUEST_INTERVAL_S
 from ridgemesh.gateway.whitelist.entries import EntryKind
-from ridgemesh.radio import payloads
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 

@@ -3,11 +3,11 @@
 from support.gateway_rig import Rig
 
 from ridgemesh.backbone.packet import Context, PacketType
+from ridgemesh.core import payloads
 from ridgemesh.crypto.roster import Role, create_member
 from ridgemesh.gateway.paths.announce_store import AnnounceStore, StoredAnnounce
 from ridgemesh.gateway.paths.publication import IMMEDIATE_MEMBER_COUNT_MAX, REQUEST_INTERVAL_S
 from ridgemesh.gateway.paths.state_machine import IDLE_HOLDOFF_S
-from ridgemesh.radio import payloads
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 

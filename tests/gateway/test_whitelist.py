@@ -4,13 +4,13 @@ import pytest
 from support.gateway_rig import COORDINATOR, LATENCY_S, Rig, create_attached_rig
 from support.mentions import open_link, request_path, send_data
 
+from ridgemesh.core import payloads
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.gateway.boundary import RADIO_STATE_BYTES_MIN
 from ridgemesh.gateway.peers.hold_queue import REPLICATION_TIMEOUT_S
 from ridgemesh.gateway.whitelist.entries import TICK_S
-from ridgemesh.radio import payloads
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 

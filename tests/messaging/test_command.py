@@ -10,6 +10,7 @@ from support.membership import omit_command_key
 from support.messaging import MemberNetwork
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.envelope import MessageKey
 from ridgemesh.crypto.identity import generate_identity, verify_signature
@@ -19,7 +20,6 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.names import format_call_sign, resolve_address
 from ridgemesh.provisioning.merge import merge_rosters
-from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 LOCATION = Location(46.5, 7.25, 2140, 5)
 LONG_TEXT = "".join(chr(0x700 + index % 2 * 128 + index % 127) for index in range(500))

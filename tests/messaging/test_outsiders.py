@@ -7,11 +7,11 @@ import pytest
 from support.simulation import create_simulation
 
 from ridgemesh.backbone.announce import create_announce, encode_app_data
+from ridgemesh.core import payloads
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.token import decrypt_with_identity, restore_iv
-from ridgemesh.radio import payloads
 from ridgemesh.radio.translation import create_path_announce
 
 LONG_TEXT = " ".join(f"Höhe{index}" for index in range(60))

@@ -5,12 +5,7 @@ from itertools import pairwise
 import pytest
 from support.messaging import MemberNetwork
 
-from ridgemesh.core.radio_packet import PacketKind
-from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.network import BACKBONE_PROFILE
-from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
-from ridgemesh.radio.payloads import (
+from ridgemesh.core.payloads import (
     CompactData,
     PathRequest,
     PathResponse,
@@ -18,6 +13,11 @@ from ridgemesh.radio.payloads import (
     Refusal,
     parse_payload,
 )
+from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.network import BACKBONE_PROFILE
+from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
 
 
 def test_retries_are_identical_and_their_interval_is_capped(network, sender, recipient):

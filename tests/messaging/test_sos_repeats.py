@@ -6,12 +6,12 @@ import pytest
 from support.messaging import MemberNetwork
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.messaging.model import get_notice
 from ridgemesh.messaging.store.database import open_database
-from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 
 @pytest.fixture

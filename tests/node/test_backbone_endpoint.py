@@ -19,7 +19,8 @@ from ridgemesh.messaging.delivery.members import MemberExchange
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
-from ridgemesh.node.base import EndpointPorts, Membership, NodeContext
+from ridgemesh.node.context import EndpointPorts, NodeContext
+from ridgemesh.node.membership import Membership
 
 LATENCY_S = 0.05
 

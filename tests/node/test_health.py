@@ -8,9 +8,9 @@ import pytest
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, Roster, create_member, sign_roster
-from ridgemesh.node.health import HealthTable
-from ridgemesh.node.health_report import ADDRESS, HealthSampler, encode_links
-from ridgemesh.node.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
+from ridgemesh.node.health.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
+from ridgemesh.node.health.report import ADDRESS, HealthSampler, encode_links
+from ridgemesh.node.health.table import HealthTable
 
 GATEWAY, NEAR, MIDDLE, FAR = ADDRESSES = range(1, 5)  # A chain: each is the parent of the next.
 

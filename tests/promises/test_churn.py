@@ -7,9 +7,9 @@ from support.mentions import open_link, request_path, send_data
 from support.simulation import create_chain, create_simulation
 from support.traffic import inject_packet, is_proven, list_radio_packets, reboot_nodes, wait_until_online
 
+from ridgemesh.core import payloads
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.radio import payloads
 
 CAPACITIES = [600, 2000, 200, 32]
 FAST_RADIO = {"bitrate_bps": 50_000, "preamble_s": 0.004, "sense_delay_s": 0.001}

@@ -17,7 +17,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.messaging.model import InboxMessage, Location
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
-from ridgemesh.node.base import NodeContext
+from ridgemesh.node.context import NodeContext
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.names import resolve_address

@@ -8,6 +8,7 @@ import pytest
 from support.membership import create_addition
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.crypto import roster as roster_module
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
@@ -24,7 +25,6 @@ from ridgemesh.crypto.roster import (
     sign_roster,
 )
 from ridgemesh.provisioning.merge import find_abandonment, is_ancestor, merge_rosters
-from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 AUTHORITY = generate_identity(Random(1))
 

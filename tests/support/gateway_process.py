@@ -20,12 +20,12 @@ from support.processes import RIDGEMESH, bind_socket, wait_until
 from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.hub.transport import Hub
+from ridgemesh.core import payloads
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role, sign_roster
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.node.config import ModemAddress, NodeConfig, TcpAddress
 from ridgemesh.node.directory import DistrictCredentials, provision_node
-from ridgemesh.radio import payloads
 from ridgemesh.testbed.sim.load import HUB_TRANSPORT_ID, generate_announces, generate_flood
 
 GATEWAY = 2

@@ -10,6 +10,7 @@ from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.backbone.member_channel import MemberChannel, Message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, parse_packet
+from ridgemesh.core import payloads
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
@@ -18,7 +19,7 @@ from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import ProofKey, Role, Roster, create_member, sign_roster
 from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.node.member_transport import MemberTransport
-from ridgemesh.radio import payloads
+from ridgemesh.radio.translation import sign_announce
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
@@ -291,7 +292,7 @@ class Rig:
                 client.open_connection()
 
     def sign_announce(self, handheld, display_name=None):
-        return payloads.sign_announce(self.identities[handheld], display_name, int(self.now_s))
+        return sign_announce(self.identities[handheld], display_name, int(self.now_s))
 
     def schedule_call(self, callback, *args):
         self.scheduler.call_at(self.now_s + LATENCY_S, callback, *args)

@@ -9,7 +9,7 @@ from ridgemesh.backbone.packet import (
     compute_link_id,
     create_proof,
 )
-from ridgemesh.radio import payloads
+from ridgemesh.core import payloads
 
 
 def request_path(gateway, handheld, stranger):

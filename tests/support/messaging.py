@@ -5,6 +5,7 @@ import math
 from itertools import count
 from random import Random
 
+from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS
 from ridgemesh.crypto.bls import BlsKey
 from ridgemesh.crypto.identity import generate_identity
@@ -22,7 +23,6 @@ from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
-from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 UTC_ORIGIN_S = 1_800_000_000
 

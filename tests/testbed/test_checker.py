@@ -10,9 +10,9 @@ from support.traffic import assert_delivered
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.packet import PacketType, parse_packet
 from ridgemesh.cli.report_output import print_report
+from ridgemesh.core.payloads import InboundData, InboundProof, PathResponse, create_inbound_packet
 from ridgemesh.messaging.model import EventKind, MessageEvent, MessageStatus
 from ridgemesh.node.factory import create_node
-from ridgemesh.radio.payloads import InboundData, InboundProof, PathResponse, create_inbound_packet
 from ridgemesh.testbed.checker.member_channel import MemberChannelDecoder
 
 

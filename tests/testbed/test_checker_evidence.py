@@ -8,9 +8,9 @@ from support.frames import encode_packet_frame
 from support.simulation import create_scenario_document
 
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_tunnel_synthesis
+from ridgemesh.core import payloads
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.gateway.peers.messages import DeliveryResult, Result
-from ridgemesh.radio import payloads
 from ridgemesh.testbed.checker.boundary import BoundaryChecker
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.member_channel import ChannelPacket, MemberChannelDecoder

@@ -3,15 +3,15 @@ from io import StringIO
 from threading import Thread
 
 import pytest
+from support.power_loss.client import RecordingClient
+from support.power_loss.history import find_violations
+from support.power_loss.machine import provision_durable_node
+from support.power_loss.settings import API_PORTS, API_TOKEN, DISTRICT, EXPIRY_S, FAST_SCENARIO
 
 from ridgemesh.crypto.proof import get_signed_bytes
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.layout import read_api_token
-from ridgemesh.testbed.power_loss.client import RecordingClient
-from ridgemesh.testbed.power_loss.history import find_violations
-from ridgemesh.testbed.power_loss.machine import provision_durable_node
-from ridgemesh.testbed.power_loss.settings import API_PORTS, API_TOKEN, DISTRICT, EXPIRY_S, FAST_SCENARIO
 
 SENDER, RECIPIENT = DISTRICT.identities["handheld0"], DISTRICT.identities["coordinator0"]
 MESSAGE_ID = bytes(32)

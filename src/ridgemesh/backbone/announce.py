@@ -6,12 +6,11 @@ from typing import NamedTuple
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
 from ridgemesh.backbone.serialization import pack_value, unpack_value
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.sizes import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.identity import (
     DELIVERY_NAME_HASH,
     KEY_BYTES,
     NAME_HASH_BYTES,
-    PUBLIC_KEY_BYTES,
-    SIGNATURE_BYTES,
     Identity,
     compute_address,
     verify_signature,

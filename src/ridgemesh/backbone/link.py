@@ -23,10 +23,9 @@ from ridgemesh.backbone.packet import (
 )
 from ridgemesh.backbone.serialization import pack_value, unpack_value
 from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.core.sizes import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.identity import (
     KEY_BYTES,
-    PUBLIC_KEY_BYTES,
-    SIGNATURE_BYTES,
     Identity,
     compute_address,
     exchange_keys,

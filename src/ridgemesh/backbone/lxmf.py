@@ -12,7 +12,8 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from ridgemesh.backbone.serialization import pack_value, unpack_value
 from ridgemesh.core.errors import InputError, MalformedPacketError
-from ridgemesh.crypto.identity import ADDRESS_BYTES, SIGNATURE_BYTES, Identity, verify_signature
+from ridgemesh.core.sizes import ADDRESS_BYTES, SIGNATURE_BYTES
+from ridgemesh.crypto.identity import Identity, verify_signature
 
 # Content limits of one 500-byte packet, for a message with no title, fields or stamp.
 OPPORTUNISTIC_CONTENT_BYTES_MAX = 287

@@ -7,15 +7,8 @@ from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.result_cache import cache_in_simulation
-from ridgemesh.crypto.identity import (
-    ADDRESS_BYTES,
-    NAME_HASH_BYTES,
-    PUBLIC_KEY_BYTES,
-    SIGNATURE_BYTES,
-    Identity,
-    compute_address,
-    verify_signature,
-)
+from ridgemesh.core.sizes import ADDRESS_BYTES, PUBLIC_KEY_BYTES, SIGNATURE_BYTES
+from ridgemesh.crypto.identity import NAME_HASH_BYTES, Identity, compute_address, verify_signature
 
 MTU_BYTES = 500
 HASH_BYTES = 32

@@ -13,8 +13,8 @@ from ridgemesh.cli.output import (
     format_peer,
     print_records,
 )
-from ridgemesh.daemon.api.incident_schema import ConversationRecord
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.incident_schema import ConversationRecord
 
 
 def _format_conversation(conversation: ConversationRecord) -> str:

@@ -12,8 +12,8 @@ import click
 from ridgemesh.cli.output import format_content
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.stored_proof import parse_proof_fields
-from ridgemesh.daemon.api.schema import SendRequest
 from ridgemesh.daemon.client import POLL_INTERVAL_S, NodeClient
+from ridgemesh.daemon.schema import SendRequest
 
 if TYPE_CHECKING:
     from ridgemesh.testbed.cluster.orchestrator import Cluster

@@ -15,10 +15,10 @@ from ridgemesh.cli.output import (
     print_records,
 )
 from ridgemesh.core.errors import InputError
-from ridgemesh.daemon.api.field_schema import ReceivedGroupRecord
-from ridgemesh.daemon.api.incident_schema import GroupRecord, GroupRequest, GroupSummaryRecord
-from ridgemesh.daemon.api.schema import AnswerFields
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.field_schema import ReceivedGroupRecord
+from ridgemesh.daemon.incident_schema import GroupRecord, GroupRequest, GroupSummaryRecord
+from ridgemesh.daemon.schema import AnswerFields
 from ridgemesh.node.names import match_team
 
 

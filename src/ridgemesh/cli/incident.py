@@ -15,9 +15,9 @@ from ridgemesh.cli.node_options import json_option, node_option
 from ridgemesh.cli.output import escape_text, format_time, print_json, print_record, print_records
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.daemon.api.incident_schema import IncidentRecord
 from ridgemesh.daemon.api.timeline import format_incident
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.incident_schema import IncidentRecord
 from ridgemesh.feeds.gpx import generate_gpx
 from ridgemesh.feeds.timeline import TIMELINE_GENERATORS, describe_event, generate_csv, generate_html
 from ridgemesh.feeds.tracks import TrackQuery

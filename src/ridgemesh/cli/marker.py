@@ -14,8 +14,8 @@ from ridgemesh.cli.output import (
     print_record,
     print_records,
 )
-from ridgemesh.daemon.api.field_schema import MarkerRecord, MarkerRequest
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.field_schema import MarkerRecord, MarkerRequest
 from ridgemesh.messaging.model import MarkerKind
 
 

@@ -8,8 +8,8 @@ from typing import Any, TypeVar
 
 import click
 
-from ridgemesh.daemon.api.incident_schema import DeliveryRecord, PeerRecord
-from ridgemesh.daemon.api.schema import InboxRecord, MessageRecord, OutboxRecord
+from ridgemesh.daemon.incident_schema import DeliveryRecord, PeerRecord
+from ridgemesh.daemon.schema import InboxRecord, MessageRecord, OutboxRecord
 
 # Control characters, line separators and bidirectional overrides could forge or hide terminal output.
 _UNSAFE_CHARACTERS = re.compile("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")

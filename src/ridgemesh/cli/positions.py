@@ -6,8 +6,8 @@ import click
 
 from ridgemesh.cli.node_options import json_option, node_option
 from ridgemesh.cli.output import format_location, format_peer, format_time, print_records
-from ridgemesh.daemon.api.incident_schema import PositionRecord
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.incident_schema import PositionRecord
 
 
 def _format_position(position: PositionRecord) -> str:

@@ -10,8 +10,8 @@ from ridgemesh.cli.locations import parse_location
 from ridgemesh.cli.node_options import expiry_option, json_option, node_option
 from ridgemesh.cli.output import format_outbox_message, print_record
 from ridgemesh.core.errors import InputError
-from ridgemesh.daemon.api.schema import SendRequest
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.schema import SendRequest
 from ridgemesh.messaging.model import MessageStatus
 
 WAIT_EXIT_CODES = {

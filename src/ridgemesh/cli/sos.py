@@ -16,8 +16,8 @@ from ridgemesh.cli.output import (
     print_records,
 )
 from ridgemesh.core.errors import InputError
-from ridgemesh.daemon.api.incident_schema import SosRecord, SosRequest
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.incident_schema import SosRecord, SosRequest
 
 
 def _format_state(alert: SosRecord) -> str:

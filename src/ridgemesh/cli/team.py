@@ -6,9 +6,9 @@ import click
 
 from ridgemesh.cli.node_options import json_option, node_option
 from ridgemesh.cli.output import escape_text, format_peer, format_time, print_record, print_records
-from ridgemesh.daemon.api.field_schema import TeamRequest
-from ridgemesh.daemon.api.incident_schema import MemberRecord, TeamRecord
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.field_schema import TeamRequest
+from ridgemesh.daemon.incident_schema import MemberRecord, TeamRecord
 from ridgemesh.node.names import match_team
 
 

@@ -10,12 +10,10 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.result_cache import cache_in_simulation
+from ridgemesh.core.sizes import ADDRESS_BYTES
 
-ADDRESS_BYTES = 16
 KEY_BYTES = 32
-PUBLIC_KEY_BYTES = 2 * KEY_BYTES
 PRIVATE_KEY_BYTES = 2 * KEY_BYTES
-SIGNATURE_BYTES = 64
 NAME_HASH_BYTES = 10
 DELIVERY_NAME_HASH = sha256(b"lxmf.delivery").digest()[:NAME_HASH_BYTES]
 

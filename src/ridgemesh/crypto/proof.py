@@ -6,9 +6,10 @@ from hashlib import sha256
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.sizes import SIGNATURE_BYTES
 from ridgemesh.crypto.bls import BLS_SIGNATURE_BYTES
 from ridgemesh.crypto.envelope import Label, MessageKey
-from ridgemesh.crypto.identity import SIGNATURE_BYTES, Identity
+from ridgemesh.crypto.identity import Identity
 
 PROOF_BYTES = 1 + SIGNATURE_BYTES
 SHARE_ID_BYTES = 16

@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.result_cache import cache_in_simulation
+from ridgemesh.core.sizes import ADDRESS_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES
 from ridgemesh.crypto.command_key import (
     COMMAND_KEY_RECORD_BYTES,
@@ -26,13 +27,7 @@ from ridgemesh.crypto.command_key import (
     create_command_key_records,
     parse_command_key_record,
 )
-from ridgemesh.crypto.identity import (
-    ADDRESS_BYTES,
-    SIGNATURE_BYTES,
-    Identity,
-    compute_address,
-    verify_signature,
-)
+from ridgemesh.crypto.identity import Identity, compute_address, verify_signature
 from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
 
 FORMAT_VERSION = 1

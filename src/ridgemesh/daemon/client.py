@@ -12,8 +12,9 @@ from typing import Any, Literal, cast
 from urllib.parse import quote, urlencode
 
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.daemon.api.field_schema import MarkerRecord, MarkerRequest, ReceivedGroupRecord, TeamRequest
-from ridgemesh.daemon.api.incident_schema import (
+from ridgemesh.daemon.api.tokens import derive_metrics_token
+from ridgemesh.daemon.field_schema import MarkerRecord, MarkerRequest, ReceivedGroupRecord, TeamRequest
+from ridgemesh.daemon.incident_schema import (
     ConversationRecord,
     GroupRecord,
     GroupRequest,
@@ -25,7 +26,8 @@ from ridgemesh.daemon.api.incident_schema import (
     SosRequest,
     TeamRecord,
 )
-from ridgemesh.daemon.api.schema import (
+from ridgemesh.daemon.port_file import read_port
+from ridgemesh.daemon.schema import (
     API_HOST,
     API_PREFIX,
     KEEPALIVE_INTERVAL_S,
@@ -36,8 +38,6 @@ from ridgemesh.daemon.api.schema import (
     OutboxRecord,
     SendRequest,
 )
-from ridgemesh.daemon.api.tokens import derive_metrics_token
-from ridgemesh.daemon.port_file import read_port
 from ridgemesh.messaging.model import TEXT_BYTES_MAX, MessageStatus
 from ridgemesh.node.layout import NodeLayout, read_api_token
 

@@ -8,7 +8,7 @@ from random import SystemRandom
 
 from ridgemesh.backbone.hub.federation import PeerState
 from ridgemesh.backbone.hub.transport import Hub
-from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.daemon.connection import BoundedConnection, enable_keepalive, open_listener
 from ridgemesh.daemon.driver import Driver
 from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector

@@ -21,16 +21,16 @@ from ridgemesh.daemon.api.mailbox import Mailbox
 from ridgemesh.daemon.api.membership import register_membership_routes
 from ridgemesh.daemon.api.operations import register_operations_routes
 from ridgemesh.daemon.api.routes import NodeApi
-from ridgemesh.daemon.api.schema import API_HOST
 from ridgemesh.daemon.devices.factory import create_modem
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.flash import FileFlash
 from ridgemesh.daemon.port_file import PortFile
+from ridgemesh.daemon.schema import API_HOST
 from ridgemesh.daemon.tasks import wait_for_first, wait_for_stop_signal
 from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
-from ridgemesh.node.base import EndpointPorts, NodeContext
 from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES
+from ridgemesh.node.context import EndpointPorts, NodeContext
 from ridgemesh.node.directory import ProvisionedNode, generate_api_token, lock_directory
 from ridgemesh.node.factory import create_node
 from ridgemesh.node.files import (

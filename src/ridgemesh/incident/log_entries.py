@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 from ridgemesh.backbone.serialization import pack_value, unpack_value
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.bls import Statement
-from ridgemesh.crypto.identity import ADDRESS_BYTES
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 

@@ -6,8 +6,9 @@ from contextlib import contextmanager
 from typing import Any
 
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
+from ridgemesh.core.payloads import Payload
 from ridgemesh.core.radio_packet import Packet, PacketKind
-from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
 from ridgemesh.messaging.clock import CHECKPOINT_INTERVAL_S
 from ridgemesh.messaging.command import MISSING_KEY_WARNING
@@ -35,7 +36,6 @@ from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.sharing import is_message_shared
 from ridgemesh.messaging.store.messages import LOST_MESSAGE_COUNTER, RECOVERY_COUNTER
 from ridgemesh.messaging.store.quota import QuotaError
-from ridgemesh.radio.payloads import Payload
 
 IDEMPOTENCY_KEY_BYTES_MAX = 256
 

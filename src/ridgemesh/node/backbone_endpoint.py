@@ -23,21 +23,7 @@ from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import InputError, MalformedPacketError
-from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
-from ridgemesh.crypto.identity import SIGNATURE_BYTES
-from ridgemesh.crypto.roster import Role
-from ridgemesh.crypto.token import truncate_mac
-from ridgemesh.gateway.peers.messages import MEMBER_KINDS
-from ridgemesh.incident.replica import Replica
-from ridgemesh.messaging.network import BACKBONE_PROFILE
-from ridgemesh.node.base import NodeContext
-from ridgemesh.node.endpoint import EndpointNode, create_messenger
-from ridgemesh.node.health_exchange import HealthExchange
-from ridgemesh.node.health_trace import Tracer
-from ridgemesh.node.member_transport import MemberTransport
-from ridgemesh.node.updates.backbone_exchange import BackboneExchange
-from ridgemesh.node.updates.updater import MembershipUpdater
-from ridgemesh.radio.payloads import (
+from ridgemesh.core.payloads import (
     PREFIX_BYTES,
     InboundData,
     InboundLinkRequest,
@@ -47,6 +33,20 @@ from ridgemesh.radio.payloads import (
     LinkProof,
     parse_payload,
 )
+from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
+from ridgemesh.core.sizes import SIGNATURE_BYTES
+from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.token import truncate_mac
+from ridgemesh.gateway.peers.messages import MEMBER_KINDS
+from ridgemesh.incident.replica import Replica
+from ridgemesh.messaging.network import BACKBONE_PROFILE
+from ridgemesh.node.context import NodeContext
+from ridgemesh.node.endpoint import EndpointNode, create_messenger
+from ridgemesh.node.health.exchange import HealthExchange
+from ridgemesh.node.health.trace import Tracer
+from ridgemesh.node.member_transport import MemberTransport
+from ridgemesh.node.updates.backbone_exchange import BackboneExchange
+from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.translation import (
     create_backbone_packet,
     create_link_packet,

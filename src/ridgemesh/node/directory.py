@@ -13,7 +13,6 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.key_chain import derive_earlier_key
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.node.base import Membership
 from ridgemesh.node.config import ENDPOINT_ROLES, NodeConfig, format_config, parse_config
 from ridgemesh.node.files import (
     convert_storage_errors,
@@ -23,6 +22,7 @@ from ridgemesh.node.files import (
 )
 from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
+from ridgemesh.node.membership import Membership
 
 _DISTRICT_KEY = struct.Struct(">32sHH")  # key, its epoch, oldest accepted epoch
 _UNKNOWN_EPOCH = 0xFFFF  # The offline authority cannot know which earlier keys are still in use.

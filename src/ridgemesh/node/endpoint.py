@@ -4,7 +4,8 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS
-from ridgemesh.node.base import Node, NodeContext
+from ridgemesh.node.base import Node
+from ridgemesh.node.context import NodeContext
 
 if TYPE_CHECKING:
     from ridgemesh.incident.messenger import IncidentMessenger

@@ -1,7 +1,8 @@
 """Construction of a node by role. Each process imports only the layers that its role uses."""
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.node.base import Node, NodeContext
+from ridgemesh.node.base import Node
+from ridgemesh.node.context import NodeContext
 
 
 def create_node(context: NodeContext, now_s: float) -> Node:

@@ -9,11 +9,11 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.gateway.forwarding.retransmissions import RetransmissionLimiter
 from ridgemesh.gateway.whitelist.admission import explain_admission
-from ridgemesh.node.base import NodeContext
 from ridgemesh.node.config import ROUTER_ROLES
-from ridgemesh.node.health_exchange import list_collectors
-from ridgemesh.node.health_report import ADDRESS, GATEWAY_INTERVAL_S, encode_links, split_requester
-from ridgemesh.node.health_trace import TRACE_REQUEST, TRACE_RESULT, TraceResult
+from ridgemesh.node.context import NodeContext
+from ridgemesh.node.health.exchange import list_collectors
+from ridgemesh.node.health.report import ADDRESS, GATEWAY_INTERVAL_S, encode_links, split_requester
+from ridgemesh.node.health.trace import TRACE_REQUEST, TRACE_RESULT, TraceResult
 from ridgemesh.node.relay import RouterNode
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
 

@@ -6,12 +6,13 @@ from typing import Any
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.core.payloads import AnnounceRequest, create_outbound_packet, parse_payload
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.messaging.network import RADIO_PROFILE
-from ridgemesh.node.base import NodeContext
+from ridgemesh.node.context import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
 from ridgemesh.node.radio_node import RadioNode
-from ridgemesh.radio.payloads import AnnounceRequest, create_outbound_packet, parse_payload, sign_announce
+from ridgemesh.radio.translation import sign_announce
 
 # The radio field has 32 bits. The margin leaves room to count on from a clock set far ahead.
 _EMISSION_CLOCK_MAX_S = 2**32 - 2**24

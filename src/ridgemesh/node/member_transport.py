@@ -7,6 +7,7 @@ from random import Random
 
 from ridgemesh.backbone.member_channel import MemberChannel, Message, MessageType
 from ridgemesh.core.bounded import insert_bounded
+from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.peers.dispatch import CoordinatorDeliveryState, Dispatcher, PendingDelivery
@@ -20,7 +21,6 @@ from ridgemesh.gateway.peers.messages import (
     parse_delivery,
     parse_report,
 )
-from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 # A gateway transmits the first reply to a message for command. The delay gives each retry another winner.
 _COMMAND_REPLY_DELAY_MAX_S = 0.5

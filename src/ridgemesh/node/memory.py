@@ -11,8 +11,9 @@ from mmap import mmap
 from types import FunctionType, ModuleType
 from typing import Any
 
-from ridgemesh.node.base import Node, NodeContext
+from ridgemesh.node.base import Node
 from ridgemesh.node.config import ROUTER_ROLES
+from ridgemesh.node.context import NodeContext
 
 _CODE_TYPES = (type, ModuleType, Enum, Logger)
 _BUFFER_TYPES = frozenset((bytes, bytearray, array, mmap))

@@ -5,8 +5,9 @@ from typing import Any
 
 from ridgemesh.core.arena import Arena, Region
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.node.base import Node, NodeContext
-from ridgemesh.node.health_report import ADDRESS, HealthSampler
+from ridgemesh.node.base import Node
+from ridgemesh.node.context import NodeContext
+from ridgemesh.node.health.report import ADDRESS, HealthSampler
 from ridgemesh.node.updates.radio_exchange import RadioExchange
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.network import RadioNetwork

@@ -2,9 +2,9 @@
 
 from ridgemesh.core.arena import Arena, Region
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.node.base import NodeContext
-from ridgemesh.node.health_report import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S
-from ridgemesh.node.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
+from ridgemesh.node.context import NodeContext
+from ridgemesh.node.health.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
+from ridgemesh.node.health.report import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S
 from ridgemesh.node.radio_node import RadioNode
 from ridgemesh.radio.broadcast import CellBroadcaster
 from ridgemesh.radio.routing.peers import PeerPort

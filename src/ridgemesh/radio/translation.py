@@ -2,7 +2,7 @@
 
 from random import Random
 
-from ridgemesh.backbone.announce import Announce, parse_announce
+from ridgemesh.backbone.announce import Announce, create_announce, encode_app_data, parse_announce
 from ridgemesh.backbone.packet import (
     BackbonePacket,
     Context,
@@ -11,8 +11,9 @@ from ridgemesh.backbone.packet import (
     create_path_request,
     create_proof,
 )
-from ridgemesh.crypto.identity import DELIVERY_NAME_HASH, NAME_HASH_BYTES, PUBLIC_KEY_BYTES, compute_address
-from ridgemesh.radio import payloads
+from ridgemesh.core import payloads
+from ridgemesh.core.sizes import PUBLIC_KEY_BYTES
+from ridgemesh.crypto.identity import DELIVERY_NAME_HASH, NAME_HASH_BYTES, Identity, compute_address
 
 
 def create_link_packet(
@@ -61,3 +62,9 @@ def parse_path_announce(payload: payloads.PathAnnounce) -> Announce:
     return parse_announce(
         BackbonePacket(PacketType.ANNOUNCE, address, body, has_ratchet=bool(payload.has_ratchet))
     )
+
+
+def sign_announce(identity: Identity, display_name: str | None, emitted_s: int) -> payloads.AnnounceReply:
+    """`display_name` is the roster's call sign or None. Only a later `emitted_s` moves a hub's path."""
+    announce = create_announce(identity, emitted_s, encode_app_data(display_name))
+    return payloads.AnnounceReply(emitted_s, announce.signature)

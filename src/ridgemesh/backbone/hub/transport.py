@@ -36,7 +36,7 @@ from ridgemesh.backbone.packet import (
 )
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.core.sizes import ADDRESS_BYTES
 
 INTERFACE_MTU_BYTES = 131_072
 TICK_INTERVAL_S = 1.0

@@ -6,10 +6,8 @@ from typing import Any
 from microdot import Request
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.daemon.api.field_schema import MarkerRecord, ReceivedGroupRecord
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox, format_location, parse_location
-from ridgemesh.daemon.api.schema import API_PREFIX, OutboxRecord
 from ridgemesh.daemon.api.validation import (
     INTEGER_RANGE,
     PAGE_SIZE_RANGE,
@@ -18,6 +16,8 @@ from ridgemesh.daemon.api.validation import (
     parse_hexadecimal,
     parse_query,
 )
+from ridgemesh.daemon.field_schema import MarkerRecord, ReceivedGroupRecord
+from ridgemesh.daemon.schema import API_PREFIX, OutboxRecord
 from ridgemesh.incident import callouts
 from ridgemesh.incident.coordinates import parse_coordinates
 from ridgemesh.incident.markers import MARKER_LIFETIME_S, StoredMarker, list_markers, remove_marker

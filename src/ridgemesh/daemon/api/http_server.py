@@ -10,8 +10,8 @@ from typing import Any, cast
 from microdot import Microdot, Request, Response
 
 from ridgemesh.core.errors import InputError, NotFoundError, StorageError
-from ridgemesh.daemon.api.schema import API_HOST, API_PREFIX, REQUEST_BODY_BYTES_MAX, STATIC_PREFIX
 from ridgemesh.daemon.api.tokens import derive_metrics_token
+from ridgemesh.daemon.schema import API_HOST, API_PREFIX, REQUEST_BODY_BYTES_MAX, STATIC_PREFIX
 
 CONNECTION_COUNT_MAX = 64
 REQUEST_HEAD_BYTES_MAX = 16_384

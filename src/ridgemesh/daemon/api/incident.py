@@ -9,16 +9,7 @@ from microdot import Request
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.api.http_server import HttpServer
-from ridgemesh.daemon.api.incident_schema import (
-    ConversationRecord,
-    DeliveryRecord,
-    GroupRecord,
-    GroupSummaryRecord,
-    PositionRecord,
-    SosRecord,
-)
 from ridgemesh.daemon.api.mailbox import Mailbox, format_answer, format_location, parse_location
-from ridgemesh.daemon.api.schema import API_PREFIX, OutboxRecord
 from ridgemesh.daemon.api.validation import (
     INTEGER_RANGE,
     PAGE_SIZE_RANGE,
@@ -26,6 +17,15 @@ from ridgemesh.daemon.api.validation import (
     parse_hexadecimal,
     parse_query,
 )
+from ridgemesh.daemon.incident_schema import (
+    ConversationRecord,
+    DeliveryRecord,
+    GroupRecord,
+    GroupSummaryRecord,
+    PositionRecord,
+    SosRecord,
+)
+from ridgemesh.daemon.schema import API_PREFIX, OutboxRecord
 from ridgemesh.incident.assignments import list_assigned_members
 from ridgemesh.incident.callouts import list_answers
 from ridgemesh.incident.groups import GroupMessage, GroupService

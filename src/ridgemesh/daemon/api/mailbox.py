@@ -8,8 +8,10 @@ from typing import TYPE_CHECKING, Any
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.core.ports import ModemPort
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.daemon.api.incident_schema import PeerRecord
-from ridgemesh.daemon.api.schema import (
+from ridgemesh.daemon.api.validation import parse_hexadecimal
+from ridgemesh.daemon.driver import NodeDriver
+from ridgemesh.daemon.incident_schema import PeerRecord
+from ridgemesh.daemon.schema import (
     AnswerFields,
     EventRecord,
     InboxRecord,
@@ -18,8 +20,6 @@ from ridgemesh.daemon.api.schema import (
     OutboxRecord,
     ProofRecord,
 )
-from ridgemesh.daemon.api.validation import parse_hexadecimal
-from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.messaging.model import (
     GROUP_NOTICE_KINDS,
     Answer,

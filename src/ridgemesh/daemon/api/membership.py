@@ -7,9 +7,9 @@ from microdot import Request
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.daemon.api.http_server import HttpServer
-from ridgemesh.daemon.api.schema import API_PREFIX
 from ridgemesh.daemon.api.validation import parse_body, parse_hexadecimal
 from ridgemesh.daemon.driver import NodeDriver
+from ridgemesh.daemon.schema import API_PREFIX
 from ridgemesh.node.updates.alerts import AlertTable
 
 _logger = logging.getLogger(__name__)

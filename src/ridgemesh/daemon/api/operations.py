@@ -7,10 +7,10 @@ from microdot import Request
 
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.daemon.api.http_server import HttpServer
-from ridgemesh.daemon.api.schema import API_PREFIX
 from ridgemesh.daemon.api.site_positions import SitePositions
 from ridgemesh.daemon.api.validation import get_query_parameters, parse_body
 from ridgemesh.daemon.driver import NodeDriver
+from ridgemesh.daemon.schema import API_PREFIX
 from ridgemesh.node.names import format_call_sign, resolve_address
 
 

@@ -13,7 +13,6 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.api.events import EventBroker, Subscription
 from ridgemesh.daemon.api.http_server import METRICS_PATH, HttpServer, create_error_response
 from ridgemesh.daemon.api.mailbox import Mailbox
-from ridgemesh.daemon.api.schema import API_PREFIX, KEEPALIVE_INTERVAL_S, OutboxRecord
 from ridgemesh.daemon.api.validation import (
     INTEGER_RANGE,
     PAGE_SIZE_RANGE,
@@ -22,6 +21,7 @@ from ridgemesh.daemon.api.validation import (
     parse_integers,
     parse_query,
 )
+from ridgemesh.daemon.schema import API_PREFIX, KEEPALIVE_INTERVAL_S, OutboxRecord
 from ridgemesh.messaging.model import MessageStatus
 
 SUBSCRIPTION_COUNT_MAX = 16

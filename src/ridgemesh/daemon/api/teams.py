@@ -6,10 +6,10 @@ from typing import Any
 from microdot import Request
 
 from ridgemesh.daemon.api.http_server import HttpServer
-from ridgemesh.daemon.api.incident_schema import MemberRecord, TeamRecord
 from ridgemesh.daemon.api.mailbox import Mailbox
-from ridgemesh.daemon.api.schema import API_PREFIX
 from ridgemesh.daemon.api.validation import parse_body
+from ridgemesh.daemon.incident_schema import MemberRecord, TeamRecord
+from ridgemesh.daemon.schema import API_PREFIX
 from ridgemesh.incident.accountability import Accountability, MemberStatus
 from ridgemesh.incident.assignments import Assignment, list_other_assigned_members, read_assignments
 from ridgemesh.incident.sos import SosService

@@ -11,15 +11,15 @@ from microdot import Request, Response
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.daemon.api.http_server import HttpServer
-from ridgemesh.daemon.api.incident_schema import IncidentRecord
 from ridgemesh.daemon.api.mailbox import Mailbox
-from ridgemesh.daemon.api.schema import API_PREFIX
 from ridgemesh.daemon.api.validation import (
     PAGE_SIZE_RANGE,
     get_query_parameters,
     parse_body,
     parse_integers,
 )
+from ridgemesh.daemon.incident_schema import IncidentRecord
+from ridgemesh.daemon.schema import API_PREFIX
 from ridgemesh.feeds.timeline import TIMELINE_GENERATORS
 from ridgemesh.incident import incidents
 from ridgemesh.incident.timeline import Timeline, TimelineEvent

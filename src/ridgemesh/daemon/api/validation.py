@@ -8,7 +8,7 @@ from typing import Any, cast
 from microdot import Request
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.daemon.api.schema import PAGE_SIZE_MAX
+from ridgemesh.daemon.schema import PAGE_SIZE_MAX
 
 INTEGER_RANGE = range(2**63)
 PAGE_SIZE_RANGE = range(1, PAGE_SIZE_MAX + 1)

@@ -11,8 +11,8 @@ from microdot import Request, Response
 
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.daemon.api.http_server import HttpServer
-from ridgemesh.daemon.api.schema import API_PREFIX, STATIC_PREFIX
 from ridgemesh.daemon.api.validation import INTEGER_RANGE, parse_integers
+from ridgemesh.daemon.schema import API_PREFIX, STATIC_PREFIX
 from ridgemesh.node.config import NodeConfig
 
 ZOOM_MAX = 24

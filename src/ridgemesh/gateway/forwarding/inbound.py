@@ -12,10 +12,11 @@ from ridgemesh.backbone.packet import (
     DestinationType,
     PacketType,
 )
+from ridgemesh.core import payloads
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX
-from ridgemesh.crypto.identity import ADDRESS_BYTES, SIGNATURE_BYTES
+from ridgemesh.core.sizes import ADDRESS_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.gateway.forwarding.limiter import Limit
 from ridgemesh.gateway.forwarding.outbound import list_requester_keys
@@ -28,7 +29,6 @@ from ridgemesh.gateway.peers.routing import DeliveryRouter
 from ridgemesh.gateway.whitelist.entries import EntryKind, LocalEntry, ReplyEntry
 from ridgemesh.gateway.whitelist.filter import Verdict
 from ridgemesh.gateway.whitelist.tables import Whitelist
-from ridgemesh.radio import payloads
 from ridgemesh.radio.translation import create_link_packet, create_link_payload, create_path_announce
 
 # A burst of forged proofs must leave some of the handheld's airtime for the real one.

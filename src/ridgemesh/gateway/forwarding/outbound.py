@@ -11,9 +11,10 @@ from ridgemesh.backbone.packet import (
     PacketType,
     compute_link_id,
 )
+from ridgemesh.core import payloads
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.crypto.token import restore_iv
 from ridgemesh.gateway.paths.state_machine import ANNOUNCE_HOP_COUNT, PathKeeper
@@ -25,7 +26,6 @@ from ridgemesh.gateway.peers.replication import Replicator
 from ridgemesh.gateway.peers.routing import DeliveryRouter
 from ridgemesh.gateway.whitelist.entries import REPLY_LIFETIME_TICKS, EntryKind, LocalEntry, ReplyEntry
 from ridgemesh.gateway.whitelist.tables import Mention, MentionRefusedError, Whitelist
-from ridgemesh.radio import payloads
 from ridgemesh.radio.translation import create_backbone_packet, create_link_packet
 from ridgemesh.radio.wire.addresses import parse_addresses
 

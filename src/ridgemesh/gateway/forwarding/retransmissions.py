@@ -3,11 +3,11 @@
 from collections.abc import Callable
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.payloads import InboundLinkRequest, parse_payload
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.gateway.forwarding.limiter import Limit, RateLimiter
 from ridgemesh.radio.fragments import split_fragment
-from ridgemesh.radio.payloads import InboundLinkRequest, parse_payload
 from ridgemesh.radio.wire.frame import extract_packets
 
 FRAME_OVERHEAD_BYTES = 16

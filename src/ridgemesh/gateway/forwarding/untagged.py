@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.payloads import LinkData, LinkProof, parse_payload
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.gateway.forwarding.flood_detector import FloodDetector
@@ -20,7 +21,6 @@ from ridgemesh.gateway.forwarding.retransmissions import FRAME_OVERHEAD_BYTES, i
 from ridgemesh.gateway.forwarding.retries import RetryDetector
 from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES
 from ridgemesh.gateway.whitelist.filter import Verdict
-from ridgemesh.radio.payloads import LinkData, LinkProof, parse_payload
 
 # A flood for handhelds without a contact can exhaust only the open pool.
 _OPEN_POOL = Limit(b"open", 0.06, 24)

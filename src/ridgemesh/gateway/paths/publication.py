@@ -7,12 +7,12 @@ hubs costs a second announce on the radio. journal/region.md compares the option
 
 import math
 
+from ridgemesh.core.payloads import AnnounceRequest, create_inbound_packet
 from ridgemesh.crypto.roster import Member, Roster
 from ridgemesh.gateway.paths.announce_store import AnnounceStore
 from ridgemesh.gateway.peers.attachments import Attachments
 from ridgemesh.gateway.whitelist.entries import PathState
 from ridgemesh.gateway.whitelist.tables import Whitelist
-from ridgemesh.radio.payloads import AnnounceRequest, create_inbound_packet
 
 # Slots for this many members take 17 minutes, about as long as the radio needs to deliver their announces.
 IMMEDIATE_MEMBER_COUNT_MAX = 750

@@ -18,6 +18,7 @@ from collections.abc import Callable
 from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.backbone.member_codec import NONCE_BYTES, Stamp
 from ridgemesh.backbone.pacing import AnnouncePacer
+from ridgemesh.core.payloads import AnnounceReply, AnnounceRequest, create_inbound_packet
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.roster import Member
 from ridgemesh.gateway.paths.announce_store import AnnounceStore, StoredAnnounce
@@ -28,7 +29,6 @@ from ridgemesh.gateway.peers.messages import MEMBER_KINDS
 from ridgemesh.gateway.whitelist.entries import EntryKind, LocalEntry, PathState
 from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
 from ridgemesh.gateway.whitelist.tables import LOCAL_REFRESH_TICKS, Whitelist
-from ridgemesh.radio.payloads import AnnounceReply, AnnounceRequest, create_inbound_packet
 
 # A stock client waits 18 + 6 * hops seconds for a proof, so this gives the radio 120 s.
 ANNOUNCE_HOP_COUNT = 17

@@ -11,10 +11,10 @@ from random import Random
 from typing import Protocol
 
 from ridgemesh.backbone.member_channel import MemberChannel, MessageType
+from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.peers.messages import Delivery, DeliveryFlag, Result, parse_result
-from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 _TIMEOUT_MIN_S = 1.5  # It doubles with each attempt.
 _TIMEOUT_MAX_S = 12.0

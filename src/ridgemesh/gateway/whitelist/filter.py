@@ -14,7 +14,7 @@ from ridgemesh.backbone.packet import (
     PacketType,
 )
 from ridgemesh.core.arena import Arena
-from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.gateway.whitelist.entries import EntryKind
 from ridgemesh.gateway.whitelist.hash_table import HashTable
 

@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections.abc import Iterator
 
 from ridgemesh.core.arena import Arena, Region
-from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.core.sizes import ADDRESS_BYTES
 
 BUCKET_COUNT = 256
 CAPACITY_MAX = 0xFFFF

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.core.payloads import RefusalReason
 from ridgemesh.gateway.whitelist.entries import (
     LAYOUTS,
     PENDING_REQUEST_FLAG,
@@ -18,7 +19,6 @@ from ridgemesh.gateway.whitelist.entries import (
 )
 from ridgemesh.gateway.whitelist.hash_table import HashTable, LendingHashTable, compute_table_bytes
 from ridgemesh.gateway.whitelist.journal import Journal
-from ridgemesh.radio.payloads import RefusalReason
 
 # These are indexed by EntryKind. Capacities apply to the default budget; the reserve comes on top.
 _TABLE_NAMES = ("local_addresses", "remote_addresses", "awaited_proofs", "links")

@@ -14,9 +14,11 @@ from typing import NamedTuple
 
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.sizes import SIGNATURE_BYTES
 from ridgemesh.crypto.envelope import Label, decrypt_group_envelope, encrypt_group_envelope
-from ridgemesh.crypto.identity import SIGNATURE_BYTES, verify_signature
+from ridgemesh.crypto.identity import verify_signature
 from ridgemesh.crypto.proof import compute_message_id
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.messaging.context import MessagingContext
@@ -35,7 +37,6 @@ from ridgemesh.radio.broadcast import (
     GROUP_EVERYONE,
     encode_broadcast_header,
 )
-from ridgemesh.radio.payloads import COMMAND_ADDRESS
 
 # A copy is twice as long as a unicast envelope and a cell gets up to three, so unicast is cheaper below this.
 HANDHELD_COUNT_MIN = 10

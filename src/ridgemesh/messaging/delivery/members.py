@@ -5,6 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.bls import BLS_SIGNATURE_BYTES
 from ridgemesh.crypto.envelope import Label, MessageKey
@@ -38,7 +39,6 @@ from ridgemesh.messaging.delivery.records import (
 )
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, OutboxMessage, PendingReason, is_position_report
 from ridgemesh.messaging.store.messages import EncodedMessage
-from ridgemesh.radio.payloads import COMMAND_ADDRESS
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 

@@ -7,10 +7,10 @@ from contextlib import suppress
 
 from ridgemesh.backbone.link import Link, LinkData, LinkEvent, LinkSignal, LinkState, accept_link, open_link
 from ridgemesh.backbone.packet import BackbonePacket, Context, PacketType, compute_link_id
+from ridgemesh.core import payloads
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import Packet
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.radio import payloads
 from ridgemesh.radio.translation import create_link_packet, create_link_payload
 
 # A stock initiator waits six setup round trips for a message's proof. Over TCP alone that is too short

@@ -8,9 +8,11 @@ from ridgemesh.backbone.announce import Announce
 from ridgemesh.backbone.link import Link, LinkData, LinkSignal, LinkState
 from ridgemesh.backbone.lxmf import LxmfMessage, parse_message
 from ridgemesh.backbone.packet import HASH_BYTES, BackbonePacket, Context, PacketType
+from ridgemesh.core import payloads
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import Packet
-from ridgemesh.crypto.identity import ADDRESS_BYTES, KEY_BYTES, compute_address, verify_signature
+from ridgemesh.core.sizes import ADDRESS_BYTES
+from ridgemesh.crypto.identity import KEY_BYTES, compute_address, verify_signature
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, restore_mac
 from ridgemesh.messaging.context import MessagingContext
@@ -30,7 +32,6 @@ from ridgemesh.messaging.lxmf.transfer import OutsiderTransfer, encode_transfer
 from ridgemesh.messaging.model import Content, OutboxMessage
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.store.messages import EncodedMessage, Peer
-from ridgemesh.radio import payloads
 from ridgemesh.radio.translation import parse_path_announce
 
 UNVERIFIED_LIFETIME_S = 120.0

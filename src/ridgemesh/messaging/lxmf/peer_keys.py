@@ -5,12 +5,12 @@ from dataclasses import dataclass
 
 from ridgemesh.backbone.announce import Announce, parse_app_data
 from ridgemesh.core.bounded import insert_bounded
+from ridgemesh.core.payloads import PathRequest, create_outbound_packet
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet
 from ridgemesh.crypto.identity import compute_address, exchange_keys
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.store.messages import Peer
-from ridgemesh.radio.payloads import PathRequest, create_outbound_packet
 
 _LOOKUP_LIFETIME_S = 600.0  # Since the last call of `request_key`.
 _LOOKUP_BACKOFF_FACTOR_MAX = 5

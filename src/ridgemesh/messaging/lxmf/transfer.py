@@ -4,6 +4,7 @@ from ridgemesh.backbone.link import Link, LinkState
 from ridgemesh.backbone.lxmf import STAMP_COST_MAX, LxmfMessage, generate_stamp, parse_message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.backbone.serialization import pack_value, unpack_value
+from ridgemesh.core import payloads
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet
 from ridgemesh.crypto.token import TokenMode, encrypt_to_identity, omit_iv
 from ridgemesh.messaging.context import MessagingContext
@@ -11,7 +12,6 @@ from ridgemesh.messaging.lxmf.links import LinkTable
 from ridgemesh.messaging.lxmf.peer_keys import PeerKeys
 from ridgemesh.messaging.model import OutboxMessage, PendingReason
 from ridgemesh.messaging.store.messages import LxmfAttempt, Peer
-from ridgemesh.radio import payloads
 
 # A stock client keeps 512 ratchets and creates at most one in 30 minutes, which covers 10 days.
 _RATCHET_LIFETIME_S = 10 * 86_400

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.messaging.store.messages import MessageStore
 
 

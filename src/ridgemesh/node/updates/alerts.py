@@ -20,7 +20,7 @@ from typing import NamedTuple, TypedDict
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.roster import Role
-from ridgemesh.node.base import Membership
+from ridgemesh.node.membership import Membership
 
 REPORT_COUNT_MAX = 10  # They fit one frame of the smallest MTU.
 RESTART_COUNT_MAX = 6

@@ -9,8 +9,8 @@ from collections.abc import Callable
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.node.base import NodeContext
 from ridgemesh.node.config import ROUTER_ROLES
+from ridgemesh.node.context import NodeContext
 from ridgemesh.node.updates.messages import MessageType, UpdateMessage, parse_message
 from ridgemesh.node.updates.updater import KEY_SWITCH_AGE_S, MembershipUpdater
 from ridgemesh.radio.clock import compute_time_scale

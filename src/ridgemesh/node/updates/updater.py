@@ -10,7 +10,7 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.key_chain import KeyGrant, derive_earlier_key, unwrap_grant, wrap_grant
 from ridgemesh.crypto.roster import UPDATE_BYTES_MAX, encode_revocation
-from ridgemesh.node.base import NodeContext
+from ridgemesh.node.context import NodeContext
 from ridgemesh.node.updates.alerts import AlertTable
 from ridgemesh.node.updates.messages import (
     CHUNK_HEADER,

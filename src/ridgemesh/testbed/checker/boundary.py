@@ -9,8 +9,8 @@ from typing import Any
 
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.payloads import PREFIX_BYTES, PathAnnounce
 from ridgemesh.crypto.roster import Role
-from ridgemesh.radio.payloads import PREFIX_BYTES, PathAnnounce
 from ridgemesh.radio.wire.frame import extract_packets, parse_frame
 from ridgemesh.testbed.checker.aggregates import ShareIndex
 from ridgemesh.testbed.checker.context import CheckContext

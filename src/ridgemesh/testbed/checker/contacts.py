@@ -5,10 +5,10 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
-from ridgemesh.crypto.identity import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
+from ridgemesh.core.payloads import COMMAND_ADDRESS
+from ridgemesh.core.sizes import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
-from ridgemesh.radio.payloads import COMMAND_ADDRESS
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import compute_reply_address
 from ridgemesh.testbed.checker.member_channel import ChannelPacket

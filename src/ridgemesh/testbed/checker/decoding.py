@@ -8,10 +8,10 @@ from ridgemesh.backbone.packet import (
     PacketType,
     compute_link_id,
 )
+from ridgemesh.core import payloads
 from ridgemesh.core.radio_packet import Packet, PacketKind
-from ridgemesh.crypto.identity import ADDRESS_BYTES
+from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.token import restore_iv
-from ridgemesh.radio import payloads
 from ridgemesh.radio.fragments import fragment_packet, split_fragment
 
 _OPAQUE_KINDS = (

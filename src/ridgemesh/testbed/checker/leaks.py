@@ -2,10 +2,10 @@
 
 from collections import defaultdict
 
+from ridgemesh.core import payloads
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.identity import compute_address
 from ridgemesh.crypto.roster import Role
-from ridgemesh.radio import payloads
 from ridgemesh.radio.broadcast import BROADCAST_HEADER_BYTES, is_in_group
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import decode_payload, extract_content

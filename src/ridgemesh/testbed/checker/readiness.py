@@ -5,7 +5,7 @@ from collections import defaultdict
 from typing import Any
 
 from ridgemesh.backbone.packet import TUNNEL_SYNTHESIS_ADDRESS, BackbonePacket, DestinationType, PacketType
-from ridgemesh.crypto.identity import PUBLIC_KEY_BYTES
+from ridgemesh.core.sizes import PUBLIC_KEY_BYTES
 from ridgemesh.testbed.checker.contacts import CONTACT_LIFETIME_S
 from ridgemesh.testbed.checker.context import INTERRUPTIONS, CheckContext
 from ridgemesh.testbed.checker.radio_load import STATUS_AGE_MAX_S

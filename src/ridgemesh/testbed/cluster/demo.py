@@ -1,6 +1,6 @@
 """The small district of `ridgemesh demo`."""
 
-from ridgemesh.daemon.api.schema import SendRequest
+from ridgemesh.daemon.schema import SendRequest
 from ridgemesh.testbed.scenario.generator import create_unbounded_scenario
 from ridgemesh.testbed.scenario.model import Scenario
 

@@ -15,8 +15,8 @@ from pathlib import Path
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.daemon.api.mailbox import create_inbox_record, create_outbox_record
-from ridgemesh.daemon.api.schema import EventRecord, InboxRecord, OutboxRecord
 from ridgemesh.daemon.client import POLL_INTERVAL_S, NodeClient
+from ridgemesh.daemon.schema import EventRecord, InboxRecord, OutboxRecord
 from ridgemesh.messaging.model import EventKind, MessageStatus
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore

@@ -14,10 +14,10 @@ from typing import TypeVar
 
 from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError, StorageError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.daemon.api.incident_schema import GroupRequest
-from ridgemesh.daemon.api.schema import EventRecord, SendRequest
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
 from ridgemesh.daemon.connection import open_listener
+from ridgemesh.daemon.incident_schema import GroupRequest
+from ridgemesh.daemon.schema import EventRecord, SendRequest
 from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
 from ridgemesh.messaging.model import EventKind
 from ridgemesh.messaging.store.messages import MessageStore

@@ -3,17 +3,18 @@
 from collections.abc import Iterator
 from random import Random
 
+from ridgemesh.core import payloads
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.sizes import ADDRESS_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.bls import BLS_SIGNATURE_BYTES
 from ridgemesh.crypto.envelope import TAG_BYTES
-from ridgemesh.crypto.identity import ADDRESS_BYTES, SIGNATURE_BYTES, generate_identity
+from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import TokenMode, encrypt_to_identity, omit_iv, truncate_mac
 from ridgemesh.messaging.delivery.abbreviations import abbreviate_record
 from ridgemesh.messaging.delivery.records import ENVELOPE_BYTES_MAX, MessageRecord, encode_record
 from ridgemesh.messaging.lxmf.content import create_lxmf_messages
 from ridgemesh.messaging.model import Content, Location
-from ridgemesh.radio import payloads
 from ridgemesh.radio.wire.frame import Hop, encode_hop
 from ridgemesh.radio.wire.proofs import AggregateProof, ProofShare, encode_aggregate_proof
 from ridgemesh.testbed.scenario.district import create_district

@@ -9,9 +9,9 @@ from ridgemesh.crypto.identity import KEY_BYTES, Identity, generate_identity
 from ridgemesh.crypto.key_chain import derive_district_key
 from ridgemesh.crypto.roster import NAME_BYTES_MAX, ProofKey, Role, Roster, create_member, sign_roster
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
-from ridgemesh.node.base import Membership
 from ridgemesh.node.config import ENDPOINT_ROLES
 from ridgemesh.node.directory import DistrictCredentials
+from ridgemesh.node.membership import Membership
 from ridgemesh.radio.wire.addresses import get_address_rank
 from ridgemesh.testbed.scenario.model import Scenario
 

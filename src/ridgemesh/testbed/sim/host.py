@@ -8,8 +8,9 @@ from typing import Any
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.store.database import open_database
-from ridgemesh.node.base import EndpointPorts, Node, NodeContext
+from ridgemesh.node.base import Node
 from ridgemesh.node.config import ENDPOINT_ROLES, UPLINK_ROLES
+from ridgemesh.node.context import EndpointPorts, NodeContext
 from ridgemesh.node.memory import measure_status
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario.district import District, create_random

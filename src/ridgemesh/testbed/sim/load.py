@@ -22,14 +22,8 @@ from ridgemesh.backbone.packet import (
     DestinationType,
     PacketType,
 )
-from ridgemesh.crypto.identity import (
-    ADDRESS_BYTES,
-    KEY_BYTES,
-    PUBLIC_KEY_BYTES,
-    SIGNATURE_BYTES,
-    compute_address,
-    generate_identity,
-)
+from ridgemesh.core.sizes import ADDRESS_BYTES, PUBLIC_KEY_BYTES, SIGNATURE_BYTES
+from ridgemesh.crypto.identity import KEY_BYTES, compute_address, generate_identity
 from ridgemesh.testbed.scenario.model import FloodKind
 
 HUB_TRANSPORT_ID = sha256(b"ridgemesh testbed hub").digest()[:ADDRESS_BYTES]

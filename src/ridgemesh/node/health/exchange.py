@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.node.health import HealthTable
+from ridgemesh.node.health.table import HealthTable
 
 COLLECTOR_COUNT = 20
 REQUEST_INTERVAL_S = 10.0

@@ -11,8 +11,8 @@ from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.node.config import RADIO_ROLES
-from ridgemesh.node.health import HealthTable, format_links, format_report
-from ridgemesh.node.health_report import ADDRESS, parse_report
+from ridgemesh.node.health.report import ADDRESS, parse_report
+from ridgemesh.node.health.table import HealthTable, format_links, format_report
 
 TRACE_REQUEST = struct.Struct(">H2s")  # target; the probe, which is the requester's short address
 TRACE_RESULT = struct.Struct(">HB")  # target, `TraceResult`

@@ -15,7 +15,7 @@ EXPIRY_S, SHORT_EXPIRY_S, SHORT_EXPIRY_SHARE = 1800, 3, 0.1
 _HANDHELDS = [f"handheld{index}" for index in range(24)]
 _ROUTERS = ["gateway0", "gateway1", "relay0", "relay1", "relay2"]
 NAMES = [*_ROUTERS, "coordinator0", "outsider0", *_HANDHELDS]
-# gateway0 has enough handhelds for the schedule, up to three hops out. relay2 can fail over to its tree.
+# gateway0 has handhelds up to three hops out. relay2 can fail over to its tree.
 _ROUTER_LINKS = [("gateway0", "relay0"), ("relay0", "relay1"), ("gateway1", "relay2"), ("relay2", "relay0")]
 _TEAMS = {
     parent: _HANDHELDS[index::4] for index, parent in enumerate(["gateway0", "relay0", "relay1", "relay2"])

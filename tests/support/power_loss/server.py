@@ -7,6 +7,8 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import Any, cast
 
+from support.power_loss.settings import DISTRICT, MODEM_PORTS, STATUS_PORT, UPLINK_PORTS
+
 from ridgemesh.daemon.connection import open_listener
 from ridgemesh.daemon.tasks import wait_for_stop_signal
 from ridgemesh.node.config import TcpAddress
@@ -14,7 +16,6 @@ from ridgemesh.testbed.cluster.backbone_server import UplinkConnection
 from ridgemesh.testbed.cluster.modem_server import ModemServer
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.driver import Driver
-from ridgemesh.testbed.power_loss.settings import DISTRICT, MODEM_PORTS, STATUS_PORT, UPLINK_PORTS
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario.model import Scenario
 

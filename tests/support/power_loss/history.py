@@ -7,9 +7,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from support.power_loss.settings import DISTRICT, SCENARIO, SHORT_EXPIRY_S
+
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.stored_proof import parse_proof_fields
-from ridgemesh.testbed.power_loss.settings import DISTRICT, SCENARIO, SHORT_EXPIRY_S
 
 CLOCK_TOLERANCE_S = 1
 PROVEN_STATUSES = "delivered", "received"

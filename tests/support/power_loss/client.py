@@ -11,9 +11,7 @@ from itertools import count
 from pathlib import Path
 from typing import Any, TextIO
 
-from ridgemesh.daemon.api.schema import API_PREFIX, PAGE_SIZE_MAX
-from ridgemesh.node.config import ENDPOINT_ROLES
-from ridgemesh.testbed.power_loss.settings import (
+from support.power_loss.settings import (
     API_PORTS,
     API_TOKEN,
     DISTRICT,
@@ -24,6 +22,9 @@ from ridgemesh.testbed.power_loss.settings import (
     SHORT_EXPIRY_SHARE,
     TRAFFIC_WEIGHTS,
 )
+
+from ridgemesh.daemon.schema import API_PREFIX, PAGE_SIZE_MAX
+from ridgemesh.node.config import ENDPOINT_ROLES
 from ridgemesh.testbed.scenario.district import create_random
 
 POLL_INTERVAL_S = 0.5

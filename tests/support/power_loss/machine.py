@@ -9,12 +9,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
-from ridgemesh.node.config import ROUTER_ROLES, ModemAddress, TcpAddress
-from ridgemesh.node.files import write_private_file
-from ridgemesh.node.layout import NodeLayout
-from ridgemesh.testbed.cluster.node_setup import provision_scenario_node
-from ridgemesh.testbed.power_loss.settings import (
+from support.power_loss.settings import (
     API_PORTS,
     API_TOKEN,
     DISTRICT,
@@ -24,6 +19,12 @@ from ridgemesh.testbed.power_loss.settings import (
     STATUS_PORT,
     UPLINK_PORTS,
 )
+
+from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
+from ridgemesh.node.config import ROUTER_ROLES, ModemAddress, TcpAddress
+from ridgemesh.node.files import write_private_file
+from ridgemesh.node.layout import NodeLayout
+from ridgemesh.testbed.cluster.node_setup import provision_scenario_node
 from ridgemesh.testbed.scenario.model import Scenario
 
 STATUS_INTERVAL_S = 5

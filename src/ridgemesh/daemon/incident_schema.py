@@ -2,7 +2,7 @@
 
 from typing import Any, NotRequired, TypedDict
 
-from ridgemesh.daemon.api.schema import AnswerFields
+from ridgemesh.daemon.schema import AnswerFields
 
 
 class PeerRecord(TypedDict):

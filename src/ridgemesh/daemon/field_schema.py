@@ -2,8 +2,8 @@
 
 from typing import NotRequired, TypedDict
 
-from ridgemesh.daemon.api.incident_schema import PeerRecord
-from ridgemesh.daemon.api.schema import InboxRecord, OutboxRecord
+from ridgemesh.daemon.incident_schema import PeerRecord
+from ridgemesh.daemon.schema import InboxRecord, OutboxRecord
 
 
 class MarkerRequest(TypedDict):

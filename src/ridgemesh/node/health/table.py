@@ -6,7 +6,7 @@ from typing import Any
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.node.health_report import (
+from ridgemesh.node.health.report import (
     ADDRESS,
     AIRTIME_STEPS_PER_PERCENT,
     GATEWAY_INTERVAL_S,

@@ -10,8 +10,8 @@ from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.node.health import RELAY_SILENCE_TIMEOUT_S
-from ridgemesh.node.health_report import LinkReport
+from ridgemesh.node.health.report import LinkReport
+from ridgemesh.node.health.table import RELAY_SILENCE_TIMEOUT_S
 
 OBSERVATION_INTERVAL_S = 15.0  # Between two calls of `observe_neighbors`.
 CHILD_COUNT_MAX = 8

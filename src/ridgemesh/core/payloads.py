@@ -6,10 +6,9 @@ A handheld sends them to `UPLINK_ADDRESS` and receives them from it. docs/gatewa
 from enum import IntEnum
 from typing import Any, NamedTuple
 
-from ridgemesh.backbone.announce import create_announce, encode_app_data
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.crypto.identity import ADDRESS_BYTES, PUBLIC_KEY_BYTES, SIGNATURE_BYTES, Identity
+from ridgemesh.core.sizes import ADDRESS_BYTES, PUBLIC_KEY_BYTES, SIGNATURE_BYTES
 
 COMMAND_ADDRESS = 0x1FFF  # As a destination, every coordinator. No roster assigns this short address.
 PREFIX_BYTES = 4  # Names an address, packet hash or link id that the receiver already holds.
@@ -199,12 +198,6 @@ _LAYOUTS: dict[type[Payload], _Layout] = {
     LinkData: _Layout(PacketKind.LINK, None, b"\2", (_PREFIX, _UINT8, _BODY)),
     LinkProof: _Layout(PacketKind.LINK, None, b"\3", (_PREFIX, _UINT8, _BODY)),
 }
-
-
-def sign_announce(identity: Identity, display_name: str | None, emitted_s: int) -> AnnounceReply:
-    """`display_name` is the roster's call sign or None. Only a later `emitted_s` moves a hub's path."""
-    announce = create_announce(identity, emitted_s, encode_app_data(display_name))
-    return AnnounceReply(emitted_s, announce.signature)
 
 
 def create_outbound_packet(source: int, payload: Payload, is_emergency: bool = False) -> Packet:

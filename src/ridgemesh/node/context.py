@@ -1,0 +1,50 @@
+"""What a driver gives a node at boot."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from random import Random
+from typing import TYPE_CHECKING
+
+from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES
+from ridgemesh.core.ports import Flash, ModemPort, RadioParameters, UplinkPort
+from ridgemesh.crypto.identity import Identity
+from ridgemesh.crypto.roster import Role
+from ridgemesh.node.membership import Membership
+
+if TYPE_CHECKING:
+    from sqlite3 import Connection
+
+    from ridgemesh.messaging.clock import HostPort
+    from ridgemesh.messaging.model import MessageEvent
+
+
+@dataclass(frozen=True, slots=True)
+class EndpointPorts:
+    """Resources of a role that has an inbox and an outbox."""
+
+    database: "Connection"
+    get_utc_s: Callable[[], float]
+    emit_event: Callable[["MessageEvent"], None]
+    host: "HostPort | None" = None  # None if the driver guarantees a correct UTC and enough storage.
+
+
+@dataclass(frozen=True, slots=True)
+class NodeContext:
+    """Provisioned data and ports. Those that `role` does not use are None."""
+
+    role: Role
+    identity: Identity
+    random: Random
+    membership: Membership | None = None
+    radio_parameters: RadioParameters = field(default_factory=RadioParameters)
+    state_budget_bytes: int = DEFAULT_STATE_BUDGET_BYTES
+    modem: ModemPort | None = None  # handheld, relay, gateway
+    uplink: UplinkPort | None = None  # gateway, coordinator, outsider
+    flash: Flash | None = None  # gateway
+    endpoint: EndpointPorts | None = None  # handheld, coordinator, outsider
+    is_call_sign_public: bool = False  # handheld, coordinator
+
+    @property
+    def display_name(self) -> str | None:
+        """The name in this node's announces, which every backbone host can read."""
+        return self.membership.call_sign if self.membership and self.is_call_sign_public else None

@@ -1,0 +1,66 @@
+"""A member's roster and district keys."""
+
+import hmac
+from dataclasses import dataclass, field
+from mmap import mmap
+from typing import Protocol
+
+from ridgemesh.crypto.key_chain import derive_earlier_key
+from ridgemesh.crypto.roster import Roster
+
+
+class MembershipStore(Protocol):
+    """Replaces provisioned data atomically and durably, or raises `StorageError`."""
+
+    def save_roster(self, data: bytes) -> bytes | mmap:
+        """Return a view of the stored `data`."""
+
+    def save_district_key(self, key: bytes, epoch: int, base_epoch: int) -> None: ...
+
+    def save_revocation(self, update: bytes) -> None:
+        """Record that `update` revoked this node."""
+
+
+@dataclass(slots=True)
+class Membership:
+    """The district credentials of every role but an outsider. Updates change them and `roster` in place."""
+
+    roster: Roster
+    district_key: bytes = field(repr=False)
+    short_address: int
+    group_secret: bytes = field(default=b"", repr=False)  # Empty at relays and gateways.
+    key_epoch: int = 0  # That of `district_key`.
+    base_epoch: int = 0  # That of the oldest key that is still accepted.
+    store: MembershipStore | None = None  # The simulator keeps this object instead.
+    # False until a peer says whether the district still uses keys before the provisioned `district_key`.
+    is_key_age_known: bool = True
+    is_revoked: bool = False
+
+    @property
+    def group_key(self) -> bytes:
+        """The key of group traffic. Relays lack `group_secret`; revoked members lack `district_key`."""
+        return self.list_group_keys()[0]
+
+    def get_confidential_group_key(self) -> bytes | None:
+        """Return `group_key`, or None while a revoked member may hold it."""
+        is_exposed = (
+            self.key_epoch < self.roster.key_epoch or self.roster.has_revocation_since_key_replacement()
+        )
+        return None if is_exposed else self.group_key
+
+    def list_group_keys(self) -> list[bytes]:
+        """Return the keys to try on received group traffic, starting with `group_key`."""
+        assert self.group_secret, "only handhelds and coordinators have a group key"
+        keys = self.list_district_keys()
+        return [hmac.digest(self.group_secret, b"ridgemesh group key 1" + key, "sha256") for key in keys]
+
+    def list_district_keys(self) -> list[bytes]:
+        """Return the accepted keys, newest first."""
+        epoch_counts = range(self.key_epoch - self.base_epoch + 1)
+        return [derive_earlier_key(self.district_key, epoch_count) for epoch_count in epoch_counts]
+
+    @property
+    def call_sign(self) -> str:
+        member = self.roster.get_member(self.short_address)
+        assert member is not None, f"short address {self.short_address} is not in the roster"
+        return member.call_sign
