@@ -75,7 +75,7 @@ class DistrictCodec:
         return None
 
 
-@cache_in_simulation(1024)
+@cache_in_simulation(8192)
 def _decode_body(key: bytes, destination: bytes, body: bytes) -> tuple[Stamp, bytes] | None:
     tag, ciphertext = body[len(_FORMAT) : _STAMP_OFFSET], body[_CIPHERTEXT_OFFSET:]
     header = _apply_mask(key, tag, body[_STAMP_OFFSET:_CIPHERTEXT_OFFSET])
@@ -84,7 +84,7 @@ def _decode_body(key: bytes, destination: bytes, body: bytes) -> tuple[Stamp, by
     return Stamp._make(_STAMP.unpack(header)), ciphertext
 
 
-@cache_in_simulation(65_536)
+@cache_in_simulation(131_072)
 def derive_pairwise_key(identity: Identity, peer_public_key: bytes) -> bytes:
     secret = exchange_keys(identity.exchange_key, peer_public_key)
     return hmac.digest(b"ridgemesh member channel pair 2", secret, "sha256")[:PAIRWISE_KEY_BYTES]
@@ -94,7 +94,7 @@ def encrypt_message(pairwise_key: bytes, destination: bytes, stamp: Stamp, plain
     return _create_cipher(pairwise_key).encrypt(plaintext, [destination + _STAMP.pack(*stamp)])
 
 
-@cache_in_simulation(1024)
+@cache_in_simulation(8192)
 def decrypt_message(pairwise_key: bytes, destination: bytes, stamp: Stamp, ciphertext: bytes) -> bytes:
     """Return the plaintext, which is empty only if `ciphertext` is not authentic."""
     try:
@@ -107,7 +107,7 @@ def convert_to_ticks(time_s: float) -> int:
     return int(time_s * CLOCK_TICKS_PER_S) % UINT32_RANGE
 
 
-@cache_in_simulation(16_384)
+@cache_in_simulation(65_536)
 def _create_cipher(pairwise_key: bytes) -> AESSIV:
     return AESSIV(sha256(pairwise_key).digest())
 

@@ -195,8 +195,17 @@ def sign_roster(
 
 
 @cache_in_simulation(64)
-def _select_short_addresses(roles: bytes, revocations: bytes, role: Role) -> tuple[int, ...]:
+def _select_short_addresses(data: bytes | mmap, index_offset: int, role: Role) -> tuple[int, ...]:
+    roles = data[_HEADER.size + _ROLE_OFFSET : index_offset : _RECORD.size]
+    revocations = data[_HEADER.size + _ROLE_OFFSET + 1 : index_offset : _RECORD.size]
     return tuple(match.end() for match in re.finditer(bytes([role]), roles) if not revocations[match.start()])
+
+
+@cache_in_simulation(MEMBER_COUNT_MAX)
+def _parse_record(record: bytes, short_address: int) -> Member:
+    address, public_key, role, is_revoked, call_sign, team = _RECORD.unpack(record)
+    call_sign, team = call_sign.rstrip(b"\0").decode(), team.rstrip(b"\0").decode()
+    return Member(short_address, address, public_key, _ROLES[role], is_revoked, call_sign, team)
 
 
 class Roster:
@@ -297,9 +306,7 @@ class Roster:
 
     def list_short_addresses(self, role: Role) -> list[int]:
         """Return the members of `role` that are not revoked, in ascending order."""
-        roles = self._data[_HEADER.size + _ROLE_OFFSET : self._index_offset : _RECORD.size]
-        revocations = self._data[_HEADER.size + _ROLE_OFFSET + 1 : self._index_offset : _RECORD.size]
-        return list(_select_short_addresses(roles, revocations, role))
+        return list(_select_short_addresses(self._data, self._index_offset, role))
 
     def get_proof_key(self, signer_id: int) -> ProofKey | None:
         """Return the key of the coordinator with `signer_id`, even if it is revoked."""
@@ -553,9 +560,7 @@ class Roster:
     def read_record(self, short_address: int) -> Member:
         """Return the member at the assigned `short_address`, even if it is revoked."""
         offset = _get_record_offset(short_address)
-        address, public_key, role, is_revoked, call_sign, team = _RECORD.unpack_from(self._data, offset)
-        call_sign, team = call_sign.rstrip(b"\0").decode(), team.rstrip(b"\0").decode()
-        return Member(short_address, address, public_key, _ROLES[role], is_revoked, call_sign, team)
+        return _parse_record(self._data[offset : offset + _RECORD.size], short_address)
 
     def _read_index_entry(self, index: int) -> tuple[bytes, int]:
         offset = self._index_offset + index * _INDEX_ENTRY.size

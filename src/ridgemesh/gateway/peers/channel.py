@@ -54,13 +54,13 @@ class PeerChannel(MemberChannel):
 
     def list_ring_neighbors(self, count: int, direction: int) -> list[int]:
         """Return up to `count` gateways after (`direction` 1) or before (-1) this one in roster order."""
-        gateways = self.roster.list_short_addresses(Role.GATEWAY)
-        own_index, ring_size = bisect_left(gateways, self.own_short_address), len(gateways)
-        steps = range(1, min(count + 1, ring_size))
-        return [gateways[(own_index + direction * step) % ring_size] for step in steps]
+        return self.list_peers()[::direction][:count]
 
     def list_peers(self) -> list[int]:
-        return self.list_ring_neighbors(len(self.roster), 1)
+        """Return the other gateways in roster order, starting after this one."""
+        gateways = self.roster.list_short_addresses(Role.GATEWAY)
+        own_index = bisect_left(gateways, self.own_short_address)
+        return (gateways[own_index:] + gateways[:own_index])[1:]
 
     def list_adjacent_gateways(self) -> list[int]:
         """Return all peers of a small roster, or else those that last shared a handheld with this one."""

@@ -81,7 +81,8 @@ class BoundaryChecker:
         decoded = self._channel.decode_packet(packet)
         origin = self._gateways[name] if is_outbound else self._gateways_by_address.get(decoded.origin)
         # A frame that a gateway has overheard and passes on is no hand-over of a reply that it has queued.
-        passed_frames = list(filter(decoded.plaintext.endswith, origin.recent_frames)) if origin else []
+        recent_frames = origin.recent_frames if origin and decoded.is_radio_message else ()
+        passed_frames = list(filter(decoded.plaintext.endswith, recent_frames))
         if is_outbound:
             self._gateways[name].readiness.record_outbound_packet(packet)
             if not passed_frames:

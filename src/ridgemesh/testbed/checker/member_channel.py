@@ -29,6 +29,10 @@ class ChannelPacket(NamedTuple):
     result: DeliveryResult | None = None
     origin: int = 0  # The sender of a message that is neither a delivery nor its result.
 
+    @property
+    def is_radio_message(self) -> bool:
+        return self.plaintext[:1] == bytes([MessageType.RADIO])
+
 
 class MemberChannelDecoder:
     def __init__(self, district: District) -> None:
