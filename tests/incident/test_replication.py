@@ -3,7 +3,7 @@
 import sqlite3
 from collections import Counter
 from random import Random
-from unittest.mock import Mock
+from unittest.mock import Mock, create_autospec
 
 import pytest
 from support.coordinators import create_position_entries
@@ -19,6 +19,7 @@ from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.log_entries import MessageEntry, OutcomeEntry, parse_entry
 from ridgemesh.incident.messages import BatchRequest, encode_message
+from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.team_status import list_last_contacts
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
@@ -346,6 +347,21 @@ def test_log_behind_a_slow_uplink_catches_up_and_is_not_current_before(latency_s
     simulation, _, absent = start_slow_catch_up(latency_s)
     simulation.wait_until(lambda: get_state(absent) == "current", timeout_s=10 + 40 * latency_s)
     assert get_log(absent).read_head().row_id == 1000
+
+
+@pytest.mark.slow
+def test_concurrent_entries_cost_one_datagram_for_each_peer(monkeypatch):
+    simulation, random, entry_count = create_district(coordinator_count=60), Random(1), 30
+    receive_datagram = create_autospec(Replica.receive_datagram, side_effect=Replica.receive_datagram)
+    monkeypatch.setattr(Replica, "receive_datagram", receive_datagram)
+    for node in random.choices(simulation.coordinators, k=entry_count):
+        get_log(node).append_contact(random.randbytes(16), node.host.get_utc_s(), 0)
+        node.host.schedule_timer()
+        simulation.advance_time(random.expovariate(5))
+    simulation.advance_time(2)
+
+    assert {get_log(node).read_head().row_id for node in simulation.coordinators} == {entry_count}
+    assert receive_datagram.call_count < 1.5 * entry_count * (len(simulation.coordinators) - 1)
 
 
 def test_log_is_not_current_if_its_only_source_stops_during_the_transfer():

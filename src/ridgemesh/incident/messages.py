@@ -14,7 +14,7 @@ class Announcement(NamedTuple):
     """`digests` are those of prefixes of the sender's log, starting with the whole of it."""
 
     digests: list[int]
-    bodies: list[bytes]  # The newest entries, if they fit.
+    bodies: list[bytes]  # All entries after the last of `digests`, or none if they do not fit.
     requests_reply: bool
 
 

@@ -2,7 +2,8 @@
 
 A coordinator announces its log to all others at a random time after a change, and at intervals. It omits an
 announcement if another coordinator has announced the same log, so the traffic grows with the number of
-coordinators and not with its square. journal/incident-log.md has the alternatives.
+coordinators and not with its square. Among hundreds of busy coordinators two logs are seldom equal, so an
+announcement that only repeats others' entries waits longer. journal/incident-log.md has the alternatives.
 """
 
 import math
@@ -35,6 +36,8 @@ PEER_TIMEOUT_S = 3 * HEARTBEAT_INTERVAL_S
 _UPLINK_TIMEOUT_S = 5.0  # After a start.
 _JOIN_TIMEOUT_S = 120.0  # Proofs must resume even if the transfers never end.
 _CHANGE_DELAY_RANGE_S = (0.05, 1.0)
+_PROMPT_REPETITION_PEER_COUNT_MAX = 20  # With more, the delay grows with the square, as the traffic would.
+_ANNOUNCED_BYTES_MAX = DATA_BYTES_MAX - 9  # Leaves room for a second digest.
 _LAG_S_MAX = 2.0  # A current log stays so while it fetches the latest change.
 
 
@@ -102,7 +105,7 @@ class Replica:
     def receive_datagram(self, sender: Member, content: bytes, now_s: float) -> None:
         if sender.role is not Role.COORDINATOR:
             return
-        peer = sender.short_address
+        peer, has_own_change = sender.short_address, self._change_count != self._log.change_count
         with self._record_errors():
             match message := parse_message(content):
                 case Announcement(digests=[_, *_]):
@@ -116,6 +119,9 @@ class Replica:
                         self._omit_announcement(now_s)
                 case LeaseClaim():
                     self.leases.receive_claim(peer, message, now_s)
+        if not has_own_change and self._change_count != self._log.change_count:
+            self._change_count = self._log.change_count
+            self._schedule_repetition(now_s)
         self._update_state(now_s)
 
     def get_timer(self) -> float:
@@ -178,6 +184,7 @@ class Replica:
         if announcement.bodies:
             with self._record_errors():  # On a full disk, the log must still be known to lack them.
                 self._merge_entries(announcement.bodies)
+                self._fetcher.record_merged_range(peer, announcement.digests[-1], announcement.digests[0])
         head = self._log.read_head()
         self._fetcher.add_target(peer, announcement.digests, now_s)
         self._heard_at_s = now_s
@@ -194,25 +201,30 @@ class Replica:
         elif not self._fetcher.is_idle:
             self._awaited_digest = announcement.digests[0]
         elif not announcement.requests_reply:  # The peer lacks entries.
-            self._schedule_announcement(now_s)
+            self._schedule_repetition(now_s)
 
     def _omit_announcement(self, now_s: float) -> None:
         """Record that a peer has announced a log equal to this one."""
         self._announced, self._change_count = self._log.read_head(), self._log.change_count
         self._announce_at_s = now_s + self._draw_heartbeat_delay_s()
 
-    def _schedule_announcement(self, now_s: float) -> None:
-        if self._announce_at_s > now_s + _CHANGE_DELAY_RANGE_S[1]:
-            self._announce_at_s = now_s + self._context.random.uniform(*_CHANGE_DELAY_RANGE_S)
+    def _schedule_announcement(self, now_s: float, delay_factor: float = 1) -> None:
+        if self._announce_at_s > now_s + delay_factor * _CHANGE_DELAY_RANGE_S[1]:
+            self._announce_at_s = now_s + delay_factor * self._context.random.uniform(*_CHANGE_DELAY_RANGE_S)
+
+    def _schedule_repetition(self, now_s: float) -> None:
+        """Schedule an announcement for the peers that may have missed another coordinator's."""
+        peer_count = len(self._roster.list_short_addresses(Role.COORDINATOR)) - 1
+        self._schedule_announcement(now_s, max((peer_count / _PROMPT_REPETITION_PEER_COUNT_MAX) ** 2, 1))
 
     def _draw_heartbeat_delay_s(self) -> float:
         return HEARTBEAT_INTERVAL_S * self._context.random.uniform(0.5, 1)
 
     def _announce_log(self, now_s: float) -> None:
         previous, self._announced = self._announced, self._log.read_head()
-        bodies, digest, is_last = self._log.read_batch(previous, self._announced, DATA_BYTES_MAX)
-        if bodies and is_last and len(bodies[0]) <= DATA_BYTES_MAX:
-            self._send_to_peers(Announcement([digest], bodies, False), now_s)
+        bodies, digest, is_last = self._log.read_batch(previous, self._announced, _ANNOUNCED_BYTES_MAX)
+        if bodies and is_last and len(bodies[0]) <= _ANNOUNCED_BYTES_MAX:
+            self._send_to_peers(Announcement([digest, previous.digest], bodies, False), now_s)
         else:
             self._send_to_peers(self._create_announcement(), now_s)
 

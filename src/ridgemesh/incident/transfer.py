@@ -139,6 +139,11 @@ class BatchFetcher:
         """Return for how long this log has lacked announced entries."""
         return max((now_s - target.announced_at_s for target in self._targets.values()), default=0.0)
 
+    def record_merged_range(self, peer: int, start_digest: int, end_digest: int) -> None:
+        """Note that this log has the entries between two prefixes of the log of `peer`."""
+        if self._is_held(start_digest):
+            self._set_cursor(peer, end_digest)
+
     def add_target(self, peer: int, digests: list[int], now_s: float) -> None:
         """Fetch the log that `peer` announced with `digests`, unless this log contains it."""
         if self._is_held(digests[0]):
@@ -195,8 +200,7 @@ class BatchFetcher:
             raise MalformedPacketError(f"fragments form a {type(batch).__name__}, expected a LogBatch")
         self._merge_entries(batch.bodies)
         request.has_failed = self.has_failed = False
-        self._cursors.pop(peer, None)
-        self._cursors[peer] = batch.digest
+        self._set_cursor(peer, batch.digest)
         target.timeout_count = 0
         target.fragment_count += len(request.parts)
         request.parts.clear()
@@ -209,6 +213,10 @@ class BatchFetcher:
                 self._targets[peer] = _Target(request.sent_at_s, target.digest, target.common_digest)
         elif target.window_size < _BURST_SIZE or now_s - request.sent_at_s < 2 * self.round_trips_s[peer]:
             target.window_size *= 2
+
+    def _set_cursor(self, peer: int, digest: int) -> None:
+        self._cursors.pop(peer, None)
+        self._cursors[peer] = digest
 
     def _handle_loss(self, peer: int, now_s: float) -> None:
         """End the request, and serve the other targets first."""
