@@ -76,7 +76,6 @@ def test_only_the_store_has_sql():
     assert [name for name in names if not name.startswith(exempt_prefixes)] == []
 
 
-@pytest.mark.xfail(strict=True, reason="node/base.py and node/updates/updater.py import each other")
 def test_modules_have_no_import_cycle():
     """Lazy imports and those for type checking count too."""
     modules, sorter = list_modules(), TopologicalSorter()

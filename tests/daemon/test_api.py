@@ -12,7 +12,7 @@ from support.processes import TIMEOUT_S, create_identity, provision_member, run_
 from ridgemesh.cli.locations import parse_location
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import verify_signature
-from ridgemesh.daemon.api.http_server import CONNECTION_COUNT_MAX
+from ridgemesh.daemon.api.bounded_server import CONNECTION_COUNT_MAX
 from ridgemesh.daemon.api.routes import SUBSCRIPTION_COUNT_MAX
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
 
@@ -71,7 +71,7 @@ def test_send_exits_by_outcome(directories, options, expected_exit_code, expecte
         (("Team 1", "x" * 99_999), "4096"),
         (("Team 1", "\udcff"), "Unicode"),
         (("Team 1", "--location", "91,0"), "lat=91"),
-        (("Team 1", "hello", "--expiry", "nan"), "expiry_s=nan"),
+        (("Team 1", "hello", "--expiry", "nan"), "expiry_s is nan, expected a finite number"),
         (("Team 1",), "either TEXT or --location"),
     ],
 )

@@ -22,7 +22,8 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.feeds.senders import CotFeed, FeedArbiter
 from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind
-from ridgemesh.node.config import NodeConfig, TcpAddress, parse_config
+from ridgemesh.node.config import NodeConfig, TcpAddress
+from ridgemesh.node.config_file import parse_config
 
 
 def read_events(connection):

@@ -15,7 +15,8 @@ from support.processes import TIMEOUT_S, provision_member, start_command, wait_u
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.messaging.model import PendingReason
-from ridgemesh.node.config import TcpAddress, parse_config
+from ridgemesh.node.config import TcpAddress
+from ridgemesh.node.config_file import parse_config
 
 
 def test_sos_is_sent_acknowledged_and_cancelled_by_commands(directories):

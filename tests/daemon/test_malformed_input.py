@@ -11,7 +11,8 @@ from support.processes import TIMEOUT_S, provision_member, run_command, start_co
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.node.config import _SETTINGS, format_config, parse_shared_config
+from ridgemesh.node.config_file import format_config, parse_shared_config
+from ridgemesh.node.settings import SETTINGS
 
 DIGITS = "9" * 5000
 URL_VALUES = ["%ff", "%zz", "%", "%00", "-1", "%C2%B2", "%ED%A0%80", "9" * 20, DIGITS]
@@ -89,7 +90,7 @@ def test_malformed_arguments_print_one_error_line(directory):
 
 def test_extreme_setting_is_refused_or_survives_formatting():
     base = {"format": "1", "radio.modem": '"kiss+tcp://127.0.0.1:1"', "backbone.hubs": '"127.0.0.1:1"'}
-    for setting, value in product(_SETTINGS, TOML_VALUES):
+    for setting, value in product(SETTINGS, TOML_VALUES):
         key, role = "format" if setting.key == "role" else setting.key, setting.roles[0]
         text = "\n".join(map(" = ".join, (base | {key: value}).items()))
         try:

@@ -18,7 +18,8 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.feeds.tls import create_cot_context
 from ridgemesh.messaging.model import Location
-from ridgemesh.node.config import NodeConfig, TcpAddress, parse_config
+from ridgemesh.node.config import NodeConfig, TcpAddress
+from ridgemesh.node.config_file import parse_config
 
 PKCS12_SETTINGS = {"cot_certificate_file": "client.p12", "cot_ca_file": "trust.p12"}
 PEM_SETTINGS = {"cot_certificate_file": "client.pem", "cot_key_file": "client.key", "cot_ca_file": "ca.pem"}

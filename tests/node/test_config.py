@@ -4,7 +4,7 @@ import pytest
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.node.config import format_config, parse_config, parse_shared_config
+from ridgemesh.node.config_file import format_config, parse_config, parse_shared_config
 
 SETTINGS = """format = 1
 radio.modem = "kiss+tcp://127.0.0.1:1"

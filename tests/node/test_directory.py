@@ -4,7 +4,8 @@ from support.processes import create_identity, provision_member
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Role
-from ridgemesh.node.config import ModemAddress, NodeConfig, TcpAddress, format_config, parse_config
+from ridgemesh.node.config import ModemAddress, NodeConfig, TcpAddress
+from ridgemesh.node.config_file import format_config, parse_config
 from ridgemesh.node.directory import load_node, lock_directory
 from ridgemesh.node.key_files import format_key
 
@@ -38,8 +39,12 @@ def test_configuration_round_trips():
         ('role = "gateway"', "", "role is missing"),
         ("hubs = ", "# hubs = ", "backbone.hubs is required"),
         ("bitrate_bps =", "bitrate =", "closest valid setting is 'radio.bitrate_bps'"),
-        ("1200", "nan", "radio.bitrate_bps: nan is not a number"),
-        ("mtu_bytes = 500", "mtu_bytes = true", "True is not an integer"),
+        ("1200", "nan", "radio.bitrate_bps is nan, expected a number from 1 to"),
+        (
+            "mtu_bytes = 500",
+            "mtu_bytes = true",
+            "radio.mtu_bytes is True, expected an integer from 1 to 65535",
+        ),
         ("localhost:4242", "localhost", "'localhost' is not HOST:PORT"),
         ("kiss+tcp://127", "udp://127", "does not start with kiss"),
         ("role = ", "role =\u00a0", "invalid TOML.*no-break space"),

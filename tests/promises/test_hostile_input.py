@@ -20,7 +20,7 @@ from support.traffic import (
 from ridgemesh.backbone.framing import FLAG, encode_frame
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof
 from ridgemesh.core.radio_packet import PacketKind
-from ridgemesh.testbed.scenario.model import FloodKind
+from ridgemesh.testbed.scenario.schema import FloodKind
 
 FLOOD_AIRTIME_SHARE_MAX = 0.05
 MEMBER_KINDS = {PacketKind.MESSAGE, PacketKind.PROOF}

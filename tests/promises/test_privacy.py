@@ -7,7 +7,7 @@ from support.simulation import create_simulation
 
 from ridgemesh.backbone.packet import PacketType
 from ridgemesh.core.errors import InputError
-from ridgemesh.node.config import parse_config
+from ridgemesh.node.config_file import parse_config
 from ridgemesh.node.factory import create_node
 
 

@@ -13,7 +13,7 @@ from support.busy_district import (
 )
 from support.simulation import create_chain
 
-from ridgemesh.testbed.scenario.model import FloodKind
+from ridgemesh.testbed.scenario.schema import FloodKind
 
 
 def create_fault(event_type, node, duration_s, **fields):

@@ -6,7 +6,7 @@ from typing import get_args
 
 from support.simulation import create_chain, create_scenario_document
 
-from ridgemesh.testbed.scenario.model import Disk, FloodKind
+from ridgemesh.testbed.scenario.schema import Disk, FloodKind
 
 WARMUP_S = 200
 DURATION_S = 1800

@@ -14,6 +14,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.testbed.scenario.model import load_scenario, parse_scenario
 
 SEND = {"at_s": 1, "type": "send", "from": "handheld0", "to": "coordinator0", "text": "Copy"}
+LOCATION = {"lat": 46, "lon": 7, "altitude_m": 0, "accuracy_m": 5}
 CRASH = {"at_s": 1, "type": "crash", "node": "handheld0", "duration_s": 5, "disk": "keep"}
 FLOOD = {
     "at_s": 1,
@@ -78,11 +79,16 @@ def test_generator_refuses_more_gateways_than_relays():
             {"links": [["handheld0", "gateway0", 9, 0, 8, 0], ["gateway0", "handheld0", 8, 0]]},
             "links[1] repeats",
         ),
+        ({"links": [["handheld0"]]}, "links[0] is ['handheld0'], expected [a, b, margin_db, loss] or"),
+        ({"events": [SEND | {"location": {"lat": 1}}]}, "events[0].location.lon is missing"),
+        ({"events": [SEND | {"priority": "high"}]}, "priority is 'high', expected one of emergency, normal"),
+        ({"events": [SEND | {"text": "\ud800"}]}, "Unicode"),
+        ({"modem": "lora"}, "scenario.modem is 'lora', expected one of"),
         ({"fading": {}}, "scenario.fading.relay_shadowing_db is missing"),
         ({"extra_preamble_s": -1}, "scenario.extra_preamble_s is -1"),
         ({"events": [SEND, SEND | {"to": "nobody"}]}, "events[1].to is 'nobody'"),
-        ({"events": [SEND | {"location": {}}]}, "exactly one of text and location"),
-        ({"events": [CRASH | {"disk": "empty"}]}, "events[0].disk is 'empty', expected one of keep"),
+        ({"events": [SEND | {"location": LOCATION}]}, "exactly one of text and location"),
+        ({"events": [CRASH | {"disk": "empty"}]}, "events[0].disk is 'empty', expected keep"),
         ({"events": [CRASH | {"type": "uplink_outage"}]}, "events[0].node is 'handheld0'"),
     ],
 )

@@ -10,7 +10,7 @@ from support.simulation import create_chain, create_scenario_document, create_si
 
 from ridgemesh.crypto.stored_proof import parse_proof_fields
 from ridgemesh.messaging.model import MessageStatus
-from ridgemesh.testbed.scenario.model import FloodKind
+from ridgemesh.testbed.scenario.schema import FloodKind
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 LOCATION = {"lat": 46.81234, "lon": -121.91234, "altitude_m": 1830, "accuracy_m": 5}

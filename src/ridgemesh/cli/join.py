@@ -26,7 +26,7 @@ def command(
 ) -> None:
     """Create a node directory after its contact card was accepted."""
     from ridgemesh.crypto.identity import Identity
-    from ridgemesh.node.config import parse_shared_config
+    from ridgemesh.node.config_file import parse_shared_config
     from ridgemesh.node.directory import provision_node
     from ridgemesh.node.key_files import read_key_file
     from ridgemesh.provisioning.recipients import check_report_recipient

@@ -7,7 +7,8 @@ import click
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.node.config import FORMAT_VERSION, UPLINK_ROLES, format_toml_value, parse_shared_config
+from ridgemesh.node.config import UPLINK_ROLES
+from ridgemesh.node.config_file import FORMAT_VERSION, format_toml_value, parse_shared_config
 
 
 def add_setting_options(command: Callable[..., None]) -> Callable[..., None]:

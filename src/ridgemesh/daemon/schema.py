@@ -3,6 +3,7 @@
 from typing import Any, NotRequired, TypedDict
 
 from ridgemesh.crypto.stored_proof import ProofFields
+from ridgemesh.node.validation import Number, Text
 
 API_HOST = "127.0.0.1"
 API_PREFIX = "/api/v1"
@@ -13,15 +14,15 @@ KEEPALIVE_INTERVAL_S = 15
 
 
 class SendRequest(TypedDict):
-    to: str
-    text: NotRequired[str]
-    location: NotRequired[dict[str, float]]
-    fix_time_s: NotRequired[float]
-    expiry_s: NotRequired[float]
+    to: Text
+    text: NotRequired[Text]
+    location: NotRequired[dict[str, Any]]
+    fix_time_s: NotRequired[Number]
+    expiry_s: NotRequired[Number]
     is_emergency: NotRequired[bool]
     is_direct: NotRequired[bool]
     is_private: NotRequired[bool]
-    idempotency_key: NotRequired[str]
+    idempotency_key: NotRequired[Text]
 
 
 class NoticeRecord(TypedDict):

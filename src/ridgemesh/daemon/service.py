@@ -39,7 +39,7 @@ from ridgemesh.node.files import (
     sync_directory,
     write_private_file,
 )
-from ridgemesh.node.layout import read_api_token
+from ridgemesh.node.layout import NodeLayout, read_api_token
 from ridgemesh.node.memory import measure_status
 
 # Modules that only some nodes use are imported where they are needed, to keep an idle node small.
@@ -81,18 +81,10 @@ class NodeService:
         layout, config = self._provisioned.layout, self._provisioned.config
         with ExitStack() as resources:
             resources.enter_context(lock_directory(layout.directory))
-            with convert_storage_errors(f"write to {layout.directory}"):
-                layout.state_directory.mkdir(mode=0o700, exist_ok=True)
-                if not layout.api_token.exists():
-                    write_private_file(layout.api_token, generate_api_token())
-                sync_directory(layout.directory)
-            token = read_api_token(layout)
-            check_private_mode(layout.api_token, "delete it to get a new token, or run chmod 600 on it")
-            server = HttpServer(token, f"this {config.role.name.lower()} has no such resource")
-
+            token = _prepare_directory(layout)
             if config.role in ENDPOINT_ROLES:
                 await self._prepare_database()
-            context = self._context = self._open_context(resources)
+            context = self._open_context(resources)
             resources.callback(self._driver.stop_node)
             self._driver.start_node(create_node(context, self._driver.get_time_s()))
 
@@ -101,29 +93,40 @@ class NodeService:
                 self._create_integrations(mailbox)
                 for warning in mailbox.messenger.list_warnings():
                     _logger.warning("%s", warning)
-                server.register_deferred_routes = partial(self._register_incident_routes, server, mailbox)
-            NodeApi(server, self._collect_status, mailbox, self._broker)
-            register_membership_routes(server, self._driver)
-            register_operations_routes(
-                server, self._driver, context.membership.roster if context.membership else None, layout.sites
-            )
-            resources.callback(server.stop_listening)
-            port_file = PortFile(layout.api_port, layout.state_directory / "previous.port")
-            resources.callback(port_file.close)
-            port = await _start_api_listener(server, config.api_port, port_file.read_previous_port())
-            if config.listen is not None:
-                await server.start_listening(config.listen.port, config.listen.host, "console.listen")
-            try:
-                port_file.publish_port(port)
-            except OSError as error:  # A full disk must not keep a relay from forwarding.
-                _logger.error("cannot write %s: %s; retrying", layout.api_port, error)
-                resources.callback(asyncio.create_task(_retry_publication(port_file, port)).cancel)
+            port = await self._start_server(self._create_server(token, context, mailbox), resources)
             address = context.identity.address.hex()
             _logger.info("%s %s is running; API on %s:%d", config.role.name.lower(), address, API_HOST, port)
             clients = [client for client in (self._modem, *self._integrations.values()) if client]
             await wait_for_first(
                 [self._driver.stopped, *(client.maintain_connection() for client in clients)]
             )
+
+    def _create_server(self, token: str, context: NodeContext, mailbox: Mailbox | None) -> HttpServer:
+        server = HttpServer(
+            token,
+            f"this {context.role.name.lower()} has no such resource",
+            partial(self._register_incident_routes, mailbox=mailbox) if mailbox else None,
+        )
+        NodeApi(server, partial(self._collect_status, context), mailbox, self._broker)
+        register_membership_routes(server, self._driver)
+        register_operations_routes(server, self._driver, context.roster, self._provisioned.layout.sites)
+        return server
+
+    async def _start_server(self, server: HttpServer, resources: ExitStack) -> int:
+        """Open the listeners of `server`, then publish and return the API's port."""
+        layout, config = self._provisioned.layout, self._provisioned.config
+        resources.callback(server.stop_listening)
+        port_file = PortFile(layout.api_port, layout.state_directory / "previous.port")
+        resources.callback(port_file.close)
+        port = await _start_api_listener(server, config.api_port, port_file.read_previous_port())
+        if config.listen is not None:
+            await server.start_listening(config.listen.port, config.listen.host, "console.listen")
+        try:
+            port_file.publish_port(port)
+        except OSError as error:  # A full disk must not keep a relay from forwarding.
+            _logger.error("cannot write %s: %s; retrying", layout.api_port, error)
+            resources.callback(asyncio.create_task(_retry_publication(port_file, port)).cancel)
+        return port
 
     async def _prepare_database(self) -> None:
         from ridgemesh.node.recovery import prepare_database
@@ -172,8 +175,7 @@ class NodeService:
     def _create_mailbox(self, context: NodeContext) -> Mailbox | None:
         if context.endpoint is None:
             return None
-        roster = context.membership.roster if context.membership else None
-        return Mailbox(cast("EndpointNode", self._driver.node), self._driver, roster, context.modem)
+        return Mailbox(cast("EndpointNode", self._driver.node), self._driver, context.roster, context.modem)
 
     def _create_integrations(self, mailbox: Mailbox) -> None:
         config = self._provisioned.config
@@ -220,7 +222,7 @@ class NodeService:
         status = self._driver.node.get_status(self._driver.get_time_s())
         return float(status.get("radio", {}).get("congestion_level", 0))
 
-    def _collect_status(self) -> dict[str, Any]:
+    def _collect_status(self, context: NodeContext) -> dict[str, Any]:
         now_s = self._driver.get_time_s()
         membership = self._provisioned.membership
         member = membership.roster.get_member(membership.short_address) if membership else None
@@ -237,8 +239,20 @@ class NodeService:
             daemon["dropped_uplink_write_count"] = self._uplink.dropped_write_count
         daemon |= {name: integration.get_status() for name, integration in self._integrations.items()}
         call_sign = member.call_sign if member else None
-        status = measure_status(self._driver.node, self._context, now_s)
+        status = measure_status(self._driver.node, context, now_s)
         return {"call_sign": call_sign, **status, "daemon": daemon}
+
+
+def _prepare_directory(layout: NodeLayout) -> str:
+    """Create the state directory and the API token if they are absent, and return the token."""
+    with convert_storage_errors(f"write to {layout.directory}"):
+        layout.state_directory.mkdir(mode=0o700, exist_ok=True)
+        if not layout.api_token.exists():
+            write_private_file(layout.api_token, generate_api_token())
+        sync_directory(layout.directory)
+    token = read_api_token(layout)
+    check_private_mode(layout.api_token, "delete it to get a new token, or run chmod 600 on it")
+    return token
 
 
 async def _start_api_listener(server: HttpServer, configured_port: int, previous_port: int) -> int:

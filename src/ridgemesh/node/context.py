@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES
 from ridgemesh.core.ports import Flash, ModemPort, RadioParameters, UplinkPort
 from ridgemesh.crypto.identity import Identity
-from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.node.membership import Membership
 
 if TYPE_CHECKING:
@@ -43,6 +43,10 @@ class NodeContext:
     flash: Flash | None = None  # gateway
     endpoint: EndpointPorts | None = None  # handheld, coordinator, outsider
     is_call_sign_public: bool = False  # handheld, coordinator
+
+    @property
+    def roster(self) -> Roster | None:
+        return self.membership.roster if self.membership else None
 
     @property
     def display_name(self) -> str | None:

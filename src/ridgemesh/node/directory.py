@@ -13,7 +13,8 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.key_chain import derive_earlier_key
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.node.config import ENDPOINT_ROLES, NodeConfig, format_config, parse_config
+from ridgemesh.node.config import ENDPOINT_ROLES, NodeConfig
+from ridgemesh.node.config_file import format_config, parse_config
 from ridgemesh.node.files import (
     convert_storage_errors,
     read_text_file,

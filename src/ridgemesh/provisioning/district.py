@@ -28,7 +28,8 @@ from ridgemesh.crypto.roster import (
     encode_revocation,
     sign_roster,
 )
-from ridgemesh.node.config import NodeConfig, parse_shared_config
+from ridgemesh.node.config import NodeConfig
+from ridgemesh.node.config_file import parse_shared_config
 from ridgemesh.node.directory import DistrictCredentials, format_node_files, load_roster, lock_directory
 from ridgemesh.node.files import (
     convert_storage_errors,

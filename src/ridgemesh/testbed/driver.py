@@ -2,7 +2,8 @@
 
 from typing import Protocol
 
-from ridgemesh.testbed.scenario.model import CalloutEvent, Disk, SendEvent
+from ridgemesh.testbed.scenario.model import CalloutEvent, SendEvent
+from ridgemesh.testbed.scenario.schema import Disk
 from ridgemesh.testbed.sim.medium import ModemHost
 
 

@@ -19,7 +19,8 @@ from ridgemesh.testbed.checker.messages import MessageChecker, is_same_content
 from ridgemesh.testbed.checker.state import StateChecker
 from ridgemesh.testbed.report.airtime import RadioTimeCounter
 from ridgemesh.testbed.scenario.district import District
-from ridgemesh.testbed.scenario.model import CalloutEvent, Disk, FaultType, Scenario, SendEvent
+from ridgemesh.testbed.scenario.model import CalloutEvent, Scenario, SendEvent
+from ridgemesh.testbed.scenario.schema import Disk, FaultType
 from ridgemesh.testbed.sim.medium import Link
 from ridgemesh.testbed.sim.scheduler import SIMULATED_UTC_ORIGIN_S, Scheduler
 

@@ -11,14 +11,13 @@ from ridgemesh.testbed.scenario.district import District, create_random
 from ridgemesh.testbed.scenario.model import (
     BurstEvent,
     CalloutEvent,
-    Disk,
     Event,
     FaultEvent,
-    FaultType,
     FloodEvent,
     Scenario,
     SendEvent,
 )
+from ridgemesh.testbed.scenario.schema import Disk, FaultType
 from ridgemesh.testbed.sim.backbone_network import LOAD_INTERVAL_S, BackboneNetwork
 from ridgemesh.testbed.sim.load import generate_announces, generate_flood
 from ridgemesh.testbed.sim.scheduler import Scheduler

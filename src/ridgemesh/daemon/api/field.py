@@ -8,16 +8,15 @@ from microdot import Request
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox, format_location, parse_location
+from ridgemesh.daemon.api.request_schema import AnswerRequest, MarkerRequest, OffsetQuery, SinceQuery
 from ridgemesh.daemon.api.validation import (
-    INTEGER_RANGE,
-    PAGE_SIZE_RANGE,
     get_query_parameters,
     parse_body,
     parse_hexadecimal,
     parse_query,
 )
 from ridgemesh.daemon.field_schema import MarkerRecord, ReceivedGroupRecord
-from ridgemesh.daemon.schema import API_PREFIX, OutboxRecord
+from ridgemesh.daemon.schema import OutboxRecord
 from ridgemesh.incident import callouts
 from ridgemesh.incident.coordinates import parse_coordinates
 from ridgemesh.incident.markers import MARKER_LIFETIME_S, StoredMarker, list_markers, remove_marker
@@ -46,7 +45,7 @@ class FieldApi:
         self._store = mailbox.store
         self._context = mailbox.messenger.context
         self._find_own_position = find_own_position
-        for method, path, handler in (
+        server.add_api_routes(
             ("GET", "/markers", self._list_markers),
             ("POST", "/markers", self._send_marker),
             ("POST", "/markers/<marker_id>/remove", self._remove_marker),
@@ -54,26 +53,16 @@ class FieldApi:
             ("GET", "/received-groups", self._list_received_group_messages),
             ("GET", "/received-groups/<notice_id>", self._get_received_group_message),
             ("POST", "/received-groups/<notice_id>/answer", self._answer_callout),
-        ):
-            server.route(API_PREFIX + path, [method])(handler)
+        )
 
     async def _list_markers(self, request: Request) -> dict[str, list[MarkerRecord]]:
         default_since_s = self._context.get_utc_s() - MARKER_LIFETIME_S
-        since_s = parse_query(request, since_s=INTEGER_RANGE).get("since_s", default_since_s)
+        since_s = parse_query(request, SinceQuery).get("since_s", default_since_s)
         reports = list_markers(self._store, self._context.identity.address, since_s)
         return {"markers": list(map(self._format_marker, reports))}
 
     async def _send_marker(self, request: Request) -> OutboxRecord:
-        values = parse_body(
-            request,
-            kind=str,
-            to=str,
-            text=str,
-            location=dict,
-            expiry_s=float,
-            is_private=bool,
-            idempotency_key=str,
-        )
+        values = parse_body(request, MarkerRequest)
         kind = values.pop("kind", "").lower()
         if kind not in list(MarkerKind):
             raise InputError(f"kind is {kind!r:.80}, expected one of {', '.join(MarkerKind)}")
@@ -109,7 +98,7 @@ class FieldApi:
         return {"location": format_location(location)}
 
     async def _list_received_group_messages(self, request: Request) -> dict[str, list[ReceivedGroupRecord]]:
-        page = parse_query(request, limit=PAGE_SIZE_RANGE, offset=INTEGER_RANGE)
+        page = parse_query(request, OffsetQuery)
         messages = list_received_group_messages(self._store, **page)
         return {"messages": list(map(self._format_received_group, messages))}
 
@@ -117,7 +106,7 @@ class FieldApi:
         return self._format_received_group(self._get_group_message(notice_id))
 
     async def _answer_callout(self, request: Request, notice_id: str) -> ReceivedGroupRecord:
-        values = parse_body(request, is_coming=bool, arrival_delay_s=float)
+        values = parse_body(request, AnswerRequest)
         if values.get("is_coming") is not ("arrival_delay_s" in values):
             raise InputError(
                 "an answer is 'is_coming': true with 'arrival_delay_s', or 'is_coming': false without"

@@ -2,17 +2,25 @@
 
 import asyncio
 from collections.abc import Callable
-from typing import Any
+from typing import Annotated, Any
 from urllib.parse import unquote
 
 from microdot import Request
+from msgspec import Meta
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox, format_answer, format_location, parse_location
+from ridgemesh.daemon.api.request_schema import (
+    ConversationQuery,
+    GroupRequest,
+    LimitQuery,
+    MarkReadRequest,
+    OffsetQuery,
+    SinceQuery,
+    SosRequest,
+)
 from ridgemesh.daemon.api.validation import (
-    INTEGER_RANGE,
-    PAGE_SIZE_RANGE,
     parse_body,
     parse_hexadecimal,
     parse_query,
@@ -25,7 +33,7 @@ from ridgemesh.daemon.incident_schema import (
     PositionRecord,
     SosRecord,
 )
-from ridgemesh.daemon.schema import API_PREFIX, OutboxRecord
+from ridgemesh.daemon.schema import OutboxRecord
 from ridgemesh.incident.assignments import list_assigned_members
 from ridgemesh.incident.callouts import list_answers
 from ridgemesh.incident.groups import GroupMessage, GroupService
@@ -39,6 +47,10 @@ from ridgemesh.messaging.store.positions import Position
 from ridgemesh.node.names import match_team, resolve_address
 
 _BATCH_GAP_S = 0.005  # Another request takes several turns of the event loop.
+
+
+class _TrackQuery(SinceQuery, total=False):
+    limit: Annotated[int, Meta(ge=1, le=positions.TRACK_POINT_COUNT_MAX)]
 
 
 class IncidentApi:
@@ -57,7 +69,7 @@ class IncidentApi:
         self._get_fix = get_fix
         self._groups = GroupService(mailbox.messenger)
         self._sos = SosService(mailbox.messenger)
-        for method, path, handler in (
+        server.add_api_routes(
             ("POST", "/outbox/<message_id>/resend", self._resend_message),
             ("GET", "/conversations", self._list_conversations),
             ("GET", "/conversations/<peer>", self._list_conversation_messages),
@@ -76,8 +88,7 @@ class IncidentApi:
             ("POST", "/sos/<notice_id>/acknowledge", self._acknowledge_alert),
             ("POST", "/sos/<notice_id>/cancel", self._cancel_alert),
             ("POST", "/sos/<notice_id>/close", self._close_alert),
-        ):
-            server.route(API_PREFIX + path, [method])(handler)
+        )
 
     async def _resend_message(self, request: Request, message_id: str) -> OutboxRecord:
         mailbox = self._mailbox
@@ -86,7 +97,7 @@ class IncidentApi:
             return mailbox.format_outbox_message(resend_message(mailbox.messenger, message, now_s))
 
     async def _list_conversations(self, request: Request) -> dict[str, Any]:
-        page = parse_query(request, limit=PAGE_SIZE_RANGE, offset=INTEGER_RANGE)
+        page = parse_query(request, OffsetQuery)
         records: list[ConversationRecord] = [
             {
                 **self._format_peer(peer),
@@ -102,13 +113,7 @@ class IncidentApi:
         return {"conversations": records, "unread_count": conversations.count_unread_messages(self._store)}
 
     async def _list_conversation_messages(self, request: Request, peer: str) -> dict[str, Any]:
-        page = parse_query(
-            request,
-            limit=PAGE_SIZE_RANGE,
-            before_inbox_row_id=INTEGER_RANGE,
-            before_outbox_row_id=INTEGER_RANGE,
-            is_private=range(2),
-        )
+        page = parse_query(request, ConversationQuery)
         address = self._resolve_peer(peer)
         is_shared = self._select_conversation(address, page.pop("is_private", None))
         messages = conversations.list_conversation_messages(self._store, address, is_shared=is_shared, **page)
@@ -118,10 +123,8 @@ class IncidentApi:
         }
 
     async def _mark_read(self, request: Request, peer: str) -> dict[str, Any]:
-        values = parse_body(request, row_id=float, is_private=bool)
-        row_id, address = values.get("row_id"), self._resolve_peer(peer)
-        if type(row_id) is not int or row_id not in INTEGER_RANGE:
-            raise InputError(f"row_id is {row_id!r:.80}, expected the row_id of an inbox message")
+        values = parse_body(request, MarkReadRequest)
+        row_id, address = values["row_id"], self._resolve_peer(peer)
         conversations.mark_read(
             self._store, address, row_id, self._select_conversation(address, values.get("is_private"))
         )
@@ -138,9 +141,7 @@ class IncidentApi:
         return {"positions": self._format_positions(newest_positions)}
 
     async def _list_track(self, request: Request, peer: str) -> dict[str, list[PositionRecord]]:
-        page = parse_query(
-            request, limit=range(1, positions.TRACK_POINT_COUNT_MAX + 1), since_s=INTEGER_RANGE
-        )
+        page = parse_query(request, _TrackQuery)
         address = self._resolve_peer(peer)
         track = (
             positions.list_track(self._store, address, **page) if self._is_position_source(address) else []
@@ -156,21 +157,13 @@ class IncidentApi:
         return {}
 
     async def _list_group_messages(self, request: Request) -> dict[str, list[GroupSummaryRecord]]:
-        page = parse_query(request, limit=PAGE_SIZE_RANGE, offset=INTEGER_RANGE)
+        page = parse_query(request, OffsetQuery)
         return {"groups": list(map(self._format_group_summary, self._groups.list_group_messages(**page)))}
 
     async def _send_group_message(self, request: Request) -> GroupRecord:
-        values = parse_body(
-            request,
-            text=str,
-            team=str,
-            is_to_everyone=bool,
-            is_callout=bool,
-            expiry_s=float,
-            idempotency_key=str,
-        )
-        if "text" not in values or ("team" in values) == values.pop("is_to_everyone", False):
-            raise InputError("a group message requires 'text' and either 'team' or 'is_to_everyone': true")
+        values = parse_body(request, GroupRequest)
+        if ("team" in values) == values.pop("is_to_everyone", False):
+            raise InputError("a group message requires either 'team' or 'is_to_everyone': true")
         teams = (member.team for member in list_assigned_members(self._context))
         team = match_team(values.pop("team"), teams) if "team" in values else None
         with self._mailbox.open_submission() as now_s:
@@ -190,15 +183,13 @@ class IncidentApi:
             return self._format_group(self._groups.resend_group_message(_parse_notice_id(notice_id), now_s))
 
     async def _list_alerts(self, request: Request) -> dict[str, list[SosRecord]]:
-        alerts = self._sos.list_alerts(**parse_query(request, limit=PAGE_SIZE_RANGE))
+        alerts = self._sos.list_alerts(**parse_query(request, LimitQuery))
         return {"alerts": list(map(self._format_alert, alerts))}
 
     async def _send_alert(self, request: Request) -> SosRecord:
         context = self._context
-        values = parse_body(
-            request, to=list, text=str, location=dict, fix_time_s=float, expiry_s=float, idempotency_key=str
-        )
-        recipients = [resolve_address(str(name), context.roster) for name in values.pop("to", ())]
+        values = parse_body(request, SosRequest)
+        recipients = [resolve_address(name, context.roster) for name in values.pop("to", ())]
         if "fix_time_s" in values and "location" not in values:
             raise InputError("fix_time_s requires a location")
         fix_time_s = values.pop("fix_time_s", context.get_utc_s())

@@ -7,6 +7,7 @@ from microdot import Request
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.daemon.api.http_server import HttpServer
+from ridgemesh.daemon.api.request_schema import MembershipRequest
 from ridgemesh.daemon.api.validation import parse_body, parse_hexadecimal
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.schema import API_PREFIX
@@ -42,7 +43,7 @@ def register_membership_routes(server: HttpServer, driver: NodeDriver) -> None:
             "key": updater.apply_authority_grant,
             "abandonment": updater.apply_abandonment,
         }[item]
-        data = parse_hexadecimal("hex", parse_body(request, hex=str).get("hex", ""))
+        data = parse_hexadecimal("hex", parse_body(request, MembershipRequest)["hex"])
         try:
             apply_data(data, driver.get_time_s())
         except MalformedPacketError as error:

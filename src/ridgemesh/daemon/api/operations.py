@@ -7,6 +7,7 @@ from microdot import Request
 
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.daemon.api.http_server import HttpServer
+from ridgemesh.daemon.api.request_schema import TraceRequest
 from ridgemesh.daemon.api.site_positions import SitePositions
 from ridgemesh.daemon.api.validation import get_query_parameters, parse_body
 from ridgemesh.daemon.driver import NodeDriver
@@ -28,7 +29,7 @@ def register_operations_routes(
         return {"routers": records, "sites_error": positions.error}
 
     async def start_trace(request: Request) -> dict[str, Any]:
-        address = resolve_address(parse_body(request, to=str).get("to", ""), roster)
+        address = resolve_address(parse_body(request, TraceRequest)["to"], roster)
         driver.node.start_trace(address, driver.get_time_s())
         call_sign = format_call_sign(address, roster)
         return next(

@@ -10,23 +10,22 @@ from typing import Any, cast
 from microdot import Request, Response
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.daemon.api.bounded_server import create_error_response
 from ridgemesh.daemon.api.events import EventBroker, Subscription
-from ridgemesh.daemon.api.http_server import METRICS_PATH, HttpServer, create_error_response
+from ridgemesh.daemon.api.http_server import METRICS_PATH, HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox
+from ridgemesh.daemon.api.request_schema import (
+    InboxQuery,
+    OutboxQuery,
+)
 from ridgemesh.daemon.api.validation import (
-    INTEGER_RANGE,
-    PAGE_SIZE_RANGE,
-    get_query_parameters,
     parse_body,
-    parse_integers,
     parse_query,
 )
-from ridgemesh.daemon.schema import API_PREFIX, KEEPALIVE_INTERVAL_S, OutboxRecord
+from ridgemesh.daemon.schema import API_PREFIX, KEEPALIVE_INTERVAL_S, OutboxRecord, SendRequest
 from ridgemesh.messaging.model import MessageStatus
 
 SUBSCRIPTION_COUNT_MAX = 16
-
-_PAGE_RANGES = {"limit": PAGE_SIZE_RANGE, "before_row_id": INTEGER_RANGE, "after_row_id": INTEGER_RANGE}
 
 
 async def _close_on_disconnect(reader: asyncio.StreamReader, subscription: Subscription) -> None:
@@ -72,32 +71,21 @@ class NodeApi:
 
     async def _list_inbox(self, request: Request) -> dict[str, Any]:
         mailbox = self._get_mailbox()
-        messages = mailbox.store.list_inbox(**parse_query(request, is_written_order=range(2), **_PAGE_RANGES))
+        messages = mailbox.store.list_inbox(**parse_query(request, InboxQuery))
         return {"messages": list(map(mailbox.format_inbox_message, messages))}
 
     async def _list_outbox(self, request: Request) -> dict[str, Any]:
         mailbox = self._get_mailbox()
-        parameters = get_query_parameters(request)
+        parameters = parse_query(request, OutboxQuery)
         name = parameters.pop("status", "").lower()
         if name and name not in list(MessageStatus):
             raise InputError(f"status is {name!r:.80}, expected one of {', '.join(MessageStatus)}")
         status = MessageStatus(name) if name else None
-        messages = mailbox.store.list_outbox(status=status, **parse_integers(parameters, **_PAGE_RANGES))
+        messages = mailbox.store.list_outbox(status=status, **parameters)
         return {"messages": list(map(mailbox.format_outbox_message, messages))}
 
     async def _send_message(self, request: Request) -> OutboxRecord:
-        values = parse_body(
-            request,
-            to=str,
-            text=str,
-            location=dict,
-            fix_time_s=float,
-            expiry_s=float,
-            is_emergency=bool,
-            is_direct=bool,
-            is_private=bool,
-            idempotency_key=str,
-        )
+        values = parse_body(request, SendRequest)
         return self._get_mailbox().send_message(values)
 
     async def _get_outbox_message(self, request: Request, message_id: str) -> OutboxRecord:

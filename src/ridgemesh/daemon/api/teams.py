@@ -7,9 +7,9 @@ from microdot import Request
 
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox
+from ridgemesh.daemon.api.request_schema import DisbandRequest, TeamRequest
 from ridgemesh.daemon.api.validation import parse_body
 from ridgemesh.daemon.incident_schema import MemberRecord, TeamRecord
-from ridgemesh.daemon.schema import API_PREFIX
 from ridgemesh.incident.accountability import Accountability, MemberStatus
 from ridgemesh.incident.assignments import Assignment, list_other_assigned_members, read_assignments
 from ridgemesh.incident.sos import SosService
@@ -28,13 +28,12 @@ class TeamApi:
         self._overdue_after_s = overdue_after_s
         self._teams = TeamService(mailbox.messenger)
         self._sos = SosService(mailbox.messenger)
-        for method, path, handler in (
+        server.add_api_routes(
             ("GET", "/members", self._list_members),
             ("GET", "/teams", self._list_teams),
             ("POST", "/teams", self._save_team),
             ("POST", "/teams/disband", self._disband_team),
-        ):
-            server.route(API_PREFIX + path, [method])(handler)
+        )
 
     async def _list_members(self, request: Request) -> dict[str, Any]:
         assignments = read_assignments(self._context)
@@ -53,10 +52,10 @@ class TeamApi:
         }
 
     async def _save_team(self, request: Request) -> TeamRecord:
-        values = parse_body(request, name=str, members=list, assignment=str)
-        name, addresses = self._resolve_name(values.get("name", "")), None
+        values = parse_body(request, TeamRequest)
+        name, addresses = self._resolve_name(values["name"]), None
         if "members" in values:
-            addresses = [resolve_address(str(member), self._context.roster) for member in values["members"]]
+            addresses = [resolve_address(member, self._context.roster) for member in values["members"]]
         with self._mailbox.open_submission() as now_s:
             self._teams.save_team(name, addresses, values.get("assignment"), now_s)
         return next(
@@ -64,7 +63,7 @@ class TeamApi:
         )
 
     async def _disband_team(self, request: Request) -> dict[str, Any]:
-        name = self._resolve_name(parse_body(request, name=str).get("name", ""))
+        name = self._resolve_name(parse_body(request, DisbandRequest)["name"])
         with self._mailbox.open_submission() as now_s:
             self._teams.disband_team(name, now_s)
         return {}

@@ -11,9 +11,10 @@ from microdot import Request, Response
 
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.daemon.api.http_server import HttpServer
-from ridgemesh.daemon.api.validation import INTEGER_RANGE, parse_integers
+from ridgemesh.daemon.api.request_schema import Unsigned
 from ridgemesh.daemon.schema import API_PREFIX, STATIC_PREFIX
 from ridgemesh.node.config import NodeConfig
+from ridgemesh.node.validation import convert_input
 
 ZOOM_MAX = 24
 
@@ -77,8 +78,9 @@ class Console:
         return source
 
     async def _get_tile(self, request: Request, **segments: str) -> Response:
-        ranges = dict.fromkeys(segments, INTEGER_RANGE)
-        zoom, column, row = parse_integers(segments, **ranges).values()
+        zoom, column, row = (
+            convert_input(text, Unsigned, name, is_strict=False) for name, text in segments.items()
+        )
         tile = None
         if zoom <= ZOOM_MAX and column < 2**zoom and row < 2**zoom:
             with self._open_tile_file() as database:

@@ -7,7 +7,8 @@ from collections.abc import Callable, Iterable
 
 from ridgemesh.testbed.checker.topology import TopologyHistory
 from ridgemesh.testbed.scenario.district import District
-from ridgemesh.testbed.scenario.model import FaultType, Scenario
+from ridgemesh.testbed.scenario.model import Scenario
+from ridgemesh.testbed.scenario.schema import FaultType
 from ridgemesh.testbed.sim.medium import Link
 from ridgemesh.testbed.sim.scheduler import Scheduler
 

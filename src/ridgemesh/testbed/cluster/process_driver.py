@@ -34,7 +34,8 @@ from ridgemesh.testbed.cluster.serial_modems import SERIAL_SERVER_CLASSES
 from ridgemesh.testbed.cluster.tasks import TaskFactory
 from ridgemesh.testbed.replayer import EventReplayer
 from ridgemesh.testbed.scenario.district import create_district
-from ridgemesh.testbed.scenario.model import CalloutEvent, Disk, FaultEvent, Scenario, SendEvent
+from ridgemesh.testbed.scenario.model import CalloutEvent, FaultEvent, Scenario, SendEvent
+from ridgemesh.testbed.scenario.schema import Disk
 from ridgemesh.testbed.sim.backbone_network import HubFactory
 
 OUTSIDERS_PER_PROCESS = 100

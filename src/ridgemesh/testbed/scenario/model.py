@@ -2,42 +2,33 @@
 
 import gzip
 import json
-import math
 import zlib
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Literal, NamedTuple, cast, get_args
+from typing import Any, TypeVar
+
+from msgspec.structs import asdict, astuple
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
 from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, ROUTER_ROLES, UPLINK_ROLES
 from ridgemesh.node.files import convert_storage_errors
+from ridgemesh.node.validation import convert_input, create_field_error
 from ridgemesh.testbed.report.battery import Battery
-from ridgemesh.testbed.scenario.json_reader import ObjectReader
+from ridgemesh.testbed.scenario import schema
+from ridgemesh.testbed.scenario.schema import BackboneParameters, Disk, FaultType, FloodKind
 from ridgemesh.testbed.sim.fading import FadingParameters
 from ridgemesh.testbed.sim.medium import Link
 from ridgemesh.testbed.sim.modems import MODEM_CLASSES, describe_modem
 
 FORMAT_VERSION = 1
 FILE_BYTES_MAX = 256 * 2**20
-PACKET_RATE_MAX = 1_000_000
-DESTINATION_COUNT_MAX = 1_000_000
-FADING_DEVIATION_DB_MAX = 100
 
-_LINK_FIELDS = (*Link._fields, "reverse_margin_db", "reverse_loss")
+_CHOICE_KEYS = ("type", "role", "priority", "disk", "kind", "modem")
 
-
-Disk = Literal["keep", "empty", "stale"]
-FaultType = Literal["crash", "pause", "uplink_outage"]
-FloodKind = Literal["announce", "data", "path_request", "link_request", "proof", "garbage"]
-
-
-class BackboneParameters(NamedTuple):
-    destinations: int
-    announces_per_s: float
-    latency_s: float
+_T = TypeVar("_T")
 
 
 @dataclass(frozen=True, slots=True)
@@ -132,42 +123,40 @@ class Scenario:
         return [name for name, role in self.roles.items() if role in roles]
 
 
-def _read_node(
-    reader: ObjectReader, key: str, roles: Mapping[str, Role], allowed_roles: Collection[Role]
-) -> str:
-    name = reader.read_string(key)
+def _convert_object(value: object, fields_type: type[_T], path: str) -> _T:
+    """Validate the JSON object at `path`, whose choices may be in any letter case."""
+    if isinstance(value, dict):
+        value = value | {key: value[key].lower() for key in _CHOICE_KEYS if isinstance(value.get(key), str)}
+    return convert_input(value, fields_type, path, is_strict=False)
+
+
+def _check_node(name: str, path: str, roles: Mapping[str, Role], allowed_roles: Collection[Role]) -> None:
     if roles.get(name) not in allowed_roles:
         role_names = " or ".join(role.name.lower() for role in allowed_roles)
-        raise reader.create_error(key, f"the name of a {role_names} in nodes")
-    return name
+        raise create_field_error(path, name, f"the name of a {role_names} in nodes")
 
 
-def _parse_link(item: object, path: str, roles: Mapping[str, Role]) -> tuple[Link, Link]:
+def _parse_link(fields: schema.LinkFields, path: str, roles: Mapping[str, Role]) -> tuple[Link, Link]:
     """Return both directions of an entry of `links`."""
-    if not isinstance(item, list | tuple) or len(item) not in (len(Link._fields), len(_LINK_FIELDS)):
-        raise InputError(
-            f"{path} is {item!r:.60}, expected [a, b, margin_db, loss] or [{', '.join(_LINK_FIELDS)}]"
-        )
-    entry = ObjectReader(dict(zip(_LINK_FIELDS, item, strict=False)), path)
-    a, b = _read_node(entry, "a", roles, RADIO_ROLES), _read_node(entry, "b", roles, RADIO_ROLES)
+    a, b, *values = (value for value in astuple(fields) if value is not None)
+    if len(values) % 2:
+        raise create_field_error(path, [a, b, *values], schema.LINK_DESCRIPTION)
+    _check_node(a, f"{path}.a", roles, RADIO_ROLES)
+    _check_node(b, f"{path}.b", roles, RADIO_ROLES)
     if a == b:
         raise InputError(f"{path} links {a!r} to itself")
-    forward = reverse = _read_link_values(entry, "margin_db", "loss")
-    if len(item) == len(_LINK_FIELDS):
-        reverse = _read_link_values(entry, "reverse_margin_db", "reverse_loss")
-    return Link(a, b, *forward), Link(b, a, *reverse)
+    return Link(a, b, *values[:2]), Link(b, a, *values[-2:])
 
 
-def _read_link_values(entry: ObjectReader, margin_key: str, loss_key: str) -> tuple[float, float]:
-    return entry.read_number(margin_key, -32, 1000), entry.read_number(loss_key, 0, 1)
-
-
-def _parse_links(reader: ObjectReader, roles: Mapping[str, Role], node: str | None = None) -> list[Link]:
-    """Read `links`, each of which must include `node` if that is given."""
+def _parse_links(
+    entries: list[schema.LinkFields], parent_path: str, roles: Mapping[str, Role], node: str | None = None
+) -> list[Link]:
+    """Each of `entries` must include `node` if that is given."""
     links: list[Link] = []
     pairs: dict[tuple[str, str], tuple[Link, Link]] = {}
-    for item, path in reader.read_items("links"):
-        forward, reverse = _parse_link(item, path, roles)
+    for index, entry in enumerate(entries):
+        path = f"{parent_path}.links[{index}]"
+        forward, reverse = _parse_link(entry, path, roles)
         a, b = forward.a, forward.b
         if node not in (None, a, b):
             raise InputError(f"{path} links {a!r} and {b!r}, expected one of them to be {node!r}")
@@ -179,87 +168,67 @@ def _parse_links(reader: ObjectReader, roles: Mapping[str, Role], node: str | No
     return links
 
 
-def _parse_content(reader: ObjectReader) -> str | dict[str, float]:
-    if reader.has_value("text") == reader.has_value("location"):
-        raise InputError(f"{reader.path} must have exactly one of text and location")
-    if reader.has_value("text"):
-        return reader.read_string("text")
-    location = reader.read_object("location")
-    ranges = {"lat": (-90, 90), "lon": (-180, 180), "altitude_m": (-(10**6), 10**6), "accuracy_m": (0, 10**6)}
-    return {key: location.read_number(key, *limits) for key, limits in ranges.items()}
+def _parse_content(fields: schema.SendFields, path: str) -> str | dict[str, float]:
+    if (fields.text is None) == (fields.location is None):
+        raise InputError(f"{path} must have exactly one of text and location")
+    return asdict(fields.location) if fields.location else fields.text or ""
 
 
 def parse_event(value: object, index: int, roles: Mapping[str, Role], default_expiry_s: float) -> Event:
-    reader = ObjectReader(value, f"scenario.events[{index}]")
-    at_s = reader.read_number("at_s")
-    event_types = ("send", "callout", *get_args(FaultType), "set_links", "announce_burst", "backbone_flood")
-    event_type = reader.read_choice("type", event_types)
-    expiry_s = reader.read_number("expiry_s") if reader.has_value("expiry_s") else default_expiry_s
-    if event_type == "callout":
-        sender = _read_node(reader, "from", roles, MEMBER_ENDPOINT_ROLES)
-        return CalloutEvent(index, at_s, sender, reader.read_string("text"), expiry_s)
-    if event_type == "send":
-        sender, recipient = (_read_node(reader, key, roles, ENDPOINT_ROLES) for key in ("from", "to"))
-        is_emergency = reader.read_choice("priority", ("normal", "emergency"), "normal") == "emergency"
-        label = reader.read_string("label") if reader.has_value("label") else None
-        return SendEvent(
-            index, at_s, sender, recipient, _parse_content(reader), expiry_s, is_emergency, label
-        )
-    if event_type == "set_links":
-        node = _read_node(reader, "node", roles, RADIO_ROLES)
-        return SetLinksEvent(index, at_s, node, _parse_links(reader, roles, node))
-    duration_s = reader.read_number("duration_s")
-    if event_type == "announce_burst":
-        return BurstEvent(index, at_s, reader.read_integer("count", 0, DESTINATION_COUNT_MAX), duration_s)
-    if event_type == "backbone_flood":
-        kind = cast(FloodKind, reader.read_choice("kind", get_args(FloodKind)))
-        target = _read_node(reader, "target", roles, tuple(Role)) if reader.has_value("target") else None
-        rate_per_s = reader.read_number("rate_per_s", 0, PACKET_RATE_MAX)
-        return FloodEvent(index, at_s, kind, rate_per_s, duration_s, target)
-    node = _read_node(reader, "node", roles, UPLINK_ROLES if event_type == "uplink_outage" else tuple(Role))
-    disks = get_args(Disk) if event_type == "crash" and roles[node] in ROUTER_ROLES else ("keep",)
-    disk = cast(Disk, reader.read_choice("disk", disks, "keep"))
-    return FaultEvent(index, at_s, cast(FaultType, event_type), node, duration_s, disk)
+    path = f"scenario.events[{index}]"
+    header = _convert_object(value, schema.EventHeader, path)
+    at_s, expiry_s = header.at_s, default_expiry_s if header.expiry_s is None else header.expiry_s
+    match header.type:
+        case "send":
+            send = _convert_object(value, schema.SendFields, path)
+            _check_node(send.sender, f"{path}.from", roles, ENDPOINT_ROLES)
+            _check_node(send.recipient, f"{path}.to", roles, ENDPOINT_ROLES)
+            content, is_emergency = _parse_content(send, path), send.priority == "emergency"
+            return SendEvent(
+                index, at_s, send.sender, send.recipient, content, expiry_s, is_emergency, send.label
+            )
+        case "callout":
+            callout = _convert_object(value, schema.CalloutFields, path)
+            _check_node(callout.sender, f"{path}.from", roles, MEMBER_ENDPOINT_ROLES)
+            return CalloutEvent(index, at_s, callout.sender, callout.text, expiry_s)
+        case "set_links":
+            move = _convert_object(value, schema.SetLinksFields, path)
+            _check_node(move.node, f"{path}.node", roles, RADIO_ROLES)
+            return SetLinksEvent(index, at_s, move.node, _parse_links(move.links, path, roles, move.node))
+        case "announce_burst":
+            burst = _convert_object(value, schema.BurstFields, path)
+            return BurstEvent(index, at_s, burst.count, burst.duration_s)
+        case "backbone_flood":
+            flood = _convert_object(value, schema.FloodFields, path)
+            if flood.target is not None:
+                _check_node(flood.target, f"{path}.target", roles, tuple(Role))
+            return FloodEvent(index, at_s, flood.kind, flood.rate_per_s, flood.duration_s, flood.target)
+        case fault_type:
+            fault = _convert_object(value, schema.FaultFields, path)
+            _check_fault(fault_type, fault, path, roles)
+            return FaultEvent(index, at_s, fault_type, fault.node, fault.duration_s, fault.disk or "keep")
 
 
-def _parse_roles(reader: ObjectReader) -> dict[str, Role]:
-    roles: dict[str, Role] = {}
-    for item, path in reader.read_items("nodes"):
-        node = ObjectReader(item, path)
-        name = node.read_string("name")
-        if not name or name in roles:
-            raise node.create_error("name", "a unique, non-empty name")
-        roles[name] = Role[node.read_choice("role", [role.name.lower() for role in Role]).upper()]
-    return roles
+def _check_fault(
+    fault_type: FaultType, fields: schema.FaultFields, path: str, roles: Mapping[str, Role]
+) -> None:
+    allowed_roles = UPLINK_ROLES if fault_type == "uplink_outage" else tuple(Role)
+    _check_node(fields.node, f"{path}.node", roles, allowed_roles)
+    if fields.disk not in (None, "keep") and (
+        fault_type != "crash" or roles[fields.node] not in ROUTER_ROLES
+    ):
+        raise create_field_error(f"{path}.disk", fields.disk, "keep, except in a crash of a relay or gateway")
 
 
-def _parse_coordinates(reader: ObjectReader) -> dict[str, tuple[float, float]]:
-    nodes = [ObjectReader(item, path) for item, path in reader.read_items("nodes")]
-    return {
-        node.read_string("name"): (node.read_number("lat", -90, 90), node.read_number("lon", -180, 180))
-        for node in nodes
-        if node.has_value("lat") and node.has_value("lon")
-    }
-
-
-def _parse_radio(reader: ObjectReader) -> RadioParameters:
-    names = "bitrate_bps", "mtu_bytes", "preamble_s", "latency_s", "jitter_s", "capture_db", "sense_delay_s"
-    values: dict[str, Any] = {name: reader.read_number(name) for name in names}
-    if reader.has_value("duty_cycle_percent"):
-        values["duty_cycle_percent"] = reader.read_number("duty_cycle_percent", 0.1, 100)
-    values["bitrate_bps"] = reader.read_number("bitrate_bps", 1)
-    values["mtu_bytes"] = reader.read_integer("mtu_bytes", 1)
-    return RadioParameters(**values)
-
-
-def _parse_fading(reader: ObjectReader) -> FadingParameters:
-    return FadingParameters(
-        reader.read_number("relay_shadowing_db", 0, FADING_DEVIATION_DB_MAX),
-        reader.read_number("handheld_shadowing_db", 0, FADING_DEVIATION_DB_MAX),
-        reader.read_number("shadowing_period_s", 0.001),
-        reader.read_number("frame_fading_db", 0, FADING_DEVIATION_DB_MAX),
-        reader.read_number("transmit_jitter_s"),
-    )
+def _parse_nodes(items: list[Any]) -> list[schema.NodeFields]:
+    nodes: dict[str, schema.NodeFields] = {}
+    for index, item in enumerate(items):
+        path = f"scenario.nodes[{index}]"
+        node = _convert_object(item, schema.NodeFields, path)
+        if not node.name or node.name in nodes:
+            raise create_field_error(f"{path}.name", node.name, "a unique, non-empty name")
+        nodes[node.name] = node
+    return list(nodes.values())
 
 
 def parse_scenario(document: object, modem: str | None = None) -> Scenario:
@@ -267,38 +236,33 @@ def parse_scenario(document: object, modem: str | None = None) -> Scenario:
 
     `modem` overrides the file's.
     """
-    reader = ObjectReader(document, "scenario")
-    if reader.values.get("format") != FORMAT_VERSION:
-        raise reader.create_error("format", str(FORMAT_VERSION))
-    roles = _parse_roles(reader)
-    expiry_s = reader.read_number("expiry_s")
-    backbone = reader.read_object("backbone")
-    if modem is None and reader.has_value("modem"):
-        modem = reader.read_choice("modem", tuple(MODEM_CLASSES))
+    _convert_object(document, schema.ScenarioHeader, "scenario")
+    fields = _convert_object(document, schema.ScenarioFields, "scenario")
+    nodes = _parse_nodes(fields.nodes)
+    roles = {node.name: Role[node.role.upper()] for node in nodes}
+    modem = modem or fields.modem
+    if modem is not None and modem not in MODEM_CLASSES:
+        raise create_field_error("scenario.modem", modem, f"one of {', '.join(MODEM_CLASSES)}")
+    radio = RadioParameters(
+        **{key: value for key, value in asdict(fields.radio).items() if value is not None}
+    )
     return Scenario(
-        seed=reader.read_integer("seed", -math.inf, math.inf),
-        warmup_s=reader.read_number("warmup_s"),
-        duration_s=reader.read_number("duration_s"),
-        drain_s=reader.read_number("drain_s"),
-        expiry_s=expiry_s,
-        radio=describe_modem(modem, _parse_radio(reader.read_object("radio"))),
-        backbone=BackboneParameters(
-            backbone.read_integer("destinations", 0, DESTINATION_COUNT_MAX),
-            backbone.read_number("announces_per_s", 0, PACKET_RATE_MAX),
-            backbone.read_number("latency_s"),
-        ),
-        state_budget_bytes=reader.read_integer("state_budget_bytes", 1),
+        seed=fields.seed,
+        warmup_s=fields.warmup_s,
+        duration_s=fields.duration_s,
+        drain_s=fields.drain_s,
+        expiry_s=fields.expiry_s,
+        radio=describe_modem(modem, radio),
+        backbone=fields.backbone,
+        state_budget_bytes=fields.state_budget_bytes,
         roles=roles,
-        links=_parse_links(reader, roles),
-        events=[
-            parse_event(item, index, roles, expiry_s)
-            for index, (item, _) in enumerate(reader.read_items("events"))
-        ],
-        coordinates=_parse_coordinates(reader),
-        fading=_parse_fading(reader.read_object("fading")) if reader.has_value("fading") else None,
-        extra_preamble_s=reader.read_number("extra_preamble_s")
-        if reader.has_value("extra_preamble_s")
-        else 0,
+        links=_parse_links(fields.links, "scenario", roles),
+        events=[parse_event(item, index, roles, fields.expiry_s) for index, item in enumerate(fields.events)],
+        coordinates={
+            node.name: (node.lat, node.lon) for node in nodes if node.lat is not None and node.lon is not None
+        },
+        fading=FadingParameters(**asdict(fields.fading)) if fields.fading else None,
+        extra_preamble_s=fields.extra_preamble_s or 0,
         modem=modem,
     )
 

@@ -24,7 +24,7 @@ from ridgemesh.backbone.packet import (
 )
 from ridgemesh.core.sizes import ADDRESS_BYTES, PUBLIC_KEY_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.identity import KEY_BYTES, compute_address, generate_identity
-from ridgemesh.testbed.scenario.model import FloodKind
+from ridgemesh.testbed.scenario.schema import FloodKind
 
 HUB_TRANSPORT_ID = sha256(b"ridgemesh testbed hub").digest()[:ADDRESS_BYTES]
 MARKER_BYTES = 8

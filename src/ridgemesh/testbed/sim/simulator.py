@@ -14,7 +14,8 @@ from ridgemesh.node.factory import create_node
 from ridgemesh.node.gateway import GatewayNode
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario.district import create_district
-from ridgemesh.testbed.scenario.model import CalloutEvent, Disk, Scenario, SendEvent
+from ridgemesh.testbed.scenario.model import CalloutEvent, Scenario, SendEvent
+from ridgemesh.testbed.scenario.schema import Disk
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 from ridgemesh.testbed.sim.host import NodeFactory, SimulatedHost
 from ridgemesh.testbed.sim.scheduler import VirtualScheduler

@@ -1,0 +1,97 @@
+"""An HTTP server with limits on connections, request size and time. microdot has only a limit on bodies."""
+
+import asyncio
+from http import HTTPStatus
+from typing import Any, cast
+
+from microdot import Microdot, Request, Response
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.daemon.schema import API_HOST, REQUEST_BODY_BYTES_MAX
+
+CONNECTION_COUNT_MAX = 64
+REQUEST_HEAD_BYTES_MAX = 16_384
+REQUEST_TIMEOUT_S = 30
+
+Request.max_content_length = Request.max_body_length = REQUEST_BODY_BYTES_MAX
+Request.max_readline = REQUEST_HEAD_BYTES_MAX
+
+
+def create_error_response(status: HTTPStatus, message: str) -> Response:
+    return Response(cast(Any, {"error": message}), status.value, reason=status.phrase)
+
+
+class _RequestReader:
+    """Limits the total size of a request's head; microdot limits only each line."""
+
+    def __init__(self, reader: asyncio.StreamReader) -> None:
+        self.read = reader.read
+        self.readexactly = reader.readexactly
+        self._reader = reader
+        self._head_bytes = 0
+
+    async def readline(self) -> bytes:
+        line = await self._reader.readline()
+        self._head_bytes += len(line)
+        if self._head_bytes > REQUEST_HEAD_BYTES_MAX:
+            raise InputError(f"request head exceeds {REQUEST_HEAD_BYTES_MAX} bytes")
+        return line
+
+
+class BoundedServer(Microdot):
+    def __init__(self) -> None:
+        super().__init__()
+        self._listeners: list[asyncio.Server] = []
+        self._timeouts: dict[asyncio.StreamWriter, asyncio.TimerHandle] = {}
+
+    async def start_listening(self, port: int, host: str = API_HOST, setting_name: str = "api_port") -> int:
+        """Add a listener and return its bound port. An error names `setting_name`."""
+        try:
+            listener: asyncio.Server = await cast(Any, self).start_server(host, port, start_serving=False)
+            await listener.start_serving()
+        except OSError as error:
+            raise InputError(
+                f"cannot listen on {host}:{port} ({setting_name}): {error.strerror or error}"
+            ) from error
+        self._listeners.append(listener)
+        return int(listener.sockets[0].getsockname()[1])
+
+    def stop_listening(self) -> None:
+        for listener in self._listeners:
+            listener.close()
+        for writer in self._timeouts:
+            writer.transport.abort()
+
+    def restart_timeout(self, writer: asyncio.StreamWriter) -> None:
+        """Give the connection `REQUEST_TIMEOUT_S` from now. Streams call this before each write."""
+        if writer in self._timeouts:
+            self._timeouts[writer].cancel()
+        self._timeouts[writer] = asyncio.get_running_loop().call_later(
+            REQUEST_TIMEOUT_S, writer.transport.abort
+        )
+
+    async def handle_request(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        try:
+            self.restart_timeout(writer)
+            if len(self._timeouts) > CONNECTION_COUNT_MAX:
+                message = f"the API has {CONNECTION_COUNT_MAX} open connections, which is its limit"
+                await create_error_response(HTTPStatus.SERVICE_UNAVAILABLE, message).write(writer)
+            else:
+                await self._answer_request(reader, writer)
+        except (OSError, asyncio.CancelledError):
+            pass  # The client left, or the process is stopping.
+        finally:
+            self._timeouts.pop(writer).cancel()
+            writer.transport.abort()
+
+    async def _answer_request(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """Replaces microdot's `handle_request`, which prints a traceback for each malformed request."""
+        limited_reader = cast(asyncio.StreamReader, _RequestReader(reader))
+        try:
+            request = await Request.create(self, limited_reader, writer, writer.get_extra_info("peername"))
+        except (ValueError, IndexError, asyncio.IncompleteReadError):
+            request = None  # `dispatch_request` answers with status 400.
+        response = await cast(Any, self).dispatch_request(request)
+        await response.write(writer)
+        writer.close()
+        await writer.wait_closed()
