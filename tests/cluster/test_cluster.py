@@ -72,6 +72,7 @@ def test_trace_has_faded_signal_reports():
     assert {report["gate"] for report in reports if "gate" in report} - {12, 31}
 
 
+@pytest.mark.slow
 def test_events_are_recorded_once_across_kills_through_an_external_hub():
     sends = [create_send(2 + index / 20, "base", "desk") for index in range(10)]
     sends.append(create_send(2, "../press", "../Press"))

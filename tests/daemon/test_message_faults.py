@@ -71,6 +71,7 @@ def hub_port():
         yield int(re.search(r"127\.0\.0\.1:(\d+)", process.stderr.readline())[1])
 
 
+@pytest.mark.slow
 def test_sos_survives_a_restart_with_the_clock_a_day_ahead_and_a_short_expiry_still_ends(nodes):
     sender, recipient = nodes
     sender.start_node()

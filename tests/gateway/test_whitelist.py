@@ -24,6 +24,7 @@ def count_coordinator_packets(gateway):
     return len(gateway.rig.coordinator.member_packets)
 
 
+@pytest.mark.slow
 def test_full_tables_refuse_without_eviction_and_survive_each_kind_of_restart():
     rig = Rig(gateway_count=12, handheld_count=601)
     gateway, handhelds = rig.gateways[0], rig.handhelds[:600]

@@ -1,6 +1,9 @@
 """The `stability` cases of benchmarks/field.py, and recoveries that must not depend on traffic or chance."""
 
+import os
+from concurrent.futures import ProcessPoolExecutor
 from itertools import combinations
+from multiprocessing import get_context
 from random import Random
 from types import SimpleNamespace
 
@@ -27,10 +30,15 @@ QUIET_TOPOLOGIES = {
 
 
 def list_missed_targets(name, load, modem):
-    case, runs_by_seed = CASES[name], []
-    for seed in SEEDS:
-        options = GeneratorOptions(seed=seed, load=load, field=True, duration=1800, drain=300)
-        runs_by_seed.append([simulate_variant(variant, options, modem) for variant in case.variants])
+    case, futures_by_seed = CASES[name], []
+    # The lower priority leaves the cores to concurrent tests that run in real time.
+    with ProcessPoolExecutor(len(SEEDS), get_context("spawn"), os.nice, (5,)) as executor:
+        for seed in SEEDS:
+            options = GeneratorOptions(seed=seed, load=load, field=True, duration=1800, drain=300)
+            futures_by_seed.append(
+                [executor.submit(simulate_variant, variant, options, modem) for variant in case.variants]
+            )
+    runs_by_seed = [[future.result() for future in futures] for futures in futures_by_seed]
     missed_targets = {}
     for figure in case.list_figures(load):
         samples = [figure.measure(runs) for runs in runs_by_seed]

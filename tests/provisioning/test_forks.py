@@ -35,7 +35,7 @@ def publish_merge(simulation, publisher, own, other):
     return roster
 
 
-@pytest.mark.parametrize("second_name", ["coordinator1", "relay1"])
+@pytest.mark.parametrize("second_name", ["coordinator1", pytest.param("relay1", marks=pytest.mark.slow)])
 @pytest.mark.parametrize(
     "addition_count", [pytest.param(1, marks=pytest.mark.slow), 2, pytest.param(3, marks=pytest.mark.slow)]
 )

@@ -72,6 +72,7 @@ def test_limit_too_low_for_the_bit_rate_is_refused():
         DutyCycleLimiter(RadioParameters(duty_cycle_percent=0.1), lambda: math.inf, 0)
 
 
+@pytest.mark.slow
 def test_overloaded_district_keeps_the_limit_across_restarts_and_delivers_an_emergency():
     simulation = create_simulation(1, handheld_count=4, radio={"duty_cycle_percent": 3}, startup_s=900)
     coordinator, gateway = simulation.coordinators[0], simulation.gateways[0]
