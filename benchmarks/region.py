@@ -20,6 +20,8 @@ from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scen
 from ridgemesh.testbed.scenario.model import parse_scenario
 from ridgemesh.testbed.sim.simulator import Simulator
 
+PROGRESS_INTERVAL_S = 100
+
 
 class UplinkMeter:
     """An `UplinkObserver` that counts the bytes which gateways write in the measured phase."""
@@ -52,16 +54,29 @@ class UplinkMeter:
         return MessageType(decoded.plaintext[0]).name.lower() if decoded.plaintext else "probe"
 
 
-def measure_region(seed, load, duration_s, scale):
+def simulate_until(simulator, end_s):
+    """Advance to `end_s`, with progress on standard error, and return the CPU seconds taken."""
+    scheduler, start_cpu_s = simulator.scheduler, time.process_time()
+    while scheduler.now_s < end_s:
+        scheduler.run_until(min(scheduler.now_s + PROGRESS_INTERVAL_S, end_s))
+        progress = f"{scheduler.now_s:.0f} of {simulator.scenario.end_s:.0f} s"
+        click.echo(f"{len(simulator.hosts)} nodes: {progress}, {time.process_time():.0f} CPU s", err=True)
+    return time.process_time() - start_cpu_s
+
+
+def measure_region(seed, load, warmup_s, duration_s, is_static, scale):
     district = GeneratorOptions()
     counts = {
         key: scale * getattr(district, key) for key in ("relays", "gateways", "handhelds", "coordinators")
     }
-    options = GeneratorOptions(seed=seed, load=scale * load, duration=duration_s, drain=130, **counts)
+    phases = {"warmup": warmup_s, "duration": duration_s, "drain": 130}
+    options = GeneratorOptions(seed=seed, load=scale * load, field=not is_static, **phases, **counts)
     scenario = parse_scenario(generate_scenario(options))
     start_cpu_s = time.process_time()
     simulator = Simulator(scenario)
     meter = simulator.runner.backbone.observer = UplinkMeter(simulator)
+    simulate_until(simulator, warmup_s)
+    measured_cpu_s = simulate_until(simulator, warmup_s + duration_s)
     report = simulator.run_scenario()
     peer_rates = [size_bytes / duration_s for size_bytes in meter.peer_bytes_by_gateway.values()]
     return {
@@ -71,6 +86,8 @@ def measure_region(seed, load, duration_s, scale):
         "measured_messages": report["messages"]["measured"],
         "on_time_share": round(report["on_time_share"], 4),
         "time_to_proof_s": report["time_to_proof_s"],
+        "groups": report["groups"],
+        "neighborhoods": report["neighborhoods"],
         "control_airtime_share_per_relay": round(
             report["airtime_s"]["control"] / options.relays / duration_s, 4
         ),
@@ -83,6 +100,7 @@ def measure_region(seed, load, duration_s, scale):
         "peak_state_bytes": report["peak_state_bytes"],
         "violations": report["violations"],
         "simulation_cpu_s": round(time.process_time() - start_cpu_s),
+        "simulation_cpu_min_per_measured_hour": round(60 * measured_cpu_s / duration_s, 1),
         "simulation_memory_mib": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024,
     }
 
@@ -91,11 +109,14 @@ def measure_region(seed, load, duration_s, scale):
 @click.option("--scales", default="1,3,10", help="Multiples of the default district, one process each.")
 @click.option("--seed", default=101)
 @click.option("--load", default=4000, help="Messages per hour and district.")
+@click.option("--warmup", "warmup_s", default=1800, help="Seconds before the measurement.")
 @click.option("--duration", "duration_s", default=600, help="Measured seconds.")
-def run_benchmark(scales, seed, load, duration_s):
+@click.option("--static", "is_static", is_flag=True, help="Omit fading and walking teams.")
+def run_benchmark(scales, seed, load, warmup_s, duration_s, is_static):
+    measure_scale = partial(measure_region, seed, load, warmup_s, duration_s, is_static)
     factors = [int(scale) for scale in scales.split(",")]
     with ProcessPoolExecutor(len(factors)) as executor:
-        for result in executor.map(partial(measure_region, seed, load, duration_s), factors):
+        for result in executor.map(measure_scale, factors):
             print(json.dumps(result), flush=True)
 
 
