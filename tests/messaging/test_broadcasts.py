@@ -16,7 +16,7 @@ from ridgemesh.messaging.delivery.broadcasts import (
     HANDHELD_COUNT_MIN,
     REPEAT_INTERVAL_S,
     REPEAT_UNPROVEN_COUNT_MIN,
-    BroadcastExchange,
+    Broadcaster,
 )
 from ridgemesh.messaging.delivery.records import MessageRecord
 from ridgemesh.messaging.delivery.repairs import REPAIR_BURST_COUNT, REPAIR_INTERVAL_S
@@ -71,7 +71,7 @@ def count_copies(simulation):
 def create_broadcast(simulation, context):
     record = MessageRecord(0, 0, False, Notice(NoticeKind.CALLOUT, text=TEXT))
     members = [context.find_member(handheld.address) for handheld in simulation.handhelds]
-    return BroadcastExchange(context, None, None).create_broadcast(list(filter(None, members)), record, 3600)
+    return Broadcaster(context, None, None).create_broadcast(list(filter(None, members)), record, 3600)
 
 
 @pytest.mark.parametrize("sender", ["coordinator0", "handheld0"])
@@ -140,7 +140,7 @@ def test_callout_survives_a_restart_of_its_sender(simulation):
 
 def test_delayed_repair_does_not_block_a_later_text(simulation):
     (base,), handheld = simulation.coordinators, simulation.nodes["handheld21"]
-    with patch.object(BroadcastExchange, "receive_broadcast"):
+    with patch.object(Broadcaster, "receive_broadcast"):
         send_callout(simulation)
         message_id = base.send_text(handheld.address, "Report")
         simulation.wait_until(lambda: base.get_status(message_id) is MessageStatus.DELIVERED)

@@ -5,6 +5,7 @@ from contextlib import suppress
 import pytest
 from support.simulation import create_simulation
 
+from ridgemesh.messaging.delivery.inbox import accept_message
 from ridgemesh.messaging.store import quota
 from ridgemesh.messaging.store.conversations import list_conversations
 from ridgemesh.messaging.store.messages import UNUSED_PEER_COUNT_MAX, Peer
@@ -16,7 +17,7 @@ STRANGER, CONTACT = bytes(16), bytes(range(16))
 def accept_text(endpoint, sender, text="x" * 250):
     endpoint.store.save_peer(Peer(sender, bytes(64), bytes(32), 0, 0, None, "n" * 64))
     message_id = endpoint.network.random.randbytes(32)
-    return endpoint.messenger.context.accept_message(message_id, sender, text, endpoint.get_utc_s(), False)
+    return accept_message(endpoint.messenger.context, message_id, sender, text, endpoint.get_utc_s(), False)
 
 
 @pytest.mark.parametrize(

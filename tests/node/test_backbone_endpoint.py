@@ -15,7 +15,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
-from ridgemesh.messaging.delivery.members import MemberExchange
+from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
@@ -165,9 +165,7 @@ def test_replayed_member_packet_never_reaches_the_messenger(backbone, is_restart
     backbone.advance_time(2)
     assert [event.kind for event in sender.events] == ["delivered"]
     captured, received = sender.list_packets(recipient.identity.address), []
-    monkeypatch.setattr(
-        MemberExchange, "receive_envelope", lambda self, packet, now_s: received.append(packet)
-    )
+    monkeypatch.setattr(MemberSender, "receive_envelope", lambda self, packet, now_s: received.append(packet))
     if is_restarted:
         recipient.node = BackboneEndpointNode(recipient.context, backbone.now_s)
         backbone.timer_owners[recipient.connection_id] = recipient.node

@@ -7,6 +7,7 @@ tag is fixed at 16 bytes.
 
 import hmac
 from collections.abc import Callable, Iterable, Iterator
+from copy import copy
 from enum import Enum
 from typing import NamedTuple
 
@@ -42,6 +43,12 @@ class MessageKey:
         self.addresses = sender + recipient
         keys = HKDF(SHA256(), 3 * KEY_BYTES, None, _MESSAGE_KEY_DOMAIN + self.addresses).derive(secret)
         self._key, self.salt = keys[: 2 * KEY_BYTES], keys[2 * KEY_BYTES :]
+
+    def replace_salt(self, salt: bytes) -> "MessageKey":
+        """Return a copy that salts message ids with `salt`."""
+        key = copy(self)
+        key.salt = salt
+        return key
 
     def encrypt_envelope(self, plaintext: bytes, label: Label) -> bytes:
         tag = _compute_tag(self._key, label.value + plaintext)

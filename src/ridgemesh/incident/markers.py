@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from ridgemesh.core.errors import NotFoundError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.messaging.field_records import encode_marker
+from ridgemesh.messaging.delivery.field_records import encode_marker
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,

@@ -12,7 +12,7 @@ from contextlib import suppress
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.incident.log import IncidentLog
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.delivery.members import MemberExchange
+from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.model import OutboxMessage
 from ridgemesh.messaging.network import POLL_INTERVAL_S
@@ -26,7 +26,7 @@ class SharedOutbox:
         context: MessagingContext,
         log: IncidentLog,
         outbox: Outbox,
-        members: MemberExchange,
+        members: MemberSender,
         acquire_lease: AcquireLease | None,
         now_s: float,
     ) -> None:

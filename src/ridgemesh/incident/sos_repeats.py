@@ -14,9 +14,9 @@ from ridgemesh.crypto.envelope import TAG_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.assignments import list_teammates
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.delivery.broadcasts import BroadcastExchange
+from ridgemesh.messaging.delivery.broadcasts import Broadcaster
 from ridgemesh.messaging.delivery.fanout import NoticeFanout
-from ridgemesh.messaging.delivery.members import MemberExchange
+from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S
 from ridgemesh.messaging.delivery.records import ENVELOPE_BYTES_MAX, MessageRecord, encode_record
 from ridgemesh.messaging.model import (
@@ -80,8 +80,8 @@ class SosRepeater:
     def __init__(
         self,
         context: MessagingContext,
-        members: MemberExchange,
-        broadcasts: BroadcastExchange,
+        members: MemberSender,
+        broadcasts: Broadcaster,
         fanout: NoticeFanout,
         now_s: float,
     ) -> None:

@@ -1,1 +1,1 @@
-"""Durable outbox and inbox, retries and proofs."""
+"""Durable outbox and inbox, retries and proofs. `messenger.py` is the entry point."""

@@ -1,38 +1,27 @@
 """What all parts of an endpoint's messaging layer share."""
 
-import math
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from random import Random
 from typing import Protocol
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet
-from ridgemesh.crypto.envelope import Label, PairwiseKeys, derive_pairwise_keys
+from ridgemesh.crypto.envelope import PairwiseKeys, derive_pairwise_keys
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Member, Role, Roster
 from ridgemesh.messaging.clock import HostPort, SteadyClock
-from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.log_port import IncidentLogPort
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
-    Content,
-    EventKind,
     InboxMessage,
     MessageEvent,
     OutboxMessage,
 )
 from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
-from ridgemesh.messaging.store.inbox_order import (
-    WrittenOrder,
-    compute_order_columns,
-    derive_order,
-    is_duplicate,
-)
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.positions import Position, find_last_sent_fix
-from ridgemesh.messaging.store.quota import charge_quota
 
 _KEY_CACHE_SIZE = 1024
 
@@ -138,58 +127,3 @@ class MessagingContext:
     def offer_packet(self, packet: Packet, now_s: float) -> bool:
         """Send `packet` if it has a route, and return whether the network accepted it."""
         return self.network.can_reach(packet.destination, now_s) and self.network.send_packet(packet, now_s)
-
-    def accept_message(
-        self, message_id: bytes, sender: bytes, content: Content, created_at_s: float, is_emergency: bool
-    ) -> bool:
-        """Save and show a verified LXMF message, which may then be proven. Return False for a duplicate.
-
-        Raises `QuotaError` if `sender` is outside the roster and may use no more space.
-        """
-        message = InboxMessage(0, message_id, sender, content, created_at_s, self.get_utc_s(), is_emergency)
-        return self._show_message(self._save_message(message, derive_order(message)))
-
-    def accept_record(
-        self,
-        message_id: bytes,
-        author: bytes,
-        record: MessageRecord,
-        label: Label,
-        is_to_command: bool = False,
-        is_from_command: bool = False,
-    ) -> bool:
-        """Do the same as `accept_message` for the authenticated `record` of the member `author`."""
-        fields = record.content, record.created_at_s, self.get_utc_s(), record.is_emergency
-        message = InboxMessage(0, message_id, author, *fields, record.is_point, is_to_command)
-        order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), label is Label.PROMPT)
-        order = derive_order(message) if label is Label.UNSALTED else order
-        if is_from_command:
-            if is_duplicate(self.store, message, order):  # An earlier release saved it under its author.
-                return False
-            message = replace(message, sender=COMMAND_RECIPIENT, author=author)
-        with self.store.open_transaction():
-            if is_to_command and self.incident_log:
-                if self.incident_log.is_archived(message):
-                    return False
-                self.incident_log.append_reception(message, encode_record(record), order.is_prompt)
-            saved_message = self._save_message(message, order)
-            if saved_message and not is_to_command and order.is_prompt:
-                self.record_contact(author, message.received_at_s, is_from_command)
-        return self._show_message(saved_message)
-
-    def _show_message(self, message: InboxMessage | None) -> bool:
-        if message:
-            self.emit_event(MessageEvent(EventKind.SHOWN, message))
-        return message is not None
-
-    def _save_message(self, message: InboxMessage, order: WrittenOrder) -> InboxMessage | None:
-        """Return None for a duplicate."""
-        store = self.store
-        if is_duplicate(store, message, order):
-            return None
-        message = replace(message, clock_offset_s=self.clock.get_offset_s())
-        with store.open_transaction():
-            if message.author is None and self.find_member(message.sender) is None:
-                free_bytes = self.host.get_free_bytes() if self.host else math.inf
-                charge_quota(store, message.sender, message.content, self.clock.get_steady_s(), free_bytes)
-            return store.add_inbox_message(message, **compute_order_columns(store, message, order))

@@ -11,14 +11,17 @@ from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
 from ridgemesh.messaging.clock import CHECKPOINT_INTERVAL_S
-from ridgemesh.messaging.command import MISSING_KEY_WARNING
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.delivery.broadcasts import BroadcastExchange
+from ridgemesh.messaging.delivery.broadcasts import Broadcaster
+from ridgemesh.messaging.delivery.command_keys import MISSING_KEY_WARNING
 from ridgemesh.messaging.delivery.fanout import NoticeFanout
-from ridgemesh.messaging.delivery.members import MemberExchange
+from ridgemesh.messaging.delivery.flows import Transfer
+from ridgemesh.messaging.delivery.member_receiver import MemberReceiver
+from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.delivery.outbox import Outbox
-from ridgemesh.messaging.delivery.records import CREATED_AT_S_MAX, MessageRecord
-from ridgemesh.messaging.lxmf.outsiders import OutsiderExchange
+from ridgemesh.messaging.delivery.records import CREATED_AT_S_MAX, FragmentStatusRecord, MessageRecord
+from ridgemesh.messaging.delivery.replies import ReplyQueue
+from ridgemesh.messaging.lxmf.outsiders import LxmfEndpoint
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
     DEFAULT_EXPIRY_S,
@@ -32,15 +35,11 @@ from ridgemesh.messaging.model import (
     OutboxMessage,
     PendingReason,
 )
-from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.sharing import is_message_shared
-from ridgemesh.messaging.store.messages import LOST_MESSAGE_COUNTER, RECOVERY_COUNTER
+from ridgemesh.messaging.store.messages import LOST_MESSAGE_COUNTER, RECOVERY_COUNTER, EncodedMessage
 from ridgemesh.messaging.store.quota import QuotaError
 
 IDEMPOTENCY_KEY_BYTES_MAX = 256
-
-_REPLY_COUNT_MAX = 256
-_REPLY_LIFETIME_S = 60.0
 
 
 class Messenger:
@@ -50,12 +49,14 @@ class Messenger:
         self.store = context.store
         self.context = context
         self._outbox = Outbox(context, now_s)
-        self._members = MemberExchange(context, self._outbox, self._send_reply)
-        self._outsiders = OutsiderExchange(context, self._outbox, self._send_reply)
-        self.broadcasts = BroadcastExchange(context, self._send_reply, self._outbox.is_pending)
+        self._replies = ReplyQueue(context)
+        self._members = MemberSender(context, self._outbox)
+        self._receiver = MemberReceiver(
+            context, self._outbox, self._members.command_keys, self._replies.send_reply
+        )
+        self._outsiders = LxmfEndpoint(context, self._outbox, self._replies.send_reply)
+        self.broadcasts = Broadcaster(context, self._replies.send_reply, self._outbox.is_pending)
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
-        self._reply_deadlines_s: dict[Packet, float] = {}  # Replies that the network has not accepted.
-        self._reply_timer_s = math.inf
         self._clock = context.clock
         self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S if context.host else math.inf
         self._damage_counts = {
@@ -66,7 +67,7 @@ class Messenger:
         self._storage_error_count = 0
         self._last_storage_error: str | None = None
         for message, is_lxmf, plaintext in self.store.list_pending_messages(context.incident_log is None):
-            transfer = self._get_exchange(is_lxmf).create_transfer(message, plaintext)
+            transfer = self._create_transfer(message, is_lxmf, plaintext)
             self._outbox.add_message(message, transfer, context.measure_lifetime_s(message), now_s)
 
     def send_message(
@@ -97,30 +98,20 @@ class Messenger:
         Raises `InputError` for an invalid argument, and `StorageError` if the message was not saved.
         """
         self._check_membership()
-        # A coordinator's marker for `command` is on command's map once it is in this node's incident log.
-        is_map_change = isinstance(content, Marker) or (
-            isinstance(content, Notice) and content.kind is NoticeKind.MARKER_REMOVAL
-        )
-        is_own_marker = bool(is_map_change and recipient == COMMAND_RECIPIENT and self.context.incident_log)
+        is_own_marker = self._is_own_marker(recipient, content)
         is_lxmf = not is_own_marker and self._validate_recipient(recipient)
         if is_lxmf and isinstance(content, Marker):
             content = _describe_point(content.location, content.kind.capitalize(), content.text)
         if isinstance(content, str | Marker):
             _validate_text("text", content if isinstance(content, str) else content.text, TEXT_BYTES_MAX)
         _validate_options(expiry_s, idempotency_key)
-        if fix_time_s is not None and not (
-            isinstance(content, Location) and 0 < fix_time_s < CREATED_AT_S_MAX
-        ):
-            raise InputError(
-                f"{fix_time_s=} requires a location, and must be between 0 and {CREATED_AT_S_MAX}"
-            )
+        _validate_fix_time(content, fix_time_s)
         if is_lxmf and is_point and isinstance(content, Location):
             # LXMF telemetry always means the sender's own position.
             content, is_point = _describe_point(content), False
-        exchange = self._get_exchange(is_lxmf)
         records = self._members.records
         if isinstance(content, Location) and not is_point:
-            record = records.create_report(content, is_emergency, fix_time_s, is_fix_current)
+            record = records.create_position_report(content, is_emergency, fix_time_s, is_fix_current)
         elif is_lxmf:
             record = None
         else:
@@ -132,10 +123,8 @@ class Messenger:
             encoded = self._members.encode_message(message_id, record)
         else:
             encoded = self._outsiders.encode_message(recipient, content, is_direct, fix_time_s)
-            if record:  # It is this device's newest fix for an SOS too.
-                encoded = encoded._replace(
-                    written_at_s=record.created_at_s, fix_order_key=record.get_order_key()
-                )
+        if record and is_lxmf:  # It is this device's newest fix for an SOS too.
+            encoded = encoded._replace(written_at_s=record.created_at_s, fix_order_key=record.get_order_key())
         encoded = encoded._replace(is_point=is_point, clock_offset_s=self._clock.get_offset_s())
         if idempotency_key is not None and (previous := self.store.find_by_idempotency_key(idempotency_key)):
             request = recipient, encoded.content, is_emergency
@@ -143,16 +132,8 @@ class Messenger:
                 raise InputError(f"{idempotency_key=} was already used for a different message")
             return previous
         encoded = encoded._replace(is_shared=is_message_shared(self.context, recipient, encoded, is_private))
-        expires_at_s = encoded.created_at_s + expiry_s
-        fix_age_s = 0 if fix_time_s is None else max(0, round(encoded.created_at_s - fix_time_s))
-        with self.store.open_transaction():
-            message = self.store.add_outbox_message(
-                encoded, recipient, expires_at_s, is_emergency, idempotency_key, fix_age_s
-            )
-            if message.is_shared and self.context.incident_log:
-                self.context.incident_log.append_submission([message], encoded.plaintext)
-        self._outbox.add_message(
-            message, exchange.create_transfer(message, encoded.plaintext), expiry_s, now_s
+        message = self._submit_message(
+            encoded, recipient, expiry_s, is_emergency, idempotency_key, fix_time_s, now_s
         )
         if is_own_marker:
             self._outbox.complete_message(
@@ -222,8 +203,10 @@ class Messenger:
             elif packet.kind == PacketKind.GROUP:
                 self.broadcasts.receive_broadcast(packet.payload, now_s)
             else:
-                record = self._members.receive_envelope(packet, now_s)
-                if isinstance(record, MessageRecord) and isinstance(record.content, Notice):
+                sender, record = self._receiver.receive_envelope(packet, now_s)
+                if isinstance(record, FragmentStatusRecord):
+                    self._members.receive_fragment_status(sender, record, now_s)
+                elif isinstance(record, MessageRecord) and isinstance(record.content, Notice):
                     self._handle_received_notice(record.content, now_s)
 
     def receive_payload(self, payload: Payload, now_s: float) -> None:
@@ -249,17 +232,11 @@ class Messenger:
             self.broadcasts.timer_s,
             self.fanout.timer_s,
             self._checkpoint_timer_s,
-            self._reply_timer_s,
+            self._replies.timer_s,
         )
 
     def handle_timer(self, now_s: float) -> None:
-        if now_s >= self._reply_timer_s:
-            self._reply_deadlines_s = {
-                packet: deadline_s
-                for packet, deadline_s in self._reply_deadlines_s.items()
-                if now_s < deadline_s and not self.context.offer_packet(packet, now_s)
-            }
-            self._reply_timer_s = now_s + POLL_INTERVAL_S if self._reply_deadlines_s else math.inf
+        self._replies.handle_timer(now_s)
         if now_s >= self._checkpoint_timer_s:
             self._clock.save_checkpoint()
             self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S
@@ -290,8 +267,37 @@ class Messenger:
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
         """Called for each notice in one envelope, even a duplicate. A subclass may override it."""
 
-    def _get_exchange(self, is_lxmf: bool) -> MemberExchange | OutsiderExchange:
-        return self._outsiders if is_lxmf else self._members
+    def _is_own_marker(self, recipient: bytes, content: Content) -> bool:
+        """A coordinator's marker for `command`, or its removal, is delivered once it is in its own log."""
+        is_removal = isinstance(content, Notice) and content.kind is NoticeKind.MARKER_REMOVAL
+        is_logged = recipient == COMMAND_RECIPIENT and self.context.incident_log is not None
+        return is_logged and (is_removal or isinstance(content, Marker))
+
+    def _submit_message(
+        self,
+        encoded: EncodedMessage,
+        recipient: bytes,
+        expiry_s: float,
+        is_emergency: bool,
+        idempotency_key: str | None,
+        fix_time_s: float | None,
+        now_s: float,
+    ) -> OutboxMessage:
+        """Commit the outbox row with its log entry, and schedule the attempts."""
+        expires_at_s = encoded.created_at_s + expiry_s
+        fix_age_s = 0 if fix_time_s is None else max(0, round(encoded.created_at_s - fix_time_s))
+        with self.store.open_transaction():
+            message = self.store.add_outbox_message(
+                encoded, recipient, expires_at_s, is_emergency, idempotency_key, fix_age_s
+            )
+            if message.is_shared and self.context.incident_log:
+                self.context.incident_log.append_submission([message], encoded.plaintext)
+        transfer = self._create_transfer(message, encoded.is_lxmf, encoded.plaintext)
+        self._outbox.add_message(message, transfer, expiry_s, now_s)
+        return message
+
+    def _create_transfer(self, message: OutboxMessage, is_lxmf: bool, plaintext: bytes) -> Transfer:
+        return (self._outsiders if is_lxmf else self._members).create_transfer(message, plaintext)
 
     def _check_membership(self) -> None:
         if self.context.is_own_device_revoked():
@@ -320,11 +326,6 @@ class Messenger:
             raise InputError(f"recipient {recipient.hex()} is revoked")
         return member is None
 
-    def _send_reply(self, packet: Packet, now_s: float) -> None:
-        if not self.context.offer_packet(packet, now_s) and len(self._reply_deadlines_s) < _REPLY_COUNT_MAX:
-            self._reply_deadlines_s[packet] = now_s + _REPLY_LIFETIME_S
-            self._reply_timer_s = min(self._reply_timer_s, now_s + POLL_INTERVAL_S)
-
     @contextmanager
     def _count_errors(self) -> Iterator[None]:
         """Drop a packet that is invalid or cannot be saved. It gets no proof, so its sender retries."""
@@ -350,6 +351,11 @@ def _validate_options(expiry_s: float, idempotency_key: str | None) -> None:
         raise InputError(f"{expiry_s=} must be above 0 and at most {EXPIRY_S_MAX}")
     if idempotency_key is not None:
         _validate_text("idempotency_key", idempotency_key, IDEMPOTENCY_KEY_BYTES_MAX)
+
+
+def _validate_fix_time(content: Content, fix_time_s: float | None) -> None:
+    if fix_time_s is not None and not (isinstance(content, Location) and 0 < fix_time_s < CREATED_AT_S_MAX):
+        raise InputError(f"{fix_time_s=} requires a location, and must be between 0 and {CREATED_AT_S_MAX}")
 
 
 def _validate_text(name: str, text: str, size_bytes_max: int) -> None:

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import InputError
 from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.delivery.location_codec import create_location, quantize_location
 from ridgemesh.messaging.delivery.records import (
     CREATED_AT_S_MAX,
     ID_PREFIX_BYTES,
@@ -19,11 +20,9 @@ from ridgemesh.messaging.delivery.records import (
     SEQUENCE_COUNT,
     FragmentStatusRecord,
     MessageRecord,
-    create_location,
     encode_compressed_text,
     encode_record,
     parse_record,
-    quantize_location,
 )
 from ridgemesh.messaging.model import Location, OutboxMessage
 from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX

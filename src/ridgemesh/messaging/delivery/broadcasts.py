@@ -23,6 +23,7 @@ from ridgemesh.crypto.proof import compute_message_id
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.aggregate_proofs import ProofSigner
+from ridgemesh.messaging.delivery.inbox import accept_record
 from ridgemesh.messaging.delivery.records import (
     MessageRecord,
     encode_canonical_message,
@@ -99,7 +100,7 @@ class _Repetition:
     message_ids: list[bytes] = field(default_factory=list)  # Of the unicast copies.
 
 
-class BroadcastExchange:
+class Broadcaster:
     def __init__(
         self,
         context: MessagingContext,
@@ -169,6 +170,32 @@ class BroadcastExchange:
         if payload == self._accepted_payload or context.roster is None or context.group_keys is None:
             return
         insert_bounded(self.unverified_payloads, payload, None, _UNVERIFIED_COUNT_MAX)
+        sender, window_s, plaintext = self._verify_payload(payload)
+        del self.unverified_payloads[payload]
+        record = parse_message_record(plaintext)
+        notice, own_member = record.content, context.roster.get_member(context.short_address)
+        if not isinstance(notice, Notice) or notice.kind not in (*GROUP_NOTICE_KINDS, *_NEARBY_KINDS):
+            raise MalformedPacketError(f"broadcast from {sender.call_sign!r} is not a group message")
+        if own_member is None or own_member == sender or notice.team not in ("", own_member.team):
+            return
+        key = context.get_pairwise_keys(sender.address).receive_key
+        message_id = compute_message_id(key, encode_canonical_message(record))
+        is_from_command = sender.role is Role.COORDINATOR
+        if notice.kind in _NEARBY_KINDS:  # It is repeated for hours, so it does not count as prompt.
+            accept_record(context, message_id, sender.address, record, Label.DELAYED)
+        elif accept_record(context, message_id, sender.address, record, Label.PROMPT, False, is_from_command):
+            proof = self._signer.create_first_proof(sender, message_id)
+            # The proof is held for minutes, in which the author's shift may end.
+            destination = COMMAND_ADDRESS if is_from_command else sender.short_address
+            packet = Packet(PacketKind.PROOF, context.short_address, destination, proof)
+            self._held_proofs.append(_HeldProof(now_s + _compute_delay_s(message_id, window_s), packet))
+            self._update_timer()
+        self._accepted_payload = payload
+
+    def _verify_payload(self, payload: bytes) -> tuple[Member, int, bytes]:
+        """Return the sender, the proof window in seconds and the record, or raise `MalformedPacketError`."""
+        context = self._context
+        assert context.roster is not None and context.group_keys is not None
         plaintext = decrypt_group_envelope(
             context.group_keys.list_group_keys(), payload[BROADCAST_HEADER_BYTES:]
         )
@@ -183,26 +210,7 @@ class BroadcastExchange:
             or not verify_signature(sender.public_key, signature, _SIGNATURE_DOMAIN + body)
         ):
             raise MalformedPacketError(f"broadcast lacks the signature of an endpoint at {source=}")
-        del self.unverified_payloads[payload]
-        record = parse_message_record(body[_HEADER.size :])
-        notice, own_member = record.content, context.roster.get_member(context.short_address)
-        if not isinstance(notice, Notice) or notice.kind not in (*GROUP_NOTICE_KINDS, *_NEARBY_KINDS):
-            raise MalformedPacketError(f"broadcast from {source=} is not a group message")
-        if own_member is None or own_member == sender or notice.team not in ("", own_member.team):
-            return
-        key = context.get_pairwise_keys(sender.address).receive_key
-        message_id = compute_message_id(key, encode_canonical_message(record))
-        is_from_command = sender.role is Role.COORDINATOR
-        if notice.kind in _NEARBY_KINDS:  # It is repeated for hours, so it does not count as prompt.
-            context.accept_record(message_id, sender.address, record, Label.DELAYED)
-        elif context.accept_record(message_id, sender.address, record, Label.PROMPT, False, is_from_command):
-            proof = self._signer.create_first_proof(sender, message_id)
-            # The proof is held for minutes, in which the author's shift may end.
-            destination = COMMAND_ADDRESS if is_from_command else source
-            packet = Packet(PacketKind.PROOF, context.short_address, destination, proof)
-            self._held_proofs.append(_HeldProof(now_s + _compute_delay_s(message_id, window_s), packet))
-            self._update_timer()
-        self._accepted_payload = payload
+        return sender, window_s, body[_HEADER.size :]
 
     def retry_unverified_payloads(self, now_s: float) -> None:
         """Call this after the roster or the group keys have changed."""

@@ -12,8 +12,8 @@ from typing import NamedTuple
 from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.roster import Member
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.delivery.broadcasts import Broadcast, BroadcastExchange
-from ridgemesh.messaging.delivery.members import MemberExchange
+from ridgemesh.messaging.delivery.broadcasts import Broadcast, Broadcaster
+from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.delivery.records import MessageRecord, parse_message_record
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, OutboxMessage
@@ -42,8 +42,8 @@ class NoticeFanout:
         self,
         context: MessagingContext,
         outbox: Outbox,
-        members: MemberExchange,
-        broadcasts: BroadcastExchange,
+        members: MemberSender,
+        broadcasts: Broadcaster,
         now_s: float,
     ) -> None:
         self._context = context

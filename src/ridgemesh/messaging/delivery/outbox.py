@@ -6,26 +6,25 @@
 
 Only `pending` and the final states are stored, so every pending message is waiting after a restart.
 A message that another coordinator sends is on standby: it takes a proof, but has no attempts and no expiry.
-
-Messages with the same recipient and priority form a flow, which has one backoff. Four windows bound the
-messages in flight: emergency, routine, repair, and probe for flows that stopped answering. An unreachable
-recipient therefore costs one attempt per backoff interval, and delays no other recipient for long.
-A group can have hundreds of them, so its unproven copies also wait in the `RepairQueue` before each attempt.
 """
 
 import heapq
 import math
-from collections import Counter, deque
-from dataclasses import dataclass, field
-from enum import Enum, auto
-from itertools import takewhile
-from typing import Any, Protocol
+from collections import Counter
+from typing import Any
 
 from ridgemesh.core.errors import StorageError
-from ridgemesh.core.radio_packet import Packet
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.congestion import CongestionController
+from ridgemesh.messaging.delivery.flows import (
+    PROBE_TIMEOUT_COUNT,
+    Flow,
+    OutboxEntry,
+    Transfer,
+    WindowKind,
+    compute_window_size,
+)
 from ridgemesh.messaging.delivery.repairs import RepairQueue
 from ridgemesh.messaging.model import (
     EventKind,
@@ -33,136 +32,18 @@ from ridgemesh.messaging.model import (
     Notice,
     OutboxMessage,
     PendingReason,
-    is_position_report,
 )
 from ridgemesh.messaging.network import POLL_INTERVAL_S
-
-FLOW_WINDOW = 3
-PROBE_TIMEOUT_COUNT = 2  # A flow moves to the probe window after this many consecutive timeouts.
 
 STORAGE_RETRY_S = 5.0
 _DRAIN_JITTER_MAX_S = 180.0
 _DRAIN_JITTER_SHARE = 0.15  # Of the outage's duration.
-# After this many proofs without draining, a flow pauses whenever a slow proof indicates contention.
-_FLOW_BURST_COUNT = 6
-_PAUSE_PER_PROOF_TIME = 2.0
-_CONTENTION_FACTOR = 1.25  # Relative to the flow's shortest proof time.
-_PAUSE_MAX_S = 30.0
 # A burst is usually submitted in roster order, which would aim a whole window at one gateway.
 _SHUFFLE_INTERVAL_S = 60.0
 
 
-class Transfer(Protocol):
-    """The envelope-specific part of sending one message."""
-
-    destination: int
-    timeout_extension_s: float
-
-    def prepare_attempt(self, now_s: float) -> PendingReason | None:
-        """Return what prevents an attempt, after starting any work that removes it, or None."""
-
-    def create_attempt(self, now_s: float) -> list[Packet]: ...
-
-
-class _Window(Enum):
-    EMERGENCY = auto()
-    ROUTINE = auto()
-    PROBE = auto()
-    REPAIR = auto()
-
-
-@dataclass(slots=True, eq=False)
-class _Entry:
-    message: OutboxMessage
-    transfer: Transfer
-    flow: "_Flow"
-    dispatch_order: float
-    expiry_s: float
-    is_repair: bool = False  # A group's copy that follows a broadcast, or attempts without an answer.
-    is_backlog: bool = False  # A position report that a newer one has overtaken.
-    has_awaited_route: bool = False
-    window: _Window | None = None  # None while waiting.
-    unsent_packets: list[Packet] = field(default_factory=list)
-    sent_packets: list[Packet] = field(default_factory=list)  # Given to the network in this attempt.
-    is_queued: bool = False  # One of those awaits its first hop.
-    deadline_s: float = math.inf  # In flight: the next poll of the queue, or the timeout.
-    first_sent_at_s: float | None = None
-    sent_at_s: float = -math.inf  # When the latest attempt left the queue.
-    timeout_count: int = 0
-    flow_timeout_count: int = 0  # The flow's count when the attempt started.
-
-    @property
-    def is_standby(self) -> bool:
-        return self.flow.reason is PendingReason.STANDBY
-
-
 def _is_routine_group_copy(message: OutboxMessage) -> bool:
     return isinstance(message.content, Notice) and not message.is_emergency
-
-
-def _is_position_report(entry: _Entry) -> bool:
-    return is_position_report(entry.message)
-
-
-@dataclass(slots=True, eq=False)
-class _Flow:
-    recipient: bytes
-    is_emergency: bool
-    waiting: deque[_Entry] = field(default_factory=deque)
-    in_flight_count: int = 0
-    timeout_count: int = 0
-    proof_count: int = 0
-    proof_time_min_s: float = math.inf
-    resume_at_s: float = -math.inf
-    paused_until_s: float = -math.inf
-    reason: PendingReason = PendingReason.QUEUED
-    unreachable_since_s: float | None = None
-
-    @property
-    def window(self) -> _Window:
-        if self.is_emergency:
-            return _Window.EMERGENCY
-        if self.timeout_count >= PROBE_TIMEOUT_COUNT:
-            return _Window.PROBE
-        return _Window.REPAIR if self.waiting and self.waiting[0].is_repair else _Window.ROUTINE
-
-    @property
-    def can_start_attempt(self) -> bool:
-        in_flight_max = 1 if self.window is _Window.PROBE else FLOW_WINDOW
-        return bool(self.waiting) and self.in_flight_count < in_flight_max
-
-    def add_entry(self, entry: _Entry) -> None:
-        """Queue `entry`. The order is the newest position report, all other content, then the backlog."""
-        if not _is_position_report(entry):
-            self.insert_entry(entry)
-            return
-        current_entries = takewhile(lambda other: not other.is_backlog or other.timeout_count, self.waiting)
-        for older_entry in list(filter(_is_position_report, current_entries)):
-            older_entry.is_backlog = True
-            self.waiting.remove(older_entry)
-            self.waiting.append(older_entry)
-        self.waiting.appendleft(entry)
-
-    def insert_entry(self, entry: _Entry) -> None:
-        """Queue `entry` last, but ahead of the backlog unless it belongs to it."""
-        backlog = takewhile(lambda other: other.is_backlog and not entry.is_backlog, reversed(self.waiting))
-        self.waiting.insert(len(self.waiting) - sum(1 for _ in backlog), entry)
-
-    def get_dispatch_key(self) -> tuple[bool, bool, float]:
-        return not self.is_emergency, self.waiting[0].is_backlog, self.waiting[0].dispatch_order
-
-    def record_proof(self, proof_time_s: float, now_s: float) -> None:
-        self.proof_count += 1
-        self.proof_time_min_s = min(self.proof_time_min_s, proof_time_s)
-        if (
-            self.proof_count >= _FLOW_BURST_COUNT
-            and proof_time_s > _CONTENTION_FACTOR * self.proof_time_min_s
-        ):
-            self.paused_until_s = now_s + min(_PAUSE_PER_PROOF_TIME * proof_time_s, _PAUSE_MAX_S)
-
-    def defer_attempts(self, reason: PendingReason, resume_at_s: float) -> None:
-        if resume_at_s >= self.resume_at_s:
-            self.reason, self.resume_at_s = reason, resume_at_s
 
 
 class Outbox:
@@ -171,10 +52,10 @@ class Outbox:
     def __init__(self, context: MessagingContext, now_s: float) -> None:
         self._context = context
         self._congestion = CongestionController(context.profile, context.random, now_s)
-        self._entries: dict[bytes, _Entry] = {}
-        self._in_flight: dict[bytes, _Entry] = {}
-        self._flows: dict[tuple[bytes, bool], _Flow] = {}
-        self._window_usage: Counter[_Window] = Counter()
+        self._entries: dict[bytes, OutboxEntry] = {}
+        self._in_flight: dict[bytes, OutboxEntry] = {}
+        self._flows: dict[tuple[bytes, bool], Flow] = {}
+        self._window_usage: Counter[WindowKind] = Counter()
         self._expiry_heap: list[tuple[float, bytes]] = []
         self._delay_heap: list[tuple[float, bytes]] = []
         self._repairs = RepairQueue()
@@ -192,9 +73,9 @@ class Outbox:
     ) -> None:
         """Schedule the saved `message`, which starts after `delay_s` and fails after `lifetime_s`."""
         # A delayed entry has a flow of its own outside `_flows`, so that it blocks no other message.
-        flow = _Flow(message.recipient, message.is_emergency, reason=PendingReason.PROOF_DEFERRED)
+        flow = Flow(message.recipient, message.is_emergency, reason=PendingReason.PROOF_DEFERRED)
         dispatch_order = now_s + delay_s + self._context.random.uniform(0, _SHUFFLE_INTERVAL_S)
-        entry = _Entry(message, transfer, flow, dispatch_order, now_s + lifetime_s)
+        entry = OutboxEntry(message, transfer, flow, dispatch_order, now_s + lifetime_s)
         self._entries[message.message_id] = entry
         flow.add_entry(entry)
         if is_standby:
@@ -229,18 +110,6 @@ class Outbox:
         self._remove_entry(self._entries[message.message_id], now_s)
         self._context.emit_event(MessageEvent(EventKind(message.status), message))
 
-    def _isolate_entry(self, entry: _Entry, reason: PendingReason) -> None:
-        """Give the detached `entry` a flow outside `_flows`."""
-        self._remove_idle_flow(entry.flow)
-        entry.flow = _Flow(entry.flow.recipient, entry.flow.is_emergency, reason=reason)
-        entry.flow.add_entry(entry)
-
-    def _release_entry(self, entry: _Entry, now_s: float) -> None:
-        flow_key = entry.message.recipient, entry.message.is_emergency
-        entry.flow = self._flows.setdefault(flow_key, _Flow(*flow_key))
-        entry.flow.add_entry(entry)
-        self.request_dispatch(now_s)
-
     def find_transfers(self, id_prefixes: tuple[bytes, ...]) -> list[tuple[OutboxMessage, Transfer]]:
         """Return the pending messages whose ids start with one of `id_prefixes`, those in flight first."""
         entries = [entry for key, entry in self._entries.items() if key.startswith(id_prefixes)]
@@ -259,29 +128,9 @@ class Outbox:
             if proof.signer:
                 context.record_contact(proof.signer, context.get_utc_s(), message.is_shared)
         if entry:
-            # After several timeouts, the elapsed time measures an outage and not queueing.
-            is_sample = entry.timeout_count <= PROBE_TIMEOUT_COUNT and not message.is_emergency
-            # An extended timeout is no queueing delay either, as when an outsider ignores a token mode.
-            is_sample &= not (entry.timeout_count and entry.transfer.timeout_extension_s)
-            # Nor is a timeout after an outage, when the recipient's path may not have been restored yet.
-            is_sample &= not (entry.timeout_count and entry.has_awaited_route)
-            # Nor is the wait in the repair queue.
-            is_sample &= not (entry.timeout_count and entry.is_repair)
-            if is_sample and entry.first_sent_at_s is not None:
-                is_window_limited = not self._has_capacity(_Window.ROUTINE)
-                self._congestion.record_proof(
-                    now_s - entry.first_sent_at_s,
-                    is_window_limited,
-                    now_s,
-                    self._context.network.get_retry_timeout_s(entry.transfer.destination),
-                )
-                entry.flow.record_proof(now_s - entry.first_sent_at_s, now_s)
-            if entry.is_repair and entry.first_sent_at_s is not None:
-                self._repairs.record_success()
-            elif entry.is_repair:
-                self._repairs.postpone_repairs(now_s)
+            self._adapt_to_proof(entry, now_s)
             self.end_message(message, now_s)
-        self.record_contact(message.recipient, now_s)
+        self.end_backoff(message.recipient, now_s)
 
     def continue_transfer(self, message_id: bytes, has_progressed: bool, now_s: float) -> None:
         """Start the next attempt without a timeout, because the recipient reported what it lacks."""
@@ -296,7 +145,7 @@ class Outbox:
         entry.flow.waiting.appendleft(entry)
         entry.flow.resume_at_s = now_s
 
-    def record_contact(self, address: bytes, now_s: float) -> None:
+    def end_backoff(self, address: bytes, now_s: float) -> None:
         """End the backoff for `address`, which has just been shown to be reachable."""
         for message_id in self._repairs.take_repairs(address):
             self._release_entry(self._entries[message_id], now_s)
@@ -305,7 +154,7 @@ class Outbox:
                 flow.timeout_count = 0
                 if flow.reason is not PendingReason.REFUSED:
                     flow.resume_at_s = max(now_s, flow.paused_until_s)
-                self.request_dispatch(now_s)
+                self._request_dispatch(now_s)
 
     def restart_attempts(self, address: bytes, now_s: float) -> None:
         """Repeat the attempts in flight to `address` at once, without counting a timeout."""
@@ -316,14 +165,14 @@ class Outbox:
                 entry.first_sent_at_s = None
                 self._detach_entry(entry, now_s)
                 entry.flow.waiting.appendleft(entry)
-        self.record_contact(address, now_s)
+        self.end_backoff(address, now_s)
 
     def resume_key_lookups(self, now_s: float) -> None:
         """Check at once for awaited keys, because the cell is quiet just after the answer."""
         for flow in self._flows.values():
             if flow.reason is PendingReason.AWAITING_KEY:
                 flow.resume_at_s = now_s
-                self.request_dispatch(now_s)
+                self._request_dispatch(now_s)
 
     def handle_refusal(self, address_prefix: bytes, retry_after_s: float, now_s: float) -> None:
         """Suspend routine flows to `address_prefix`. Emergencies continue: gateways reserve entries."""
@@ -332,7 +181,7 @@ class Outbox:
                 delay_s = retry_after_s * self._context.random.uniform(1, 1.1)
                 flow.defer_attempts(PendingReason.REFUSED, now_s + delay_s)
 
-    def request_dispatch(self, now_s: float) -> None:
+    def _request_dispatch(self, now_s: float) -> None:
         self._dispatch_at_s = now_s
         self._timer_s = min(self._timer_s, now_s)
 
@@ -365,14 +214,7 @@ class Outbox:
         if now_s < self._timer_s:
             return
         self._expire_messages(now_s)
-        while self._delay_heap and self._delay_heap[0][0] <= now_s:
-            if delayed_entry := self._entries.get(heapq.heappop(self._delay_heap)[1]):
-                delayed_entry.flow.reason = PendingReason.QUEUED
-                self._repairs.add_repair(
-                    delayed_entry.flow.recipient, delayed_entry.message.message_id, now_s
-                )
-        for message_id in self._repairs.take_allowed_repairs(now_s):
-            self._release_entry(self._entries[message_id], now_s)
+        self._release_due_repairs(now_s)
         for entry in [entry for entry in self._in_flight.values() if entry.deadline_s <= now_s]:
             if entry.is_queued:
                 self._transmit_packets(entry, now_s)
@@ -390,9 +232,45 @@ class Outbox:
             *(entry.deadline_s for entry in self._in_flight.values()),
         )
 
+    def _isolate_entry(self, entry: OutboxEntry, reason: PendingReason) -> None:
+        """Give the detached `entry` a flow outside `_flows`."""
+        self._remove_idle_flow(entry.flow)
+        entry.flow = Flow(entry.flow.recipient, entry.flow.is_emergency, reason=reason)
+        entry.flow.add_entry(entry)
+
+    def _release_entry(self, entry: OutboxEntry, now_s: float) -> None:
+        flow_key = entry.message.recipient, entry.message.is_emergency
+        entry.flow = self._flows.setdefault(flow_key, Flow(*flow_key))
+        entry.flow.add_entry(entry)
+        self._request_dispatch(now_s)
+
+    def _adapt_to_proof(self, entry: OutboxEntry, now_s: float) -> None:
+        """Update the congestion window and the pacing of the flow and of repairs."""
+        if entry.first_sent_at_s is None:
+            if entry.is_repair:
+                self._repairs.postpone_repairs(now_s)
+            return
+        if entry.measures_queueing:
+            proof_time_s = now_s - entry.first_sent_at_s
+            is_window_limited = not self._has_capacity(WindowKind.ROUTINE)
+            timeout_min_s = self._context.network.get_retry_timeout_s(entry.transfer.destination)
+            self._congestion.record_proof(proof_time_s, is_window_limited, now_s, timeout_min_s)
+            entry.flow.record_proof(proof_time_s, now_s)
+        if entry.is_repair:
+            self._repairs.record_success()
+
+    def _release_due_repairs(self, now_s: float) -> None:
+        while self._delay_heap and self._delay_heap[0][0] <= now_s:
+            _, message_id = heapq.heappop(self._delay_heap)
+            if entry := self._entries.get(message_id):
+                entry.flow.reason = PendingReason.QUEUED
+                self._repairs.add_repair(entry.flow.recipient, message_id, now_s)
+        for message_id in self._repairs.take_allowed_repairs(now_s):
+            self._release_entry(self._entries[message_id], now_s)
+
     def _dispatch_flows(self, now_s: float) -> None:
         flows = [flow for flow in self._flows.values() if flow.waiting and flow.resume_at_s <= now_s]
-        flows.sort(key=_Flow.get_dispatch_key)
+        flows.sort(key=Flow.get_dispatch_key)
         for flow in flows:
             flow.reason = PendingReason.QUEUED
         while flows:  # Round robin: one attempt per flow in each pass.
@@ -400,21 +278,12 @@ class Outbox:
         resume_times_s = (flow.resume_at_s for flow in self._flows.values() if flow.resume_at_s > now_s)
         self._dispatch_at_s = min(resume_times_s, default=math.inf)
 
-    def _has_capacity(self, window: _Window) -> bool:
-        if window is _Window.ROUTINE:
-            return self._window_usage[window] < self._congestion.window
-        profile = self._context.profile
-        if window is _Window.EMERGENCY:
-            return self._window_usage[window] < profile.emergency_window
-        if window is _Window.REPAIR:  # Their delays pace repairs, and they are spread over all cells.
-            return self._window_usage[window] < profile.window_max
-        # Probes use airtime too, so their window shrinks as routine traffic grows.
-        size = max(
-            profile.probe_window_min, profile.probe_window_max - 3 * self._window_usage[_Window.ROUTINE]
-        )
+    def _has_capacity(self, window: WindowKind) -> bool:
+        routine_count = self._window_usage[WindowKind.ROUTINE]
+        size = compute_window_size(window, self._context.profile, self._congestion.window, routine_count)
         return self._window_usage[window] < size
 
-    def _start_attempt(self, flow: _Flow, now_s: float) -> bool:
+    def _start_attempt(self, flow: Flow, now_s: float) -> bool:
         """Move the first waiting entry of `flow` into flight if possible. Return whether it moved."""
         if not (
             flow.can_start_attempt and self._has_capacity(flow.window) and self._check_route(flow, now_s)
@@ -439,7 +308,7 @@ class Outbox:
         self._attempt_count += is_in_flight
         return is_in_flight
 
-    def _check_route(self, flow: _Flow, now_s: float) -> bool:
+    def _check_route(self, flow: Flow, now_s: float) -> bool:
         """Return whether `flow` may use the network now, and defer it otherwise."""
         if not self._context.network.can_reach(flow.waiting[0].transfer.destination, now_s):
             if flow.unreachable_since_s is None:
@@ -458,7 +327,7 @@ class Outbox:
         flow.defer_attempts(PendingReason.QUEUED, now_s + self._context.random.uniform(0, jitter_s))
         return flow.resume_at_s <= now_s
 
-    def _transmit_packets(self, entry: _Entry, now_s: float) -> None:
+    def _transmit_packets(self, entry: OutboxEntry, now_s: float) -> None:
         """Queue the rest of the attempt, and start its timeout once all of it has left the queue."""
         network = self._context.network
         while entry.unsent_packets and network.send_packet(entry.unsent_packets[0], now_s):
@@ -480,7 +349,7 @@ class Outbox:
             deadline_s = max(now_s + timeout_s, self._get_repair_end_s(entry))
             entry.deadline_s = deadline_s + entry.transfer.timeout_extension_s
 
-    def _get_repair_end_s(self, entry: _Entry) -> float:
+    def _get_repair_end_s(self, entry: OutboxEntry) -> float:
         """Return until when the latest attempt is left to the network's own repair.
 
         A handheld's radio repeats an emergency early by itself, and a new attempt would only add to a burst.
@@ -489,10 +358,10 @@ class Outbox:
         is_halved = entry.message.is_emergency and not self._context.profile.is_radio
         return entry.sent_at_s + repair_s / (2 if is_halved else 1)
 
-    def _handle_timeout(self, entry: _Entry, now_s: float) -> None:
+    def _handle_timeout(self, entry: OutboxEntry, now_s: float) -> None:
         flow = entry.flow
         self._timeout_count += 1
-        if entry.window is _Window.ROUTINE and not entry.timeout_count:
+        if entry.window is WindowKind.ROUTINE and not entry.timeout_count:
             self._congestion.record_timeout()
         self._detach_entry(entry, now_s)
         entry.timeout_count += 1
@@ -512,7 +381,7 @@ class Outbox:
         backoff_s = self._congestion.draw_backoff_s(flow.timeout_count, flow.is_emergency)
         flow.defer_attempts(PendingReason.RETRY_BACKOFF, now_s + backoff_s)
 
-    def _defer_repair(self, entry: _Entry, now_s: float) -> None:
+    def _defer_repair(self, entry: OutboxEntry, now_s: float) -> None:
         self._isolate_entry(entry, PendingReason.RETRY_BACKOFF)
         backoff_s = self._congestion.draw_backoff_s(entry.timeout_count, entry.flow.is_emergency)
         self._repairs.add_repair(entry.flow.recipient, entry.message.message_id, now_s + backoff_s)
@@ -542,7 +411,7 @@ class Outbox:
             if message.is_shared and self._context.incident_log:
                 self._context.incident_log.append_outcome(message)
 
-    def _detach_entry(self, entry: _Entry, now_s: float) -> None:
+    def _detach_entry(self, entry: OutboxEntry, now_s: float) -> None:
         """Take `entry` out of its flow's queue, or out of flight."""
         if entry.window is None:
             entry.flow.waiting.remove(entry)
@@ -554,15 +423,15 @@ class Outbox:
         entry.is_queued = False
         while entry.sent_packets:
             self._context.network.cancel_packet(entry.sent_packets.pop())
-        self.request_dispatch(now_s)
+        self._request_dispatch(now_s)
 
-    def _remove_entry(self, entry: _Entry, now_s: float) -> None:
+    def _remove_entry(self, entry: OutboxEntry, now_s: float) -> None:
         self._detach_entry(entry, now_s)
         del self._entries[entry.message.message_id]
         self._repairs.remove_repair(entry.message.recipient, entry.message.message_id)
         self._remove_idle_flow(entry.flow)
 
-    def _remove_idle_flow(self, flow: _Flow) -> None:
+    def _remove_idle_flow(self, flow: Flow) -> None:
         flow_key = flow.recipient, flow.is_emergency
         if not flow.waiting and not flow.in_flight_count and self._flows.get(flow_key) is flow:
             del self._flows[flow_key]

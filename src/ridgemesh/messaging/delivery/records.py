@@ -4,7 +4,6 @@ The top three bits of a record's first byte give its type. docs/messaging.md has
 """
 
 import struct
-from collections.abc import Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -12,11 +11,22 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.envelope import TAG_BYTES
 from ridgemesh.crypto.identity import KEY_BYTES
 from ridgemesh.crypto.roster import NAME_BYTES_MAX
-from ridgemesh.messaging.field_records import (
+from ridgemesh.messaging.delivery.field_records import (
     FIELD_CODE_MIN,
     encode_answer,
     encode_marker,
     parse_field_content,
+)
+from ridgemesh.messaging.delivery.location_codec import (
+    COMPACT_LOCATION_BYTES,
+    COMPACT_LOCATION_RANGES,
+    WIDE_LOCATION,
+    create_location,
+    encode_location,
+    pack_digits,
+    parse_location,
+    quantize_location,
+    unpack_digits,
 )
 from ridgemesh.messaging.model import (
     NOTICE_ID_BYTES,
@@ -39,10 +49,9 @@ CREATED_AT_S_MAX = 2**32 - 1
 
 _MESSAGE_HEADER = struct.Struct(">HI")  # type 3, emergency 1, variant 1, sequence 11 bits; creation time
 _CONTROL_HEADER = struct.Struct(f">B{ID_PREFIX_BYTES}s")  # type 3, flag 1, round 4 bits; message id prefix
-_WIDE_LOCATION = struct.Struct(">iiii")
 _NOTICE_HEADER = struct.Struct(f">B{NOTICE_ID_BYTES}s")  # kind 4, compressed 1, team 1, location 2 bits; id
 _FIX_AGE_BYTES = 3
-_NOTICE_OVERHEAD_BYTES_MAX = _NOTICE_HEADER.size + _WIDE_LOCATION.size + _FIX_AGE_BYTES + 1 + NAME_BYTES_MAX
+_NOTICE_OVERHEAD_BYTES_MAX = _NOTICE_HEADER.size + WIDE_LOCATION.size + _FIX_AGE_BYTES + 1 + NAME_BYTES_MAX
 _ENVELOPE_HEADER_CODE = 0xF0  # type 3, one 1, zero 1, repetition 1, has salt 1, has author 1 bits
 _ORDER_KEY_BYTES = 6
 # type 3, zero 1, variant 1, point 1, has fix order key 1, has order key 1 bits; the keys
@@ -53,23 +62,14 @@ MESSAGE_HEADER_BYTES = _MESSAGE_HEADER.size
 FRAGMENT_DATA_BYTES = ENVELOPE_BYTES_MAX - TAG_BYTES - _CONTROL_HEADER.size - 2
 FRAGMENT_COUNT_MAX = -(-_MESSAGE_BYTES_MAX // FRAGMENT_DATA_BYTES)
 
-_UNITS_PER_DEGREE = 100_000
-_COMPACT_LOCATION_BYTES = 9
-_NOTICE_LOCATION_SIZES = (0, _COMPACT_LOCATION_BYTES, _WIDE_LOCATION.size)
+_NOTICE_LOCATION_SIZES = (0, COMPACT_LOCATION_BYTES, WIDE_LOCATION.size)
 _NOTICE_KINDS = tuple(NoticeKind)
-# Mixed-radix digits: latitude, longitude, altitude, accuracy. The product of the radixes is below 2**72.
-_COMPACT_LOCATION_RANGES = (
-    range(-9_000_000, 9_000_001),
-    range(-18_000_000, 18_000_001),
-    range(-500, 9_500),
-    range(728),
-)
 # The usual location record is 5 flag bits and one number, whose last digits are an accuracy of up to 85 m,
 # a creation time from 2026 to 2061, and sequence 0. Its size tells it from the general form.
 _SHORT_LOCATION_RECORD_BYTES = 13
 _SHORT_LOCATION_BITS = 8 * _SHORT_LOCATION_RECORD_BYTES - 5
 _SHORT_LOCATION_RANGES = (
-    *_COMPACT_LOCATION_RANGES[:3],
+    *COMPACT_LOCATION_RANGES[:3],
     range(86),
     range(1_767_225_600, 2_903_299_200),
     range(1),
@@ -176,7 +176,7 @@ def encode_canonical_message(message: MessageRecord) -> bytes:
 
 def _encode_plain_message(message: MessageRecord) -> bytes:
     if isinstance(message.content, Location):
-        return _encode_message_header(_RecordType.LOCATION, message) + _encode_location(message.content)
+        return _encode_message_header(_RecordType.LOCATION, message) + encode_location(message.content)
     if isinstance(message.content, Notice):
         return _encode_message_header(_RecordType.NOTICE, message) + _encode_notice(message.content, None)
     if isinstance(message.content, Marker):
@@ -283,7 +283,7 @@ def _parse_message(record_type: _RecordType, plaintext: bytes) -> MessageRecord:
     body = plaintext[_MESSAGE_HEADER.size :]
     content: Content
     if record_type is _RecordType.LOCATION:
-        content = _parse_location(body)
+        content = parse_location(body)
     elif record_type is _RecordType.NOTICE:
         content = (
             _parse_notice(body) if body[0] >> 4 < FIELD_CODE_MIN else parse_field_content(body, _parse_text)
@@ -303,7 +303,7 @@ def _parse_text(body: bytes, is_compressed: bool) -> str:
 
 
 def _encode_notice(notice: Notice, compressed_text: bytes | None) -> bytes:
-    body = _encode_location(notice.location) if notice.location else b""
+    body = encode_location(notice.location) if notice.location else b""
     flags = _NOTICE_KINDS.index(notice.kind) << 4 | bool(compressed_text) << 3 | bool(notice.team) << 2
     flags |= _NOTICE_LOCATION_SIZES.index(len(body))
     if notice.location:
@@ -321,7 +321,7 @@ def _parse_notice(body: bytes) -> Notice:
     location, fix_age, team = None, b"", b""
     if location_bytes := _NOTICE_LOCATION_SIZES[flags & 3]:
         encoded_location, fix_age = struct.unpack_from(f"{location_bytes}s{_FIX_AGE_BYTES}s", body, offset)
-        location = _parse_location(encoded_location)
+        location = parse_location(encoded_location)
         offset += location_bytes + _FIX_AGE_BYTES
     if flags & 4:
         (team,) = struct.unpack_from(f"x{body[offset]}s", body, offset)
@@ -349,7 +349,7 @@ def _parse_control_record(record_type: _RecordType, plaintext: bytes) -> Record:
 
 def encode_short_location(message: MessageRecord, location: Location) -> bytes | None:
     values = *quantize_location(location), message.created_at_s, message.sequence
-    number = _pack_digits(values, _SHORT_LOCATION_RANGES)
+    number = pack_digits(values, _SHORT_LOCATION_RANGES)
     if number is None:
         return None
     flags = _RecordType.LOCATION << 2 | message.is_emergency << 1 | message.variant
@@ -358,47 +358,5 @@ def encode_short_location(message: MessageRecord, location: Location) -> bytes |
 
 def _parse_short_location(plaintext: bytes) -> MessageRecord:
     flags, number = divmod(int.from_bytes(plaintext), 1 << _SHORT_LOCATION_BITS)
-    *values, created_at_s, sequence = _unpack_digits(number, _SHORT_LOCATION_RANGES)
+    *values, created_at_s, sequence = unpack_digits(number, _SHORT_LOCATION_RANGES)
     return MessageRecord(created_at_s, sequence, bool(flags & 2), create_location(values), flags & 1)
-
-
-def _encode_location(location: Location) -> bytes:
-    values = quantize_location(location)
-    number = _pack_digits(values, _COMPACT_LOCATION_RANGES)
-    return _WIDE_LOCATION.pack(*values) if number is None else number.to_bytes(_COMPACT_LOCATION_BYTES)
-
-
-def _parse_location(body: bytes) -> Location:
-    if len(body) == _COMPACT_LOCATION_BYTES:
-        return create_location(_unpack_digits(int.from_bytes(body), _COMPACT_LOCATION_RANGES))
-    return create_location(_WIDE_LOCATION.unpack(body))
-
-
-def quantize_location(location: Location) -> tuple[int, ...]:
-    lat, lon = location.lat * _UNITS_PER_DEGREE, location.lon * _UNITS_PER_DEGREE
-    return round(lat), round(lon), round(location.altitude_m), round(location.accuracy_m)
-
-
-def create_location(values: Sequence[int]) -> Location:
-    lat, lon, altitude_m, accuracy_m = values
-    return Location(lat / _UNITS_PER_DEGREE, lon / _UNITS_PER_DEGREE, altitude_m, accuracy_m)
-
-
-def _pack_digits(values: Sequence[int], ranges: Sequence[range]) -> int | None:
-    """Return `values` as one mixed-radix number, or None if one is outside its range."""
-    number = 0
-    for value, value_range in zip(values, ranges, strict=True):
-        if value not in value_range:
-            return None
-        number = number * len(value_range) + value_range.index(value)
-    return number
-
-
-def _unpack_digits(number: int, ranges: Sequence[range]) -> list[int]:
-    values: list[int] = []
-    for value_range in reversed(ranges):
-        number, digit = divmod(number, len(value_range))
-        values.insert(0, value_range[digit])
-    if number:
-        raise ValueError("latitude exceeds 90 degrees")
-    return values

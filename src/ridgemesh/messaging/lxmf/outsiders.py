@@ -16,6 +16,7 @@ from ridgemesh.crypto.identity import KEY_BYTES, compute_address, verify_signatu
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, restore_mac
 from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.delivery.inbox import accept_message
 from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.delivery.records import CREATED_AT_S_MAX
 from ridgemesh.messaging.lxmf.content import (
@@ -51,7 +52,7 @@ class _Reception(NamedTuple):
     link: Link | None = None
 
 
-class OutsiderExchange:
+class LxmfEndpoint:
     def __init__(
         self, context: MessagingContext, outbox: Outbox, send_reply: Callable[[Packet, float], None]
     ) -> None:
@@ -221,9 +222,9 @@ class OutsiderExchange:
         content = self._assembler.add_part(peer.address, part) if part else extract_content(message)
         if content is not None:
             created_at_s = min(max(extract_time_s(message), 0), CREATED_AT_S_MAX)
-            if self._context.accept_message(message.message_id, peer.address, content, created_at_s, False):
+            if accept_message(self._context, message.message_id, peer.address, content, created_at_s, False):
                 self.keys.save_token_mode(peer, reception.token_mode)
-                self._outbox.record_contact(peer.address, now_s)
+                self._outbox.end_backoff(peer.address, now_s)
         elif (
             part and part.is_last and not self._context.store.find_inbox_id(peer.address, message.message_id)
         ):

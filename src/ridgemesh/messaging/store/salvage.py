@@ -71,7 +71,7 @@ class Salvager:
                 store.execute_statement(f"DELETE {clause}")
             self._copy_read_state(store)
             self._replay_incident_log(store)
-            self._report_lost_messages(store, saved_at_s)
+            self._record_lost_messages(store, saved_at_s)
             store.advance_counter(RECOVERY_COUNTER, 1)
 
     def _repair_schema(self) -> None:
@@ -118,7 +118,7 @@ class Salvager:
         for _, key, body in self._read_rows("incident_log", ["row_id", "key", "body"]):
             log.restore_entry(key, body, offsets[0][0] if offsets else 0.0)
 
-    def _report_lost_messages(self, store: MessageStore, saved_at_s: float) -> None:
+    def _record_lost_messages(self, store: MessageStore, saved_at_s: float) -> None:
         """Count the outbox rows that only an index still names. A pending text gets a failed substitute."""
         message_ids = self._read_outbox_index("sqlite_autoindex_outbox_1", "message_id")
         statuses = self._read_outbox_index("outbox_by_status", "status")

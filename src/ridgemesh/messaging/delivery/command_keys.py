@@ -9,7 +9,6 @@ pairwise key of its author. It therefore stays readable while a new command key 
 
 import hmac
 from collections.abc import Iterator
-from copy import copy
 from functools import lru_cache
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -30,12 +29,6 @@ MISSING_KEY_WARNING = (
 
 _KEY_CACHE_SIZE = 2048
 _SEARCH_KEY_COUNT = 3  # The further coordinators for which one attempt is encrypted.
-
-
-def replace_salt(key: MessageKey, salt: bytes) -> MessageKey:
-    key = copy(key)
-    key.salt = salt
-    return key
 
 
 class CommandKeys:

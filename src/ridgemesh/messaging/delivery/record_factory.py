@@ -47,7 +47,7 @@ class RecordFactory:
             record = record._replace(fix_order_key=None if fix_key == implied_key else fix_key)
         return _set_order_key(record, key)
 
-    def create_report(
+    def create_position_report(
         self, location: Location, is_emergency: bool, fix_time_s: float | None, is_fix_current: bool
     ) -> MessageRecord:
         """Return a new report of this device's position.

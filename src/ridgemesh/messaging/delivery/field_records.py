@@ -3,6 +3,7 @@
 import struct
 from collections.abc import Callable
 
+from ridgemesh.messaging.delivery.location_codec import UNITS_PER_DEGREE
 from ridgemesh.messaging.model import CALLOUT_PREFIX_BYTES, Answer, Location, Marker, MarkerKind
 
 FIELD_CODE_MIN = 12
@@ -12,7 +13,6 @@ _ANSWER_CODE = 15
 _ANSWER = struct.Struct(f">H{CALLOUT_PREFIX_BYTES}s")  # code 4, minutes 12 bits; the call-out
 _UNAVAILABLE_MINUTES = 0xFFF
 _MARKER_HEADER_BYTES = 7  # code 4, compressed 1, latitude 25, longitude 26 bits
-_UNITS_PER_DEGREE = 100_000
 
 
 def encode_answer(answer: Answer) -> bytes:
@@ -22,8 +22,8 @@ def encode_answer(answer: Answer) -> bytes:
 
 def encode_marker(marker: Marker, compressed_text: bytes | None) -> bytes:
     flags = (FIELD_CODE_MIN + _MARKER_KINDS.index(marker.kind)) << 1 | bool(compressed_text)
-    lat = round(marker.location.lat * _UNITS_PER_DEGREE) + 90 * _UNITS_PER_DEGREE
-    lon = round(marker.location.lon * _UNITS_PER_DEGREE) + 180 * _UNITS_PER_DEGREE
+    lat = round(marker.location.lat * UNITS_PER_DEGREE) + 90 * UNITS_PER_DEGREE
+    lon = round(marker.location.lon * UNITS_PER_DEGREE) + 180 * UNITS_PER_DEGREE
     header = (flags << 51 | lat << 26 | lon).to_bytes(_MARKER_HEADER_BYTES)
     return header + (compressed_text or marker.text.encode())
 
@@ -35,10 +35,10 @@ def parse_field_content(body: bytes, parse_text: Callable[[bytes, bool], str]) -
         minutes = flags & 0xFFF
         return Answer(callout_prefix, None if minutes == _UNAVAILABLE_MINUTES else 60 * minutes)
     header = int.from_bytes(struct.unpack_from(f"{_MARKER_HEADER_BYTES}s", body)[0])
-    lat = (header >> 26) % 2**25 - 90 * _UNITS_PER_DEGREE
-    lon = header % 2**26 - 180 * _UNITS_PER_DEGREE
+    lat = (header >> 26) % 2**25 - 90 * UNITS_PER_DEGREE
+    lon = header % 2**26 - 180 * UNITS_PER_DEGREE
     return Marker(
         _MARKER_KINDS[(header >> 52) - FIELD_CODE_MIN],
-        Location(lat / _UNITS_PER_DEGREE, lon / _UNITS_PER_DEGREE),
+        Location(lat / UNITS_PER_DEGREE, lon / UNITS_PER_DEGREE),
         parse_text(body[_MARKER_HEADER_BYTES:], bool(header >> 51 & 1)),
     )

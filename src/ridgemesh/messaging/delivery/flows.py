@@ -1,0 +1,165 @@
+"""The outbox's queues, and the order and number of attempts. `outbox.py` makes all transitions.
+
+Messages with the same recipient and priority form a flow, which has one backoff. Four windows bound the
+messages in flight: emergency, routine, repair, and probe for flows that stopped answering. An unreachable
+recipient therefore costs one attempt per backoff interval, and delays no other recipient for long.
+A group can have hundreds of them, so its unproven copies also wait in the `RepairQueue` before each attempt.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from itertools import takewhile
+from typing import Protocol
+
+from ridgemesh.core.radio_packet import Packet
+from ridgemesh.messaging.model import OutboxMessage, PendingReason, is_position_report
+from ridgemesh.messaging.network import NetworkProfile
+
+FLOW_WINDOW = 3
+PROBE_TIMEOUT_COUNT = 2  # A flow moves to the probe window after this many consecutive timeouts.
+
+# After this many proofs without draining, a flow pauses whenever a slow proof indicates contention.
+_FLOW_BURST_COUNT = 6
+_PAUSE_PER_PROOF_TIME = 2.0
+_CONTENTION_FACTOR = 1.25  # Relative to the flow's shortest proof time.
+_PAUSE_MAX_S = 30.0
+_PROBES_PER_ROUTINE_MESSAGE = 3  # Probes use airtime too, so their window shrinks as routine traffic grows.
+
+
+class Transfer(Protocol):
+    """The envelope-specific part of sending one message."""
+
+    destination: int
+    timeout_extension_s: float
+
+    def prepare_attempt(self, now_s: float) -> PendingReason | None:
+        """Return what prevents an attempt, after starting any work that removes it, or None."""
+
+    def create_attempt(self, now_s: float) -> list[Packet]: ...
+
+
+class WindowKind(Enum):
+    EMERGENCY = auto()
+    ROUTINE = auto()
+    PROBE = auto()
+    REPAIR = auto()
+
+
+@dataclass(slots=True, eq=False)
+class OutboxEntry:
+    message: OutboxMessage
+    transfer: Transfer
+    flow: "Flow"
+    dispatch_order: float
+    expiry_s: float
+    is_repair: bool = False  # A group's copy that follows a broadcast, or attempts without an answer.
+    is_backlog: bool = False  # A position report that a newer one has overtaken.
+    has_awaited_route: bool = False
+    window: WindowKind | None = None  # None while waiting.
+    unsent_packets: list[Packet] = field(default_factory=list)
+    sent_packets: list[Packet] = field(default_factory=list)  # Given to the network in this attempt.
+    is_queued: bool = False  # One of those awaits its first hop.
+    deadline_s: float = math.inf  # In flight: the next poll of the queue, or the timeout.
+    first_sent_at_s: float | None = None
+    sent_at_s: float = -math.inf  # When the latest attempt left the queue.
+    timeout_count: int = 0
+    flow_timeout_count: int = 0  # The flow's count when the attempt started.
+
+    @property
+    def is_standby(self) -> bool:
+        return self.flow.reason is PendingReason.STANDBY
+
+    @property
+    def measures_queueing(self) -> bool:
+        """Whether the time from the first attempt to the proof is a sample for congestion control."""
+        if self.message.is_emergency:
+            return False
+        return self.timeout_count == 0 or not (
+            self.timeout_count > PROBE_TIMEOUT_COUNT  # The time measures an outage.
+            or self.transfer.timeout_extension_s  # An outsider may have ignored a token mode.
+            or self.has_awaited_route  # The recipient's path may not have been restored yet.
+            or self.is_repair  # The time includes the wait in the repair queue.
+        )
+
+
+def _is_position_report(entry: OutboxEntry) -> bool:
+    return is_position_report(entry.message)
+
+
+@dataclass(slots=True, eq=False)
+class Flow:
+    recipient: bytes
+    is_emergency: bool
+    waiting: deque[OutboxEntry] = field(default_factory=deque)
+    in_flight_count: int = 0
+    timeout_count: int = 0
+    proof_count: int = 0
+    proof_time_min_s: float = math.inf
+    resume_at_s: float = -math.inf
+    paused_until_s: float = -math.inf
+    reason: PendingReason = PendingReason.QUEUED
+    unreachable_since_s: float | None = None
+
+    @property
+    def window(self) -> WindowKind:
+        if self.is_emergency:
+            return WindowKind.EMERGENCY
+        if self.timeout_count >= PROBE_TIMEOUT_COUNT:
+            return WindowKind.PROBE
+        return WindowKind.REPAIR if self.waiting and self.waiting[0].is_repair else WindowKind.ROUTINE
+
+    @property
+    def can_start_attempt(self) -> bool:
+        in_flight_max = 1 if self.window is WindowKind.PROBE else FLOW_WINDOW
+        return bool(self.waiting) and self.in_flight_count < in_flight_max
+
+    def add_entry(self, entry: OutboxEntry) -> None:
+        """Queue `entry`. The order is the newest position report, all other content, then the backlog."""
+        if not _is_position_report(entry):
+            self.insert_entry(entry)
+            return
+        current_entries = takewhile(lambda other: not other.is_backlog or other.timeout_count, self.waiting)
+        for older_entry in list(filter(_is_position_report, current_entries)):
+            older_entry.is_backlog = True
+            self.waiting.remove(older_entry)
+            self.waiting.append(older_entry)
+        self.waiting.appendleft(entry)
+
+    def insert_entry(self, entry: OutboxEntry) -> None:
+        """Queue `entry` last, but ahead of the backlog unless it belongs to it."""
+        backlog = takewhile(lambda other: other.is_backlog and not entry.is_backlog, reversed(self.waiting))
+        self.waiting.insert(len(self.waiting) - sum(1 for _ in backlog), entry)
+
+    def get_dispatch_key(self) -> tuple[bool, bool, float]:
+        return not self.is_emergency, self.waiting[0].is_backlog, self.waiting[0].dispatch_order
+
+    def record_proof(self, proof_time_s: float, now_s: float) -> None:
+        self.proof_count += 1
+        self.proof_time_min_s = min(self.proof_time_min_s, proof_time_s)
+        if (
+            self.proof_count >= _FLOW_BURST_COUNT
+            and proof_time_s > _CONTENTION_FACTOR * self.proof_time_min_s
+        ):
+            self.paused_until_s = now_s + min(_PAUSE_PER_PROOF_TIME * proof_time_s, _PAUSE_MAX_S)
+
+    def defer_attempts(self, reason: PendingReason, resume_at_s: float) -> None:
+        if resume_at_s >= self.resume_at_s:
+            self.reason, self.resume_at_s = reason, resume_at_s
+
+
+def compute_window_size(
+    kind: WindowKind, profile: NetworkProfile, congestion_window: int, routine_count: int
+) -> int:
+    """Return how many messages of `kind` may be in flight while `routine_count` routine ones are."""
+    match kind:
+        case WindowKind.ROUTINE:
+            return congestion_window
+        case WindowKind.EMERGENCY:
+            return profile.emergency_window
+        case WindowKind.REPAIR:  # Their delays pace repairs, and they are spread over all cells.
+            return profile.window_max
+        case WindowKind.PROBE:
+            size = profile.probe_window_max - _PROBES_PER_ROUTINE_MESSAGE * routine_count
+            return max(profile.probe_window_min, size)

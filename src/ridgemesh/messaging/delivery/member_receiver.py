@@ -1,0 +1,205 @@
+"""The receiving end of members' envelopes: decryption, reassembly, and the proof or status in reply."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.payloads import COMMAND_ADDRESS
+from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.crypto.envelope import Label, MessageKey
+from ridgemesh.crypto.proof import compute_message_id, create_proof, get_proof_subject
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
+from ridgemesh.messaging.context import MessagingContext, list_recipient_addresses
+from ridgemesh.messaging.delivery.abbreviations import REJECTION, Abbreviator
+from ridgemesh.messaging.delivery.aggregate_proofs import ProofSigner
+from ridgemesh.messaging.delivery.command_keys import CommandKeys
+from ridgemesh.messaging.delivery.fragments import ReassemblyTable
+from ridgemesh.messaging.delivery.inbox import accept_record
+from ridgemesh.messaging.delivery.outbox import Outbox
+from ridgemesh.messaging.delivery.records import (
+    FragmentRecord,
+    FragmentStatusRecord,
+    MessageRecord,
+    QueryRecord,
+    Record,
+    encode_canonical_message,
+    encode_record,
+    parse_message_record,
+    parse_record,
+    split_envelope_header,
+)
+from ridgemesh.messaging.model import COMMAND_RECIPIENT
+
+
+class _Reception(NamedTuple):
+    """An authenticated envelope."""
+
+    packet: Packet
+    sender: Member
+    author: Member  # It differs from `sender` if another coordinator transmits a message from `command`.
+    id_key: MessageKey
+    label: Label
+    record: Record
+    is_from_command: bool
+    is_repetition: bool
+
+
+class MemberReceiver:
+    def __init__(
+        self,
+        context: MessagingContext,
+        outbox: Outbox,
+        command_keys: CommandKeys,
+        send_reply: Callable[[Packet, float], None],
+    ) -> None:
+        self._context = context
+        self._outbox = outbox
+        self._command_keys = command_keys
+        self._send_reply = send_reply
+        self._abbreviator = Abbreviator(context)
+        self._reassemblies = ReassemblyTable(context.profile.reassembly_count_max)
+        self._proof_signer = ProofSigner(context)
+
+    def receive_envelope(self, packet: Packet, now_s: float) -> tuple[Member, Record]:
+        """Handle a MESSAGE packet, and return its sender and record. The caller applies a fragment status."""
+        reception = self._decrypt_packet(packet, now_s)
+        if reply := self._receive_record(reception, now_s):
+            self._send_reply(reply, now_s)
+        return reception.sender, reception.record
+
+    def _generate_receive_keys(
+        self, sender: Member, is_to_command: bool
+    ) -> Iterator[tuple[MessageKey, bool]]:
+        """Yield each key that `sender` may have used, and whether it is that of a message from `command`."""
+        if is_to_command:
+            yield from ((key, False) for key in self._command_keys.generate_receive_keys(sender))
+            return
+        yield self._context.get_pairwise_keys(sender.address).receive_key, False
+        if sender.role is Role.COORDINATOR:
+            yield self._command_keys.get_inbound_key(sender), True
+
+    def _decrypt_packet(self, packet: Packet, now_s: float) -> _Reception:
+        sender = self._context.get_member(packet.source)
+        if sender is None or sender.role not in MEMBER_ENDPOINT_ROLES:
+            raise MalformedPacketError(f"source {packet.source} is not a handheld or coordinator")
+        is_to_command = packet.destination == COMMAND_ADDRESS
+        expand_record = partial(self._abbreviator.expand_record, sender.address)
+        for key, is_from_command in self._generate_receive_keys(sender, is_to_command):
+            if result := key.decrypt_envelope(packet.payload, expand_record):
+                return self._parse_envelope(packet, sender, key, is_from_command, *result)
+        is_for_other_coordinator = is_to_command and self._command_keys.is_key_missing
+        if not is_for_other_coordinator and self._abbreviator.acquire_rejection(sender.address, now_s):
+            self._send_reply(self._create_record_packet(sender, REJECTION, False), now_s)
+        raise MalformedPacketError("envelope failed authentication")
+
+    def _parse_envelope(
+        self,
+        packet: Packet,
+        sender: Member,
+        key: MessageKey,
+        is_from_command: bool,
+        plaintext: bytes,
+        label: Label,
+    ) -> _Reception:
+        header, encoded_record = split_envelope_header(plaintext)
+        author = self._context.get_member(header.author) if is_from_command and header.author else sender
+        if author is None or author.role is not sender.role:
+            raise MalformedPacketError(f"author {header.author} is not a coordinator, or is revoked")
+        if is_from_command:
+            key = self._context.get_pairwise_keys(author.address).receive_key
+        elif header.salt:
+            key = key.replace_salt(header.salt)
+        record = parse_record(encoded_record)
+        return _Reception(packet, sender, author, key, label, record, is_from_command, header.is_repetition)
+
+    def _receive_record(self, reception: _Reception, now_s: float) -> Packet | None:
+        """Return the reply to a message, fragment or query, if one is due."""
+        context = self._context
+        match record := reception.record:
+            case MessageRecord() if reception.is_repetition:
+                self._save_message(reception, record, b"", now_s)
+                context.record_contact(reception.sender.address, context.get_utc_s(), is_shared=False)
+            case MessageRecord():
+                message_id, is_new = self._save_message(reception, record, b"", now_s)
+                return self._create_proof_packet(
+                    reception, message_id, is_new, record.variant, record.is_emergency
+                )
+            case FragmentRecord() | QueryRecord():
+                return self._receive_fragment_or_query(reception, record, now_s)
+        return None
+
+    def _receive_fragment_or_query(
+        self, reception: _Reception, record: FragmentRecord | QueryRecord, now_s: float
+    ) -> Packet | None:
+        packet, sender, is_new = reception.packet, reception.sender, False
+        requests_reply = isinstance(record, QueryRecord) or record.requests_status
+        store = self._context.store
+        message_id = store.find_inbox_id(reception.author.address, record.id_prefix)
+        if message_id is None and reception.is_from_command:
+            message_id = store.find_inbox_id(COMMAND_RECIPIENT, record.id_prefix)
+        if message_id is None:
+            if isinstance(record, FragmentRecord):
+                self._reassemblies.add_fragment(sender.short_address, record)
+            message_id, is_new = self._save_reassembly(reception, record.id_prefix, now_s)
+            requests_reply |= message_id is not None
+        if not requests_reply:
+            return None
+        if message_id:
+            return self._create_proof_packet(
+                reception, message_id, is_new, record.round_number, packet.is_emergency
+            )
+        reassembly = self._reassemblies.get_reassembly(sender.short_address, record.id_prefix)
+        status = FragmentStatusRecord(
+            record.id_prefix, record.round_number, reassembly.received_mask if reassembly else 0
+        )
+        return self._create_record_packet(sender, status, packet.is_emergency)
+
+    def _save_reassembly(
+        self, reception: _Reception, id_prefix: bytes, now_s: float
+    ) -> tuple[bytes | None, bool]:
+        """Save the message if it is complete. After a `StorageError`, the next query tries again."""
+        sender = reception.sender.short_address
+        reassembly = self._reassemblies.get_reassembly(sender, id_prefix)
+        plaintext = reassembly.join_fragments() if reassembly else None
+        if plaintext is None:
+            return None, False
+        result = self._save_message(reception, parse_message_record(plaintext), id_prefix, now_s)
+        self._reassemblies.remove_reassembly(sender, id_prefix)
+        return result
+
+    def _save_message(
+        self, reception: _Reception, record: MessageRecord, id_prefix: bytes, now_s: float
+    ) -> tuple[bytes, bool]:
+        """Return the message's id, and whether it was new."""
+        packet, sender, author, key, label, _, is_from_command, _ = reception
+        message_id = compute_message_id(key, encode_canonical_message(record), label)
+        if not message_id.startswith(id_prefix):
+            raise MalformedPacketError(f"fragments with {id_prefix=} form message {message_id.hex()}")
+        is_to_command = packet.destination == COMMAND_ADDRESS
+        if is_new := accept_record(
+            self._context, message_id, author.address, record, label, is_to_command, is_from_command
+        ):
+            for address in list_recipient_addresses(sender):
+                self._outbox.end_backoff(address, now_s)
+        return message_id, is_new
+
+    def _create_record_packet(self, recipient: Member, record: Record, is_emergency: bool) -> Packet:
+        key = self._context.get_pairwise_keys(recipient.address).send_key
+        envelope = key.encrypt_envelope(encode_record(record), Label.PROMPT)
+        return Packet(
+            PacketKind.MESSAGE, self._context.short_address, recipient.short_address, envelope, is_emergency
+        )
+
+    def _create_proof_packet(
+        self, reception: _Reception, message_id: bytes, is_new: bool, variant: int, is_emergency: bool
+    ) -> Packet:
+        sender, key, label = reception.sender, reception.id_key, reception.label
+        # A share reveals its id prefix, which would confirm a guess at the content if it were unsalted.
+        if is_new and label is not Label.UNSALTED:
+            proof = self._proof_signer.create_first_proof(sender, message_id, variant)
+        else:
+            proof = create_proof(self._context.identity, get_proof_subject(key, message_id, label), variant)
+        return Packet(
+            PacketKind.PROOF, self._context.short_address, sender.short_address, proof, is_emergency
+        )
