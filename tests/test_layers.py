@@ -41,7 +41,7 @@ def test_package_imports_no_later_package_and_no_test_peer(package):
         assert parts[:2] not in [["ridgemesh", name] for name in later_packages], f"{path} imports {parts}"
 
 
-@pytest.mark.parametrize("package", PACKAGES[: PACKAGES.index("feeds")])
+@pytest.mark.parametrize("package", PACKAGES[: PACKAGES.index("node")])
 def test_protocol_package_imports_no_clock_or_io_module(package):
     assert [(path, parts) for path, parts in list_imports(package) if parts[0] in IO_MODULES] == []
 

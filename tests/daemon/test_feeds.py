@@ -20,7 +20,8 @@ from support.processes import TIMEOUT_S, provision_member, start_command, wait_u
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.daemon.feeds.senders import CotFeed, FeedArbiter
+from ridgemesh.daemon.feeds.cot_feed import CotFeed
+from ridgemesh.daemon.feeds.sources import FeedArbiter
 from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind
 from ridgemesh.node.config import NodeConfig, TcpAddress
 from ridgemesh.node.config_file import parse_config
@@ -115,7 +116,7 @@ def test_cot_over_udp_omits_strangers_and_stale_fixes_but_not_an_sos_without_a_p
 
 
 def test_sos_overtakes_the_unsent_positions_of_a_cot_refresh(monkeypatch):
-    monkeypatch.setattr("ridgemesh.daemon.feeds.senders.POLL_INTERVAL_S", 0)
+    monkeypatch.setattr("ridgemesh.daemon.feeds.cot_feed.POLL_INTERVAL_S", 0)
     base, *handhelds = MemberNetwork(member_count=6).endpoints
     event_types = []
 

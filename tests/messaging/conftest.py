@@ -1,17 +1,1 @@
-import pytest
-from support.messaging import MemberNetwork
-
-
-@pytest.fixture
-def network():
-    return MemberNetwork(member_count=4, revoked_indexes=[3])
-
-
-@pytest.fixture
-def sender(network):
-    return network.endpoints[0]
-
-
-@pytest.fixture
-def recipient(network):
-    return network.endpoints[1]
+from support.member_fixtures import network, recipient, sender  # noqa: F401

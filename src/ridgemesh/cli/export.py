@@ -10,9 +10,9 @@ import click
 from ridgemesh.cli.export_files import create_output_options, parse_time, select_format, write_parts
 from ridgemesh.cli.node_options import node_option
 from ridgemesh.core.errors import InputError
-from ridgemesh.feeds.geojson import generate_geojson
-from ridgemesh.feeds.gpx import generate_gpx
-from ridgemesh.feeds.tracks import TrackQuery
+from ridgemesh.daemon.feeds.geojson import generate_geojson
+from ridgemesh.daemon.feeds.gpx import generate_gpx
+from ridgemesh.daemon.feeds.tracks import TrackQuery
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.positions import is_position_source
 from ridgemesh.messaging.store.snapshot import open_current_snapshot

@@ -17,10 +17,10 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.api.timeline import format_incident
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.feeds.gpx import generate_gpx
+from ridgemesh.daemon.feeds.timeline import TIMELINE_GENERATORS, describe_event, generate_csv, generate_html
+from ridgemesh.daemon.feeds.tracks import TrackQuery
 from ridgemesh.daemon.incident_schema import IncidentRecord
-from ridgemesh.feeds.gpx import generate_gpx
-from ridgemesh.feeds.timeline import TIMELINE_GENERATORS, describe_event, generate_csv, generate_html
-from ridgemesh.feeds.tracks import TrackQuery
 from ridgemesh.incident import incidents
 from ridgemesh.incident.archive import remove_positions
 from ridgemesh.incident.timeline import Timeline, TimelineEvent

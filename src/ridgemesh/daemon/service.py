@@ -192,7 +192,9 @@ class NodeService:
             )
         if not (config.cot or config.caltopo_url):
             return
-        from ridgemesh.daemon.feeds.senders import CalTopoFeed, CotFeed, FeedArbiter
+        from ridgemesh.daemon.feeds.caltopo_feed import CalTopoFeed
+        from ridgemesh.daemon.feeds.cot_feed import CotFeed
+        from ridgemesh.daemon.feeds.sources import FeedArbiter
 
         arbiter = FeedArbiter(cast("EndpointNode", self._driver.node).replica, self._driver.get_time_s)
         if config.cot:

@@ -22,8 +22,8 @@ from ridgemesh.daemon.api.validation import (
     parse_body,
     parse_query,
 )
+from ridgemesh.daemon.feeds.timeline import TIMELINE_GENERATORS
 from ridgemesh.daemon.incident_schema import IncidentRecord
-from ridgemesh.feeds.timeline import TIMELINE_GENERATORS
 from ridgemesh.incident import incidents
 from ridgemesh.incident.timeline import Timeline, TimelineEvent
 from ridgemesh.messaging.store.incidents import Incident, list_incidents

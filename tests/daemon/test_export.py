@@ -9,7 +9,7 @@ from support.inboxes import add_inbox_messages
 from support.processes import create_identity, provision_member
 
 from ridgemesh.cli.main import main
-from ridgemesh.feeds import geojson
+from ridgemesh.daemon.feeds import geojson
 from ridgemesh.messaging.model import Location, Notice, NoticeKind
 
 START_S = 1_600_000_020  # 2020-09-13 12:27 UTC

@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 from html import escape
 
-from ridgemesh.feeds.text import format_utc, replace_invalid_characters
-from ridgemesh.feeds.tracks import TrackQuery
+from ridgemesh.daemon.feeds.text import format_utc, replace_invalid_characters
+from ridgemesh.daemon.feeds.tracks import TrackQuery
 from ridgemesh.messaging.store.tracks import Point
 
 

@@ -3,7 +3,7 @@
 from xml.etree.ElementTree import Element, SubElement, tostring
 
 from ridgemesh.crypto.roster import Member
-from ridgemesh.feeds.text import format_utc, replace_invalid_characters
+from ridgemesh.daemon.feeds.text import format_utc, replace_invalid_characters
 from ridgemesh.messaging.model import Location, Marker, MarkerKind
 from ridgemesh.messaging.store.positions import Position
 

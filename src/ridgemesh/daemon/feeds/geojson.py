@@ -7,8 +7,8 @@ import json
 from collections.abc import Iterator
 from itertools import islice
 
-from ridgemesh.feeds.text import format_utc
-from ridgemesh.feeds.tracks import Track, TrackQuery, Waypoint
+from ridgemesh.daemon.feeds.text import format_utc
+from ridgemesh.daemon.feeds.tracks import Track, TrackQuery, Waypoint
 
 LINE_POINT_COUNT_MAX = 10_000  # A longer track becomes several lines that share their end points.
 

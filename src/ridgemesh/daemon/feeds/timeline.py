@@ -6,7 +6,7 @@ from datetime import datetime
 from html import escape
 from io import StringIO
 
-from ridgemesh.feeds.text import format_utc, replace_invalid_characters
+from ridgemesh.daemon.feeds.text import format_utc, replace_invalid_characters
 from ridgemesh.incident.timeline import Timeline, TimelineEvent
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r")

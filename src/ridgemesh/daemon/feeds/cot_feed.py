@@ -1,94 +1,34 @@
-"""Live map feeds. Each sends the store's current state, so an outage needs no queue."""
+"""The live feed of positions, alerts and markers to TAK, as Cursor on Target events."""
 
 import asyncio
 import math
 import socket
 import time
 from collections.abc import Awaitable, Callable, Hashable
-from contextlib import closing, suppress
+from contextlib import suppress
 from functools import partial
-from hashlib import sha256
-from http import HTTPStatus
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from ipaddress import ip_address
 from operator import itemgetter
 from pathlib import Path
-from urllib.parse import quote, urlencode, urlsplit
 
-from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.crypto.roster import Role
+from ridgemesh.daemon.feeds.cot import STALE_AFTER_S, encode_alert, encode_marker, encode_position
+from ridgemesh.daemon.feeds.sources import FeedArbiter, MemberPositions
 from ridgemesh.daemon.feeds.tls import create_cot_context
-from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector, Streams, open_tcp_streams
+from ridgemesh.daemon.reconnect import Reconnector, Streams, open_tcp_streams
 from ridgemesh.daemon.tasks import wait_for_first
-from ridgemesh.feeds.cot import STALE_AFTER_S, encode_alert, encode_marker, encode_position
 from ridgemesh.incident.markers import MARKER_LIFETIME_S, list_markers
-from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.sos import SosAlert, SosService
-from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import InboxMessage, get_notice
-from ridgemesh.messaging.store.positions import Position, list_newest_positions, list_shared_position_senders
+from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.node.config import NodeConfig, parse_tcp_address
 
-POLL_INTERVAL_S = 1.0
 COT_REFRESH_INTERVAL_S = 60
 COT_EVENT_GAP_S = 0.001  # Keeps a refresh from overflowing a UDP receiver or stalling the event loop.
 ACKNOWLEDGED_ALERT_LIFETIME_S = 86_400
-CALTOPO_FIX_AGE_MAX_S = 180
 READ_SIZE_BYTES = 65_536
 TLS_REJECTION_TIMEOUT_S = 2.0
-
-
-class FeedArbiter:
-    """Decides whether this node forwards the items that every coordinator has."""
-
-    def __init__(
-        self, replica: Replica | None = None, get_time_s: Callable[[], float] = time.monotonic
-    ) -> None:
-        self._replica = replica
-        self._get_time_s = get_time_s
-
-    def acquire_feed(self, server_name: str | None, is_working: bool = True) -> bool:
-        """`server_name` must be equal only for the same map server. With None, no other node takes over."""
-        replica = self._replica
-        if replica and replica.is_catching_up:  # The cancellation of an SOS may be still to come.
-            return False
-        if replica is None or server_name is None:
-            return True
-        feed_id, now_s = sha256(server_name.encode()).digest(), self._get_time_s()
-        if is_working:
-            return replica.leases.acquire_lease(feed_id, now_s)
-        return not replica.leases.is_leased_to_peer(feed_id, now_s)
-
-
-class MemberPositions:
-    """Follows the inbox, so that a poll reads only the positions that have changed."""
-
-    def __init__(self, context: MessagingContext) -> None:
-        self._context = context
-        self._positions: dict[bytes, tuple[Member, Position]] = {}
-        self._row_id = self._roster_number = 0
-
-    def read_positions(self) -> dict[bytes, tuple[Member, Position]]:
-        """Return the newest positions by address. Anyone may send a location, so only members count."""
-        context = self._context
-        assert context.roster is not None
-        if context.roster.number != self._roster_number:
-            self._positions, self._row_id, self._roster_number = {}, 0, context.roster.number
-        newest_messages = context.store.list_inbox(limit=1)
-        for position in list_newest_positions(context.store, self._row_id):
-            if member := context.find_member(position.address):
-                self._positions[position.address] = member, position
-        self._row_id = newest_messages[0].row_id if newest_messages else 0
-        return self._positions
-
-    def list_forwarded_positions(self, is_log_forwarded: bool) -> list[tuple[Member, Position]]:
-        """Return the last read positions, without those of the incident log unless `is_log_forwarded`."""
-        omitted = set() if is_log_forwarded else set(list_shared_position_senders(self._context.store))
-        return [
-            (member, position)
-            for member, position in self._positions.values()
-            if member.address not in omitted or member.role is not Role.HANDHELD
-        ]
 
 
 def _is_alert_current(alert: SosAlert, utc_s: float) -> bool:
@@ -221,75 +161,13 @@ class CotFeed:
 
     def _list_marker_events(self, utc_s: float) -> dict[Hashable, Callable[[], bytes]]:
         context = self._context
-        reports = list_markers(context.store, context.identity.address, utc_s - MARKER_LIFETIME_S)
+        markers = list_markers(context.store, context.identity.address, utc_s - MARKER_LIFETIME_S)
         return {
             marker_id: partial(encode_marker, author, marker_id, marker, created_at_s, utc_s)
-            for marker_id, address, marker, created_at_s, message in reports
+            for marker_id, address, marker, created_at_s, message in markers
             if (author := context.find_member(address))
             and (
                 self._is_log_forwarded
                 or not (message.is_to_command if isinstance(message, InboxMessage) else message.is_shared)
             )
         }
-
-
-class CalTopoFeed:
-    """A report carries no time, so only a member's newest fix is sent, and only while it is fresh."""
-
-    def __init__(self, base_url: str, connect_key: str, messenger: Messenger, arbiter: FeedArbiter) -> None:
-        self._arbiter = arbiter
-        self._is_log_forwarded = False
-        self._base_url = urlsplit(base_url)
-        self._path = f"{self._base_url.path}/api/v1/position/report/{quote(connect_key, safe='')}"
-        self._positions = MemberPositions(messenger.context)
-        self._connection = Reconnector(f"CalTopo feed {base_url}")
-        self._reported_positions: dict[bytes, Position] = {}
-        self._sent_count = 0
-
-    async def maintain_connection(self) -> None:
-        await self._connection.run_forever(self._report_positions)
-
-    def get_status(self) -> dict[str, object]:
-        return self._connection.get_status() | {
-            "sent_count": self._sent_count,
-            "is_log_forwarded": self._is_log_forwarded,
-        }
-
-    async def _report_positions(self) -> None:
-        while True:
-            server_name = self._base_url.netloc + self._path
-            self._is_log_forwarded = self._arbiter.acquire_feed(server_name, self._connection.error is None)
-            # A request can take seconds, so the store is read again after each.
-            self._positions.read_positions()
-            due_entries = [
-                (member, position)
-                for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded)
-                if time.time() - position.fixed_at_s <= CALTOPO_FIX_AGE_MAX_S
-                and position != self._reported_positions.get(member.address)
-            ]
-            if due_entries:
-                await self._report_position(*min(due_entries, key=lambda entry: entry[1].fixed_at_s))
-            else:
-                await asyncio.sleep(POLL_INTERVAL_S)
-
-    async def _report_position(self, member: Member, position: Position) -> None:
-        location = position.location
-        query = urlencode(
-            {"id": member.call_sign, "lat": f"{location.lat:.5f}", "lng": f"{location.lon:.5f}"}
-        )
-        status = await asyncio.to_thread(self._send_request, query)
-        if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
-            self._reported_positions[member.address] = position  # Repeating it would give the same result.
-        if status >= HTTPStatus.MULTIPLE_CHOICES:
-            raise OSError(f"HTTP status {status}")
-        self._connection.mark_connected()
-        self._sent_count += 1
-
-    def _send_request(self, query: str) -> int:
-        connection_class = HTTPSConnection if self._base_url.scheme == "https" else HTTPConnection
-        try:
-            with closing(connection_class(self._base_url.netloc, timeout=CONNECT_TIMEOUT_S)) as connection:
-                connection.request("GET", f"{self._path}?{query}")
-                return connection.getresponse().status
-        except HTTPException as error:  # Its message can quote the request, which holds the key.
-            raise OSError(f"invalid HTTP response ({type(error).__name__})") from None

@@ -1,0 +1,79 @@
+"""The live feed of positions to CalTopo."""
+
+import asyncio
+import time
+from contextlib import closing
+from http import HTTPStatus
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from urllib.parse import quote, urlencode, urlsplit
+
+from ridgemesh.crypto.roster import Member
+from ridgemesh.daemon.feeds.sources import FeedArbiter, MemberPositions
+from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector
+from ridgemesh.messaging.messenger import Messenger
+from ridgemesh.messaging.network import POLL_INTERVAL_S
+from ridgemesh.messaging.store.positions import Position
+
+CALTOPO_FIX_AGE_MAX_S = 180
+
+
+class CalTopoFeed:
+    """A report carries no time, so only a member's newest fix is sent, and only while it is fresh."""
+
+    def __init__(self, base_url: str, connect_key: str, messenger: Messenger, arbiter: FeedArbiter) -> None:
+        self._arbiter = arbiter
+        self._is_log_forwarded = False
+        self._base_url = urlsplit(base_url)
+        self._path = f"{self._base_url.path}/api/v1/position/report/{quote(connect_key, safe='')}"
+        self._positions = MemberPositions(messenger.context)
+        self._connection = Reconnector(f"CalTopo feed {base_url}")
+        self._reported_positions: dict[bytes, Position] = {}
+        self._sent_count = 0
+
+    async def maintain_connection(self) -> None:
+        await self._connection.run_forever(self._report_positions)
+
+    def get_status(self) -> dict[str, object]:
+        return self._connection.get_status() | {
+            "sent_count": self._sent_count,
+            "is_log_forwarded": self._is_log_forwarded,
+        }
+
+    async def _report_positions(self) -> None:
+        while True:
+            server_name = self._base_url.netloc + self._path
+            self._is_log_forwarded = self._arbiter.acquire_feed(server_name, self._connection.error is None)
+            # A request can take seconds, so the store is read again after each.
+            self._positions.read_positions()
+            due_entries = [
+                (member, position)
+                for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded)
+                if time.time() - position.fixed_at_s <= CALTOPO_FIX_AGE_MAX_S
+                and position != self._reported_positions.get(member.address)
+            ]
+            if due_entries:
+                await self._report_position(*min(due_entries, key=lambda entry: entry[1].fixed_at_s))
+            else:
+                await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _report_position(self, member: Member, position: Position) -> None:
+        location = position.location
+        query = urlencode(
+            {"id": member.call_sign, "lat": f"{location.lat:.5f}", "lng": f"{location.lon:.5f}"}
+        )
+        status = await asyncio.to_thread(self._send_request, query)
+        if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
+            self._reported_positions[member.address] = position  # Repeating it would give the same result.
+        if status >= HTTPStatus.MULTIPLE_CHOICES:
+            raise OSError(f"HTTP status {status}")
+        self._connection.mark_connected()
+        self._sent_count += 1
+
+    def _send_request(self, query: str) -> int:
+        connection_class = HTTPSConnection if self._base_url.scheme == "https" else HTTPConnection
+        try:
+            with closing(connection_class(self._base_url.netloc, timeout=CONNECT_TIMEOUT_S)) as connection:
+                connection.request("GET", f"{self._path}?{query}")
+                return connection.getresponse().status
+        except HTTPException as error:  # Its message can quote the request, which holds the key.
+            raise OSError(f"invalid HTTP response ({type(error).__name__})") from None

@@ -1,0 +1,65 @@
+"""What the live feeds share: the members' positions, and the choice of one coordinator to send them."""
+
+import time
+from collections.abc import Callable
+from hashlib import sha256
+
+from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.incident.replica import Replica
+from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.store.positions import Position, list_newest_positions, list_shared_position_senders
+
+POLL_INTERVAL_S = 1.0
+
+
+class FeedArbiter:
+    """Decides whether this node forwards the items that every coordinator has."""
+
+    def __init__(
+        self, replica: Replica | None = None, get_time_s: Callable[[], float] = time.monotonic
+    ) -> None:
+        self._replica = replica
+        self._get_time_s = get_time_s
+
+    def acquire_feed(self, server_name: str | None, is_working: bool = True) -> bool:
+        """`server_name` must be equal only for the same map server. With None, no other node takes over."""
+        replica = self._replica
+        if replica and replica.is_catching_up:  # The cancellation of an SOS may be still to come.
+            return False
+        if replica is None or server_name is None:
+            return True
+        feed_id, now_s = sha256(server_name.encode()).digest(), self._get_time_s()
+        if is_working:
+            return replica.leases.acquire_lease(feed_id, now_s)
+        return not replica.leases.is_leased_to_peer(feed_id, now_s)
+
+
+class MemberPositions:
+    """Follows the inbox, so that a poll reads only the positions that have changed."""
+
+    def __init__(self, context: MessagingContext) -> None:
+        self._context = context
+        self._positions: dict[bytes, tuple[Member, Position]] = {}
+        self._row_id = self._roster_number = 0
+
+    def read_positions(self) -> dict[bytes, tuple[Member, Position]]:
+        """Return the newest positions by address. Anyone may send a location, so only members count."""
+        context = self._context
+        assert context.roster is not None
+        if context.roster.number != self._roster_number:
+            self._positions, self._row_id, self._roster_number = {}, 0, context.roster.number
+        newest_messages = context.store.list_inbox(limit=1)
+        for position in list_newest_positions(context.store, self._row_id):
+            if member := context.find_member(position.address):
+                self._positions[position.address] = member, position
+        self._row_id = newest_messages[0].row_id if newest_messages else 0
+        return self._positions
+
+    def list_forwarded_positions(self, is_log_forwarded: bool) -> list[tuple[Member, Position]]:
+        """Return the last read positions, without those of the incident log unless `is_log_forwarded`."""
+        omitted = set() if is_log_forwarded else set(list_shared_position_senders(self._context.store))
+        return [
+            (member, position)
+            for member, position in self._positions.values()
+            if member.address not in omitted or member.role is not Role.HANDHELD
+        ]

@@ -1,1 +1,0 @@
-"""Map formats: GPX, GeoJSON and Cursor on Target."""

@@ -1,0 +1,1 @@
+from support.member_fixtures import network, recipient, sender  # noqa: F401
