@@ -6,16 +6,17 @@ from unittest.mock import patch
 
 from support.simulation import call_node, create_simulation
 
-from ridgemesh.incident.callouts import answer_callout, list_answers, list_received_group_messages
+from ridgemesh.incident.callouts import answer_callout, list_answers
+from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.incidents import close_incident, list_incidents, open_incident
 from ridgemesh.incident.markers import list_markers
-from ridgemesh.incident.teams import TeamService
+from ridgemesh.incident.sos import SosService
+from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.incident.timeline import Timeline
-from ridgemesh.messaging.groups import GroupService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind
 from ridgemesh.messaging.notices import get_notice
-from ridgemesh.messaging.sos import SosService
 from ridgemesh.messaging.store.conversations import list_conversations
+from ridgemesh.messaging.store.groups import list_received_group_messages
 from ridgemesh.messaging.store.positions import list_newest_positions
 
 FAST_RADIO = {"bitrate_bps": 50_000, "preamble_s": 0.005, "sense_delay_s": 0.001}
@@ -76,7 +77,7 @@ class DistrictTarget:
             simulation.advance_time(3)
 
         simulation.advance_time(60)
-        incident = open_incident(messenger.context, "Lost hiker")
+        incident = open_incident(messenger, "Lost hiker")
         for content in "Segment 3 clear", LONG_TEXT, Location(46, 7), Location(46.001, 7, 1500, 5):
             send_message(handheld, COMMAND_RECIPIENT, content)
             for peer in coordinator, other_handheld, outsider:
@@ -95,8 +96,8 @@ class DistrictTarget:
         call_node(coordinator, SosService(messenger).acknowledge_alert, get_notice(alert.message).notice_id)
         (callout,) = list_received_group_messages(other_handheld.store, 10)
         call_node(other_handheld, answer_callout, other_handheld.node.messenger, callout, 600)
-        close_incident(messenger.context, incident)
-        open_incident(messenger.context, "Avalanche")
+        close_incident(messenger, incident)
+        open_incident(messenger, "Avalanche")
         for node in simulation.gateways[1], simulation.coordinators[1]:
             simulation.crash_node(node, "empty")
             simulation.restart_node(node)

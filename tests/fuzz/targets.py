@@ -18,16 +18,16 @@ from ridgemesh.backbone.framing import FLAG, FrameSplitter, encode_frame
 from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.backbone.member_channel import MemberChannel
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.payloads import InboundData
 from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX, Packet, PacketKind
+from ridgemesh.core.sizes import SIGNATURE_BYTES
 from ridgemesh.crypto.envelope import Label, MessageKey
-from ridgemesh.crypto.identity import SIGNATURE_BYTES
 from ridgemesh.crypto.token import TokenMode, encrypt_to_identity, truncate_mac
-from ridgemesh.messaging.incident_log import IncidentLog
+from ridgemesh.incident.log import IncidentLog
 from ridgemesh.messaging.text.compression import compress_text, decompress_text
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 from ridgemesh.node.gateway import GatewayNode
 from ridgemesh.node.handheld import HandheldNode
-from ridgemesh.radio.payloads import InboundData
 from ridgemesh.radio.wire.addresses import ADDRESS_MASK
 from ridgemesh.radio.wire.authentication import FrameAuthenticator
 
@@ -157,10 +157,11 @@ class IncidentLogTarget(DistrictTarget):
         return [bytes([index]) + entry.encode() for index in range(2)]
 
     def inject_case(self, index, body):
-        context = select_item(self.simulation.coordinators, index).node.messenger.context
-        rejected_count = context.incident_log.count_rejected_entries()
-        context.incident_log.merge_entries([body], context.get_utc_s(), context.clock.get_offset_s())
-        return context.incident_log.count_rejected_entries() == rejected_count
+        messenger = select_item(self.simulation.coordinators, index).node.messenger
+        context, log = messenger.context, messenger.log
+        rejected_count = log.count_rejected_entries()
+        log.merge_entries([body], context.get_utc_s(), context.clock.get_offset_s())
+        return log.count_rejected_entries() == rejected_count
 
 
 class MemberRecordTarget(DistrictTarget):
