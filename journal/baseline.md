@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `9cc69d4611d0883f75d22f8690d6a5d0aa6988ec`: the whole product with contention
+The baseline is commit `9cc69d4611d0883f75d22f8690d6a5d0aa6988ec`: the whole product with contention
 (CSMA, per-hop acknowledgements, backoff and back-pressure) as its only channel access. Later versions are
 measured against it. All runs have the default district and the full backbone load with its bursts.
 

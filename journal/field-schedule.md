@@ -4,7 +4,7 @@
 
 The schedule of 8c54041 planned from surveys of every link. With fading, each change of a margin caused a survey, and 45% of
 500 messages/h were on time. It was replaced together with the [routing](field-routing.md).
-[Channel access](../docs/channel-access.md) describes the result.
+[Contention](contention.md) has since replaced the result.
 
 ## Method
 

@@ -13,7 +13,7 @@ that had read no source followed the README and docs/ in a fresh clone. No perso
 | The hub | The page said that nodes meet at one, but not that one must be started. | A step of the tutorial |
 | `export` | "has no inbox", as a consequence | |
 
-The steps were also spread over four pages. docs/tutorial.md now has them in order, and
+The steps were also spread over four pages. docs/guide/tutorial.md now has them in order, and
 `tests/cluster/test_tutorial.py` executes its shell blocks: 35 s for three proven messages, the console's page and the
 GPX file, on real processes with the modelled radio.
 

@@ -36,7 +36,7 @@ hub cannot tell that case from its own. It sends a notice instead, and a node mo
 
 ## Results
 
-docs/backbone.md has the current figures. Members meet the 60 s target. Outsiders miss it, because gateways keep no copy of an LXMF packet and
+docs/performance.md has the current figures. Members meet the 60 s target. Outsiders miss it, because gateways keep no copy of an LXMF packet and
 its sender waits 2 minutes or more: the test is a strict expected failure. On a draft of the contention radio, with its longer timers, 7 of 27 runs
 missed it, by up to 396 s. About half of those losses came from the voluntary return to the first hub, which a federation does not need. Two remedies
 remain untried: staying on a healthy federated hub, and having a gateway that reconnects tell the handhelds whose proofs it awaits.

@@ -178,7 +178,7 @@ no uplink, or in a timebase that it could not verify. The promise starts with th
 The benchmark now has three relays and 24 handhelds, enough for the schedule. Nine in ten messages have an expiry of
 1,800 s and must be proven. Each router's status and private resident size are checked every 5 s. Each run used eight
 virtual machines and the nodes of `6dcc2f2`. Random losses of one machine for 560 s were followed by losses of all
-gateways, all relays and all endpoints. [The promises](../docs/promises.md#measurements) have the message counts.
+gateways, all relays and all endpoints. [The earlier runs](earlier-runs.md#real-power-loss) have the message counts.
 
 | Run | Losses of gateway, relay, endpoint machines | Gateway statuses under the schedule | Replies forwarded | Resident growth | Longest time to proof |
 | --- | --- | --- | --- | --- | --- |
@@ -198,7 +198,7 @@ the medians were 240-1,410 s, so those are not the only cause.
 ## Fourth check
 
 A fourth model, which wrote none of the code, repeated the check at `0de20b2`, after the schedule was rewritten. It
-changed no code, and found no violation of P1-P5 as [documented](../docs/promises.md).
+changed no code, and found no violation of P1-P5 as [documented](../docs/reference/promises.md).
 
 ### Method
 
@@ -261,7 +261,7 @@ replays with a sampled lag of 0.2-1 s from 3 of 24 to none, but did not raise th
 
 ### Changes to tests and the checker from `6dcc2f2` to `f2a80b1`
 
-`testbed/medium.py` is identical to that of the tag `baseline`. No test was removed or skipped. Changes that are not
+`testbed/medium.py` is identical to that of the baseline, 9cc69d4. No test was removed or skipped. Changes that are not
 listed add checks, tighten them or follow a changed interface.
 
 | Looser check | Verdict |

@@ -54,7 +54,7 @@ a neighbor's SOS has no proof. The chosen version still costs a third more time 
 the 3 minutes for one or two casualties in the same place.
 
 On the radio that was then merged, seeds 21 to 26 gave a mean of 615 s for the chosen version, and 632 s with no repetitions and no nearby alerts.
-Those runs skip the benchmark's idle phase, so they differ from the figures in docs/command.md. The time of a burst is therefore the radio's.
+Those runs skip the benchmark's idle phase, so they differ from the figures in docs/performance.md. The time of a burst is therefore the radio's.
 
 The team's copies are routine messages. As emergencies, 120 of them would compete with the alerts themselves, and each copy to a radio that is
 off would be retried every 35 s.

@@ -1,4 +1,4 @@
-"""Checks the package order that docs/architecture.md states."""
+"""Checks the package order that docs/internals/architecture.md states."""
 
 import ast
 import re
@@ -12,7 +12,7 @@ from support.processes import provision_member
 
 REPOSITORY = Path(__file__).parents[1]
 SOURCE_DIRECTORY = REPOSITORY / "src" / "ridgemesh"
-PACKAGES = re.findall(r"^\| `(\w+)` \|", (REPOSITORY / "docs" / "architecture.md").read_text(), re.M)
+PACKAGES = re.findall(r"^\| `(\w+)` \|", (REPOSITORY / "docs/internals/architecture.md").read_text(), re.M)
 IO_MODULES = {"asyncio", "secrets", "select", "socket", "subprocess", "threading", "time"}
 
 

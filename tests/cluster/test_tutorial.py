@@ -1,4 +1,4 @@
-"""Runs the shell blocks of docs/tutorial.md, with free ports in place of the documented ones."""
+"""Runs the shell blocks of docs/guide/tutorial.md, with free ports in place of the documented ones."""
 
 import os
 import re
@@ -14,7 +14,7 @@ from support.processes import TIMEOUT_S, reserve_port, start_process, wait_until
 
 from ridgemesh.daemon.client import NodeClient
 
-TUTORIAL = Path(__file__).parents[2] / "docs" / "tutorial.md"
+TUTORIAL = Path(__file__).parents[2] / "docs" / "guide" / "tutorial.md"
 
 
 @contextmanager
