@@ -1,4 +1,4 @@
-"""Checks the promises on machines whose power is cut from outside. docs/testbed.md has the procedure.
+"""Checks the promises on machines whose power is cut from outside. docs/reference/cluster.md has the steps.
 
 Keys and API tokens come from a public seed, so use an isolated network.
 

@@ -62,6 +62,12 @@ def test_links_name_existing_files_and_headings():
     assert [(page.name, link) for page, link in links if not is_link_valid(page, *link)] == []
 
 
+def test_source_comments_name_existing_pages():
+    paths = [*SOURCE_DIRECTORY.rglob("*.py"), *REPOSITORY.glob("benchmarks/*.py")]
+    references = find_matches(r"(?:docs|journal)/[\w/-]+\.md", paths)
+    assert [(path.name, name) for path, name in references if not (REPOSITORY / name).exists()] == []
+
+
 def test_source_paths_exist():
     file_pattern = r"`([\w./]+\.py)\b"
     directory_names = "|".join(path.name for path in SOURCE_DIRECTORY.iterdir() if path.is_dir())

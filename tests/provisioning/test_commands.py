@@ -1,4 +1,4 @@
-"""The commands of docs/provisioning.md."""
+"""The commands of docs/guide/membership.md."""
 
 import re
 import shutil

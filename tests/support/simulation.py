@@ -1,4 +1,4 @@
-"""Small simulated districts for tests. docs/testbed.md has an example."""
+"""Small simulated districts for tests. CONTRIBUTING.md has an example."""
 
 import io
 import json

@@ -39,7 +39,7 @@ _NONCE = struct.Struct(">QI")  # challenger's boot id and clock
 
 
 class MessageType(IntEnum):
-    """The first byte of a plaintext. docs/gateway.md has the layouts."""
+    """The first byte of a plaintext. docs/internals/member-channel.md has the layouts."""
 
     REPLICATE = 0
     REPLICATE_ACK = 1
@@ -59,7 +59,7 @@ class MessageType(IntEnum):
     HEALTH = 15
     TRACE = 31
     RADIO = 32
-    INCIDENT = 48  # Between coordinators. docs/incident-log.md has the layouts.
+    INCIDENT = 48  # Between coordinators. docs/internals/incident-log.md has the layouts.
 
 
 class Message(NamedTuple):

@@ -1,6 +1,6 @@
 """Payloads that a handheld and its gateway exchange: control, outsiders' packets and links.
 
-A handheld sends them to `UPLINK_ADDRESS` and receives them from it. docs/gateway.md has the layouts.
+A handheld sends them to `UPLINK_ADDRESS` and receives them from it. docs/internals/lxmf.md has the layouts.
 """
 
 from enum import IntEnum

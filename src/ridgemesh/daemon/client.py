@@ -266,7 +266,7 @@ class NodeClient:
         return cast(IncidentRecord, self._post_json(path, {"closed_at_s": closed_at_s}))
 
     def list_timeline_events(self, incident_id: str, **parameters: str | int) -> list[dict[str, Any]]:
-        """Return one page, oldest first. docs/incident-record.md has the `parameters`."""
+        """Return one page, oldest first. docs/reference/api.md has the `parameters`."""
         return self._get_list(_join_path("incidents", incident_id, "timeline"), "events", **parameters)
 
     def wait_for_outcome(self, message: OutboxRecord, timeout_s: float | None = None) -> OutboxRecord:

@@ -1,4 +1,4 @@
-"""The JSON objects of the routes for markers, call-out answers and teams, described in docs/api.md."""
+"""The JSON objects for markers, call-out answers and teams, described in docs/reference/api.md."""
 
 from typing import NotRequired, TypedDict
 

@@ -1,4 +1,4 @@
-"""The JSON objects of the incident routes, described in docs/api.md."""
+"""The JSON objects of the incident routes, described in docs/reference/api.md."""
 
 from typing import Any, NotRequired, TypedDict
 

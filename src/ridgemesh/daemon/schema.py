@@ -1,4 +1,4 @@
-"""The JSON objects of the local API, described in docs/api.md. Byte strings are hexadecimal."""
+"""The JSON objects of the local API, described in docs/reference/api.md. Byte strings are hexadecimal."""
 
 from typing import Any, NotRequired, TypedDict
 

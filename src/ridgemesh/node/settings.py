@@ -116,7 +116,7 @@ SETTINGS = (
     Setting(
         "radio.modem",
         _Line,
-        "The modem's URL; see docs/hardware.md.",
+        "The modem's URL; see docs/reference/modems.md.",
         RADIO_ROLES,
         parse_modem_address,
         is_required=True,

@@ -1,4 +1,4 @@
-"""The routes of the local API, described in docs/api.md."""
+"""The routes of the local API, described in docs/reference/api.md."""
 
 import asyncio
 import json

@@ -1,6 +1,6 @@
 """The plaintext of member envelopes: messages, fragments, queries and fragment statuses.
 
-The top three bits of a record's first byte give its type. docs/messaging.md has the layouts.
+The top three bits of a record's first byte give its type. docs/internals/messaging.md has the layouts.
 """
 
 import struct

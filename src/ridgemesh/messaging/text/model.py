@@ -1,6 +1,6 @@
 """Static probabilistic automata that predict the characters of a text, one for each language.
 
-`text_model.bin` is part of the wire format. docs/messaging.md gives its layout.
+`text_model.bin` is part of the wire format. docs/internals/messaging.md gives its layout.
 """
 
 import hashlib

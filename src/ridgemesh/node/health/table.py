@@ -118,7 +118,7 @@ class HealthTable:
                     self._reports[address] = HealthReport._make(REPORT.unpack(report)), gateway, now_s - age_s
 
     def list_records(self, now_s: float) -> list[dict[str, Any]]:
-        """Return one record for each relay and gateway. docs/operation.md lists the fields."""
+        """Return one record for each relay and gateway. docs/reference/api.md lists the fields."""
         return [
             self._create_record(address, role, now_s)
             for role in _SILENCE_TIMEOUTS_S

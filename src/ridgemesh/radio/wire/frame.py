@@ -1,4 +1,4 @@
-"""Conversion between frame bytes and their fields. docs/radio-protocol.md gives the layout."""
+"""Conversion between frame bytes and their fields. docs/internals/radio-protocol.md gives the layout."""
 
 from collections import Counter
 from collections.abc import Sequence

@@ -1,4 +1,4 @@
-"""The cases of `benchmarks/field.py`, with their targets. docs/testbed.md describes each."""
+"""The cases of `benchmarks/field.py` and their targets. docs/reference/field-benchmark.md describes each."""
 
 import math
 from collections.abc import Callable

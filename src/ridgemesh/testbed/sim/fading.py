@@ -1,4 +1,4 @@
-"""The variation of signal levels in a scenario with `fading`. docs/testbed.md states the rules."""
+"""The variation of signal levels in a scenario with `fading`. docs/reference/radio-model.md has the rules."""
 
 import math
 from hashlib import blake2b

@@ -1,6 +1,7 @@
 """The radio model: one shared half-duplex channel and a KISS modem for each radio node.
 
-docs/testbed.md states its five rules and how fading changes them. Every capacity figure rests on them.
+docs/reference/radio-model.md states its five rules and how fading changes them.
+Every capacity figure rests on them.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""Models of the modems that `--modem` selects. docs/testbed.md states their rules."""
+"""Models of the modems that `--modem` selects. docs/reference/radio-model.md states their rules."""
 
 import math
 from collections import deque
