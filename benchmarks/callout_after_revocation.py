@@ -6,7 +6,8 @@ Usage: python benchmarks/callout_after_revocation.py SEED
 import sys
 
 from ridgemesh.core.result_cache import enable_result_caches
-from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, encode_revocation
+from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_revocation
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 from ridgemesh.testbed.scenario.model import parse_scenario

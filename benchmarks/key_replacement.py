@@ -6,7 +6,8 @@ import json
 from collections import Counter
 
 from ridgemesh.core.result_cache import enable_result_caches
-from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, encode_revocation
+from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_revocation
 from ridgemesh.node.updates.messages import MessageType
 from ridgemesh.radio.wire.frame import parse_frame
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario

@@ -19,7 +19,8 @@ from support.browser import LAPTOP, launch_chromium
 from support.processes import bind_socket, run_command, start_command, wait_until
 
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import Role, create_member, sign_roster
+from ridgemesh.crypto.roster import Role, create_member
+from ridgemesh.crypto.roster_changes import sign_roster
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind

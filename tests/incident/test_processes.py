@@ -16,7 +16,7 @@ from support.commands import run_hub
 from support.coordinators import create_position_entries, provision_coordinators, wait_for_equal_logs
 from support.processes import bind_socket, create_identity, wait_until
 
-from ridgemesh.crypto.roster import encode_revocation
+from ridgemesh.crypto.roster_changes import encode_revocation, get_update, sign_change
 from ridgemesh.messaging.store.snapshot import open_snapshot
 from ridgemesh.node.backup import back_up_node, restore_node
 from ridgemesh.node.config import parse_tcp_address
@@ -144,8 +144,8 @@ def test_logs_converge_through_random_kills_pauses_partitions_and_disk_losses(tm
     base, peer, _, revoked = coordinators
     node = load_node(base.layout.directory)
     roster = copy(node.membership.roster)
-    roster.sign_change(create_identity("authority"), encode_revocation(4))
-    base.client.apply_membership_item("update", roster.get_update(roster.number))
+    sign_change(roster, create_identity("authority"), encode_revocation(4))
+    base.client.apply_membership_item("update", get_update(roster, roster.number))
     wait_until(
         lambda: all(c.client.get_status()["membership"]["roster_number"] == 2 for c in coordinators[:3])
     )

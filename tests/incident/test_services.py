@@ -7,7 +7,8 @@ from support.messaging import MemberNetwork
 
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.core.radio_packet import PacketKind
-from ridgemesh.crypto.roster import NAME_BYTES_MAX, Role
+from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.roster_format import NAME_BYTES_MAX
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.team_status import INACTIVE_AFTER_S, LastContact, list_team_statuses

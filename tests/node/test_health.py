@@ -7,7 +7,8 @@ import pytest
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import Role, Roster, create_member, sign_roster
+from ridgemesh.crypto.roster import Role, Roster, create_member
+from ridgemesh.crypto.roster_changes import sign_roster
 from ridgemesh.node.health.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
 from ridgemesh.node.health.report import ADDRESS, HealthSampler, encode_links
 from ridgemesh.node.health.table import HealthTable

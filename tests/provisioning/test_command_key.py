@@ -10,15 +10,18 @@ from support.membership import omit_command_key
 
 from ridgemesh.crypto.command_key import unwrap_command_keys
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import (
+from ridgemesh.crypto.roster import Role, Roster, create_member
+from ridgemesh.crypto.roster_changes import (
     KEY_REPLACEMENT,
     UPDATE_BYTES_MAX,
-    Role,
-    Roster,
-    create_member,
+    apply_update,
     encode_addition,
     encode_revocation,
+    get_update,
+    sign_change,
+    sign_command_key,
     sign_roster,
+    undo_changes,
 )
 from ridgemesh.node.directory import load_node
 from ridgemesh.provisioning.merge import find_abandonment, merge_rosters
@@ -39,8 +42,8 @@ def roster():
 
 def sign_changes(roster, *changes):
     for change in changes:
-        roster.sign_change(AUTHORITY, change)
-    roster.sign_command_key(AUTHORITY)
+        sign_change(roster, AUTHORITY, change)
+    sign_command_key(roster, AUTHORITY)
 
 
 def list_public_keys(roster, identity, short_address):
@@ -72,9 +75,9 @@ def test_only_the_revocation_of_a_coordinator_replaces_the_key(roster):
     sign_changes(roster, encode_addition(MEMBERS[21]))
     assert list_holders(roster.get_command_key().public_key, roster) == list(range(3, 23))
     assert list_holders(first_key, roster) == list(range(2, 23))
-    while update := roster.get_update(follower.number + 1):
+    while update := get_update(roster, follower.number + 1):
         assert len(update) <= UPDATE_BYTES_MAX
-        follower.replace_data(follower.apply_update(update))
+        follower.replace_data(apply_update(follower, update))
     assert bytes(follower) == bytes(roster)
 
 
@@ -84,7 +87,7 @@ def test_coordinator_that_is_revoked_after_a_merge_holds_no_later_key(roster):
     sign_changes(roster, encode_revocation(22), KEY_REPLACEMENT)
     sign_changes(backup, KEY_REPLACEMENT)
     merged = merge_rosters(AUTHORITY, copy(roster), backup).roster
-    assert bytes(roster.undo_changes(find_abandonment(roster, merged))) == common
+    assert bytes(undo_changes(roster, find_abandonment(roster, merged))) == common
     assert list_holders(merged.get_command_key().public_key, roster, merged) == list(range(2, 22))
     sign_changes(merged, encode_revocation(2), KEY_REPLACEMENT)
     assert list_holders(merged.get_command_key().public_key, roster, merged) == list(range(3, 22))

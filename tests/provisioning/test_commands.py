@@ -14,6 +14,7 @@ from support.serial_devices import SerialTnc
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.roster_changes import get_update
 from ridgemesh.messaging.model import InboxMessage, Location
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
@@ -102,7 +103,7 @@ def test_revocation_survives_a_restart(nodes_directory):
     node = load_node(nodes_directory / "lost")
     context = NodeContext(node.config.role, node.identity, Random(1), node.membership)
     updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), 0)
-    updater.apply_update(read_update_file(Path("d/district.update")).roster.get_update(2), 0)
+    updater.apply_update(get_update(read_update_file(Path("d/district.update")).roster, 2), 0)
     assert load_node(nodes_directory / "lost").membership.is_revoked
 
 

@@ -19,7 +19,8 @@ from support.membership import (
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.key_chain import KeyGrant, derive_district_key, wrap_grant
-from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, create_member, encode_addition
+from ridgemesh.crypto.roster import Role, create_member
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_addition, get_update, sign_change
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.config import ModemAddress, NodeConfig
 from ridgemesh.node.directory import load_node, provision_node
@@ -223,13 +224,13 @@ def test_update_or_key_that_the_authority_did_not_issue_is_refused():
         simulation.relays[1].node.updater,
     )
     forged_roster, roster = copy(district.roster), copy(district.roster)
-    forged_roster.sign_change(forger.identity, KEY_REPLACEMENT)
-    roster.sign_change(district.authority, KEY_REPLACEMENT)
+    sign_change(forged_roster, forger.identity, KEY_REPLACEMENT)
+    sign_change(roster, district.authority, KEY_REPLACEMENT)
     with pytest.raises(MalformedPacketError):
-        updater.apply_update(forged_roster.get_update(2), 0)
-    updater.apply_update(roster.get_update(2), 0)
+        updater.apply_update(get_update(forged_roster, 2), 0)
+    updater.apply_update(get_update(roster, 2), 0)
     with pytest.raises(MalformedPacketError):
-        updater.apply_update(roster.get_update(2), 0)
+        updater.apply_update(get_update(roster, 2), 0)
 
     nonce, key = updater.create_request().payload[1:], derive_district_key(district.authority, 1)
     for granted_key, granted_nonce, expected_epoch in (

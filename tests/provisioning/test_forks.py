@@ -19,6 +19,7 @@ from support.processes import reserve_port, start_command, wait_until
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.roster_changes import get_update
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.provisioning.merge import find_abandonment, merge_rosters
 from ridgemesh.testbed.sim.authority import publish_changes
@@ -30,7 +31,7 @@ def publish_merge(simulation, publisher, own, other):
     if abandonment := find_abandonment(updater.membership.roster, roster):
         updater.apply_abandonment(abandonment, now_s)
     for number in range(updater.version[0] + 1, roster.number + 1):
-        updater.apply_update(roster.get_update(number), now_s)
+        updater.apply_update(get_update(roster, number), now_s)
     publish_changes(simulation.district, publisher.host)
     return roster
 

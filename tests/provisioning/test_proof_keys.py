@@ -12,14 +12,15 @@ from support.membership import assert_text_is_delivered, create_addition, create
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.bls import BlsKey
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import (
+from ridgemesh.crypto.roster import ProofKey, Role, Roster, create_member
+from ridgemesh.crypto.roster_changes import (
     UPDATE_BYTES_MAX,
-    ProofKey,
-    Role,
-    Roster,
-    create_member,
+    apply_update,
     encode_proof_key,
+    get_update,
+    sign_change,
     sign_roster,
+    undo_changes,
 )
 from ridgemesh.node.directory import load_node
 from ridgemesh.provisioning.merge import find_abandonment, merge_rosters
@@ -83,7 +84,7 @@ def test_card_of_an_existing_coordinator_upgrades_a_roster_of_format_1():
 )
 def test_only_an_endpoint_without_a_key_gets_one(change):
     with pytest.raises(MalformedPacketError):
-        create_roster(3, key_count=1).sign_change(AUTHORITY, change)
+        sign_change(create_roster(3, key_count=1), AUTHORITY, change)
 
 
 def test_signer_ids_fit_one_byte():
@@ -95,7 +96,7 @@ def test_signer_ids_fit_one_byte():
 def test_handhelds_keys_take_no_signer_ids():
     roster = create_roster(3, key_count=1)
     for change in create_addition(Role.HANDHELD, "Alpha"), *(encode_proof_key(create_key(n)) for n in (4, 2)):
-        roster.sign_change(AUTHORITY, change)
+        sign_change(roster, AUTHORITY, change)
     assert list(map(roster.find_signer_id, (1, 2, 4))) == [0, 1, None]
     assert (roster.get_proof_key(1), roster.find_proof_key(4)) == (create_key(2), create_key(4))
 
@@ -103,16 +104,16 @@ def test_handhelds_keys_take_no_signer_ids():
 def test_merge_keeps_the_keys_of_both_histories():
     abandoned, continued = create_roster(2), create_roster(2)
     for change in create_addition(Role.COORDINATOR, "Desk"), encode_proof_key(create_key(3)):
-        abandoned.sign_change(AUTHORITY, change)
+        sign_change(abandoned, AUTHORITY, change)
     for change in encode_proof_key(create_key(1)), create_addition(Role.RELAY, "Peak"):
-        continued.sign_change(AUTHORITY, change)
+        sign_change(continued, AUTHORITY, change)
     merged = merge_rosters(AUTHORITY, copy(abandoned), continued).roster
     assert merged.list_proof_keys() == [create_key(1), create_key(3)._replace(short_address=4)]
-    roster = abandoned.undo_changes(find_abandonment(abandoned, merged))
+    roster = undo_changes(abandoned, find_abandonment(abandoned, merged))
     assert bytes(roster) == bytes(create_roster(2))
-    while update := merged.get_update(roster.number + 1):
+    while update := get_update(merged, roster.number + 1):
         assert len(update) <= UPDATE_BYTES_MAX
-        roster.replace_data(roster.apply_update(update))
+        roster.replace_data(apply_update(roster, update))
     assert bytes(roster) == bytes(merged)
 
 

@@ -9,20 +9,20 @@ from support.membership import create_addition
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.payloads import COMMAND_ADDRESS
-from ridgemesh.crypto import roster as roster_module
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
-from ridgemesh.crypto.roster import (
+from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, Role, Roster, create_member
+from ridgemesh.crypto.roster_changes import (
     KEY_REPLACEMENT,
-    MEMBER_COUNT_MAX,
     ROSTER_NUMBER_MAX,
     UPDATE_BYTES_MAX,
-    Role,
-    Roster,
-    create_member,
+    apply_update,
     encode_addition,
     encode_revocation,
+    get_update,
+    sign_change,
     sign_roster,
+    undo_changes,
 )
 from ridgemesh.provisioning.merge import find_abandonment, is_ancestor, merge_rosters
 
@@ -42,7 +42,7 @@ def create_roster(member_count, number=1):
 def extend_roster(roster, *changes):
     roster = copy(roster)
     for change in changes:
-        roster.sign_change(AUTHORITY, change)
+        sign_change(roster, AUTHORITY, change)
     return roster
 
 
@@ -50,11 +50,11 @@ def assert_roster_reaches(roster, target):
     """Take the steps that a node takes, each of which verifies a signature."""
     roster = copy(roster)
     while not is_ancestor(roster, target):
-        roster = Roster(bytes(roster.undo_changes(find_abandonment(roster, target))), AUTHORITY.public_key)
+        roster = Roster(bytes(undo_changes(roster, find_abandonment(roster, target))), AUTHORITY.public_key)
     while roster.number < target.number:
-        update = target.get_update(roster.number + 1)
+        update = get_update(target, roster.number + 1)
         assert len(update) <= UPDATE_BYTES_MAX
-        roster.replace_data(roster.apply_update(update))
+        roster.replace_data(apply_update(roster, update))
     assert bytes(roster) == bytes(target)
 
 
@@ -80,7 +80,8 @@ def test_full_roster_refuses_a_member_and_still_revokes():
 
 def test_signed_roster_that_assigns_the_command_address_is_refused(monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(roster_module, "MEMBER_COUNT_MAX", COMMAND_ADDRESS)
+        for module in "roster", "roster_changes":
+            patch.setattr(f"ridgemesh.crypto.{module}.MEMBER_COUNT_MAX", COMMAND_ADDRESS)
         data = bytes(create_roster(COMMAND_ADDRESS))
     with pytest.raises(InputError, match="exceeding 8000"):
         Roster(data, AUTHORITY.public_key)
@@ -127,7 +128,7 @@ def test_revocation_that_the_merge_has_not_seen_is_not_undone():
     for abandonment in merged.list_abandonments():
         for roster in unseen, other, merged:
             with pytest.raises(MalformedPacketError, match="has not abandoned"):
-                roster.undo_changes(abandonment)
+                undo_changes(roster, abandonment)
 
     final = merge_rosters(AUTHORITY, merged, unseen).roster
     assert is_ancestor(merged, final) and final.get_member(3) is None and final.key_epoch == 3

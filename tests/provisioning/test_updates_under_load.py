@@ -4,7 +4,7 @@ import pytest
 from support.busy_district import compute_on_time_share, create_district, run_traffic, wait_until_proven
 from support.membership import boot_as, list_alerts, list_outdated_nodes
 
-from ridgemesh.crypto.roster import KEY_REPLACEMENT
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT
 from ridgemesh.testbed.sim.authority import publish_changes
 
 

@@ -9,7 +9,8 @@ from support.commands import run_hub
 from support.delay_proxy import run_delay_proxy
 from support.processes import TIMEOUT_S, create_identity, start_command, wait_until
 
-from ridgemesh.crypto.roster import Role, create_member, sign_roster
+from ridgemesh.crypto.roster import Role, create_member
+from ridgemesh.crypto.roster_changes import sign_roster
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.incident.log import IncidentLog
 from ridgemesh.incident.log_entries import MessageEntry

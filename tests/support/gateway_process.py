@@ -22,7 +22,8 @@ from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.core import payloads
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.crypto.roster import Role, sign_roster
+from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.roster_changes import sign_roster
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.node.config import ModemAddress, NodeConfig, TcpAddress
 from ridgemesh.node.directory import DistrictCredentials, provision_node

@@ -16,7 +16,8 @@ from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.bls import BlsKey
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import ProofKey, Role, Roster, create_member, sign_roster
+from ridgemesh.crypto.roster import ProofKey, Role, Roster, create_member
+from ridgemesh.crypto.roster_changes import sign_roster
 from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.radio.translation import sign_announce

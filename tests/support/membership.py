@@ -8,7 +8,8 @@ from unittest.mock import patch
 from support.simulation import create_chain, create_simulation
 
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import KEY_REPLACEMENT, create_member, encode_addition, encode_revocation
+from ridgemesh.crypto.roster import create_member
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_addition, encode_revocation
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.factory import create_node
 from ridgemesh.testbed.sim.authority import publish_changes
@@ -26,7 +27,7 @@ def create_district(seed=1, links=LINKS, **options):
 
 def omit_command_key():
     """Return a context in which rosters are signed as by the releases before 0.2.0."""
-    return patch("ridgemesh.crypto.roster.create_command_key_records", return_value=[])
+    return patch("ridgemesh.crypto.roster_changes.create_command_key_records", return_value=[])
 
 
 def revoke_node(simulation, node, publisher=None):

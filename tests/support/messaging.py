@@ -9,13 +9,12 @@ from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS
 from ridgemesh.crypto.bls import BlsKey
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import (
-    ProofKey,
-    Role,
-    Roster,
-    create_member,
+from ridgemesh.crypto.roster import ProofKey, Role, Roster, create_member
+from ridgemesh.crypto.roster_changes import (
     encode_proof_key,
     encode_revocation,
+    sign_change,
+    sign_command_key,
     sign_roster,
 )
 from ridgemesh.incident.messenger import IncidentMessenger
@@ -195,12 +194,12 @@ class MemberNetwork(EventLoop):
             self.transmit_packet(self.random.choice(replies))
 
     def revoke_member(self, endpoint):
-        self.roster.sign_change(self._authority, encode_revocation(endpoint.short_address))
-        self.roster.sign_command_key(self._authority)
+        sign_change(self.roster, self._authority, encode_revocation(endpoint.short_address))
+        sign_command_key(self.roster, self._authority)
 
     def add_proof_key(self, endpoint):
         key = ProofKey(endpoint.short_address, BlsKey(endpoint.identity).public_key)
-        self.roster.sign_change(self._authority, encode_proof_key(key))
+        sign_change(self.roster, self._authority, encode_proof_key(key))
 
     def drop_packets(self, is_dropped):
         self.get_delays_s = lambda packet: [] if is_dropped(packet) else [2]

@@ -8,7 +8,8 @@ from contextlib import contextmanager
 from random import Random
 
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import Role, create_member, sign_roster
+from ridgemesh.crypto.roster import Role, create_member
+from ridgemesh.crypto.roster_changes import sign_roster
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.node.config import (
     RADIO_ROLES,

@@ -7,7 +7,8 @@ from types import SimpleNamespace
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import Role, Roster, create_member, sign_roster
+from ridgemesh.crypto.roster import Role, Roster, create_member
+from ridgemesh.crypto.roster_changes import sign_roster
 from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.context import RadioContext
 

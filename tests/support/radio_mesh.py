@@ -7,7 +7,8 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.roster import Role, Roster, create_member, sign_roster
+from ridgemesh.crypto.roster import Role, Roster, create_member
+from ridgemesh.crypto.roster_changes import sign_roster
 from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.testbed.sim.medium import Link, Medium
 from ridgemesh.testbed.sim.scheduler import VirtualScheduler

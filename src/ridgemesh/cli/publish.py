@@ -6,6 +6,7 @@ import click
 
 from ridgemesh.cli.node_options import node_option
 from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.roster_changes import get_update, undo_changes
 from ridgemesh.daemon.client import NodeClient
 
 
@@ -36,7 +37,7 @@ def command(update_path: Path, directory: Path) -> None:
     if member is None:
         raise InputError(f"{update_path} revokes this node; publish it on another")
 
-    if abandonment and not node_roster.undo_changes(abandonment).get_member(membership.short_address):
+    if abandonment and not undo_changes(node_roster, abandonment).get_member(membership.short_address):
         # The node was added in the abandoned history, and cannot change its short address while it runs.
         try:
             replace_credentials(node, update_file.unwrap_credentials(node.identity, member.short_address))
@@ -48,6 +49,6 @@ def command(update_path: Path, directory: Path) -> None:
     if abandonment:
         client.apply_membership_item("abandonment", abandonment)
     for number in range(client.get_status()["membership"]["roster_number"] + 1, roster.number + 1):
-        client.apply_membership_item("update", roster.get_update(number) or b"")
+        client.apply_membership_item("update", get_update(roster, number) or b"")
     client.apply_membership_item("key", update_file.get_wrapped_grant(member.short_address))
     click.echo(f"The node has {describe_roster(roster)}, and passes them on.")

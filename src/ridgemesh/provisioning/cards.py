@@ -10,7 +10,8 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.core.sizes import SIGNATURE_BYTES
 from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES, BlsKey, is_valid_public_key
 from ridgemesh.crypto.identity import Identity, verify_signature
-from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, create_member, encode_addition, parse_addition
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, create_member
+from ridgemesh.crypto.roster_changes import encode_addition, parse_addition
 from ridgemesh.provisioning.district import Applicant
 from ridgemesh.provisioning.spreadsheet import RosterRow, create_row
 

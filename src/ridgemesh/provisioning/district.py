@@ -15,17 +15,14 @@ from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.bls import BlsKey
 from ridgemesh.crypto.identity import Identity, generate_identity
 from ridgemesh.crypto.key_chain import derive_district_key, derive_group_secret
-from ridgemesh.crypto.roster import (
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, ProofKey, Role, Roster, create_member
+from ridgemesh.crypto.roster_changes import (
     KEY_REPLACEMENT,
-    MEMBER_ENDPOINT_ROLES,
-    Member,
-    ProofKey,
-    Role,
-    Roster,
-    create_member,
     encode_addition,
     encode_proof_key,
     encode_revocation,
+    sign_change,
+    sign_command_key,
     sign_roster,
 )
 from ridgemesh.node.config import NodeConfig
@@ -198,11 +195,11 @@ class District:
         roster = copy(self.roster)
         with _convert_malformed_errors():
             for change in changes:
-                roster.sign_change(self._authority, change)
+                sign_change(roster, self._authority, change)
             for key in proof_keys:
                 if roster.can_add_proof_key(key.short_address):
-                    roster.sign_change(self._authority, encode_proof_key(key))
-            roster.sign_command_key(self._authority)
+                    sign_change(roster, self._authority, encode_proof_key(key))
+            sign_command_key(roster, self._authority)
         return roster
 
     def _commit_roster(self, roster: Roster) -> None:

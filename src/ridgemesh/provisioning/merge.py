@@ -1,17 +1,21 @@
 """Joins two histories that one authority key signed, as happens after a backup is restored."""
 
 from copy import copy
+from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.crypto.identity import Identity
-from ridgemesh.crypto.roster import (
+from ridgemesh.crypto.roster import Member, Roster
+from ridgemesh.crypto.roster_changes import (
     KEY_REPLACEMENT,
-    Member,
-    Roster,
     encode_abandonment,
     encode_addition,
     encode_proof_key,
     encode_revocation,
+    sign_abandonment,
+    sign_change,
+    sign_command_key,
+    verify_abandonment,
 )
 from ridgemesh.node.names import normalize_name
 
@@ -28,7 +32,7 @@ def is_ancestor(roster: Roster, descendant: Roster) -> bool:
 
 def find_abandonment(roster: Roster, merged: Roster) -> bytes | None:
     """Return the abandonment in `merged` that applies to `roster`."""
-    return next(filter(roster.verify_abandonment, merged.list_abandonments(roster.number)), None)
+    return next(filter(partial(verify_abandonment, roster), merged.list_abandonments(roster.number)), None)
 
 
 def is_included(roster: Roster, later: Roster) -> bool:
@@ -43,14 +47,14 @@ def merge_rosters(authority: Identity, own: Roster, other: Roster) -> MergeResul
     """
     if is_included(own, other) or is_included(other, own):
         return MergeResult(max(own, other, key=lambda roster: roster.number), [], [])
-    was_merged = any(map(other.verify_abandonment, own.list_abandonments()))
+    was_merged = any(map(partial(verify_abandonment, other), own.list_abandonments()))
     continued, abandoned = (own, other) if was_merged else (other, own)
     result = MergeResult(copy(continued), [], [])
     roster = result.roster
 
     for member in abandoned:
         if member.is_revoked and (match := roster.find_member(member.address)):
-            roster.sign_change(authority, encode_revocation(match.short_address))
+            sign_change(roster, authority, encode_revocation(match.short_address))
     call_signs = {normalize_name(member.call_sign) for member in roster if not member.is_revoked}
     for member in abandoned:
         if member.is_revoked or roster.find_record(member.address):
@@ -58,19 +62,19 @@ def merge_rosters(authority: Identity, own: Roster, other: Roster) -> MergeResul
         if normalize_name(member.call_sign) in call_signs:
             result.dropped_members.append(member)
         else:
-            roster.sign_change(authority, encode_addition(member))
+            sign_change(roster, authority, encode_addition(member))
             result.readded_members.append(member)
     for key in abandoned.list_proof_keys():
         owner = roster.find_member(abandoned.read_record(key.short_address).address)
         if owner and roster.can_add_proof_key(owner.short_address):
-            roster.sign_change(authority, encode_proof_key(key._replace(short_address=owner.short_address)))
+            sign_change(roster, authority, encode_proof_key(key._replace(short_address=owner.short_address)))
     # Both histories share the key chains, so each has given its keys to devices that the other revoked.
     while roster.key_epoch <= max(own.key_epoch, other.key_epoch):
-        roster.sign_change(authority, KEY_REPLACEMENT)
+        sign_change(roster, authority, KEY_REPLACEMENT)
     generations = [key.generation for key in (own.get_command_key(), other.get_command_key()) if key]
-    roster.sign_command_key(authority, max(generations, default=-1) + 1)
+    sign_command_key(roster, authority, max(generations, default=-1) + 1)
     for abandonment in _list_new_abandonments(authority, continued, abandoned):
-        roster.sign_change(authority, encode_abandonment(abandonment))
+        sign_change(roster, authority, encode_abandonment(abandonment))
     return result
 
 
@@ -81,7 +85,7 @@ def _list_new_abandonments(authority: Identity, continued: Roster, abandoned: Ro
         for number in range(1, abandoned.number + 1)
         if abandoned.get_signature(number) != continued.get_signature(number)
     ]
-    inherited = [item for item in abandoned.list_abandonments() if not continued.verify_abandonment(item)]
-    created = [abandoned.sign_abandonment(authority, number, numbers[0] - 1) for number in numbers]
+    inherited = [item for item in abandoned.list_abandonments() if not verify_abandonment(continued, item)]
+    created = [sign_abandonment(abandoned, authority, number, numbers[0] - 1) for number in numbers]
     existing = set(continued.list_abandonments())
     return [item for item in inherited + created if item not in existing]

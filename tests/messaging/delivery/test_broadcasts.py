@@ -10,7 +10,8 @@ from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, list_radio_packets
 
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, UPLINK_ADDRESS
-from ridgemesh.crypto.roster import KEY_REPLACEMENT, create_member, encode_revocation
+from ridgemesh.crypto.roster import create_member
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_revocation
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.messaging.delivery.broadcasts import (
     HANDHELD_COUNT_MIN,

@@ -14,7 +14,8 @@ from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.envelope import MessageKey
 from ridgemesh.crypto.identity import generate_identity, verify_signature
-from ridgemesh.crypto.roster import KEY_REPLACEMENT, Role, create_member, encode_addition
+from ridgemesh.crypto.roster import Role, create_member
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_addition, sign_change, sign_command_key
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.store.database import open_database
@@ -114,10 +115,10 @@ def test_packet_from_a_captured_handheld_is_tried_with_few_keys(network, coordin
 def test_coordinator_that_is_revoked_after_a_merge_reads_nothing_later(network, sender, coordinators):
     roster, backup, stolen = network.roster, copy(network.roster), coordinators[0]
     authority, guest_key = network._authority, generate_identity(Random(99)).public_key
-    roster.sign_change(authority, encode_addition(create_member(23, guest_key, Role.COORDINATOR, "guest")))
+    sign_change(roster, authority, encode_addition(create_member(23, guest_key, Role.COORDINATOR, "guest")))
     network.revoke_member(Mock(short_address=23))
     send_to_command(sender, "before", 60)
-    backup.sign_change(authority, KEY_REPLACEMENT)
+    sign_change(backup, authority, KEY_REPLACEMENT)
     roster.replace_data(bytes(merge_rosters(authority, copy(roster), backup).roster))
     network.revoke_member(stolen)
     network.transmissions.clear()
@@ -148,7 +149,7 @@ def test_roster_without_a_command_key_warns_and_still_reaches_each_shift(content
 
     sender.has_route = False
     message = send_to_command(sender, "pending at the upgrade")
-    network.roster.sign_command_key(network._authority)
+    sign_command_key(network.roster, network._authority)
     sender.restart_messenger()
     sender.has_route = True
     network.advance_time(30)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.envelope import TAG_BYTES
 from ridgemesh.crypto.identity import KEY_BYTES
-from ridgemesh.crypto.roster import NAME_BYTES_MAX
+from ridgemesh.crypto.roster_format import NAME_BYTES_MAX
 from ridgemesh.messaging.delivery.field_records import (
     FIELD_CODE_MIN,
     encode_answer,

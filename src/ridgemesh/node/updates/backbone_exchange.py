@@ -3,12 +3,15 @@
 import hmac
 import math
 from contextlib import suppress
+from functools import partial
 
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.envelope import EnvelopeCipher
-from ridgemesh.crypto.roster import UPDATE_BYTES_MAX, ChangeType, Member, Role, encode_revocation
+from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.crypto.roster_changes import UPDATE_BYTES_MAX, encode_revocation, get_update
+from ridgemesh.crypto.roster_format import ChangeType
 from ridgemesh.node.updates.address_probe import AddressProbe
 from ridgemesh.node.updates.messages import MessageType, UpdateMessage, parse_message
 from ridgemesh.node.updates.updater import MembershipUpdater
@@ -96,7 +99,9 @@ class BackboneExchange:
         if request.message_type != MessageType.REQUEST or self._updater.is_forked(request):
             return
         revocation = encode_revocation(peer.short_address)
-        updates = map(self._roster.get_update, range(request.version[0] + 1, self._roster.number + 1))
+        updates = map(
+            partial(get_update, self._roster), range(request.version[0] + 1, self._roster.number + 1)
+        )
         if any(update and update.startswith(revocation) for update in updates) and (
             response := self._updater.create_response(peer.short_address, request, UPDATE_BYTES_MAX, now_s)
         ):
@@ -154,7 +159,7 @@ class BackboneExchange:
         """Advertise this version to each gateway and coordinator that a new update has revoked."""
         first_number, self._pushed_number = self._pushed_number + 1, self._roster.number
         for update in filter(
-            None, map(self._roster.get_update, range(first_number, self._roster.number + 1))
+            None, map(partial(get_update, self._roster), range(first_number, self._roster.number + 1))
         ):
             if update[0] == ChangeType.REVOCATION:
                 peer = self._roster.read_record(int.from_bytes(update[1:3]))

@@ -9,7 +9,13 @@ from typing import Any
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.key_chain import KeyGrant, derive_earlier_key, unwrap_grant, wrap_grant
-from ridgemesh.crypto.roster import UPDATE_BYTES_MAX, encode_revocation
+from ridgemesh.crypto.roster_changes import (
+    UPDATE_BYTES_MAX,
+    apply_update,
+    encode_revocation,
+    get_update,
+    undo_changes,
+)
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.updates.alerts import AlertTable
 from ridgemesh.node.updates.messages import (
@@ -120,7 +126,7 @@ class MembershipUpdater:
         if request.message_type != MessageType.REQUEST:
             return None
         offset, nonce = REQUEST.unpack(request.payload)
-        if update := membership.roster.get_update(number):
+        if update := get_update(membership.roster, number):
             payload = CHUNK_HEADER.pack(number, offset, len(update)) + update[offset : offset + chunk_bytes]
             return self.create_message(MessageType.UPDATE_CHUNK, payload)
         member = membership.roster.get_member(requester)
@@ -168,7 +174,7 @@ class MembershipUpdater:
     def apply_update(self, update: bytes, now_s: float) -> None:
         """Apply the next signed update, or raise `MalformedPacketError` or `StorageError`."""
         membership = self.membership
-        data = membership.roster.apply_update(update)
+        data = apply_update(membership.roster, update)
         # A revoked node keeps its last roster, so that it still starts and its user can read the inbox.
         if update.startswith(encode_revocation(membership.short_address)):
             membership.is_revoked = True
@@ -183,7 +189,7 @@ class MembershipUpdater:
     def apply_abandonment(self, abandonment: bytes, now_s: float) -> bool:
         """Return to the common roster, or raise as `apply_update` does. Return False if it lacks the node."""
         membership = self.membership
-        common_roster = membership.roster.undo_changes(abandonment)
+        common_roster = undo_changes(membership.roster, abandonment)
         if len(common_roster) < membership.short_address:
             self.alerts.report_abandonment(now_s)
             return False

@@ -7,7 +7,9 @@ from random import Random
 from ridgemesh.crypto.bls import BlsKey
 from ridgemesh.crypto.identity import KEY_BYTES, Identity, generate_identity
 from ridgemesh.crypto.key_chain import derive_district_key
-from ridgemesh.crypto.roster import NAME_BYTES_MAX, ProofKey, Role, Roster, create_member, sign_roster
+from ridgemesh.crypto.roster import ProofKey, Role, Roster, create_member
+from ridgemesh.crypto.roster_changes import sign_roster
+from ridgemesh.crypto.roster_format import NAME_BYTES_MAX
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.node.config import ENDPOINT_ROLES
 from ridgemesh.node.directory import DistrictCredentials

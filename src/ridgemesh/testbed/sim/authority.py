@@ -2,6 +2,7 @@
 
 from copy import copy
 
+from ridgemesh.crypto.roster_changes import get_update, sign_change, sign_command_key
 from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 from ridgemesh.testbed.scenario.district import District
 from ridgemesh.testbed.sim.host import SimulatedHost
@@ -13,11 +14,11 @@ def publish_changes(district: District, host: SimulatedHost, *changes: bytes) ->
     updater = host.node.updater
     roster = copy(updater.membership.roster)
     for change in changes:
-        roster.sign_change(district.authority, change)
-    roster.sign_command_key(district.authority)
+        sign_change(roster, district.authority, change)
+    sign_command_key(roster, district.authority)
     district.added_addresses.update(m.address for m in roster if not district.is_member_address(m.address))
     for number in range(updater.membership.roster.number + 1, roster.number + 1):
-        updater.apply_update(roster.get_update(number) or b"", host.now_s)
+        updater.apply_update(get_update(roster, number) or b"", host.now_s)
     update_file = parse_update_file(encode_update_file(district.authority, roster))
     updater.apply_authority_grant(update_file.get_wrapped_grant(updater.membership.short_address), host.now_s)
     host.schedule_timer()
