@@ -1,0 +1,43 @@
+"""Flow control for a modem that sends no READY."""
+
+from unittest.mock import Mock
+
+import pytest
+from support.radio_context import FIRST_RELAY, create_context
+
+from ridgemesh.radio.access.modem import Modem
+from ridgemesh.radio.wire.frame import get_frame_id
+from ridgemesh.testbed.sim.modems import PlainModem
+
+FRAMES = [bytes([index]) * 30 for index in range(PlainModem.queue_frames_max)]
+CONGESTED_LEVEL = 5
+
+
+def transmit_frames(congestion_level):
+    """Write each of `FRAMES` at the previous one's timeout. Return the modem and the last frame's time."""
+    modem, now_s = Modem(create_context(FIRST_RELAY), Mock(), None), 0
+    modem.transmit_frame(FRAMES[0], 127, congestion_level, now_s)
+    for frame in FRAMES[1:]:
+        now_s = modem.timeout_s
+        modem.finish_frame(False)
+        modem.transmit_frame(frame, 127, congestion_level, now_s)
+    return modem, now_s
+
+
+def test_unconfirmed_frames_do_not_overflow_a_tnc_within_two_minutes_of_congestion():
+    modem, _ = transmit_frames(CONGESTED_LEVEL)
+    assert modem.timeout_s > 120
+
+
+def test_unconfirmed_frames_delay_nothing_without_congestion():
+    modem, _ = transmit_frames(0)
+    assert modem.timeout_s < len(FRAMES)
+
+
+@pytest.mark.parametrize(("frame_index", "delay_max_s"), [(-1, 0), (-2, 1)])
+def test_ack_confirms_its_frame_and_all_earlier_ones(frame_index, delay_max_s):
+    modem, now_s = transmit_frames(CONGESTED_LEVEL)
+    modem.confirm_frames([get_frame_id(b"frame of another node")], now_s)
+    assert modem.timeout_s > now_s + 30
+    modem.confirm_frames([get_frame_id(FRAMES[frame_index])], now_s)
+    assert modem.timeout_s <= now_s + delay_max_s
