@@ -74,6 +74,16 @@ def test_proofs_do_not_starve_a_downward_message(now_s, expected):
     assert list(map(link.queue.read_packet, entries)) == expected
 
 
+def test_retries_do_not_starve_a_downward_packet_whose_sender_repeats_it():
+    link = create_link()
+    enqueue_packet(link, PROOF)
+    transmit_packets(link, b"f0", 0)
+    enqueue_packet(link, MESSAGE, 10)
+    enqueue_packet(link, MESSAGE, 70)
+    entries = select_entries(create_context(FIRST_RELAY), link, 200, 80)
+    assert list(map(link.queue.read_packet, entries)) == [MESSAGE, PROOF]
+
+
 @pytest.mark.parametrize("arrival_times_s", [[0], [0, 20], [0, 299]], ids=str)
 def test_retry_does_not_expire_with_the_queued_copy(arrival_times_s):
     link = create_link()

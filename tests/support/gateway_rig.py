@@ -221,6 +221,11 @@ class Gateway(HubClient):
             self.rig.schedule_call(self.deliver_payload, packet.destination, reply)
         return True
 
+    def replace_packet(self, old_packet, new_packet, now_s):
+        if is_queued := self.send_packet(new_packet, now_s):
+            self.cancel_packet(old_packet)
+        return is_queued
+
     def cancel_packet(self, packet):
         self.radio_packets.remove(packet)
 

@@ -19,12 +19,6 @@ _RESERVE_SHARE = 0.02
 _RESERVE_REFILL_SHARE = 0.25
 # No frame is built with less room than this, so that short items cannot starve the longest.
 _LIMIT_BYTES_MIN = PACKET_OVERHEAD_BYTES_MAX + ITEM_PAYLOAD_BYTES_MAX
-_LOW_PERCENT = 15
-
-
-def has_low_duty_cycle(parameters: RadioParameters) -> bool:
-    """Return whether a gateway's own airtime runs out before the channel does."""
-    return parameters.duty_cycle_percent < _LOW_PERCENT
 
 
 class DutyCycleLimiter:

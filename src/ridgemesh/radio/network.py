@@ -156,6 +156,16 @@ class RadioNetwork:
     def cancel_packet(self, packet: Packet) -> None:
         self._link.cancel_entries(self._find_entries(packet))
 
+    def replace_packet(self, old_packet: Packet, new_packet: Packet, now_s: float) -> bool:
+        """Queue `new_packet` with the age of the queued `old_packet`, which stays if there is no room."""
+        if not self.send_packet(new_packet, now_s):
+            return False
+        old_entries = self._find_entries(old_packet)
+        for entry in self._find_entries(new_packet):
+            self._link.queue.store_entry(entry._replace(queued_stamp=old_entries[0].queued_stamp))
+        self._link.cancel_entries(old_entries)
+        return True
+
     def stop_retries(self, packet: Packet) -> None:
         self._link.stop_retries(self._find_entries(packet))
 

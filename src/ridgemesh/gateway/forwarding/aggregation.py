@@ -95,12 +95,10 @@ class ProofAggregator:
             add_signatures(proof.signature, share.signature), [*proof.shares, new_share]
         )
         merged_packet = _create_packet(merged_proof, packet.is_emergency)
-        # `packet` is cancelled last, so that a refusal loses none of its shares.
-        if len(merged_packet.payload) > self._payload_bytes_max or not radio.send_packet(
-            merged_packet, now_s
+        if len(merged_packet.payload) > self._payload_bytes_max or not radio.replace_packet(
+            packet, merged_packet, now_s
         ):
             return False
-        radio.cancel_packet(packet)
         self._first_ids.set_first_id(merged_packet.payload, first_id)
         return True
 

@@ -21,6 +21,7 @@ _LONG_MESSAGE_BYTES_MIN = 128
 # Neither long texts nor one busy sender can fill the queue ahead of others' messages.
 _CLASS_BACKLOG_BYTES = 400
 _PROOF_BACKLOG_BYTES = 1900  # Proofs wait later than messages, because a late one causes a retry.
+_DRAIN_TIME_MAX_S = 160  # Under a low duty cycle or bit rate, this is reached before the limits in bytes.
 _REFUSAL_COUNT = 16
 _REFUSAL = struct.Struct(">IH")  # CRC-32 of the backbone packet's body, queued bytes
 
@@ -38,6 +39,8 @@ class RadioBacklog:
         """Return whether a coordinator should keep `packet` although the queue could hold it."""
         if packet.is_emergency:
             return False
+        if self.compute_retry_delay_s() > _DRAIN_TIME_MAX_S:
+            return True
         if packet.kind == PacketKind.PROOF:
             return self._attachments.radio.queued_bytes > _PROOF_BACKLOG_BYTES
         if self._attachments.is_radio_congested():
@@ -50,9 +53,9 @@ class RadioBacklog:
         return waiting_bytes >= _CLASS_BACKLOG_BYTES
 
     def compute_retry_delay_s(self) -> int:
-        """Return the airtime of the backlog: the queue cannot be empty any sooner."""
+        """Return the least time in which the duty cycle lets the radio transmit the backlog."""
         airtime_s = 8 * self._attachments.radio.queued_bytes / self._parameters.bitrate_bps
-        return min(math.ceil(airtime_s), RETRY_DELAY_MAX_S)
+        return min(math.ceil(airtime_s * (100 / self._parameters.duty_cycle_percent)), RETRY_DELAY_MAX_S)
 
     def record_refusal(self, body: bytes) -> None:
         """Record that an outsider's packet with `body` was dropped, if the queue may be the cause."""

@@ -9,10 +9,11 @@ _PAYLOAD_BYTES_MAX = 140  # A longer frame saves little, and a hidden node is mo
 _OVERDUE_AGE_S = 60.0
 
 
-def _rank_with_age(entry: QueueEntry, age_max_s: float, now_s: float) -> int:
-    """An old downward packet that was never transmitted ranks with the proofs, which would starve it."""
-    is_overdue = entry.is_unsent_downward and compute_age_s(entry.queued_stamp, now_s) > age_max_s
-    return min(rank_entry(entry), 1) if is_overdue else rank_entry(entry)
+def _rank_with_age(entry: QueueEntry, age_max_s: float, now_s: float) -> tuple[int, float]:
+    """Old downward packets that were never transmitted precede proofs and retries, the oldest first."""
+    if entry.is_unsent_downward and (age_s := compute_age_s(entry.queued_stamp, now_s)) > age_max_s:
+        return min(rank_entry(entry), 1), -age_s
+    return rank_entry(entry), 0.0
 
 
 def _get_group(context: RadioContext, entry: QueueEntry) -> tuple[int, bool]:

@@ -148,7 +148,8 @@ class LinkLayer:
                 frame_ids = (entry.frame_ids + frame_id)[-FRAME_IDS_BYTES:]
                 # The new attempt must not end with the old one. A handheld keeps its backoff.
                 attempt_count = min(entry.attempt_count, _ATTEMPT_COUNT_MAX - 1 if self._is_handheld else 0)
-                entry = entry._replace(queued_stamp=create_stamp(now_s), attempt_count=attempt_count)
+                queued_stamp = entry.queued_stamp if entry.is_unsent_downward else create_stamp(now_s)
+                entry = entry._replace(queued_stamp=queued_stamp, attempt_count=attempt_count)
                 entry = entry._replace(relay=hop.relay or entry.relay, frame_ids=frame_ids)
                 if not (frame_id or hop.is_upward or self._is_handheld):
                     # A root transmits each admitted retry, whatever becomes of the earlier frames.
