@@ -103,6 +103,71 @@ def test_order_of_a_revoked_author_is_not_shown_and_fails():
     assert (base.get_status(order.message_id), list_orders(handheld)) == ("failed", [])
 
 
+def test_revoked_authors_order_fails_at_once_and_is_shown_only_if_it_is_resent(monkeypatch):
+    """The handheld never learns of the revocation, so only the coordinators can withhold the order."""
+    simulation = create_district()
+    (base, stolen, other), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(simulation.gateways[0])
+    order = send_order(stolen, handheld, "Climb")
+    simulation.advance_time(10)
+    simulation.crash_node(stolen)
+    simulation.advance_time(60)
+    revoke_node(simulation, stolen)
+    simulation.wait_until(lambda: base.get_status(order.message_id) == "failed", timeout_s=3)
+    simulation.wait_until(lambda: other.get_status(order.message_id) == "failed", timeout_s=90)
+    monkeypatch.setattr(handheld.node.updater, "is_behind", lambda message: False)
+    simulation.restart_node(simulation.gateways[0])
+    simulation.advance_time(600)
+    assert list_orders(handheld) == []
+
+    call_node(base, resend_message, base.node.messenger, base.store.get_outbox_message(order.message_id))
+    simulation.wait_until(handheld.store.list_inbox, 300)
+    (shown,) = handheld.store.list_inbox()
+    assert (shown.content, shown.author) == ("Climb", base.address)
+
+
+@pytest.mark.parametrize("downtime_s", [1, 10, 35])
+def test_order_fails_at_its_expiry_while_its_sender_is_down(downtime_s):
+    simulation = create_district()
+    for node in simulation.coordinators:
+        node.host.utc_error_s = 0
+    (author, *others), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(handheld)
+    order = send_order(author, handheld, "Return", expiry_s=60)
+    simulation.advance_time(60 - downtime_s)
+    simulation.crash_node(author)
+    for duration_s, expected_status in (downtime_s - 0.5, "pending"), (4.5, "failed"):
+        simulation.advance_time(duration_s)
+        assert {node.get_status(order.message_id) for node in others} == {expected_status}
+
+
+def test_coordinator_whose_clock_is_ahead_leaves_the_expiry_to_the_sender():
+    simulation = create_district(coordinator_count=2)
+    (author, other), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(handheld)
+    other.host.utc_error_s += 7200
+    order = send_order(author, handheld, "Return", expiry_s=120)
+    for duration_s, expected_status in (119, "pending"), (5, "failed"):
+        simulation.advance_time(duration_s)
+        assert {node.get_status(order.message_id) for node in (author, other)} == {expected_status}
+
+
+def test_coordinator_that_returns_after_the_expiry_never_shows_a_delivered_order_as_failed():
+    simulation = create_district(coordinator_count=2)
+    (author, other), handheld = simulation.coordinators, simulation.handhelds[0]
+    order = send_order(author, handheld, "Return", expiry_s=120)
+    simulation.crash_node(simulation.gateways[0])
+    simulation.advance_time(2)
+    assert other.get_status(order.message_id) == "pending"
+    simulation.crash_node(other)
+    simulation.restart_node(simulation.gateways[0])
+    simulation.advance_time(180)
+    simulation.restart_node(other)
+    while other.get_status(order.message_id) == "pending":
+        simulation.advance_time(0.01)
+    assert other.get_status(order.message_id) == "delivered"
+
+
 def test_proofs_of_a_broadcast_reach_the_next_coordinator_which_also_gets_its_own_copy():
     simulation = create_district(coordinator_count=2, handheld_count=10, startup_s=240)
     author, successor = simulation.coordinators

@@ -18,6 +18,11 @@ class _Timing(NamedTuple):
     contention_s: float  # A simultaneous claim arrives within this time.
 
 
+class _PeerClaim(NamedTuple):
+    received_at_s: float
+    clock_lead_s: float  # Of this node's clock over the claimant's, with the latency of the claim.
+
+
 _FEED_TIMING = _Timing(3.0, 10.0, 0.9)
 _OUTBOX_TIMING = _Timing(10.0, 32.0, 5.0)  # It is held for hours, also over satellite links.
 
@@ -34,12 +39,18 @@ def _get_timing(lease_id: bytes) -> _Timing:
 class Leases:
     """The first claimant keeps a lease while it renews its claim. Of two, the lower address does."""
 
-    def __init__(self, own_short_address: int, send_to_peers: Callable[[LeaseClaim, float], None]) -> None:
+    def __init__(
+        self,
+        own_short_address: int,
+        send_to_peers: Callable[[LeaseClaim, float], None],
+        get_utc_s: Callable[[], float],
+    ) -> None:
+        self._get_utc_s = get_utc_s
         self._own_short_address = own_short_address
         self._send_to_peers = send_to_peers
         self._own_claim_times_s: dict[bytes, float] = {}
         self._lease_starts_s: dict[bytes, float] = {}
-        self._peer_claim_times_s: OrderedDict[bytes, float] = OrderedDict()
+        self._peer_claims: OrderedDict[bytes, _PeerClaim] = OrderedDict()
 
     def acquire_lease(self, lease_id: bytes, now_s: float) -> bool:
         """Return whether this node has the task. Call it repeatedly, and only while it can do the task."""
@@ -51,11 +62,16 @@ class Leases:
             self._lease_starts_s[lease_id] = now_s + (0 if is_author else timing.contention_s)
         if now_s >= self._own_claim_times_s.get(lease_id, -math.inf) + timing.claim_interval_s:
             self._own_claim_times_s[lease_id] = now_s
-            self._send_to_peers(LeaseClaim(lease_id), now_s)
+            self._send_to_peers(self._create_claim(lease_id), now_s)
         return now_s >= self._lease_starts_s[lease_id]
 
     def is_leased_to_peer(self, lease_id: bytes, now_s: float) -> bool:
-        return now_s < self._peer_claim_times_s.get(lease_id, -math.inf) + _get_timing(lease_id).duration_s
+        claim = self._peer_claims.get(lease_id)
+        return claim is not None and now_s < claim.received_at_s + _get_timing(lease_id).duration_s
+
+    def get_clock_lead_s(self, lease_id: bytes) -> float:
+        """Return how far this node's clock is ahead of that of the peer that has `lease_id`."""
+        return self._peer_claims[lease_id].clock_lead_s
 
     def receive_claim(self, peer: int, claim: LeaseClaim, now_s: float) -> None:
         lease_id = claim.lease_id
@@ -63,11 +79,15 @@ class Leases:
         if lease_id != get_outbox_lease_id(self._own_short_address) and (
             has_priority or not self._is_claimant(lease_id, now_s)
         ):
-            insert_bounded(self._peer_claim_times_s, lease_id, now_s, _LEASE_COUNT_MAX)
+            peer_claim = _PeerClaim(now_s, max(int(self._get_utc_s()) - claim.utc_s, 0))
+            insert_bounded(self._peer_claims, lease_id, peer_claim, _LEASE_COUNT_MAX)
             self._own_claim_times_s.pop(lease_id, None)
 
     def list_own_claims(self, now_s: float) -> list[LeaseClaim]:
-        return [LeaseClaim(key) for key in self._own_claim_times_s if self._is_claimant(key, now_s)]
+        return [self._create_claim(key) for key in self._own_claim_times_s if self._is_claimant(key, now_s)]
+
+    def _create_claim(self, lease_id: bytes) -> LeaseClaim:
+        return LeaseClaim(lease_id, max(int(self._get_utc_s()), 0))
 
     def _is_claimant(self, lease_id: bytes, now_s: float) -> bool:
         return now_s < self._own_claim_times_s.get(lease_id, -math.inf) + _get_timing(lease_id).duration_s

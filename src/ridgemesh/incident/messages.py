@@ -40,6 +40,7 @@ class LeaseClaim(NamedTuple):
     """The sender is doing the task that `lease_id` stands for, such as forwarding the log to a map server."""
 
     lease_id: bytes
+    utc_s: int  # The sender's clock.
 
 
 IncidentMessage = Announcement | BatchRequest | BatchFragment | LogBatch | LeaseClaim

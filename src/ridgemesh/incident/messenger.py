@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.log import IncidentLog
-from ridgemesh.incident.shared_outbox import AcquireLease, SharedOutbox
+from ridgemesh.incident.shared_outbox import OutboxArbiter, SharedOutbox
 from ridgemesh.incident.sos_repeats import SosRepeater
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
@@ -15,20 +15,17 @@ from ridgemesh.messaging.model import Notice
 class IncidentMessenger(Messenger):
     """A coordinator gets a `log`, which is also the `incident_log` of its `context`.
 
-    `acquire_outbox_lease(author, now_s)` returns whether this coordinator sends the shared messages of
-    `author` now. Without it, a coordinator sends only its own.
+    Without `arbiter`, a coordinator sends only its own shared messages.
     """
 
-    def __init__(
-        self, context: MessagingContext, now_s: float, acquire_outbox_lease: AcquireLease | None = None
-    ) -> None:
+    def __init__(self, context: MessagingContext, now_s: float, arbiter: OutboxArbiter | None = None) -> None:
         roster = context.roster
         is_coordinator = roster and roster.read_record(context.short_address).role is Role.COORDINATOR
         self.log = IncidentLog(context.store, context.identity.address, roster) if is_coordinator else None
         context = replace(context, incident_log=self.log)
         super().__init__(context, now_s)
         self._shared_outbox = self.log and SharedOutbox(
-            context, self.log, self._outbox, self._members, acquire_outbox_lease, now_s
+            context, self.log, self._outbox, self._members, arbiter, now_s
         )
         self._sos_repeater = SosRepeater(context, self._members, self.broadcasts, self.fanout, now_s)
 

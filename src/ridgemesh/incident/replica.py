@@ -58,7 +58,7 @@ class Replica:
     ) -> None:
         context = messenger.context
         assert messenger.log is not None and context.roster is not None
-        self.leases = Leases(context.short_address, self._send_to_peers)
+        self.leases = Leases(context.short_address, self._send_to_peers, context.get_utc_s)
         self._context = context
         self._roster = context.roster
         self._log = messenger.log
@@ -95,6 +95,16 @@ class Replica:
         if member is None or self._is_joining:
             return False
         return self.leases.acquire_lease(get_outbox_lease_id(member.short_address), now_s)
+
+    def get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
+        """Return how long after its expiry a message of `author` can still get a timely proof from a peer."""
+        if self._is_joining or not self._fetcher.is_idle:
+            return math.inf
+        member = self._roster.find_record(author)
+        lease_id = get_outbox_lease_id(member.short_address if member else 0)
+        if self.leases.is_leased_to_peer(lease_id, now_s):
+            return _LAG_S_MAX + self.leases.get_clock_lead_s(lease_id)
+        return 0.0
 
     def handle_uplink_ready(self, now_s: float) -> None:
         self._start_join(REPLY_TIMEOUT_S + min(self._fetcher.round_trips_s.values(), default=0), now_s)

@@ -1,13 +1,17 @@
 """Keeps a coordinator's outbox equal to the pending messages of the incident log.
 
-Every coordinator holds each of them. For each author, one coordinator sends and expires them, and the others
-are on standby. After a start, a coordinator's own messages are on standby too until it has caught up,
-because another coordinator may have delivered them meanwhile.
+Every coordinator holds each of them. For each author, one coordinator sends them and logs their outcomes, and
+the others are on standby. After a start, a coordinator's own messages are on standby too until it has caught
+up, because another coordinator may have delivered them meanwhile.
+
+A message on standby fails at its expiry, or when its author is revoked. That failure is not logged, because
+every coordinator derives it, and a wrong clock must not stop the sender.
 """
 
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.incident.log import IncidentLog
@@ -17,7 +21,12 @@ from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.model import OutboxMessage
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 
-AcquireLease = Callable[[bytes, float], bool]
+
+class OutboxArbiter(NamedTuple):
+    """Functions of an author's address and the time. `Replica` documents them."""
+
+    acquire_outbox_lease: Callable[[bytes, float], bool]
+    get_outcome_delay_s: Callable[[bytes, float], float]
 
 
 class SharedOutbox:
@@ -27,17 +36,19 @@ class SharedOutbox:
         log: IncidentLog,
         outbox: Outbox,
         members: MemberSender,
-        acquire_lease: AcquireLease | None,
+        arbiter: OutboxArbiter | None,
         now_s: float,
     ) -> None:
         self._context = context
         self._log = log
-        self._acquire_lease = acquire_lease or (lambda author, now_s: author == context.identity.address)
+        self._arbiter = arbiter or OutboxArbiter(
+            lambda author, now_s: author == context.identity.address, lambda author, now_s: 0.0
+        )
         self._outbox = outbox
         self._members = members
         self._change_count = self._log.change_count
         self._checked_at_s = self._poll_due_s = now_s
-        self._is_stale = False  # The log has changed since the last synchronization.
+        self._is_stale = False  # Messages have started or ended since the last synchronization.
         self._leases: dict[bytes, bool | None] = {}  # By author: whether this node sends, or None if unknown.
         self._synchronize_messages(now_s)
 
@@ -57,6 +68,8 @@ class SharedOutbox:
             if leases != self._leases:
                 self._assign_senders(leases, now_s)
             self._leases = leases
+            for author in leases:
+                self._fail_standby_messages(author, now_s)
             self._poll_due_s = now_s + POLL_INTERVAL_S if leases else math.inf
 
     def _synchronize_messages(self, now_s: float) -> None:
@@ -76,6 +89,25 @@ class SharedOutbox:
                 outbox.add_message(message, transfer, lifetime_s if plaintext else 0, now_s, is_standby=True)
         self._leases = dict.fromkeys(map(self._context.get_author, outbox.list_shared_messages()))
         self._is_stale = False
+
+    def _acquire_lease(self, author: bytes, now_s: float) -> bool:
+        return not self._context.is_revoked(author) and self._arbiter.acquire_outbox_lease(author, now_s)
+
+    def _fail_standby_messages(self, author: bytes, now_s: float) -> None:
+        context, delay_s = self._context, self._arbiter.get_outcome_delay_s(author, now_s)
+        if self._leases[author] or delay_s == math.inf:
+            return
+        expired = self._outbox.list_standby_messages(
+            math.inf if context.is_revoked(author) else now_s - delay_s
+        )
+        message_ids = [message.message_id for message in expired if context.get_author(message) == author]
+        if not message_ids:
+            return
+        with context.store.open_transaction():
+            failures = list(map(context.store.mark_failed, message_ids))
+        for message in failures:
+            self._outbox.end_message(message, now_s)
+        self._is_stale = True
 
     def _assign_senders(self, leases: dict[bytes, bool | None], now_s: float) -> None:
         context, own_address = self._context, self._context.identity.address

@@ -39,6 +39,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.gateway.peers.messages import MEMBER_KINDS
 from ridgemesh.incident.replica import Replica
+from ridgemesh.incident.shared_outbox import OutboxArbiter
 from ridgemesh.messaging.network import BACKBONE_PROFILE
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
@@ -78,7 +79,8 @@ class BackboneEndpointNode(EndpointNode):
         self._tracer = membership and Tracer(
             membership.roster, membership.short_address, self._send_trace_request
         )
-        self.messenger = create_messenger(context, self, BACKBONE_PROFILE, now_s, self._acquire_outbox_lease)
+        arbiter = OutboxArbiter(self._acquire_outbox_lease, self._get_outcome_delay_s)
+        self.messenger = create_messenger(context, self, BACKBONE_PROFILE, now_s, arbiter)
         self._session = UplinkSession(
             identity=context.identity,
             uplink=context.uplink,
@@ -227,6 +229,10 @@ class BackboneEndpointNode(EndpointNode):
     def _acquire_outbox_lease(self, author: bytes, now_s: float) -> bool:
         assert self.replica is not None
         return self.replica.acquire_outbox_lease(author, now_s)
+
+    def _get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
+        assert self.replica is not None
+        return self.replica.get_outcome_delay_s(author, now_s)
 
     def _send_health_message(self, coordinator: int, message: bytes, now_s: float) -> None:
         assert self._channel is not None

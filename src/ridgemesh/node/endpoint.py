@@ -1,6 +1,5 @@
 """The common type of the roles that have an inbox and an outbox."""
 
-from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS
@@ -10,6 +9,7 @@ from ridgemesh.node.context import NodeContext
 if TYPE_CHECKING:
     from ridgemesh.incident.messenger import IncidentMessenger
     from ridgemesh.incident.replica import Replica
+    from ridgemesh.incident.shared_outbox import OutboxArbiter
     from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
 
 
@@ -25,7 +25,7 @@ def create_messenger(
     network: "PacketNetwork",
     profile: "NetworkProfile",
     now_s: float,
-    acquire_outbox_lease: Callable[[bytes, float], bool] | None = None,
+    arbiter: "OutboxArbiter | None" = None,
 ) -> "IncidentMessenger":
     # Drivers import this module for every role, and relays must not load SQLite.
     from ridgemesh.incident.messenger import IncidentMessenger
@@ -48,4 +48,4 @@ def create_messenger(
         host=ports.host,
         is_own_device_revoked=lambda: membership is not None and membership.is_revoked,
     )
-    return IncidentMessenger(messaging_context, now_s, acquire_outbox_lease)
+    return IncidentMessenger(messaging_context, now_s, arbiter)

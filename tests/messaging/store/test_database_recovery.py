@@ -115,6 +115,19 @@ def test_lost_outbox_rows_are_counted_and_pending_texts_fail(tmp_path, network, 
         resend_message(recipient.messenger, failures[0], network.now_s)
 
 
+@pytest.mark.parametrize("mask", [1, 4, 16, 64])
+def test_pending_record_with_a_flipped_bit_fails_and_is_not_sent(tmp_path, network, sender, recipient, mask):
+    sender.has_route = False
+    message = sender.send_message(recipient, "Do not climb to the summit")
+    plaintext = sender.store.get_plaintext(message.message_id)
+    altered = plaintext[:-3] + bytes([plaintext[-3] ^ mask]) + plaintext[-2:]
+    restart_from_file(sender, tmp_path / "messages", sender.database.serialize().replace(plaintext, altered))
+    sender.has_route = True
+    network.advance_time(60)
+    assert recipient.store.list_inbox() == []
+    assert sender.store.get_outbox_message(message.message_id).status == "failed"
+
+
 @pytest.mark.parametrize("flip_count", [15, pytest.param(1000, marks=pytest.mark.slow)])
 def test_node_works_after_any_flipped_bit(tmp_path, network, sender, recipient, data, flip_count):
     """The file's header is left out: an altered version reads as that of a later release."""

@@ -5,7 +5,7 @@
        +--------- timeout -----------+           any of the three -> failed, at expiry
 
 Only `pending` and the final states are stored, so every pending message is waiting after a restart.
-A message that another coordinator sends is on standby: it takes a proof, but has no attempts and no expiry.
+A message that another coordinator sends is on standby: it has no attempts, and the shared outbox expires it.
 """
 
 import heapq
@@ -104,6 +104,10 @@ class Outbox:
 
     def list_shared_messages(self) -> list[OutboxMessage]:
         return [entry.message for entry in self._entries.values() if entry.message.is_shared]
+
+    def list_standby_messages(self, expiry_max_s: float) -> list[OutboxMessage]:
+        entries = self._entries.values()
+        return [entry.message for entry in entries if entry.expiry_s <= expiry_max_s and entry.is_standby]
 
     def end_message(self, message: OutboxMessage, now_s: float) -> None:
         """Remove the pending entry of `message`, whose outcome is stored, and report that."""

@@ -3,12 +3,13 @@
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing
-from functools import cache
+from functools import cache, lru_cache
 
 from ridgemesh.backbone.lxmf import parse_message
 from ridgemesh.backbone.serialization import unpack_value
 from ridgemesh.core.errors import StorageError
-from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT
+from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, parse_message_record
+from ridgemesh.messaging.model import Content
 from ridgemesh.messaging.store.conversations import list_conversations
 from ridgemesh.messaging.store.database import SCHEMA_VERSION, open_database, read_schema_version
 from ridgemesh.messaging.store.messages import MessageStore, is_corruption
@@ -128,13 +129,23 @@ def _format_type_check(database: sqlite3.Connection, table: str) -> str:
     return " AND ".join(conditions) or "1"
 
 
+@lru_cache(1)  # The copies of a group message are consecutive.
+def _has_content(plaintext: bytes, content: Content) -> bool:
+    """A flipped bit in a compressed record would be sent, and shown, as a different but authentic text."""
+    is_content_salvaged = "\N{REPLACEMENT CHARACTER}" in str(content)
+    return is_content_salvaged or parse_message_record(plaintext).content == content
+
+
 def _can_parse_message(store: MessageStore, table: str, row_id: int) -> bool:
     select_messages = store.select_inbox if table == "inbox" else store.select_outbox
-    query = "SELECT plaintext FROM outbox WHERE row_id = ? AND status = 'pending' AND is_lxmf"
+    query = "SELECT plaintext, is_lxmf FROM outbox WHERE row_id = ? AND status = 'pending'"
     try:
         messages = select_messages("WHERE row_id = ?", row_id)
-        for (plaintext,) in store.execute_statement(query, row_id) if table == "outbox" else ():
-            list(map(parse_message, unpack_value(plaintext)[1]))
+        for plaintext, is_lxmf in store.execute_statement(query, row_id) if table == "outbox" else ():
+            if is_lxmf:
+                list(map(parse_message, unpack_value(plaintext)[1]))
+            elif plaintext and not _has_content(plaintext, messages[0].content):
+                return False
     except StorageError as error:
         if not (isinstance(error.__cause__, Exception) and is_damage(error.__cause__)):
             raise
