@@ -16,7 +16,7 @@ from ridgemesh.testbed.scenario.model import parse_event, parse_scenario
 
 pytestmark = pytest.mark.interop
 
-LINK_SETUP_S = 90  # The handshake waits behind the first flood packets in the radio queue.
+LINK_SETUP_S = 30  # The handshake shares the channel with the start of the flood.
 
 
 def send_text(node, recipient, text, timeout_s=TIMEOUT_S, **fields):

@@ -36,6 +36,20 @@ def test_replies_are_on_time_under_a_targeted_flood(kind, rate_per_s, is_flood_f
     assert (report["messages"]["delivered"], report["on_time_share"], report["violations"]) == (15, 1, [])
 
 
+@pytest.mark.parametrize("seed", range(1, 6))
+def test_reply_link_is_ready_30_s_after_its_request(seed):
+    simulation = create_simulation(seed, handheld_count=1, outsider_count=1)
+    handheld, outsider = simulation.handhelds[0], simulation.outsiders[0]
+    assert_delivered(simulation, handheld, outsider)
+    start_flood(simulation, rate_per_s=50)
+    simulation.wait_until(lambda: count_links(simulation) == 1)
+    links, public_key = (
+        outsider.node.messenger._outsiders._links,
+        handheld.node.messenger.context.identity.public_key,
+    )
+    simulation.wait_until(lambda: links.find_reply_link(public_key), timeout_s=30)
+
+
 def test_reply_link_is_replaced_after_a_gateway_restart_and_ends_with_the_contact():
     simulation = create_simulation(outsider_count=1, relay_count=1)
     handheld, outsider = simulation.handhelds[0], simulation.outsiders[0]

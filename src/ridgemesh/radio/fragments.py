@@ -45,6 +45,13 @@ def fragment_packet(packet: Packet, payload_bytes_max: int) -> list[Packet]:
     ]
 
 
+def is_link_fragment(packet: Packet) -> bool:
+    try:
+        return packet.kind is PacketKind.FRAGMENT and split_fragment(packet).kind is PacketKind.LINK
+    except MalformedPacketError:
+        return False
+
+
 def split_fragment(packet: Packet) -> Fragment:
     try:
         kind, transfer_id, position = _HEADER.unpack_from(packet.payload)

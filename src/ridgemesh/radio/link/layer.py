@@ -22,6 +22,7 @@ from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.fragments import is_link_fragment
 from ridgemesh.radio.link.feedback import INDICATION_COPY_COUNT, Feedback, create_indication
 from ridgemesh.radio.link.queue import (
     AWAITS_PROOF_FLAG,
@@ -51,6 +52,7 @@ _PROOF_LEAD_S = 20.0  # A proof precedes its message at a relay if a gateway ove
 _RANKS: dict[int, int] = {
     PacketKind.PROOF: 1,
     PacketKind.OUTSIDER_PROOF: 1,
+    PacketKind.LINK: 1,  # The handshake of a reply link must not wait behind the flood that it escapes.
     PacketKind.ATTACH: 3,
     PacketKind.HEALTH: 3,
 }
@@ -97,9 +99,9 @@ def _has_frame_id(entry: QueueEntry, frame_ids: Sequence[bytes]) -> bool:
     return any(own_ids[index : index + ACK_BYTES] in frame_ids for index in range(0, len(own_ids), ACK_BYTES))
 
 
-def is_new_message(kind: int, is_upward: bool, is_emergency: bool) -> bool:
-    """Return whether a packet is routine new work, which a node with a long backlog refuses."""
-    return is_upward and kind in _NEW_MESSAGE_KINDS and not is_emergency
+def is_new_message(packet: Packet) -> bool:
+    """Return whether an upward packet is routine new work, which a node with a long backlog refuses."""
+    return packet.kind in _NEW_MESSAGE_KINDS and not (packet.is_emergency or is_link_fragment(packet))
 
 
 def rank_entry(entry: QueueEntry) -> int:
@@ -192,7 +194,7 @@ class LinkLayer:
         ]
 
     def _get_pause_end_s(self, entry: QueueEntry, next_hop: int) -> float:
-        is_paused = is_new_message(entry.kind, entry.is_upward, entry.is_emergency)
+        is_paused = entry.is_upward and is_new_message(self.queue.read_packet(entry))
         return self.message_pause_end_s if is_paused and self._context.is_relay(next_hop) else -math.inf
 
     def record_transmission(self, entries: Iterable[QueueEntry], frame_id: bytes, now_s: float) -> None:

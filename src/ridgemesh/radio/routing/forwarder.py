@@ -31,7 +31,7 @@ _STALLED_ATTEMPT_COUNT = 3
 
 
 def _is_new_message(hop: Hop) -> bool:
-    return is_new_message(hop.packet.kind, hop.is_upward, hop.packet.is_emergency)
+    return hop.is_upward and is_new_message(hop.packet)
 
 
 def _compute_key(packet: Packet, is_upward: bool, attempt_id: int, salt: int = 0) -> bytes:
