@@ -3,6 +3,7 @@
 import pytest
 from support.hubs import EMISSION_TIME_S, RawPeer, VirtualHarness
 
+from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.hub.federation import PEER_TIMEOUT_S, PeerState
 from ridgemesh.backbone.link import LinkData, accept_link, open_link
 from ridgemesh.backbone.packet import (
@@ -13,6 +14,7 @@ from ridgemesh.backbone.packet import (
     PacketType,
     create_path_request,
     create_tunnel_synthesis,
+    parse_packet,
 )
 
 
@@ -119,6 +121,29 @@ def test_client_cannot_send_peer_messages(hubs, links):
             )
     assert hubs[0].hub.drop_counts == {"malformed": 19}  # The other one is a HELLO with an unknown secret.
     assert not hubs[0].hub.federation.has_connection(client.stream.connection_id)
+
+
+def test_sender_is_warned_once_when_the_recipient_of_its_packet_has_a_new_route(hubs, links):
+    sender, old_owner = map(RawPeer, hubs)
+    sender.send_packets(create_tunnel_synthesis(hubs[0].create_identity(), hubs[0].random))
+    identity = old_owner.register_identity()
+    packet_hash = sender.send_data(identity.address).compute_hash()
+    hubs[0].advance_time(5)
+    assert sender.count_packets(context=Context.LOSS_WARNING) == 0
+    RawPeer(hubs[0]).send_announce(identity, EMISSION_TIME_S + 1)
+    hubs[0].advance_time(5)
+    assert sender.count_packets(context=Context.LOSS_WARNING, body=packet_hash[:16]) == 1
+
+
+def test_hub_in_the_minority_survives_a_tunnel_synthesis_from_a_peer():
+    harness = VirtualHarness(b"1" * 16, peer_count=2)
+    stream = harness.open_stream(is_peer=True)
+    harness.advance_time(PEER_TIMEOUT_S - 2)
+    stream.send_bytes(
+        encode_frame(create_tunnel_synthesis(harness.create_identity(), harness.random).encode())
+    )
+    packets = map(parse_packet, FrameSplitter().split_packets(stream.read_bytes()))
+    assert Context.MINORITY_WARNING in [packet.context for packet in packets]
 
 
 def test_lost_update_closes_the_connection(hubs, links):

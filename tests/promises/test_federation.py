@@ -7,8 +7,8 @@ from random import Random
 
 import pytest
 from support.federation import FAULTS, HUB_COUNT, FederatedBackbone
-from support.simulation import create_simulation
-from support.traffic import assert_two_way_contact
+from support.simulation import call_node, create_simulation
+from support.traffic import assert_two_way_contact, is_proven
 
 from ridgemesh.testbed.report.summary import compute_time_to_proof_s
 from ridgemesh.testbed.scenario.generator import create_send
@@ -57,6 +57,25 @@ def test_nodes_stay_on_the_last_remaining_hub():
     assert simulation.gateways[0].get_node_status()["uplink"]["connection_count"] == connection_count
 
 
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("hub_index", [0, 1])
+@pytest.mark.parametrize("is_outbound", [False, True])
+@pytest.mark.parametrize("is_direct", [False, pytest.param(True, marks=pytest.mark.slow)])
+def test_lxmf_packet_that_is_lost_with_a_hub_is_repeated(fault, hub_index, is_outbound, is_direct):
+    simulation, backbone = create_federated_simulation(
+        handheld_count=1, outsider_count=1, radio=FAST_RADIO, backbone={"announces_per_s": 0.1}
+    )
+    handheld, outsider = simulation.handhelds[0], simulation.outsiders[0]
+    outsider.host.backbones = backbone.backbones[1:] + backbone.backbones[:1]
+    simulation.advance_time(60)
+    assert_two_way_contact(simulation, handheld, outsider)
+    backbone.start_fault(fault, hub_index)
+    sender, recipient = (handheld, outsider) if is_outbound else (outsider, handheld)
+    send_message = sender.node.messenger.send_message
+    message = call_node(sender, send_message, recipient.address, "Status?", is_direct=is_direct)
+    simulation.wait_until(lambda: is_proven(sender, message.message_id), DELAY_MAX_S)
+
+
 @cache
 def measure_proof_times_s(seed, fault=None, hub_index=0):
     """Return each message's time to proof."""
@@ -90,27 +109,11 @@ def measure_proof_times_s(seed, fault=None, hub_index=0):
     return {(r.event.at_s, r.event.sender, r.event.recipient): compute_time_to_proof_s(r) for r in records}
 
 
-def measure_delay_max_s(seed, fault, hub_index, has_outsider):
-    expected_times_s, times_s = measure_proof_times_s(seed), measure_proof_times_s(seed, fault, hub_index)
-    assert max(times_s.values()) < math.inf
-    delay_s = max(
-        time_s - expected_times_s[key]
-        for key, time_s in times_s.items()
-        if any(name.startswith("outsider") for name in key[1:]) == has_outsider
-    )
-    print(f"{seed=} {fault=} {hub_index=} {has_outsider=} {delay_s=:.0f}")
-    return delay_s
-
-
 @pytest.mark.slow
 @pytest.mark.parametrize(("seed", "fault", "hub_index"), CASES)
-def test_failure_of_one_hub_loses_nothing_and_delays_no_proof_between_members_by_over_60_s(
-    seed, fault, hub_index
-):
-    assert measure_delay_max_s(seed, fault, hub_index, has_outsider=False) <= DELAY_MAX_S
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="only its sender repeats an LXMF packet that a hub has lost")
-def test_failure_of_one_hub_delays_no_proof_to_or_from_an_outsider_by_over_60_s():
-    assert all(measure_delay_max_s(*case, has_outsider=True) <= DELAY_MAX_S for case in CASES)
+def test_failure_of_one_hub_loses_nothing_and_delays_no_proof_by_over_60_s(seed, fault, hub_index):
+    expected_times_s, times_s = measure_proof_times_s(seed), measure_proof_times_s(seed, fault, hub_index)
+    assert max(times_s.values()) < math.inf
+    delay_s = max(time_s - expected_times_s[key] for key, time_s in times_s.items())
+    print(f"{seed=} {fault=} {hub_index=} {delay_s=:.0f}")
+    assert delay_s <= DELAY_MAX_S

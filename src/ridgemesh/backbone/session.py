@@ -30,6 +30,7 @@ from ridgemesh.backbone.packet import (
 )
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import UplinkPort
+from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.identity import Identity
 
 CONNECT_TIMEOUT_S = 5.0
@@ -69,6 +70,9 @@ class UplinkSession:
     `handle_ready(is_tunnel_restored, now_s)` is called each time `is_ready` becomes true. If
     `is_tunnel_restored` is false, the owner must replay every announce that it made for others.
 
+    `handle_loss(reply_address, now_s)` is called when a federated hub warns that it may have lost the packet
+    whose proof has `reply_address`, or the link with that id.
+
     `get_emission_time_s` returns Unix time, or any counter on a node without a clock. The session raises
     it above every emission time that it has sent or that a hub has returned.
 
@@ -87,6 +91,7 @@ class UplinkSession:
         get_emission_time_s: Callable[[], float] = lambda: 0,
         app_data: bytes = b"",
         is_paced: bool = False,
+        handle_loss: Callable[[bytes, float], None] = lambda reply_address, now_s: None,
     ) -> None:
         self.state = UplinkState.DISCONNECTED
         self.hub_index = 0
@@ -98,6 +103,7 @@ class UplinkSession:
         self._uplink = uplink
         self._random = random
         self._handle_ready = handle_ready
+        self._handle_loss = handle_loss
         self._get_emission_time_s = get_emission_time_s
         self._app_data = app_data
         self._emission_time_s = 0
@@ -145,6 +151,10 @@ class UplinkSession:
 
     def receive_own_announce(self, packet: BackbonePacket, now_s: float) -> None:
         """Handle an announce for this node's address. An unsolicited one costs no signature check."""
+        if packet.context == Context.LOSS_WARNING and packet.transport_id is None:
+            if len(packet.body) == ADDRESS_BYTES:
+                self._handle_loss(packet.body, now_s)
+            return
         if packet.context == Context.MINORITY_WARNING and packet.transport_id is None:
             self._penalty_ends_s[self.hub_index] = now_s + MINORITY_PENALTY_S
             if self.is_ready and self._deadline_s == math.inf:

@@ -19,6 +19,7 @@ class RefusalReason(IntEnum):
     QUOTA_EXCEEDED = 1
     STORAGE_FAILED = 2
     UNKNOWN_PREFIX = 3
+    ROUTE_LOST = 4  # The backbone may have lost the packet or its proof. `prefix` is of its hash or link id.
 
 
 class AnnounceRequest(NamedTuple):

@@ -105,6 +105,7 @@ class Boundary:
             handle_ready=self._handle_ready,
             now_s=now_s,
             is_paced=True,
+            handle_loss=lambda reply_address, now_s: self._outbound.report_lost_packet(reply_address, now_s),
         )
         channel = self.channel = PeerChannel(
             arena, identity, short_address, roster, district_key, self._session, random, now_s
@@ -281,6 +282,8 @@ class Boundary:
         if is_online:
             self._attachments.report_all_handhelds(True, now_s)
             self._router.dispatcher.repeat_packets(None, now_s)
+            if self._session.connection_count > 1:  # A restart erases which proofs have arrived.
+                self._outbound.report_lost_connection(now_s)
             self._paths.start_sweeps(now_s)
         else:
             self._paths.stop_sweeps(now_s)

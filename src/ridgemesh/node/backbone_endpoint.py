@@ -31,6 +31,8 @@ from ridgemesh.core.payloads import (
     LinkAccept,
     LinkData,
     LinkProof,
+    Refusal,
+    RefusalReason,
     parse_payload,
 )
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
@@ -86,6 +88,7 @@ class BackboneEndpointNode(EndpointNode):
             uplink=context.uplink,
             random=context.random,
             handle_ready=self._handle_ready,
+            handle_loss=self._handle_loss,
             get_emission_time_s=context.endpoint.get_utc_s,
             now_s=now_s,
             app_data=encode_app_data(context.display_name),
@@ -119,7 +122,11 @@ class BackboneEndpointNode(EndpointNode):
             self.updater.subscribe_to_keys(channel.set_district_keys)
             self._updates = BackboneExchange(self.updater, self._session)
 
+    def _handle_loss(self, prefix: bytes, now_s: float) -> None:
+        self.messenger.receive_payload(Refusal(RefusalReason.ROUTE_LOST, 0, prefix), now_s)
+
     def _handle_ready(self, is_tunnel_restored: bool, now_s: float) -> None:
+        self._handle_loss(b"", now_s)  # Proofs return only on the connection that has sent their packet.
         if self._updates:  # The outbox needs no call: it polls `can_reach`.
             self._updates.handle_uplink_ready(now_s)
         if self._transport:

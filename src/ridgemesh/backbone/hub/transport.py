@@ -16,6 +16,7 @@ from ridgemesh.backbone.announce import parse_announce
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.hub.federation import Federation
 from ridgemesh.backbone.hub.ingress import IngressLimiter
+from ridgemesh.backbone.hub.loss_monitor import LossMonitor, Route, WatchedPacket
 from ridgemesh.backbone.hub.tables import PATH_LIFETIME_S, AnnounceSchedule, DuplicateFilter, Path, PathTable
 from ridgemesh.backbone.link import limit_link_mtu, verify_link_proof
 from ridgemesh.backbone.packet import (
@@ -110,6 +111,8 @@ class Hub:
         self._connections: dict[int, _Connection] = {}
         self._table = PathTable()
         self.federation = Federation(peer_count, self._table, self._connections, random, send_bytes)
+        self._is_federated = peer_count > 0
+        self._losses = LossMonitor(self._find_route)
         self._schedule = AnnounceSchedule()
         self._packet_hashes = DuplicateFilter(500_000)
         self._path_request_tags = DuplicateFilter(32_000)
@@ -155,6 +158,8 @@ class Hub:
         self._tick_at_s = now_s + TICK_INTERVAL_S
         for connection_id in self.federation.handle_tick(now_s):
             self._abort_connection(connection_id, now_s)
+        for connection_id, reply_address in self._losses.pop_lost_packets(now_s):
+            self._send_warning(connection_id, Context.LOSS_WARNING, reply_address)
         rebroadcast_frames = []
         for entry in self._schedule.pop_due_announces(now_s):
             if entry.connection_id is None:
@@ -273,18 +278,21 @@ class Hub:
     def _route_by_path(
         self, connection_id: int, packet: BackbonePacket, packet_hash: bytes, now_s: float
     ) -> str | None:
+        is_link_request = packet.packet_type == PacketType.LINK_REQUEST
+        reply_address = compute_link_id(packet) if is_link_request else packet_hash
+        self._watch_packet(connection_id, reply_address, packet.destination, now_s)
         path = self.federation.select_path(packet.destination, connection_id)
         if path is None:
             return "no_path"
         path.expires_at_s = now_s + PATH_LIFETIME_S
-        if packet.packet_type == PacketType.LINK_REQUEST:
+        if is_link_request:
             link = _LinkEntry(
                 path,
                 (connection_id, packet.hop_count),
                 (path.connection_id, path.hop_count),
                 now_s + LINK_SETUP_TIMEOUT_PER_HOP_S * path.hop_count,
             )
-            insert_bounded(self._links, compute_link_id(packet), link, LINK_COUNT_MAX)
+            insert_bounded(self._links, reply_address, link, LINK_COUNT_MAX)
             packet = limit_link_mtu(packet, INTERFACE_MTU_BYTES)
         else:
             entry = _ReverseEntry(connection_id, path.connection_id, now_s + REVERSE_LIFETIME_S)
@@ -296,6 +304,7 @@ class Hub:
         entry = self._reverse_entries.pop(packet.destination, None)
         if entry is None or entry.recipient_connection_id != connection_id:
             return "no_reverse_entry"
+        self._losses.record_proof(WatchedPacket(entry.sender_connection_id, packet.destination))
         return self._forward_packet(entry.sender_connection_id, packet)
 
     def _route_link_packet(
@@ -313,8 +322,20 @@ class Hub:
             return "invalid_link_proof"
         if link.is_validated:
             link.expires_at_s = now_s + LINK_IDLE_TIMEOUT_S
+        if origin == link.initiator and packet.context == Context.NONE:
+            self._watch_packet(connection_id, packet.destination, link.path.announce.address, now_s)
         peer_connection_id, _ = link.initiator if origin == link.responder else link.responder
         return self._forward_packet(peer_connection_id, packet)
+
+    def _watch_packet(self, connection_id: int, reply_address: bytes, recipient: bytes, now_s: float) -> None:
+        if self._is_federated and self._connections[connection_id].session_address:
+            self._losses.watch_packet(WatchedPacket(connection_id, reply_address), recipient, now_s)
+
+    def _find_route(self, address: bytes) -> Route | None:
+        path = self.federation.select_path(address)
+        if path is None or path.connection_id not in self._connections:
+            return None
+        return path.connection_id, path.peer_link_count
 
     def _forward_packet(self, connection_id: int, packet: BackbonePacket) -> str | None:
         if connection_id not in self._connections:
@@ -336,11 +357,15 @@ class Hub:
 
     def _report_minority(self, connection_id: int, now_s: float) -> None:
         """Tell a ridgemesh node to prefer another hub, while this one is cut off from most of its peers."""
-        address = self._connections[connection_id].session_address
-        if address and self.federation.is_in_minority(now_s):
+        if self.federation.is_in_minority(now_s):
             # The body only brings the packet to the minimum size.
-            warning = BackbonePacket(PacketType.ANNOUNCE, address, b"\0", context=Context.MINORITY_WARNING)
-            self._forward_packet(connection_id, warning)
+            self._send_warning(connection_id, Context.MINORITY_WARNING, b"\0")
+
+    def _send_warning(self, connection_id: int, context: Context, body: bytes) -> None:
+        """No client can forge one, because every announce that a hub passes on has its transport id."""
+        if (connection := self._connections.get(connection_id)) and connection.session_address:
+            warning = BackbonePacket(PacketType.ANNOUNCE, connection.session_address, body, context=context)
+            self._send_bytes(connection_id, encode_frame(warning.encode()))
 
     def _schedule_rebroadcast(self, path: Path, now_s: float) -> None:
         due_s = now_s + self._random.uniform(0, REBROADCAST_JITTER_S)

@@ -33,6 +33,7 @@ _PATH_REQUESTER_COUNT_MAX = 4
 _PATH_REQUEST_RETRY_S = 30
 # At least 900 s. By then a handheld has sent on an accepted link, which renews it, or has discarded it.
 _ACCEPTED_LINK_TICKS = 4
+_RECENT_REPLY_TICKS = REPLY_LIFETIME_TICKS - 1  # The sender of an older packet has retried by itself.
 
 
 def list_requester_keys(address: bytes) -> list[bytes]:
@@ -102,6 +103,21 @@ class OutboundForwarder:
             # Meanwhile, its prefix can have become ambiguous or its recipient can have been revoked.
             with suppress(MentionRefusedError, MalformedPacketError):
                 self._send_packet(packet, now_s)
+
+    def report_lost_packet(self, reply_address: bytes, now_s: float) -> None:
+        """Tell the handheld that awaits a proof or link traffic at `reply_address`, if there is one."""
+        for kind in EntryKind.PROOF, EntryKind.LINK:
+            entry = self._whitelist.get_reply(kind, reply_address)
+            if entry and not entry.is_answered and entry.lifetime_ticks >= _RECENT_REPLY_TICKS:
+                reason, prefix = payloads.RefusalReason.ROUTE_LOST, reply_address[: payloads.PREFIX_BYTES]
+                packet = payloads.create_inbound_packet(entry.handheld, payloads.Refusal(reason, 0, prefix))
+                self._router.send_to_handheld(packet, now_s)
+
+    def report_lost_connection(self, now_s: float) -> None:
+        """A hub returns proofs and link traffic only on the connection that has sent their packet."""
+        for kind in EntryKind.PROOF, EntryKind.LINK:
+            for reply_address, _ in self._whitelist.iterate_replies(kind):
+                self.report_lost_packet(reply_address, now_s)
 
     def send_keepalives(self) -> None:
         for link_id, entry in self._whitelist.iterate_replies(EntryKind.LINK):

@@ -1,5 +1,6 @@
 """LXMF, used whenever either end is outside the roster."""
 
+import heapq
 import math
 from collections.abc import Callable
 from typing import NamedTuple
@@ -65,6 +66,7 @@ class LxmfEndpoint:
         self._assembler = PartAssembler(context.profile.reassembly_count_max)
         self._unverified: dict[bytes, _Reception] = {}
         self._proof_times_s: dict[bytes, float] = {}
+        self._repair_times_s: list[float] = []  # A heap.
         self._timer_s = math.inf
 
     def encode_message(
@@ -105,22 +107,32 @@ class LxmfEndpoint:
                 self._receive_link_payload(payload, now_s)
             case payloads.Refusal(payloads.RefusalReason.UNKNOWN_PREFIX, _, prefix):
                 self._continue_transfers(b"", lambda transfer: transfer.handle_unknown_prefix(prefix), now_s)
+            case payloads.Refusal(payloads.RefusalReason.ROUTE_LOST, _, prefix):
+                self._schedule_repairs(prefix)
             case payloads.Refusal(_, retry_after_s, prefix):
                 self._outbox.handle_refusal(prefix, retry_after_s, now_s)
                 self.keys.handle_refusal(prefix, retry_after_s, now_s)
 
     def get_timer(self) -> float:
-        return min(self._timer_s, self._links.timer_s, self._reply_links.timer_s)
+        return min(self._timer_s, self._links.timer_s, self._reply_links.timer_s, *self._repair_times_s[:1])
 
     def handle_timer(self, now_s: float) -> None:
         self._links.handle_timer(now_s)
         self._reply_links.handle_timer(now_s)
+        while self._repair_times_s and self._repair_times_s[0] <= now_s:
+            heapq.heappop(self._repair_times_s)
+            self._continue_transfers(b"", lambda transfer: transfer.handle_repair_timer(now_s), now_s)
         if now_s < self._timer_s:
             return
         receptions = self._select_recent_receptions(now_s)
         for reception in receptions.values():
             self.keys.request_key(reception.message.source, False, now_s)
         self._timer_s = now_s + POLL_INTERVAL_S if receptions else math.inf
+
+    def _schedule_repairs(self, prefix: bytes) -> None:
+        for _, transfer in self._outbox.find_transfers((b"",)):
+            if isinstance(transfer, OutsiderTransfer) and (due_s := transfer.schedule_repair(prefix)):
+                heapq.heappush(self._repair_times_s, due_s)
 
     def _select_recent_receptions(self, now_s: float) -> dict[bytes, _Reception]:
         """An older message causes no more lookups, but awaits a late answer until its room is needed."""
@@ -244,6 +256,6 @@ class LxmfEndpoint:
             if now_s - time_s < PROOF_INTERVAL_MIN_S
         }
         if reception.message.message_id not in self._proof_times_s:
-            self._proof_times_s[reception.message.message_id] = now_s
+            self._proof_times_s[reception.message.message_id] = reception.received_at_s
             proof = payloads.OutboundProof(packet_hash[:ADDRESS_BYTES], context.identity.sign(packet_hash))
             self._send_reply(payloads.create_outbound_packet(context.short_address, proof), now_s)

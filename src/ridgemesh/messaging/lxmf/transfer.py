@@ -1,5 +1,7 @@
 """The attempts for one outgoing LXMF message."""
 
+import math
+
 from ridgemesh.backbone.link import Link, LinkState
 from ridgemesh.backbone.lxmf import STAMP_COST_MAX, LxmfMessage, generate_stamp, parse_message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
@@ -28,6 +30,8 @@ _LATE_ATTEMPT_COUNT = 3
 # A gateway announces its handhelds with a hop count that covers the radio's round trip and repairs.
 _TIMEOUT_PER_HOP_S = 4.0
 _HOP_COUNT_MAX = 24
+# A gateway and a recipient take an earlier copy for one of a stock client's retries, and may ignore it.
+_REPAIR_DELAY_S = 38.0
 
 
 def encode_transfer(parts: list[LxmfMessage], is_direct: bool) -> bytes:
@@ -65,6 +69,9 @@ class OutsiderTransfer:
         self._reply_link: Link | None = None  # The same, if the recipient opened it.
         self._is_prefixed = False  # The last attempt was a `PrefixedData`.
         self._is_prefix_refused = False
+        self._reply_address: bytes | None = None  # The packet hash or link id of the last attempt.
+        self._attempted_at_s = math.inf
+        self._repair_at_s = math.inf
 
     def prepare_attempt(self, now_s: float) -> PendingReason | None:
         if self._context.is_revoked(self._message.recipient):  # The roster lacked it at submission.
@@ -83,6 +90,7 @@ class OutsiderTransfer:
             self._part_index = 0  # A recipient that lost earlier parts does not prove the last one.
         packets = self._create_packets(peer, now_s)
         self._attempt_count += 1
+        self._attempted_at_s, self._repair_at_s = now_s, math.inf
         is_late = self._attempt_count >= _LATE_ATTEMPT_COUNT and not self._message.is_emergency
         size_bytes = sum(len(packet.payload) for packet in packets)
         self.timeout_extension_s = size_bytes * (_LATE_TIMEOUT_PER_BYTE_S if is_late else _TIMEOUT_PER_BYTE_S)
@@ -90,6 +98,13 @@ class OutsiderTransfer:
             hop_count = min(self._keys.get_hop_count(peer.address), _HOP_COUNT_MAX)
             self.timeout_extension_s += hop_count * _TIMEOUT_PER_HOP_S
         return packets
+
+    def schedule_repair(self, prefix: bytes) -> float | None:
+        """Return when to repeat the last attempt, if it is news that its `prefix` may have been lost."""
+        if self._reply_address is None or not self._reply_address.startswith(prefix):
+            return None
+        self._reply_address, self._repair_at_s = None, self._attempted_at_s + _REPAIR_DELAY_S
+        return self._repair_at_s
 
     # Each `handle_` method returns whether the next attempt can start without a timeout.
 
@@ -104,6 +119,13 @@ class OutsiderTransfer:
         if link is not self._link:
             return False
         self._link = None
+        return True
+
+    def handle_repair_timer(self, now_s: float) -> bool:
+        if now_s < self._repair_at_s:
+            return False
+        self._repair_at_s = math.inf
+        self._attempt_count = max(0, self._attempt_count - 1)  # The loss says nothing about the token mode.
         return True
 
     def handle_unknown_prefix(self, prefix: bytes) -> bool:
@@ -131,6 +153,7 @@ class OutsiderTransfer:
         return self._create_link_packets(link, peer)
 
     def _create_link_packets(self, link: Link, peer: Peer) -> list[Packet]:
+        self._reply_address = link.link_id
         is_active = link.state is LinkState.ACTIVE
         packet_hash = link.send_data(self._stamp_part(peer).encode_direct()) if is_active else None
         packets = self._links.pop_packets(self._message.is_emergency)
@@ -145,7 +168,8 @@ class OutsiderTransfer:
         iv_key = context.roster.authority_public_key if context.roster and context.profile.is_radio else None
         body = encrypt_to_identity(peer.public_key, plaintext, token_mode, context.random, ratchet, iv_key)
         payload = self._shorten_data(peer, body) if iv_key else payloads.OutboundData(peer.address, body)
-        self._record_attempt(BackbonePacket(PacketType.DATA, peer.address, body).compute_hash(), token_mode)
+        self._reply_address = BackbonePacket(PacketType.DATA, peer.address, body).compute_hash()
+        self._record_attempt(self._reply_address, token_mode)
         return payloads.create_outbound_packet(context.short_address, payload, self._message.is_emergency)
 
     def _shorten_data(self, peer: Peer, body: bytes) -> payloads.Payload:

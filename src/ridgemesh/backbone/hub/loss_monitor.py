@@ -1,0 +1,49 @@
+"""Finds the packets that a federation may have lost, so that their senders need not wait for a timeout.
+
+A proof returns the way that its packet came. If the route to the recipient changes soon after a packet, one
+of them may therefore have been lost with a peer hub, a peer link or the recipient's connection.
+"""
+
+from collections import OrderedDict
+from collections.abc import Callable
+from functools import cache
+from typing import NamedTuple
+
+from ridgemesh.core.bounded import insert_bounded
+
+Route = tuple[int, int]  # The connection id, and the number of peer links to the recipient's hub.
+
+_WATCH_DURATION_S = 120.0  # A sender's own timeout follows soon after.
+_PACKET_COUNT_MAX = 20_000
+
+
+class WatchedPacket(NamedTuple):
+    sender_connection_id: int
+    reply_address: bytes  # The truncated hash of a single packet, or the id of a link.
+
+
+class LossMonitor:
+    """`find_route(address)` returns None while there is no working route."""
+
+    def __init__(self, find_route: Callable[[bytes], Route | None]) -> None:
+        self._find_route = find_route
+        # The recipient, its route when the packet was sent, and the end of the watch.
+        self._packets: OrderedDict[WatchedPacket, tuple[bytes, Route | None, float]] = OrderedDict()
+
+    def watch_packet(self, packet: WatchedPacket, recipient: bytes, now_s: float) -> None:
+        value = recipient, self._find_route(recipient), now_s + _WATCH_DURATION_S
+        insert_bounded(self._packets, packet, value, _PACKET_COUNT_MAX)
+
+    def record_proof(self, packet: WatchedPacket) -> None:
+        self._packets.pop(packet, None)
+
+    def pop_lost_packets(self, now_s: float) -> list[WatchedPacket]:
+        """Return each packet once, as soon as its recipient has a working route that it did not take."""
+        find_route, lost_packets = cache(self._find_route), []
+        for packet, (recipient, route, expires_at_s) in list(self._packets.items()):
+            if find_route(recipient) not in (None, route):
+                lost_packets.append(packet)
+            elif now_s < expires_at_s:
+                continue
+            del self._packets[packet]
+        return lost_packets
