@@ -206,8 +206,9 @@ class MemberChannel:
         return self._send_packet(BackbonePacket(PacketType.DATA, address, body))
 
     def _get_pairwise_key(self, peer: Member) -> bytes:
-        key = self._keys.get_value(peer.short_address) or derive_pairwise_key(self._identity, peer.public_key)
-        self._keys.set_value(peer.short_address, key)
+        if (key := self._keys.get_value(peer.short_address)) is None:
+            key = derive_pairwise_key(self._identity, peer.public_key)
+            self._keys.set_value(peer.short_address, key)
         return key
 
 

@@ -95,6 +95,12 @@ def _select_short_addresses(data: bytes | mmap, index_offset: int, role: Role) -
 
 
 @cache_in_simulation(MEMBER_COUNT_MAX)
+def _bisect_index(data: bytes | mmap, start_offset: int, end_offset: int, address: bytes) -> int:
+    offsets = range(start_offset, end_offset, INDEX_ENTRY.size)
+    return bisect_left(offsets, address, key=lambda offset: data[offset : offset + ADDRESS_BYTES])
+
+
+@cache_in_simulation(MEMBER_COUNT_MAX)
 def _parse_record(record: bytes, short_address: int) -> Member:
     address, public_key, role, is_revoked, call_sign, team = MEMBER_RECORD.unpack(record)
     call_sign, team = call_sign.rstrip(b"\0").decode(), team.rstrip(b"\0").decode()
@@ -309,8 +315,7 @@ class Roster:
         return self._data[self.log_offset : -SIGNATURE_BYTES : CHANGE_LOG_ENTRY.size]
 
     def _search_index(self, address: bytes) -> int:
-        data, offsets = self._data, range(self.index_offset, self.index_end, INDEX_ENTRY.size)
-        return bisect_left(offsets, address, key=lambda offset: data[offset : offset + ADDRESS_BYTES])
+        return _bisect_index(self._data, self.index_offset, self.index_end, address)
 
     def _find_short_address(self, address: bytes) -> int:
         """Return 0 if `address` is unlisted."""

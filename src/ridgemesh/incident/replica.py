@@ -7,6 +7,7 @@ announcement that only repeats others' entries waits longer. journal/incident-lo
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from enum import StrEnum
@@ -38,6 +39,7 @@ _JOIN_TIMEOUT_S = 120.0  # Proofs must resume even if the transfers never end.
 _CHANGE_DELAY_RANGE_S = (0.05, 1.0)
 _PROMPT_REPETITION_PEER_COUNT_MAX = 20  # With more, the delay grows with the square, as the traffic would.
 _ANNOUNCED_BYTES_MAX = DATA_BYTES_MAX - 9  # Leaves room for a second digest.
+_RECENT_BODY_COUNT = 16  # One announcement of the shortest entries.
 _LAG_S_MAX = 2.0  # A current log stays so while it fetches the latest change.
 
 
@@ -69,6 +71,8 @@ class Replica:
         self._change_count = self._log.change_count
         self._log_checked_at_s = now_s
         self._awaited_digest: int | None = None  # The last announced head that this log lacked.
+        # Saved entries, which concurrent announcements repeat.
+        self._recent_bodies: deque[bytes] = deque(maxlen=_RECENT_BODY_COUNT)
         self._announce_at_s = math.inf
         self._last_error: str | None = None
         self._start_join(_UPLINK_TIMEOUT_S, now_s)
@@ -193,7 +197,9 @@ class Replica:
     def _receive_announcement(self, peer: int, announcement: Announcement, now_s: float) -> None:
         if announcement.bodies:
             with self._record_errors():  # On a full disk, the log must still be known to lack them.
-                self._merge_entries(announcement.bodies)
+                bodies = [body for body in announcement.bodies if body not in self._recent_bodies]
+                self._merge_entries(bodies)
+                self._recent_bodies += bodies
                 self._fetcher.record_merged_range(peer, announcement.digests[-1], announcement.digests[0])
         head = self._log.read_head()
         self._fetcher.add_target(peer, announcement.digests, now_s)
