@@ -1,13 +1,17 @@
 """The header and the banners tell the truth about the node and its messages."""
 
+import hmac
 import time
 
 import pytest
 from playwright.sync_api import expect
 from support.browser import click_button, click_link, send_text
 from support.inboxes import add_inbox_messages
+from support.processes import bind_socket
 
+from ridgemesh.daemon.devices.kiss import encode_kiss_frame
 from ridgemesh.messaging.model import Notice, NoticeKind
+from ridgemesh.radio.wire.frame import TAG_BYTES
 
 pytestmark = pytest.mark.browser
 
@@ -33,6 +37,22 @@ def test_text_is_not_transmitting_without_a_radio(district, open_console, device
     click_link(page, "Base")
     send_text(page, "Radio check")
     expect(page.locator(".message")).to_contain_text("PendingThe radio is not connected", timeout=15_000)
+
+
+def test_frame_of_the_previous_radio_protocol_raises_a_banner(start_node, open_console, device):
+    solicitation = bytes.fromhex("0040f10600009d93e737")
+    key = hmac.digest(bytes(range(32)), b"ridgemesh radio frame 1", "sha256")
+    frame = solicitation + hmac.digest(key, b"\0" + solicitation, "sha256")[:TAG_BYTES]
+    with bind_socket() as modem:
+        modem.listen()
+        page = open_console(start_node("Team 1", modem.getsockname()[1])[1], device)
+        with modem.accept()[0] as connection:
+            expect(page.locator("#link-state")).to_have_text("No gateway")
+            expect(page.locator("#warnings")).not_to_contain_text("older release")
+            connection.sendall(encode_kiss_frame(0, frame))
+            expect(page.locator("#warnings")).to_contain_text("older release")
+            click_button(page, "Dismiss")
+            expect(page.locator("#warnings")).not_to_contain_text("older release")
 
 
 def test_cancellation_that_has_not_left_is_shown_as_undelivered(
