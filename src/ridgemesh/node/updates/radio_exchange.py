@@ -27,6 +27,7 @@ _RESPONSE_AIRTIME_SHARE = 0.3
 _ROUTER_WINDOW_S = 3.0
 _HANDHELD_WINDOW_MIN_S = 10.0
 _EXPEDITED_WINDOW_S = 45.0  # A cell of 20 handhelds needs this long for its key grants.
+_ROUTER_PRIORITY_S = 12.0  # An advertisement and the exchange that it causes.
 _WINDOW_PER_MEMBER_S = 1.5
 _WINDOW_MAX_S = KEY_SWITCH_AGE_S / 2
 _RETRY_WINDOW_SHARE = 0.15
@@ -72,6 +73,8 @@ class RadioExchange:
         self._advertisement_due_s = self._request_due_s = self._response_due_s = math.inf
         self._reports_due_s = math.inf
         self._trigger_allowed_s = self._response_allowed_s = self._reports_allowed_s = now_s
+        self._newest_version = self._advertised_version
+        self._router_priority_end_s = -math.inf
         self._server = _NO_ADDRESS
         self._server_margin_db = 0.0
         self._is_key_obsolete = False  # A neighbor sends with a key that this node lacks.
@@ -123,7 +126,18 @@ class RadioExchange:
             self.handle_stale_neighbor(frame.sender, now_s)
         elif message.message_type == MessageType.REQUEST and is_addressed:
             self._schedule_response(frame.sender, message, now_s)
+        if self._is_handheld:
+            self._yield_to_routers(frame.sender, int.from_bytes(body[:_ADDRESS_BYTES]), message, now_s)
         self._update_due_time()
+
+    def _yield_to_routers(self, sender: int, target: int, message: UpdateMessage, now_s: float) -> None:
+        """Delay expedited requests while relays fetch a version, because their subtrees wait for it."""
+        roles = map(self._membership.roster.get_role, (sender, target))
+        if message.version > self._newest_version or all(role in ROUTER_ROLES for role in roles):
+            self._newest_version = max(self._newest_version, message.version)
+            self._router_priority_end_s = now_s + _ROUTER_PRIORITY_S * self._time_scale
+        if now_s < self._updater.expedited_until_s and self._request_due_s < self._router_priority_end_s:
+            self._request_due_s = self._router_priority_end_s + self._draw_delay_s(0, _EXPEDITED_WINDOW_S)
 
     def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
         roster = self._membership.roster
@@ -239,7 +253,8 @@ class RadioExchange:
 
     def _handle_change(self, now_s: float) -> None:
         if now_s < self._updater.expedited_until_s and self._request_due_s < math.inf:
-            due_s = now_s + self._draw_delay_s(0, _EXPEDITED_WINDOW_S) + self._draw_request_backoff_s()
+            start_s = max(now_s, self._router_priority_end_s)
+            due_s = start_s + self._draw_delay_s(0, _EXPEDITED_WINDOW_S) + self._draw_request_backoff_s()
             self._request_due_s = min(self._request_due_s, due_s)
             self._update_due_time()
         is_new = self._updater.version != self._advertised_version
