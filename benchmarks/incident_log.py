@@ -4,6 +4,7 @@ Usage: incident_log.py [COORDINATOR_COUNT [LATENCY_S]]
 LATENCY_S delays each direction of each coordinator's connection to the hub.
 """
 
+import operator
 import os
 import shutil
 import statistics
@@ -20,6 +21,7 @@ from support.processes import wait_until
 
 HANDHELD_COUNT = 600
 ITEM_COUNT = 10
+ABSENT_COUNT = 3
 
 
 def measure_delay_s(coordinators, index, text):
@@ -31,6 +33,33 @@ def measure_delay_s(coordinators, index, text):
     return time.monotonic() - start_s
 
 
+def read_cpu_times_s(coordinators):
+    return [
+        int(Path(f"/proc/{node.process.pid}/schedstat").read_text().split()[0]) / 1e9 for node in coordinators
+    ]
+
+
+def measure_callout(coordinators):
+    """Print the time until every coordinator has the row of each member."""
+    member_count = HANDHELD_COUNT + len(coordinators) - 1
+    start_s, start_cpu_times_s = time.monotonic(), read_cpu_times_s(coordinators)
+    request = {"text": "Meet at base", "is_to_everyone": True, "is_callout": True}
+    notice_id = coordinators[0].client.send_group_message(request)["notice_id"]
+    for coordinator in coordinators:
+        wait_until(
+            lambda client=coordinator.client: any(
+                (group["notice_id"], group["member_count"]) == (notice_id, member_count)
+                for group in client.list_group_messages()
+            )
+        )
+    elapsed_s = time.monotonic() - start_s
+    author_s, *peers_s = map(operator.sub, read_cpu_times_s(coordinators), start_cpu_times_s)
+    print(
+        f"call-out with all its members: {elapsed_s:.2f} s;"
+        f" CPU {author_s:.2f} s at the author, {statistics.median(peers_s):.2f} s at the median peer"
+    )
+
+
 def main(coordinator_count=20, latency_s=None):
     with tempfile.TemporaryDirectory() as directory, ExitStack() as resources:
         coordinators, senders = provision_coordinators(
@@ -38,7 +67,8 @@ def main(coordinator_count=20, latency_s=None):
         )
         utc_s = int(time.time())
         history = create_position_entries(senders, range(utc_s - 12 * 3600, utc_s, 600))
-        online, absent = coordinators[:-3], coordinators[-3:]
+        online_count = max(1, coordinator_count - ABSENT_COUNT)
+        online, absent = coordinators[:online_count], coordinators[online_count:]
         online[0].add_entries(history)
         for coordinator in online[1:]:
             shutil.copytree(
@@ -46,7 +76,10 @@ def main(coordinator_count=20, latency_s=None):
             )
         for coordinator in online:
             coordinator.start_node()
-        wait_for_equal_logs(online)
+        if online_count > 1:
+            wait_for_equal_logs(online)
+        else:
+            wait_until(lambda: online[0].get_log_status()["state"] == "alone")
         for coordinator in absent:
             start_s = time.monotonic()
             coordinator.start_node()
@@ -57,22 +90,9 @@ def main(coordinator_count=20, latency_s=None):
             indexes = range(first_index, first_index + ITEM_COUNT)
             delays_s = [measure_delay_s(coordinators, index, text) for index in indexes]
             print(f"{len(text)} bytes: median {statistics.median(delays_s):.2f} s, max {max(delays_s):.2f} s")
-        start_s = time.monotonic()
-        online[0].client.send_group_message(
-            {"text": "Meet at base", "is_to_everyone": True, "is_callout": True}
-        )
-        for coordinator in coordinators:
-            wait_until(coordinator.client.list_group_messages)
-        print(f"call-out: {time.monotonic() - start_s:.2f} s")
-        for coordinator in coordinators:
-            wait_until(
-                lambda client=coordinator.client: any(
-                    group["member_count"] == HANDHELD_COUNT + coordinator_count - 1
-                    for group in client.list_group_messages()
-                )
-            )
-        print(f"call-out with all its members: {time.monotonic() - start_s:.2f} s")
-        wait_for_equal_logs(coordinators)
+        for _ in range(3):
+            measure_callout(coordinators)
+            wait_for_equal_logs(coordinators)
         print(
             "dropped writes:",
             sum(node.client.get_status()["daemon"]["dropped_uplink_write_count"] for node in coordinators),

@@ -201,7 +201,7 @@ def measure_node(layout, process, peer):
         "conversations",
         "positions",
         "sos list",
-        "export --member rescuer-99",
+        "export --member rescuer-9",
     ):
         print_timing(f"`ridgemesh {command}`", partial(read_command_output, layout, command))
     for path in (

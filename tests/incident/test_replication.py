@@ -364,6 +364,16 @@ def test_concurrent_entries_cost_one_datagram_for_each_peer(monkeypatch):
     assert receive_datagram.call_count < 1.5 * entry_count * (len(simulation.coordinators) - 1)
 
 
+def test_no_batch_is_sent_while_the_uplink_is_congested():
+    simulation, source, absent = start_slow_catch_up(0.01)
+    is_congested = source.node.replica._server._is_uplink_congested = Mock(return_value=True)
+    simulation.wait_until(lambda: is_congested.called)
+    simulation.advance_time(1)
+    assert get_log(absent).read_head().row_id == 0
+    is_congested.return_value = False
+    simulation.wait_until(lambda: get_log(absent).read_head().row_id == 1000, timeout_s=5)
+
+
 def test_log_is_not_current_if_its_only_source_stops_during_the_transfer():
     simulation, source, absent = start_slow_catch_up(0.3)
     simulation.wait_until(lambda: get_log(absent).read_head().row_id)

@@ -262,6 +262,9 @@ class SessionDriver:
         self.attempt_count += 1
         self._hub_index = hub_index
 
+    def is_congested(self):
+        return False
+
     def poll_hub(self, hub_index):
         return hub_index not in self.failing_poll_hub_indexes
 

@@ -106,6 +106,9 @@ class UplinkPort(Protocol):
     @property
     def hub_count(self) -> int: ...
 
+    def is_congested(self) -> bool:
+        """Return whether the socket's buffer is full, so that a few more writes would be dropped."""
+
     def open_connection(self, hub_index: int) -> None:
         """Abandon any connection and start a new one.
 

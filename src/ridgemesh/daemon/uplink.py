@@ -86,6 +86,10 @@ class TcpUplink:
     def hub_count(self) -> int:
         return len(self._hubs)
 
+    def is_congested(self) -> bool:
+        transport = self._connection and self._connection.transport
+        return bool(transport and transport.get_write_buffer_size())
+
     def get_connected_hub(self) -> str | None:
         connection = self._connection
         if connection is None or connection.transport is None or connection.is_closed:

@@ -56,6 +56,7 @@ class Replica:
         self,
         messenger: IncidentMessenger,
         send_datagram: Callable[[int, bytes, float], None],
+        is_uplink_congested: Callable[[], bool],
         now_s: float,
     ) -> None:
         context = messenger.context
@@ -65,7 +66,7 @@ class Replica:
         self._roster = context.roster
         self._log = messenger.log
         self._send_datagram = send_datagram
-        self._server = BatchServer(self._log, self._send_message)
+        self._server = BatchServer(self._log, self._send_message, is_uplink_congested)
         self._fetcher = BatchFetcher(self._log, self._send_message, self._merge_entries)
         self._announced = self._log.read_head()  # The last head that any coordinator announced.
         self._change_count = self._log.change_count

@@ -23,10 +23,10 @@ _TIMEOUT_MIN_S = 2.0
 _ROUND_TRIP_S_MAX = 10.0  # The member channel cannot open a session over a slower path.
 _ATTEMPT_COUNT_MAX = 3
 _CURSOR_COUNT_MAX = 4  # In one request.
-# In fragments. A burst leaves room in the uplink's socket buffer, and is also the size of a batch.
+# In fragments. A burst is the work of one timer, and is also the size of a batch.
 _BURST_SIZE = 48
 _WINDOW_SIZE_MIN = 4
-_FRAGMENT_INTERVAL_S = 0.002  # The mean, for all requesters together.
+_FRAGMENT_INTERVAL_S = 0.00025  # The mean, for all requesters together.
 # A request's id is its sender's clock, so even the response to an abandoned request gives a round-trip time.
 _ID_TICKS_PER_S = 1_000_000
 _ID_COUNT = 2**32
@@ -35,10 +35,13 @@ SendMessage = Callable[[int, IncidentMessage, float], None]
 
 
 class BatchServer:
-    """Paces its fragments, because a full socket buffer would drop proofs too."""
+    """Pauses while the uplink is congested, because a full write buffer would drop proofs too."""
 
-    def __init__(self, log: IncidentLog, send_message: SendMessage) -> None:
+    def __init__(
+        self, log: IncidentLog, send_message: SendMessage, is_uplink_congested: Callable[[], bool]
+    ) -> None:
         self._log = log
+        self._is_uplink_congested = is_uplink_congested
         self._send_message = send_message
         self._responses: dict[int, Iterator[BatchFragment]] = {}  # By peer, in order of service.
         self._next_burst_s = -math.inf
@@ -57,6 +60,9 @@ class BatchServer:
         self._next_burst_s = now_s
         for _ in range(_BURST_SIZE):
             if not self._responses:
+                return
+            if self._is_uplink_congested():
+                self._next_burst_s = now_s + _BURST_SIZE * _FRAGMENT_INTERVAL_S
                 return
             peer = next(iter(self._responses))
             response = self._responses.pop(peer)

@@ -109,7 +109,9 @@ class BackboneEndpointNode(EndpointNode):
                 random=context.random,
                 now_s=now_s,
             )
-            replica = self.replica = Replica(self.messenger, self._send_incident_message, now_s)
+            replica = self.replica = Replica(
+                self.messenger, self._send_incident_message, context.uplink.is_congested, now_s
+            )
             self._transport = MemberTransport(
                 channel,
                 context.random,

@@ -179,6 +179,9 @@ class SimulatedHost:
         self.close_connection()
         self._connection = self.backbones[hub_index].open_connection(self.name, self)
 
+    def is_congested(self) -> bool:
+        return False  # The model has no send buffer.
+
     def poll_hub(self, hub_index: int) -> bool:
         was_reachable = self._hub_poll_results.get(hub_index, False)
         self._hub_poll_results[hub_index] = not self.backbones[hub_index].is_silent(self.name)
