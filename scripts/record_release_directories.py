@@ -25,7 +25,9 @@ def record_district(directory: Path, command: list[str]) -> None:
         return subprocess.check_output([*command, *arguments], cwd=directory, text=True)
 
     def start_command(*arguments: str) -> subprocess.Popen[str]:
-        process = subprocess.Popen([*command, *arguments], cwd=directory, stderr=subprocess.PIPE, text=True)
+        # 9cc69d4 has no `channel`, so that comes from this checkout.
+        program = [sys.executable, "-m", "ridgemesh"] if arguments[0] == "channel" else command
+        process = subprocess.Popen([*program, *arguments], cwd=directory, stderr=subprocess.PIPE, text=True)
         processes.callback(process.wait)
         processes.callback(process.kill)  # It leaves a write-ahead log, as a power loss does.
         return process
@@ -64,6 +66,17 @@ def record_district(directory: Path, command: list[str]) -> None:
     (directory / "district" / "recorded_at_s").write_text(f"{time.time()}\n")
 
 
+def record_exchanged_files(directory: Path, command: list[str]) -> None:
+    """Add the formats that users keep outside node directories."""
+    for name, arguments in {
+        "base.card": "card district/nodes/base/identity.key Base --role coordinator",
+        "saddle.card": "card district/nodes/saddle/identity.key Saddle --role relay",
+        "scenario.json": "scenario --handhelds 6 --relays 2 --gateways 1 --outsiders 1 --load 10",
+    }.items():
+        output = subprocess.check_output([*command, *arguments.split()], cwd=directory)
+        (directory / "district" / name).write_bytes(output)
+
+
 def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
     member.uid = member.gid = 0
     member.uname = member.gname = ""
@@ -73,6 +86,7 @@ def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
 def main(output_path: str, *command: str) -> None:
     with tempfile.TemporaryDirectory() as directory:
         record_district(Path(directory), list(command))
+        record_exchanged_files(Path(directory), list(command))
         with tarfile.open(output_path, "w:xz") as archive:
             archive.add(Path(directory, "district"), "district", filter=remove_owner)
 

@@ -18,11 +18,22 @@ import pytest
 from support.commands import run_hub, run_line
 from support.processes import RUN_WITH_CLOCK_ERROR, start_command, start_process, wait_until
 
+from ridgemesh.backbone.announce import parse_announce
+from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.roster_format import ROSTER_MAGIC
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.flash import FileFlash
+from ridgemesh.gateway.paths.announce_store import AnnounceStore
+from ridgemesh.gateway.whitelist.entries import EntryKind
+from ridgemesh.gateway.whitelist.journal import Journal
+from ridgemesh.messaging.delivery.records import parse_message_record
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.recovery import prepare_database
+from ridgemesh.provisioning.cards import CARD_PREFIX, parse_card
+from ridgemesh.provisioning.update_file import read_update_file
+from ridgemesh.testbed.scenario.model import load_scenario
 
 NODES_DIRECTORY = Path("district/nodes")
 
@@ -32,6 +43,7 @@ def district(request, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with tarfile.open(request.param) as archive:
         archive.extractall(filter="tar")
+    return request.param.name[:7]
 
 
 def query_database(name, query):
@@ -49,6 +61,52 @@ def test_every_directory_loads_and_keeps_its_messages(district):
             assert pending_text in [message.content for message in store.list_outbox(status="pending")]
             assert all(message.proof.verify_signature() for message in store.list_outbox(status="delivered"))
             assert len(store.list_inbox()) == {"alpha-1": 1, "base": 3}[name]
+        assert (
+            prepare_database(nodes[name].layout.database) is None
+        )  # The upgraded schema is the expected one.
+
+
+def test_recordings_cover_the_released_format_versions(district):
+    roster = Path("district/roster.bin").read_bytes()
+    card = Path("district/base.card").read_text()
+    versions = (
+        query_database("base", "PRAGMA user_version")[0][0],
+        roster[len(ROSTER_MAGIC)],
+        int(card[len(CARD_PREFIX)]),
+    )
+    assert versions == {"9cc69d4": (1, 1, 1), "8c54041": (2, 1, 1), "8669a8f": (3, 2, 2)}[district]
+
+
+def test_compressed_text_of_a_pending_message_is_readable(district):
+    ((plaintext,),) = query_database("base", "SELECT plaintext FROM outbox WHERE status = 'pending'")
+    assert b"Pending" not in plaintext and parse_message_record(plaintext).content == "Pending order"
+
+
+def test_gateway_flash_keeps_its_whitelist_and_announces(district):
+    gateway, handheld, base = (load_node(NODES_DIRECTORY / name) for name in ("north", "alpha-1", "base"))
+    with closing(FileFlash(gateway.layout.flash)) as flash:
+        journal = Journal(flash, gateway.membership.short_address, gateway.identity.private_key)
+        assert {(record.kind, record.key) for record in journal.read_own_records()} >= {
+            (EntryKind.LOCAL, handheld.identity.address),
+            (EntryKind.REMOTE, base.identity.address),
+        }
+        member = gateway.membership.roster.find_member(handheld.identity.address)
+        announce = AnnounceStore(flash).load_announce(member).to_announce(member)
+        assert parse_announce(announce.to_packet()).address == handheld.identity.address
+
+
+def test_contact_cards_and_the_update_file_are_readable(district):
+    update_file = read_update_file(Path("district/district.update"))
+    for name in "base", "saddle":
+        node = load_node(NODES_DIRECTORY / name)
+        assert parse_card(Path(f"district/{name}.card").read_text()).public_key == node.identity.public_key
+        credentials = update_file.unwrap_credentials(node.identity, node.membership.short_address)
+        assert credentials.district_key == node.membership.district_key
+
+
+def test_scenario_file_is_readable(district):
+    scenario = load_scenario(Path("district/scenario.json"))
+    assert len(scenario.get_names(Role.HANDHELD)) == 6 and scenario.events
 
 
 def test_export_reads_a_backup_without_upgrading_it(district):

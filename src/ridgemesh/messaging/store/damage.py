@@ -11,7 +11,12 @@ from ridgemesh.core.errors import StorageError
 from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, parse_message_record
 from ridgemesh.messaging.model import Content
 from ridgemesh.messaging.store.conversations import list_conversations
-from ridgemesh.messaging.store.database import SCHEMA_VERSION, open_database, read_schema_version
+from ridgemesh.messaging.store.database import (
+    SCHEMA_VERSION,
+    has_baseline_inbox,
+    open_database,
+    read_schema_version,
+)
 from ridgemesh.messaging.store.messages import MessageStore, is_corruption
 
 # A larger file gets the check that omits comparing indexes with tables, which takes linear time.
@@ -57,10 +62,11 @@ def has_structural_damage(database: sqlite3.Connection) -> bool:
             return False
         (page_count,) = database.execute("PRAGMA page_count").fetchone()
         check = "integrity_check" if page_count <= _FULL_CHECK_PAGE_COUNT_MAX else "quick_check"
+        rebuilt_names = {b"inbox", b"summarize_inbox"} if has_baseline_inbox(database) else set()
         return (
             database.execute(f"PRAGMA {check}(1)").fetchall() != [("ok",)]
             or (version <= 0 and bool(_read_definitions(database)))
-            or bool(find_damaged_definitions(database, version))
+            or bool(find_damaged_definitions(database, version).keys() - rebuilt_names)
         )
     except (sqlite3.Error, UnicodeDecodeError) as error:
         if not is_damage(error):

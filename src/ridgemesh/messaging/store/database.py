@@ -70,7 +70,27 @@ def check_schema_version(database: sqlite3.Connection, path: str | PathLike[str]
         raise InputError(f"{path} has schema version {version}; this release reads up to {SCHEMA_VERSION}")
 
 
+def has_baseline_inbox(database: sqlite3.Connection) -> bool:
+    """Return whether commit 9cc69d4 created `database`. Its schema 1 lacks a computed column."""
+    query = "SELECT 1 FROM pragma_table_xinfo('inbox') WHERE name IN ('sent_at_s', 'fixed_at_s')"
+    return read_schema_version(database) == 1 and len(database.execute(query).fetchall()) == 1
+
+
+def _rebuild_baseline_inbox(database: sqlite3.Connection) -> None:
+    with closing(open_database(":memory:", 1)) as model:
+        query = "SELECT sql FROM sqlite_master WHERE tbl_name = 'inbox' AND sql IS NOT NULL ORDER BY rowid"
+        table, *indexes_and_triggers = (sql for (sql,) in model.execute(query))
+        columns = ", ".join(name for (name,) in model.execute("SELECT name FROM pragma_table_info('inbox')"))
+    database.executescript(
+        f"BEGIN IMMEDIATE; CREATE TABLE baseline_inbox AS SELECT {columns} FROM inbox; DROP TABLE inbox;"
+        f" {table}; INSERT INTO inbox SELECT * FROM baseline_inbox; DROP TABLE baseline_inbox;"
+        f" {'; '.join(indexes_and_triggers)}; COMMIT;"
+    )
+
+
 def upgrade_schema(database: sqlite3.Connection, schema_version: int = SCHEMA_VERSION) -> None:
+    if has_baseline_inbox(database):
+        _rebuild_baseline_inbox(database)
     version = read_schema_version(database)
     for next_version, script in enumerate(MIGRATIONS[version:schema_version], version + 1):
         database.executescript(f"BEGIN IMMEDIATE; {script} PRAGMA user_version={next_version}; COMMIT;")
