@@ -14,6 +14,7 @@ from ridgemesh.radio.link.queue import QueueEntry
 
 _GAIN = 0.4
 _RETRY_SHARE_TARGET = 0.44
+_FIRMWARE_RETRY_SHARE_TARGET = 0.33  # A firmware's own CSMA starves a relay before the channel is full.
 _DECAY_PER_S = 0.01
 _OTHER_RELAY_DISCOUNT = 0.7  # Levels. A handheld disturbs the relays that it does not use, too.
 _HANDHELD_WINDOW_S = 1.2
@@ -71,6 +72,9 @@ class CongestionControl:
         self._is_handheld = context.role is Role.HANDHELD
         self.last_level, self._updated_s = 0.0, now_s
         parameters = context.parameters
+        self._retry_share_target = (
+            _RETRY_SHARE_TARGET if parameters.is_persistence_honored else _FIRMWARE_RETRY_SHARE_TARGET
+        )
         self.turn_delay_s = 0.0  # How long a neighbor may wait for its turn.
         self._access_delay_s = context.access_delay_s
         self.feedback_delay_s = (
@@ -95,7 +99,7 @@ class CongestionControl:
         return max(self.last_level - _DECAY_PER_S * (now_s - self._updated_s) / self._context.time_scale, 0.0)
 
     def record_attempt(self, is_retry: bool, weight: float, now_s: float) -> None:
-        level = self.get_level(now_s) + weight * _GAIN * (is_retry - _RETRY_SHARE_TARGET)
+        level = self.get_level(now_s) + weight * _GAIN * (is_retry - self._retry_share_target)
         self.last_level, self._updated_s = min(max(level, 0.0), _LEVEL_MAX), now_s
 
     def follow_level(self, level: float, is_own_relay: bool, now_s: float) -> None:
