@@ -142,3 +142,26 @@ logs have met. A resend has a new id for the same reason that a failure is not u
 A private message or a proof adds an entry of about 25 bytes to the log, at most one a minute for each member. The default scenario's
 traffic is all private, so its simulation took 73.5 s of CPU instead of 61.0 s (seed 3, 2,000 messages an hour, 22 simulated minutes, one run
 each). Traffic to `command` has always cost a log entry, and none of this uses airtime.
+
+## Expiry on standby, and revoked authors
+
+"Only the sender expires a message" left an order pending for up to 17 s past its expiry on real processes, and for up to 37 s by the
+lease's constants. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| A shorter lease | It costs claims on satellite links, and only shortens the delay. |
+| Every coordinator logs the failure | One clock that is ahead would stop the sender. |
+| Every coordinator fails it by its own clock, without a log entry | That clock would show every order as failed, and a proof of the last second would reverse a failure. |
+| The same, but only once caught up, and by the clock in the sender's lease claim plus 2 s | Chosen. |
+
+A delivery that was proven in time still overrides a failure. That needs a partition, or a sender that died before it replicated the proof.
+
+A successor went on sending a revoked author's orders, and a handheld with the old roster showed them. A laptop is revoked because it is
+stolen, so its orders now fail at once, and a person can resend them under their own name. A packet already on the radio is not recalled.
+
+## A flipped bit in a pending record
+
+Four flips in one compressed record each passed the start-up check and then stopped the messenger from starting. A flip that still decodes
+would be sent as an authentic text. The check now compares the record with the row's content. A flip cannot make `delivered`, since the
+statuses differ in length. A valid flip in a received text or in a log entry's body is still undetected: that needs a checksum in each row.

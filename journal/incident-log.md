@@ -81,3 +81,10 @@ datagrams, without the hub's share. Generated scenarios send nothing to `command
 
 Seed 77's on-time share is not explained. The replica shares the node's random generator, which shifts retry times, but with a
 generator of its own the share was 90.6%. The other four seeds have the same share and total airtime before and after.
+
+## A call-out's rows
+
+619 rows are about 95 fragments for each of 19 peers, so the pacing of 500 fragments a second took 3.6 s of the 5.3 s. That rate was also
+too high for an uplink below 2 Mbit/s. The server now sends up to 4,000 a second, and pauses while the socket's buffer is full. Three call-outs
+in one run took 0.97 to 1.15 s, with about 0.3 s of CPU at each coordinator and no dropped write. Short addresses in the entries would have
+saved only a quarter of the bytes, and forwarding by peers needs a second announcement delay; neither was built.

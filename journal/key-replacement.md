@@ -96,3 +96,25 @@ for each row. The contention rows used a development version of that channel acc
 
 The 600 grants cost the same airtime in every row, so speed is paid for with other messages. A call-out was judged more urgent than they are.
 Keys that revoke one member without a grant for each other member, as in a subset cover, would avoid the cost, but need new keys on every device.
+
+## Relays first, for a call-out after a revocation
+
+Without a revocation, all 600 handhelds showed the call-out in 30 s. With one, only 15 of 28 relays had the key after 120 s, and handhelds
+made four requests for each key. The cells have the handhelds that showed it after 2, 3, 5 and 10 minutes, and the share of other messages on time.
+
+| Change | Seed | Shown | On time |
+| --- | --- | --- | --- |
+| none | 3001 | 264, 375, 494, 571 | 70% |
+| A relay queues eight requests instead of one. | 3001 | 252, 344, 538, 588 | 76% |
+| Handhelds wait 12 s after a new version or an exchange between relays. | 3001 | 205, 387, 548, 590 | 75% |
+| both | 3001 | 240, 406, 547, 584 | 78% |
+| both, with a congestion backoff of at most 10 s | 3001 | 240, 406, 547, 583 | 78% |
+| none | 3002 | 229, 359, 486, 579 | 77% |
+| the wait, for expedited requests only (chosen) | 3002 | 208, 395, 526, 584 | 84% |
+| none | 3003 | 254, 378, 472, 595 | 79% |
+| chosen | 3003 | 224, 423, 549, 599 | 95% |
+| none | 3004 | 242, 425, 544, 595 | 85% |
+| chosen | 3004 | 273, 437, 549, 598 | 85% |
+
+The gain is small, and the first minute is worse: 23 to 54 handhelds instead of 71 to 99. The exchanges take over 100 kB of frames in
+each variant of seed 3001. Only a scheme without one grant for each handheld would come near the 30 s.

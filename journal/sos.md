@@ -64,3 +64,23 @@ off would be retried every 35 s.
 A closure is a notice from `command` to the sender, not a new kind of log entry. It replicates like an order, and a sender that is alive stops
 repeating. An acknowledgement that expired undelivered does not reopen the SOS by itself, because every dead radio would then sound the alarm
 after six hours. It reopens when the sender is heard again.
+
+## A lost repetition
+
+One of nine open alerts missed the 3 minutes on real processes under overload. With an interval of 105 to 140 s, one loss is enough.
+The experiment simulated three relays in a chain, 20 mutually hidden handhelds and fading, with one open SOS at each relay. The figure is the
+share of start times that a repetition followed within 180 s. The burst is `benchmarks/sos.py`. Seeds 3001 to 3003, in that order.
+
+| Rule | 500 texts an hour, % | 2,000 an hour, % | Burst: all 30 shown, s | 30 open: median text proof, s | 30 open: shown to an empty log, s |
+| --- | --- | --- | --- | --- | --- |
+| 140 s, routine (before) | 96.5, 93.5, 98.6 | 34, 37, 31 | 224, 178, 165 | 17, 14, 15 | 134, 126, 122 |
+| 75 s, routine | | | 304, 304 | 30, 38 | 413, 310 |
+| 75 s below congestion level 1 | 94.8, 100, 100 | 34, 34, 38 | 224, 178 | 29, 21 | 383, 857 |
+| 75 s unless another SOS was received | 94.8, 97.6, 100 | 45, 39, 36 | 224, 178 | 13, 13 | 141, 135 |
+| 140 s, emergency | 99.0, 81.6, 97.6 | | | | |
+| 75 s, emergency | 100, 99.9, 99.0 | | 368 | 387 | 295 |
+| 75 s and emergency unless another SOS was received | 100, 99.9, 99.0 | 70, 93, 82 | 336, 233, 304 | 17, 17, 15 | 122, 139, 219 |
+| The same from the second repetition on (chosen) | 99.9, 98.3, 98.7 | 81, 72, 67 | 261, 178, 165 | 13, 20, 14 | 145, 169, 115 |
+
+The guess was that the interval mattered. Under overload it is the priority. The sixth row is the chosen rule's worst case, roughly: 30
+unacknowledged senders in one tree that have not heard each other. A sustained overload still costs the deadline a quarter of the time.
