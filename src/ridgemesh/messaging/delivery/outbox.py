@@ -32,6 +32,7 @@ from ridgemesh.messaging.model import (
     Notice,
     OutboxMessage,
     PendingReason,
+    is_position_report,
 )
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 
@@ -328,6 +329,9 @@ class Outbox:
             return True
         # All endpoints of a partition regain their route at the same time.
         jitter_s = min(outage_s * _DRAIN_JITTER_SHARE, _DRAIN_JITTER_MAX_S)
+        # What a person has just written is no backlog, so it waits at most as long again as it has waited.
+        written_times_s = (e.dispatch_order for e in flow.waiting if not is_position_report(e.message))
+        jitter_s = min(jitter_s, max(now_s - max(written_times_s, default=-math.inf), 0))
         flow.defer_attempts(PendingReason.QUEUED, now_s + self._context.random.uniform(0, jitter_s))
         return flow.resume_at_s <= now_s
 
