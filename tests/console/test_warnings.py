@@ -58,14 +58,9 @@ def test_revoked_handheld_refuses_an_sos_and_a_coordinator_closes_its_earlier_on
         save_screenshot(page, f"closed-sos-{page.viewport_size['width']}")
 
 
-NO_MESH_TIME_XFAIL = pytest.mark.xfail(
-    strict=True, reason="handhelds that never heard a relay share no mesh time for an acknowledgement"
-)
-
-
 @pytest.mark.parametrize(
     ("relay_names", "is_acknowledged"),
-    [(["saddle"], True), ([], False), pytest.param([], True, marks=NO_MESH_TIME_XFAIL)],
+    [(["saddle"], True), ([], False), ([], True)],
     ids=["relay", "no relay", "no relay, acknowledged"],
 )
 def test_sos_without_an_uplink_alerts_a_handheld_in_range(

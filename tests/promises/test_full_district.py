@@ -23,8 +23,8 @@ def count_reachable_handhelds(simulation):
     return [status["attached"] - status["unconfirmed_paths"] for status in statuses]
 
 
-@pytest.mark.xfail(strict=True, reason="after an hour, paced announces are unfinished and use 14% airtime")
-def test_dense_power_on_costs_frames_in_proportion_to_hops_and_then_idles():
+@pytest.fixture(scope="module")
+def dense_power_on():
     document = generate_scenario(GeneratorOptions(dense=True, outsiders=0)) | {"events": []}
     simulation = Simulation(parse_scenario(document))
     simulation.advance_time(JOIN_DURATION_S)
@@ -45,8 +45,18 @@ def test_dense_power_on_costs_frames_in_proportion_to_hops_and_then_idles():
     simulation.advance_time(10)
     reachable_count = sum(map(max, first_counts, count_reachable_handhelds(simulation)))
     print(f"{frames_per_hop=:.1f} {idle_share=:.3f} {reachable_count=}")
+    return hop_counts, reachable_count, frames_per_hop, idle_share
+
+
+def test_dense_power_on_costs_frames_in_proportion_to_hops(dense_power_on):
+    hop_counts, reachable_count, frames_per_hop, _ = dense_power_on
     assert all(hop_counts) and reachable_count == 600
     assert frames_per_hop <= FRAMES_PER_HOP_MAX
+
+
+@pytest.mark.xfail(strict=True, reason="health reports, acknowledgements and beacons use over 5% airtime")
+def test_dense_district_idles_after_power_on(dense_power_on):
+    *_, idle_share = dense_power_on
     assert idle_share <= 0.05
 
 

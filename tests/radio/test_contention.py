@@ -123,7 +123,6 @@ def test_burst_of_a_single_sender_is_delivered():
     wait_until_proven(simulation)
 
 
-@pytest.mark.xfail(strict=True, reason="an emergency after the overload takes over 120 s")
 def test_overload_passes_emergencies_and_clears():
     simulation = create_busy_district()
     run_traffic(simulation, 240, 3000)

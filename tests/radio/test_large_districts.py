@@ -16,15 +16,11 @@ from ridgemesh.testbed.field.figures import measure_share
 from ridgemesh.testbed.field.runs import Variant, simulate_variant
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 
-HIDDEN_RELAYS_XFAIL = pytest.mark.xfail(
-    strict=True, reason="a gateway with 21 mutually hidden children leaves messages unproven for over 600 s"
-)
-
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("relay_count", "branch_count"),
-    [(18, 18), pytest.param(21, 21, marks=HIDDEN_RELAYS_XFAIL), (23, 5), (27, 5), (40, 5), (43, 5)],
+    [(18, 18), (21, 21), (23, 5), (27, 5), (40, 5), (43, 5)],
 )
 def test_tree_with_many_relays(relay_count, branch_count):
     relays = [f"relay{index}" for index in range(relay_count)]

@@ -238,6 +238,9 @@ class Gateway(HubClient):
     def find_last_relay(self, handheld):
         return self.last_relays.get(handheld, self.short_address)
 
+    def list_route(self, destination):
+        return []
+
     def has_route(self, short_address):
         return short_address in self.routes
 

@@ -47,7 +47,7 @@ class HandheldNode(RadioNode, EndpointNode):
             and radio.is_registered
             and radio.has_uplink
             and radio.congestion_level < _ANNOUNCE_LEVEL_MAX
-            and not radio.is_dense
+            and not radio.is_announce_deferred(now_s)
         ):
             self._send_announce(now_s)
 

@@ -109,6 +109,10 @@ class RadioNetwork:
         """Whether a handheld has told a relay where it is."""
         return isinstance(self._router, HandheldRouter) and self._router.registered_relay != 0
 
+    def is_announce_deferred(self, now_s: float) -> bool:
+        """Return whether a handheld's first announce must wait, because the district has just started."""
+        return isinstance(self._router, HandheldRouter) and self._router.is_announce_deferred(now_s)
+
     @property
     def is_dense(self) -> bool:
         return self._router.neighbors.is_dense
@@ -247,6 +251,8 @@ class RadioNetwork:
             return
         if isinstance(router, RelayRouter):
             router.beacons.record_airtime(airtime_s, now_s)
+            if self._congestion.turn_delay_s:
+                self._congestion.follow_interference(router.neighbors.interference, now_s)
         router.observe_frame(frame, margin_db, now_s)
         if router.parent != self._parent:
             self._follow_parent(now_s)

@@ -56,6 +56,7 @@ class Transceiver:
     ) -> None:
         self._context = context
         self._router = router
+        self._beacons = router.beacons if isinstance(router, RelayRouter) else router.peer_time
         self._link = link
         self._authenticator = authenticator
         self._updates = updates
@@ -70,8 +71,8 @@ class Transceiver:
         """When a beacon, a solicitation or a roster update needs a frame."""
         router = self._router
         due_s = router.solicitor.due_s
-        if isinstance(router, RelayRouter) and router.beacons.due_s < due_s:
-            due_s = router.beacons.due_s
+        if self._beacons.due_s < due_s:
+            due_s = self._beacons.due_s
         due_s = max(due_s, router.budget.ready_s)
         return self._updates.due_s if self._updates and self._updates.due_s < due_s else due_s
 
@@ -97,6 +98,8 @@ class Transceiver:
         if isinstance(router, HandheldRouter):
             kinds = {entry.kind for entry in link.queue.list_entries()}
             router.select_relay(now_s, PacketKind.FRAGMENT in kinds)
+            if now_s >= max(router.peer_time.due_s, router.budget.ready_s):
+                frame = frame._replace(beacon=router.peer_time.take_beacon(now_s))
         else:
             is_due = now_s >= max(min(router.beacons.early_s, router.beacons.due_s), router.budget.ready_s)
             frame = frame._replace(
@@ -116,8 +119,8 @@ class Transceiver:
         link.record_transmission(entries, get_frame_id(data), now_s)
         if isinstance(router, RelayRouter):
             router.beacons.record_frame(frame.beacon is not None, now_s)
-            if frame.beacon:
-                router.budget.charge_item(FRAME_OVERHEAD_BYTES + len(encode_beacon(frame.beacon)), now_s)
+        if frame.beacon:
+            router.budget.charge_item(FRAME_OVERHEAD_BYTES + len(encode_beacon(frame.beacon)), now_s)
         self.sent_count += 1
         return data, frame
 
@@ -187,7 +190,10 @@ class Transceiver:
         if freshness is Freshness.CURRENT:
             context.clock.advance_to(mesh_time_s, now_s)
             return frame
-        self._router.neighbors.record_unverified_beacon(frame.sender, now_s)
+        if frame.advertisement:
+            self._router.neighbors.record_unverified_beacon(frame.sender, now_s)
+        elif context.role is not Role.HANDHELD or self._router.parent:
+            return None
         if not self._router.evaluate_timebase(frame, beacon, now_s):
             return None
         context.clock.adopt_timebase(beacon.timebase_id, mesh_time_s, now_s)

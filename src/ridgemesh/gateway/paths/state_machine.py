@@ -29,6 +29,7 @@ from ridgemesh.gateway.peers.messages import MEMBER_KINDS
 from ridgemesh.gateway.whitelist.entries import EntryKind, LocalEntry, PathState
 from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
 from ridgemesh.gateway.whitelist.tables import LOCAL_REFRESH_TICKS, Whitelist
+from ridgemesh.radio.routing.startup import compute_announce_delay_max_s
 
 # A stock client waits 18 + 6 * hops seconds for a proof, so this gives the radio 120 s.
 ANNOUNCE_HOP_COUNT = 17
@@ -45,9 +46,10 @@ _PROBES_PER_SWEEP_MAX = 100
 _REPROBE_SWEEPS = 16  # How often a path that is missing, or owned by another gateway, is probed.
 _REQUEST_BACKOFF_S = 30.0  # It doubles with each unanswered request.
 _REQUEST_COUNT_MAX = 7
-_DENSE_REQUEST_DELAY_S = (
-    240.0  # Added between requests that no outsider awaits, where all gateways share a channel.
-)
+# Added between requests that no outsider awaits: where all gateways share a channel, and after a long route.
+_DENSE_REQUEST_DELAY_S = 240.0
+_REQUEST_DELAY_PER_HOP_S = 20.0
+_SHORT_ROUTE_HOP_COUNT = 3
 _PENDING_WORK_MASK = LocalEntry(peer=0x1FFF, is_path_requested=True, path_state=0b111).encode()
 _PATH_OWNER = struct.Struct(f">{NONCE_BYTES}sHB")  # the probe's nonce, serving gateway, lifetime
 _ANNOUNCE = struct.Struct(">I?64s")  # A `StoredAnnounce`.
@@ -87,6 +89,7 @@ class PathKeeper:
         self._sweep_count = 0
         self._sweep_time_s = self._announce_time_s = math.inf
         self._request_allowed_s = now_s
+        self._idle_delay_s = 0.0  # From then until a request that no outsider awaits.
         self._booted_at_s = now_s
         self._holdoff_s = IDLE_HOLDOFF_S
 
@@ -266,9 +269,9 @@ class PathKeeper:
                 self._set_state(address, entry, state, now_s)
             if state == PathState.REQUEST_DUE and self._is_request_due(handheld, entry, now_s):
                 candidates.append((handheld, entry))
-        self._holdoff_s = (
-            SHORT_HOLDOFF_S if 0 < pathless_count <= _SHORT_HOLDOFF_COUNT_MAX else IDLE_HOLDOFF_S
-        )
+        self._holdoff_s = SHORT_HOLDOFF_S
+        if not 0 < pathless_count <= _SHORT_HOLDOFF_COUNT_MAX:
+            self._holdoff_s = IDLE_HOLDOFF_S + compute_announce_delay_max_s(self._channel.roster)
         if candidates:
             self._request_announce(
                 *min(candidates, key=lambda item: (not _is_urgent(item[1]), item[1].request_count)), now_s
@@ -305,8 +308,7 @@ class PathKeeper:
         if entry.path_state != PathState.REQUEST_DUE:
             return entry.path_state == PathState.CONFIRMED
         is_held_off = now_s < self._booted_at_s + self._holdoff_s and not _is_urgent(entry)
-        is_spaced = self._attachments.radio.is_dense and not _is_urgent(entry)
-        return now_s < self._request_allowed_s + _DENSE_REQUEST_DELAY_S * is_spaced or is_held_off
+        return now_s < self._request_allowed_s + self._idle_delay_s * (not _is_urgent(entry)) or is_held_off
 
     def _is_request_due(self, handheld: Member, entry: LocalEntry, now_s: float) -> bool:
         if self._is_waiting(entry, now_s):
@@ -320,7 +322,11 @@ class PathKeeper:
         # A relay that has just failed over would take an identical request for a duplicate.
         index = self._channel.roster.get_gateway_index(self._channel.own_short_address)
         request = create_inbound_packet(handheld.short_address, AnnounceRequest(index % 256))
-        if self._attachments.radio.send_packet(request, now_s):
+        radio = self._attachments.radio
+        if radio.send_packet(request, now_s):
+            hop_count = len(radio.list_route(handheld.short_address)) - 1
+            self._idle_delay_s = _REQUEST_DELAY_PER_HOP_S * max(hop_count - _SHORT_ROUTE_HOP_COUNT, 0)
+            self._idle_delay_s += _DENSE_REQUEST_DELAY_S * radio.is_dense
             self.request_count += 1
             self._request_allowed_s = now_s + REQUEST_INTERVAL_S
         # A refused request counts too, so that a handheld without a route does not block the others.

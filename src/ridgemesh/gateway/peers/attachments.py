@@ -58,6 +58,9 @@ class RadioPort(Protocol):
     def find_last_relay(self, handheld: int) -> int:
         """Return the relay or gateway that transmits the last hop to `handheld`."""
 
+    def list_route(self, destination: int) -> list[int]:
+        """Return the nodes from this gateway to `destination`, both included, or nothing."""
+
     def has_route(self, short_address: int) -> bool:
         """Return whether the radio remembers where it last heard the handheld, however long ago."""
 

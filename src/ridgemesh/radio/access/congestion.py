@@ -19,6 +19,9 @@ _DECAY_PER_S = 0.01
 _OTHER_RELAY_DISCOUNT = 0.7  # Levels. A handheld disturbs the relays that it does not use, too.
 _HANDHELD_WINDOW_S = 1.2
 _RELAY_WINDOW_S = 0.2
+_DENSE_RELAY_WINDOW_S = 4.0
+_DENSE_INTERFERENCE_TARGET = 0.25
+_DENSE_LEVEL_GAIN = 14.0
 _RELAY_LEVEL_MAX = 4.4  # A relay's backoff stalls its whole subtree.
 _LEVEL_MAX = 5.0
 # A starved relay advertises no level, so a handheld's backoff also doubles with its own attempts.
@@ -95,12 +98,21 @@ class CongestionControl:
         load = (self._router.busy_share - _QUIET_BUSY_SHARE) / (_LOADED_BUSY_SHARE - _QUIET_BUSY_SHARE)
         return quiet_s + (loaded_s - quiet_s) * min(max(load, 0), 1)
 
+    def _select_hop_timeout_s(self, quiet_s: float, loaded_s: float) -> float:
+        """Relays that take turns sense each other, and each has too few frames to share one."""
+        return quiet_s if self.turn_delay_s else self._interpolate_timeout_s(quiet_s, loaded_s)
+
     def get_level(self, now_s: float) -> float:
         return max(self.last_level - _DECAY_PER_S * (now_s - self._updated_s) / self._context.time_scale, 0.0)
 
     def record_attempt(self, is_retry: bool, weight: float, now_s: float) -> None:
         level = self.get_level(now_s) + weight * _GAIN * (is_retry - self._retry_share_target)
         self.last_level, self._updated_s = min(max(level, 0.0), _LEVEL_MAX), now_s
+
+    def follow_interference(self, interference: float, now_s: float) -> None:
+        """Where relays share one channel, each has too few attempts of its own, but hears all collisions."""
+        level = min(_DENSE_LEVEL_GAIN * (interference - _DENSE_INTERFERENCE_TARGET), _LEVEL_MAX)
+        self.last_level, self._updated_s = max(level, 0.0), now_s
 
     def follow_level(self, level: float, is_own_relay: bool, now_s: float) -> None:
         """Apply a relay's advertised `level` to this handheld."""
@@ -112,7 +124,8 @@ class CongestionControl:
         self._updated_s = now_s
 
     def get_window_s(self, now_s: float) -> float:
-        unit_s = _HANDHELD_WINDOW_S if self._is_handheld else _RELAY_WINDOW_S
+        relay_unit_s = _DENSE_RELAY_WINDOW_S if self.turn_delay_s else _RELAY_WINDOW_S
+        unit_s = _HANDHELD_WINDOW_S if self._is_handheld else relay_unit_s
         level = self.get_level(now_s) if self._is_handheld else min(self.get_level(now_s), _RELAY_LEVEL_MAX)
         return (math.exp2(level) - 1) * unit_s * self._context.time_scale
 
@@ -149,7 +162,7 @@ class CongestionControl:
 
     def get_ack_delay_s(self, is_emergency: bool, sender: int) -> float:
         delay_s = _ACK_DELAY_S if self._context.is_relay(sender) else _CELL_ACK_DELAY_S
-        delay_s = self._interpolate_timeout_s(_CELL_ACK_DELAY_S, delay_s)
+        delay_s = self._select_hop_timeout_s(_CELL_ACK_DELAY_S, delay_s)
         return delay_s * self._get_share(is_emergency) * self._context.time_scale
 
     def get_ack_timeout_s(self, is_emergency: bool, next_hop: int) -> float:
@@ -157,7 +170,7 @@ class CongestionControl:
             timeout_s = _HANDHELD_ACK_TIMEOUT_S
         else:
             loaded_s = _RELAY_ACK_TIMEOUT_S if self._context.is_relay(next_hop) else _CELL_ACK_TIMEOUT_S
-            timeout_s = self._interpolate_timeout_s(_QUIET_ACK_TIMEOUT_S, loaded_s)
+            timeout_s = self._select_hop_timeout_s(_QUIET_ACK_TIMEOUT_S, loaded_s)
         timeout_s = (
             max(timeout_s * self._get_share(is_emergency), _HANDHELD_ACK_TIMEOUT_S) * self._context.time_scale
         )

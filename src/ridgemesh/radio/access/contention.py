@@ -14,7 +14,7 @@ from ridgemesh.radio.wire.routing_items import FULL_LEVEL
 
 # Nodes that wait for the same frame to end collide if they start in one slot.
 _PERSISTENCE = 0.5
-_DENSE_PERSISTENCE = 0.25
+_DENSE_PERSISTENCE = 0.11
 _GATEWAY_GAP_S = 2.9  # After a frame with packets, while its next hop passes them on.
 _RELAY_GAP_S = 6.0
 _HANDHELD_GAP_S = 2.4
@@ -32,6 +32,7 @@ _SILENCE_MAX_S = 10.0
 # Where all relays hear each other, any relay's frame breaks most handhelds' frames, and neither side can
 # sense the other. The two then start their frames in turns of the mesh time.
 _TURN_PERIOD_S = 12.0
+_TURN_DELAY_S = 4.0  # Added to each timeout, which then ends in time for the sender's next turn.
 _HANDHELD_TURN_SHARE = 0.22
 _HANDHELD_GUARD_S = 0.8
 _RELAY_GUARD_S = 1.5
@@ -69,8 +70,10 @@ class ChannelAccess:
 
     def send_frame(self, is_full: bool, is_dense: bool, now_s: float) -> bytes | None:
         """Send and return the frame that was due at `get_timer()`, unless the duty cycle forbids it."""
-        self._congestion.turn_delay_s = _TURN_PERIOD_S * self._context.time_scale * is_dense
-        if is_dense and now_s < self._link.emergency_due_s and not self._take_turn(now_s):
+        self._congestion.turn_delay_s = _TURN_DELAY_S * self._context.time_scale * is_dense
+        # A handheld's emergency would only collide outside its turn.
+        is_exempt = now_s >= self._link.emergency_due_s and not self._is_handheld
+        if is_dense and not is_exempt and not self._take_turn(now_s):
             return None
         if not (limit_bytes := self._modem.request_frame_bytes(now_s)):
             return None
@@ -99,7 +102,10 @@ class ChannelAccess:
         if _TURN_PERIOD_S - delay_s <= end_s - start_s:
             return True
         self._silence_start_s = -math.inf
-        self._silence_end_s = now_s + context.draw_delay_s(delay_s, delay_s + 0.9 * (end_s - start_s))
+        spread_share = 0.9 if self._is_handheld else 0.6  # Relays also wait for each other in their modems.
+        self._silence_end_s = now_s + context.draw_delay_s(
+            delay_s, delay_s + spread_share * (end_s - start_s)
+        )
         return False
 
     def _record_own_attempt(self, frame: Frame, now_s: float) -> None:

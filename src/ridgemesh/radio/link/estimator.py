@@ -53,6 +53,7 @@ _RELAY_INTERFERENCE_COST = 16.0
 _INTERFERENCE_SCALE_DB = 10.0
 _HANDHELD_FAILURE_COST = 0.15
 _RELAY_FAILURE_COST = 0.02
+_TURN_LOSS_WEIGHT = 2.5  # In a dense district, a handheld's lost frame costs a whole turn.
 _RESTART_COST = 0.25
 _SUSPICION_COST = 0.5
 
@@ -121,6 +122,8 @@ class LinkEstimator:
     def is_dense(self) -> bool:
         """Whether the relays in range all hear many others, which their beacon intervals show."""
         dense_count = sum(neighbor.interval_s > DENSE_INTERVAL_S for neighbor in self._table)
+        if dense_count == 1 and not self._is_handheld:  # Its many neighbors may be hidden from each other.
+            dense_count = 0
         return 2 * dense_count > len(self._table) or self.density > DENSITY_MAX
 
     def record_unverified_beacon(self, sender: int, now_s: float) -> None:
@@ -249,8 +252,10 @@ class LinkEstimator:
     def compute_link_cost(self, neighbor: Neighbor, now_s: float) -> float:
         """Return the cost in perfect hops. Under contention, a strong link is worth an extra hop."""
         margin_db, loss_ratio = neighbor.margin_db, 1 / max(neighbor.reception, 0.05) - 1
+        takes_turns = self._is_handheld and neighbor.interval_s > DENSE_INTERVAL_S
+        loss_weight = _TURN_LOSS_WEIGHT if takes_turns else 1.0
         if math.isnan(margin_db):
-            cost, margin_db = 1 + _BLIND_LOSS_COST * loss_ratio, _INTERFERENCE_SCALE_DB
+            cost, margin_db = 1 + _BLIND_LOSS_COST * loss_weight * loss_ratio, _INTERFERENCE_SCALE_DB
         else:
             silence_s = (now_s - neighbor.heard_s) / self._time_scale - neighbor.interval_s
             margin_db = max(margin_db - _FADE_DB_PER_S * max(silence_s, 0) * self._is_handheld, 0)
@@ -260,7 +265,7 @@ class LinkEstimator:
         interference_cost = _HANDHELD_INTERFERENCE_COST if self._is_handheld else _RELAY_INTERFERENCE_COST
         cost += interference_cost * neighbor.interference * math.exp(-margin_db / _INTERFERENCE_SCALE_DB)
         failure_cost = _HANDHELD_FAILURE_COST if self._is_handheld else _RELAY_FAILURE_COST
-        cost += failure_cost * neighbor.failure_count**2
+        cost += failure_cost * (loss_weight * neighbor.failure_count) ** 2
         if neighbor.restart_count:
             restart_count = neighbor.restart_count * math.exp((neighbor.booted_s - now_s) / _RESTART_MEMORY_S)
             cost += _RESTART_COST * restart_count**3

@@ -370,7 +370,9 @@ class LinkLayer:
         """
         if not entries:
             return []
-        backoff_s = self._timing.draw_backoff_s(min(entries, key=rank_entry), now_s)
+        # A message must not inherit the long backoff of an announce in its frame.
+        first = min(entries, key=lambda entry: (rank_entry(entry), entry.kind == PacketKind.GATEWAY_CONTROL))
+        backoff_s = self._timing.draw_backoff_s(first, now_s)
         due_s = now_s if is_addressed else now_s + backoff_s
         exhausted_entries = []
         for entry in entries:

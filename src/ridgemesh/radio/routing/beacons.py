@@ -15,6 +15,7 @@ _BUSY_INTERVAL_S = 350.0  # Added, times the share of time in which the channel 
 _INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range under 5% of the channel.
 _INTERVAL_PER_ROOT_S = 30.0  # A few roots can afford more, and their failure matters most.
 _DENSE_INTERVAL_PER_RELAY_S = 20.0
+_DENSE_PAGING_INTERVAL_S = 500.0  # Each relay repeats a paging request on the one channel.
 _BUSY_MEMORY_S = 300.0
 _SHARED_INTERVAL_COUNT = 1.5  # A relay that sends frames anyway adds a beacon to one after so many intervals.
 _ANSWER_WINDOW_S = 2.0
@@ -130,7 +131,8 @@ class BeaconSchedule:
         if now_s >= self._paging_allowed_s and any(
             count == _COPY_COUNT for _, count in self._paging_requests
         ):
-            self._paging_allowed_s = now_s + _PAGING_INTERVAL_S * self._context.time_scale
+            interval_s = _DENSE_PAGING_INTERVAL_S if self._neighbors.is_dense else _PAGING_INTERVAL_S
+            self._paging_allowed_s = now_s + interval_s * self._context.time_scale
             self._advance_beacon(self.spread_s, now_s)
 
     def record_airtime(self, airtime_s: float, now_s: float) -> None:

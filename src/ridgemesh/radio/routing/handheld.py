@@ -8,7 +8,9 @@ from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.beacons import estimate_busy_share
+from ridgemesh.radio.routing.peer_time import PeerTime
 from ridgemesh.radio.routing.router import Router
+from ridgemesh.radio.routing.startup import compute_announce_delay_max_s
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.addresses import encode_addresses
 from ridgemesh.radio.wire.frame import Frame
@@ -26,7 +28,7 @@ _UPDATE_WINDOW_MAX_S = 600.0
 _FAILOVER_WINDOW_S = 120.0  # When a relay is silent although this handheld has not moved.
 _PAGING_INTERVAL_S = 150.0  # An earlier paging request is a copy of the last.
 _SEARCH_INTERVAL_S = 300.0, 500.0  # Without a relay. A dense district's beacons are rarer.
-_DENSE_INTERVAL_S = 600.0  # Relays with a longer beacon interval have many others in range.
+_DENSE_WINDOW_COUNT = 1.8  # For the first updates, with their announces, where all relays share a channel.
 _ABSENCE_S = 240.0
 _UPLINK_TIMEOUT_S = 45.0  # A relay that has lost its uplink usually finds another within this time.
 _CLEAR_MARGIN_DB = 8.0
@@ -47,6 +49,8 @@ class HandheldRouter(Router):
     def __init__(self, context: RadioContext, now_s: float) -> None:
         super().__init__(context, now_s)
         self._peers = AddressTable(context.arena, "radio_peers", _PEER_COUNT, "", _Peer)
+        self.peer_time = PeerTime(context, self.solicitor)
+        self._search_target = ANY_RELAY  # Or a handheld for which a packet waits. Relays answer either.
         self._direct_source = 0  # The handheld that last sent this one a packet without a relay.
         self.registered_relay = 0  # Where the network expects this handheld.
         self._has_new_route = False
@@ -68,8 +72,13 @@ class HandheldRouter(Router):
         if not self.has_uplink:
             self.select_relay(now_s)
         if not self.parent:
-            self.solicitor.start_soliciting(ANY_RELAY, 1, now_s + self._context.draw_delay_s(1, 4))
+            self._search_route(destination, now_s + self._context.draw_delay_s(1, 4))
         return self.has_uplink or (self.parent != 0 and self._context.is_handheld(destination))
+
+    def _search_route(self, destination: int, due_s: float) -> None:
+        if self._context.is_handheld(destination):
+            self._search_target = destination
+        self.solicitor.start_soliciting(self._search_target, 1, due_s)
 
     def select_relay(self, now_s: float, has_fragments: bool = False) -> None:
         """Fragments are reassembled at the root, so the relay of the first is preferred for the others."""
@@ -104,6 +113,8 @@ class HandheldRouter(Router):
         sender = frame.sender
         if frame.advertisement is None:
             self._peers.remove_record(sender)
+            if sender == self._search_target:
+                self._search_target = ANY_RELAY
             if is_addressed := any(hop.packet.destination == self._context.own_address for hop in frame.hops):
                 self._direct_source = sender
             if margin_db is None or margin_db >= _CLEAR_MARGIN_DB or is_addressed or not self.parent:
@@ -179,12 +190,17 @@ class HandheldRouter(Router):
         return has_new_route
 
     def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
-        if solicitation.target == ANY_RELAY:
+        if solicitation.target == self._context.own_address:
+            if not self.parent:
+                self.peer_time.answer_solicitation(solicitation.nonce, now_s)
+        elif not self._context.is_relay(solicitation.target) and self._search_target == ANY_RELAY:
             self.solicitor.defer_solicitation(now_s)
 
     def evaluate_timebase(self, frame: Frame, beacon: Beacon, now_s: float) -> bool:
         """A recording can mislead only a handheld without a working relay, and only until frames fail."""
-        assert frame.advertisement is not None
+        if frame.advertisement is None:
+            self._search_target = frame.sender
+            return self.peer_time.evaluate_timebase(frame.sender, beacon, now_s)
         if not self.parent or self._is_handover(beacon, now_s):
             return True
         if frame.sender == self.parent:
@@ -212,7 +228,7 @@ class HandheldRouter(Router):
     def record_failure(self, next_hop: int, now_s: float) -> None:
         self.neighbors.record_failure(next_hop)
         if all(self.neighbors.is_lost(other, now_s) for other in self.neighbors):
-            self.solicitor.start_soliciting(ANY_RELAY, 1, now_s + self._context.draw_delay_s(2, 8))
+            self._search_route(next_hop, now_s + self._context.draw_delay_s(2, 8))
 
     def record_registration(self, relay: int, now_s: float) -> None:
         """Note that `relay` has passed a packet of this handheld on."""
@@ -276,10 +292,13 @@ class HandheldRouter(Router):
             and now_s - registered.heard_s > silence_s * self._context.time_scale
         )
 
-    def _is_start_deferred(self, now_s: float) -> bool:
+    def is_announce_deferred(self, now_s: float) -> bool:
+        return self._is_start_deferred(now_s, compute_announce_delay_max_s(self._context.roster))
+
+    def _is_start_deferred(self, now_s: float, extra_window_s: float = 0.0) -> bool:
         """Spread the first updates of a district that has just started. A dense one shares one channel."""
-        interval_s = min(neighbor.interval_s for neighbor in self.neighbors)
-        window_s = self._compute_shared_window_s() * max(interval_s / _DENSE_INTERVAL_S, 1)
+        window_s = self._compute_shared_window_s() * (_DENSE_WINDOW_COUNT if self.neighbors.is_dense else 1)
+        window_s += extra_window_s
         return (
             self._context.clock.get_mesh_time_s(now_s)
             < self._start_share * window_s * self._context.time_scale

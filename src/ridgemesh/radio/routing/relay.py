@@ -229,7 +229,7 @@ class RelayRouter(Router):
         is_addressed = solicitation.target == self._context.own_address
         if is_addressed or not self._context.is_handheld(sender):
             self.beacons.add_nonce(sender, solicitation.nonce)
-        if is_addressed or solicitation.target == ANY_RELAY:
+        if is_addressed or not self._context.is_relay(solicitation.target):
             self.beacons.request_beacon(sender, now_s, is_addressed)
 
     def learn_hop(self, hop: Hop, sender: int) -> list[int]:

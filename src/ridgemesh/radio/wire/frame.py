@@ -85,7 +85,7 @@ class Frame(NamedTuple):
     acks: Sequence[bytes] = ()
     indications: bytes = b""
     is_retry: bool = False  # Only from a handheld.
-    advertisement: Advertisement | None = None  # This and the next two only from a relay.
+    advertisement: Advertisement | None = None  # This and the next only from a relay.
     sequence: int = 0
     beacon: Beacon | None = None
     solicitation: Solicitation | None = None
@@ -200,7 +200,7 @@ def _parse_body(body: bytes, frame_id: bytes) -> Frame:
     while offset < len(body):
         if (item := body[offset]) == _FEEDBACK_ITEM:
             start, offset = offset + 2, offset + 2 + body[offset + 1]
-            beacon = advertisement and parse_beacon(body[start:offset])
+            beacon = parse_beacon(body[start:offset])
         elif item > _FEEDBACK_ITEM:
             start = offset + 1 + (item >> 3 & _FEEDBACK_COUNT_MAX) * ACK_BYTES
             acks += (body[index : index + ACK_BYTES] for index in range(offset + 1, start, ACK_BYTES))

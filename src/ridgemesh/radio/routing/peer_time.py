@@ -1,0 +1,54 @@
+"""Mesh time between handhelds that hear no relay.
+
+A handheld names the recipient of a waiting packet in its solicitations, and that one answers with a beacon.
+As between relays, the older timebase wins, and only a beacon that echoes a recent nonce changes a clock.
+"""
+
+import math
+
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.routing.solicitor import Solicitor
+from ridgemesh.radio.wire.routing_items import INTERVAL_MAX_S, Beacon
+
+_DELAY_S = 0.5, 3.0
+_SOLICITATION_COUNT = 3
+_NONCE_COUNT = 4
+
+
+class PeerTime:
+    """A beacon needs a frame from `due_s` on. It has a time, and no route."""
+
+    def __init__(self, context: RadioContext, solicitor: Solicitor) -> None:
+        self._context = context
+        self._solicitor = solicitor
+        self._nonces: tuple[bytes, ...] = ()
+        self.due_s = math.inf
+
+    def answer_solicitation(self, nonce: bytes, now_s: float) -> None:
+        if nonce not in self._nonces:
+            self._nonces = (*self._nonces, nonce)[-_NONCE_COUNT:]
+        self._schedule_beacon(now_s)
+
+    def evaluate_timebase(self, sender: int, beacon: Beacon, now_s: float) -> bool:
+        """Return whether to adopt the timebase of another handheld's `beacon`, which may be a recording."""
+        is_answer = self._solicitor.is_answer(beacon, now_s)
+        if not self._context.clock.is_superseded_by(beacon.timebase_id, beacon.mesh_time_s, now_s):
+            if is_answer:  # The sender will join this node's timebase.
+                self._schedule_beacon(now_s)
+            return False
+        if is_answer:
+            self._solicitor.stop_soliciting()
+        else:
+            due_s = now_s + self._context.draw_delay_s(*_DELAY_S)
+            self._solicitor.start_soliciting(sender, _SOLICITATION_COUNT, due_s)
+        return is_answer
+
+    def _schedule_beacon(self, now_s: float) -> None:
+        self.due_s = min(self.due_s, now_s + self._context.draw_delay_s(*_DELAY_S))
+
+    def take_beacon(self, now_s: float) -> Beacon:
+        clock, nonces = self._context.clock, self._nonces
+        self._nonces, self.due_s = (), math.inf
+        return Beacon(
+            clock.timebase_id, clock.get_mesh_time_s(now_s), 0, INTERVAL_MAX_S, 0, 0, b"", (), nonces
+        )
