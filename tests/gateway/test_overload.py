@@ -9,6 +9,7 @@ from support.mentions import send_data
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.core import payloads
 from ridgemesh.core.arena import Arena
+from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.gateway.whitelist.handheld_cache import FACT_BYTES_MAX, Fact, HandheldCache
@@ -30,6 +31,19 @@ def test_deferred_message_stays_with_its_sender_until_there_is_room():
     gateway.queued_bytes = 0
     rig.advance_time(31)
     assert gateway.list_messages() == [b"order"] and not dispatcher.is_waiting(packet)
+
+
+def test_reply_stays_with_its_sender_if_the_duty_cycle_cannot_drain_the_backlog(monkeypatch):
+    monkeypatch.setattr("support.gateway_rig.RadioParameters", lambda: RadioParameters(duty_cycle_percent=1))
+    rig, gateway, handheld = create_attached_rig()
+    packet = Packet(PacketKind.MESSAGE, COORDINATOR, handheld, b"order")
+    gateway.queued_bytes = 800  # 640 s at this duty cycle.
+    rig.coordinator.transport.dispatcher.send_packet(packet, rig.now_s)
+    rig.advance_time(60)
+    assert rig.coordinator.transport.dispatcher.is_waiting(packet) and not gateway.list_messages()
+    gateway.queued_bytes = 0
+    rig.advance_time(400)
+    assert gateway.list_messages() == [b"order"]
 
 
 @pytest.mark.parametrize(

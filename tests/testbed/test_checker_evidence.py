@@ -375,6 +375,20 @@ def test_crash_excuses_only_the_replies_that_it_affects(script, name, start_s, e
 
 
 @pytest.mark.parametrize(
+    ("busy_share", "crash_s", "expected_outcome"),
+    [(0.01, 310, "gateway_down"), (0.01, 325, "dropped"), (0.9, 325, "gateway_down")],
+)
+def test_crash_excuses_a_reply_only_while_the_modem_can_hold_it(
+    script, busy_share, crash_s, expected_outcome
+):
+    script.occupy_channel(busy_share)
+    script.inject_fault("gateway0", "crash", crash_s, crash_s + 5)
+    script.receive_reply(290)
+    script.report_status(305)
+    assert script.count_outcomes() == {expected_outcome: 1}
+
+
+@pytest.mark.parametrize(
     ("start_s", "end_s", "expected_outcome"),
     [(90, 110, "backbone_down"), (60, 80, "backbone_down"), (50, 65, "dropped"), (110, 130, "dropped")],
 )

@@ -1,7 +1,7 @@
 """What the medium and the statuses show of one gateway's radio queue."""
 
 import math
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from typing import Any
 
@@ -59,10 +59,9 @@ class RadioLoad:
                 return True
         return False
 
-    def is_modem_flushed(self, start_s: float, now_s: float) -> bool:
-        """Return whether every frame that was in the gateway's modem at `start_s` has started."""
-        frame_count = len(self._own_frame_times_s) - bisect_left(self._own_frame_times_s, start_s)
-        airtime_s = (
-            self._total_airtimes_s[-1] - self._total_airtimes_s[bisect_left(self._frame_times_s, start_s)]
-        )
-        return frame_count >= _MODEM_FRAME_COUNT or now_s - start_s - airtime_s >= _MODEM_IDLE_TIME_S
+    def is_modem_flushed(self, start_s: float, end_s: float) -> bool:
+        """Return whether every frame that was in the gateway's modem at `start_s` has started by `end_s`."""
+        own_times_s, times_s, totals_s = self._own_frame_times_s, self._frame_times_s, self._total_airtimes_s
+        frame_count = bisect_right(own_times_s, end_s) - bisect_left(own_times_s, start_s)
+        airtime_s = totals_s[bisect_right(times_s, end_s)] - totals_s[bisect_left(times_s, start_s)]
+        return frame_count >= _MODEM_FRAME_COUNT or end_s - start_s - airtime_s >= _MODEM_IDLE_TIME_S

@@ -210,6 +210,9 @@ class ReplyChecker:
         held_until_s = min(copy.missing_at_s or math.inf, context.scheduler.now_s)
         if context.was_interrupted(copy.gateway, copy.received_at_s, held_until_s, "crash", "pause"):
             return "gateway_down"
+        crash_s = context.find_crash_start_s(copy.gateway, held_until_s)
+        if crash_s is not None and not self.loads[copy.gateway].is_modem_flushed(held_until_s, crash_s):
+            return "gateway_down"  # The power loss has emptied the modem's queue.
         if self._was_backbone_down(copy):
             return "backbone_down"
         if copy.has_no_replica:
