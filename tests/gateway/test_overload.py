@@ -126,7 +126,7 @@ def test_table_queue_and_cache_share_rows_without_corrupting_each_other():
 
 def test_mention_waits_for_rows_that_the_queue_still_uses():
     rig, gateway, _ = create_attached_rig(gateway_count=1, handheld_count=60)
-    region = gateway.boundary.queue_region
+    region = gateway.boundary.whitelist.queue_region
     region.used_bytes = region.limit_bytes
     assert region.limit_bytes == 15_000
 

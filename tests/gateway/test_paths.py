@@ -221,7 +221,7 @@ def test_forwarded_packets_are_admitted_while_the_serving_gateway_reconnects(siz
     server.radio_packets.clear()
     server.close_connection()
     server.boundary.handle_uplink_closed(server.now_s)
-    while not server.boundary.session.is_connected:
+    while not server.boundary.channel.session.is_connected:
         rig.advance_time(0.01)
     expected = [bytes([index]) * size for index, size in enumerate(sizes)]
     for payload in expected:

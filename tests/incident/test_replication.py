@@ -27,7 +27,7 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, get_notice
 from ridgemesh.messaging.store.conversations import list_conversation_messages
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.positions import list_newest_positions, list_track
-from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
+from ridgemesh.node.coordinator import CoordinatorNode
 
 
 def create_district(seed=1, coordinator_count=3):
@@ -385,13 +385,13 @@ def test_log_is_not_current_if_its_only_source_stops_during_the_transfer():
 @pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 41))])
 def test_logs_converge_after_crashes_pauses_partitions_and_disk_losses(seed, monkeypatch):
     """The first coordinator keeps its disk. Disks are lost only if it has a copy of each proven message."""
-    random, sides, send_datagram = Random(seed), {}, BackboneEndpointNode._send_incident_message
+    random, sides, send_datagram = Random(seed), {}, CoordinatorNode._send_incident_message
 
     def send_unreliably(self, peer, message, now_s):
         if sides.get(peer) == sides.get(self.messenger.context.short_address) and random.random() > 0.05:
             send_datagram(self, peer, message, now_s)
 
-    monkeypatch.setattr(BackboneEndpointNode, "_send_incident_message", send_unreliably)
+    monkeypatch.setattr(CoordinatorNode, "_send_incident_message", send_unreliably)
     simulation = create_district(seed, coordinator_count=4)
     coordinators, runner, faults, sent = simulation.coordinators, simulation.runner, {}, []
     backups = {node: open_database(":memory:") for node in coordinators}

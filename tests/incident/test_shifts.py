@@ -13,7 +13,7 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT, get_notice
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.conversations import list_conversation_messages
 from ridgemesh.messaging.store.database import open_database
-from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
+from ridgemesh.node.coordinator import CoordinatorNode
 
 LONG_TEXT = Random(1).randbytes(300).hex()
 
@@ -187,13 +187,13 @@ def test_proofs_of_a_broadcast_reach_the_next_coordinator_which_also_gets_its_ow
 @pytest.mark.parametrize("seed", [pytest.param(seed, marks=pytest.mark.slow) for seed in range(1, 31)])
 def test_no_sos_or_order_is_lost_in_three_shifts(seed, monkeypatch):
     """A shift can start with an empty disk, and before, after or apart from the last one."""
-    random, isolated_nodes, send_datagram = Random(seed), set(), BackboneEndpointNode._send_incident_message
+    random, isolated_nodes, send_datagram = Random(seed), set(), CoordinatorNode._send_incident_message
 
     def send_unless_partitioned(self, peer, message, now_s):
         if isolated_nodes.isdisjoint({peer, self.messenger.context.short_address}):
             send_datagram(self, peer, message, now_s)
 
-    monkeypatch.setattr(BackboneEndpointNode, "_send_incident_message", send_unless_partitioned)
+    monkeypatch.setattr(CoordinatorNode, "_send_incident_message", send_unless_partitioned)
     links = create_chain("gateway0", "relay0", loss=0.05)
     for index in range(6):
         links += create_chain("relay0", f"handheld{index}", loss=0.05)

@@ -18,8 +18,8 @@ from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_
 from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store.database import open_database
-from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 from ridgemesh.node.context import EndpointPorts, NodeContext
+from ridgemesh.node.factory import create_node
 from ridgemesh.node.membership import Membership
 
 LATENCY_S = 0.05
@@ -39,7 +39,7 @@ class Host:
         context = self.context = NodeContext(
             role, identity, backbone.random, membership, uplink=self, endpoint=ports
         )
-        self.node = backbone.timer_owners[connection_id] = BackboneEndpointNode(context, 0)
+        self.node = backbone.timer_owners[connection_id] = create_node(context, 0)
 
     def open_connection(self, hub_index):
         self.backbone.call_later(LATENCY_S, self.backbone.hub.add_connection, self.connection_id)
@@ -167,7 +167,7 @@ def test_replayed_member_packet_never_reaches_the_messenger(backbone, is_restart
     captured, received = sender.list_packets(recipient.identity.address), []
     monkeypatch.setattr(MemberSender, "receive_envelope", lambda self, packet, now_s: received.append(packet))
     if is_restarted:
-        recipient.node = BackboneEndpointNode(recipient.context, backbone.now_s)
+        recipient.node = create_node(recipient.context, backbone.now_s)
         backbone.timer_owners[recipient.connection_id] = recipient.node
     for delay_s in 2, 60:
         backbone.advance_time(delay_s)

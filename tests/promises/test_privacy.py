@@ -34,7 +34,7 @@ def test_opting_in_requires_a_boolean():
     text = 'format = 1\nrole = "coordinator"\n[backbone]\nhubs = "127.0.0.1:1"\n'
     assert not parse_config(text).is_call_sign_public
     assert parse_config(text + "is_call_sign_public = true").is_call_sign_public
-    with pytest.raises(InputError, match="not true or false"):
+    with pytest.raises(InputError, match="is 'false', expected true or false"):
         parse_config(text + 'is_call_sign_public = "false"')
 
 

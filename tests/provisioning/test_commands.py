@@ -6,6 +6,7 @@ import textwrap
 from contextlib import ExitStack, closing
 from pathlib import Path
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from support.commands import ROSTER, read_tree, run_directory, run_hub, run_line
@@ -102,7 +103,7 @@ def test_revocation_survives_a_restart(nodes_directory):
     run_line("district revoke d lost")
     node = load_node(nodes_directory / "lost")
     context = NodeContext(node.config.role, node.identity, Random(1), node.membership)
-    updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), 0)
+    updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), Mock(), 0)
     updater.apply_update(get_update(read_update_file(Path("d/district.update")).roster, 2), 0)
     assert load_node(nodes_directory / "lost").membership.is_revoked
 

@@ -128,8 +128,9 @@ class Coordinator(HubClient):
 
 
 class Gateway(HubClient):
-    """Also implements `RadioPort`. Handhelds whose entry in `rig.locations` is this gateway are in range."""
+    """A `NodePort` and a `RadioPort`. Handhelds whose entry in `rig.locations` is this one are in range."""
 
+    updates = None
     queued_bytes = 0
     is_dense = False
     is_queue_stalled = False  # Otherwise only proofs count as waiting.
@@ -161,10 +162,19 @@ class Gateway(HubClient):
             uplink=self,
             flash=self.flash,
             arena=self.arena,
+            node=self,
             random=self.rig.random,
             now_s=self.now_s,
         )
-        self.boundary.attach_radio(self, self.now_s)
+
+    def create_radio(self, channel, queue_region, now_s):
+        return self
+
+    def start_broadcast(self, payload, now_s):
+        return False
+
+    def answer_trace_request(self, coordinator, request, now_s):
+        pass
 
     def crash_node(self):
         self.close_connection()

@@ -36,6 +36,7 @@ class BodyType(IntEnum):
     MESSAGE = 0
     CHALLENGE = 1  # A returned message. Session, counter and clock are those of its recipient.
     PROBE = 2  # For a handheld's address, so its reader is unknown and it has no ciphertext.
+    UPDATE = 3  # A message about the roster or the keys, whose tag uses a key that all epochs share.
 
 
 class Stamp(NamedTuple):

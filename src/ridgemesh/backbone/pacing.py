@@ -30,8 +30,14 @@ _GRANT_UNIT_S = 0.005
 class AnnouncePacer:
     """Uses each slot for the due announce of `session`, or else for `use_slot` after `request_slot`."""
 
-    def __init__(self, session: UplinkSession, channel: MemberChannel, now_s: float) -> None:
-        self.use_slot: Callable[[float], None] = lambda now_s: None
+    def __init__(
+        self,
+        session: UplinkSession,
+        channel: MemberChannel,
+        now_s: float,
+        use_slot: Callable[[float], None] = lambda now_s: None,
+    ) -> None:
+        self._use_slot = use_slot
         self._session = session
         self._channel = channel
         self._roster = channel.roster
@@ -75,7 +81,7 @@ class AnnouncePacer:
             self._session.announce_self(now_s)
         else:
             self._is_requested = False
-            self.use_slot(now_s)
+            self._use_slot(now_s)
 
     def _send_request(self, now_s: float) -> None:
         if now_s >= self._arbiter_reset_s:

@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any, Protocol, cast
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
+from ridgemesh.daemon.alert_log import AlertLog
 from ridgemesh.daemon.api.events import EventBroker
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox
@@ -170,6 +171,7 @@ class NodeService:
             flash=flash,
             endpoint=endpoint,
             is_call_sign_public=config.is_call_sign_public,
+            log_alerts=AlertLog().log_alerts,
         )
 
     def _create_mailbox(self, context: NodeContext) -> Mailbox | None:

@@ -2,11 +2,11 @@
 
 import math
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from enum import StrEnum
 from hashlib import sha256
 from random import Random
-from typing import Any, Protocol
+from typing import Any
 
 from ridgemesh.backbone.member_channel import Message, MessageType
 from ridgemesh.backbone.pacing import AnnouncePacer
@@ -25,12 +25,13 @@ from ridgemesh.gateway.forwarding.inbound import InboundForwarder
 from ridgemesh.gateway.forwarding.outbound import OutboundForwarder
 from ridgemesh.gateway.paths.announce_store import AnnounceStore
 from ridgemesh.gateway.paths.state_machine import PathKeeper
-from ridgemesh.gateway.peers.attachments import Attachments, RadioPort
+from ridgemesh.gateway.peers.attachments import Attachments
 from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.hold_queue import HoldQueue
 from ridgemesh.gateway.peers.messages import MEMBER_KINDS, Result, parse_delivery, parse_report
 from ridgemesh.gateway.peers.replication import Replicator
 from ridgemesh.gateway.peers.routing import DeliveryRouter
+from ridgemesh.gateway.ports import NodePort
 from ridgemesh.gateway.whitelist.boot_counter import BootCounter
 from ridgemesh.gateway.whitelist.entries import EntryKind, PathState, Record
 from ridgemesh.gateway.whitelist.filter import BoundaryFilter, Verdict
@@ -58,20 +59,8 @@ class Phase(StrEnum):
     ONLINE = "online"
 
 
-class UpdatePort(Protocol):
-    """The exchange of roster updates and district keys with other backbone members."""
-
-    def handle_uplink_ready(self, now_s: float) -> None: ...
-
-    def report_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None: ...
-
-    def has_valid_tag(self, body: bytes) -> bool: ...
-
-    def receive_body(self, body: bytes, now_s: float) -> None: ...
-
-
 class Boundary:
-    """Everything of a gateway but its radio network. Call `attach_radio` before any input."""
+    """Everything of a gateway but its radio network. That is created by `node`."""
 
     def __init__(
         self,
@@ -84,13 +73,13 @@ class Boundary:
         uplink: UplinkPort,
         flash: Flash,
         arena: Arena,
+        node: NodePort,
         random: Random,
         now_s: float,
     ) -> None:
         self.phase = Phase.OFFLINE
-        self.updates: UpdatePort | None = None
-        self.start_broadcast: Callable[[bytes, float], bool] = lambda payload, now_s: False
-        self.start_trace: Callable[[int, bytes, float], None] = lambda coordinator, request, now_s: None
+        self._node = node
+        radio_bytes = RADIO_STATE_BYTES_MIN - arena.allocated_bytes  # `node` has allocated the rest.
         self._identity = identity
         self._random = random
         self._survey_time_s = math.inf
@@ -110,11 +99,9 @@ class Boundary:
         channel = self.channel = PeerChannel(
             arena, identity, short_address, roster, district_key, self._session, random, now_s
         )
-        self.set_district_keys = channel.set_district_keys
-        self._pacer = AnnouncePacer(self._session, channel, now_s)
-        self.send_to_members = channel.send_to_members
+        self._pacer = AnnouncePacer(self._session, channel, now_s, self._use_announce_slot)
         later_parts = BoundaryFilter, Replicator, HoldQueue, RadioBacklog, DeliveryRouter, InboundForwarder
-        reserved_bytes = RADIO_STATE_BYTES_MIN + sum(part.STATE_BYTES for part in later_parts)
+        reserved_bytes = radio_bytes + sum(part.STATE_BYTES for part in later_parts)
         whitelist = Whitelist(
             arena,
             reserved_bytes,
@@ -125,11 +112,12 @@ class Boundary:
             now_s,
         )
         self.whitelist = whitelist
-        self.queue_region = whitelist.queue_region
         self._filter = BoundaryFilter(arena, whitelist.tables, identity.address, self._receive_packet)
         self._replicator = Replicator(arena, channel, self._journal, whitelist)
         cache, hold_queue = HandheldCache(whitelist.tables[EntryKind.REMOTE]), HoldQueue(arena)
-        attachments = self._attachments = Attachments(whitelist, channel, cache)
+        radio = self._radio = node.create_radio(channel, whitelist.queue_region, now_s)
+        radio.set_uplink_available(False, now_s)
+        attachments = self._attachments = Attachments(whitelist, channel, cache, radio)
         first_ids = FirstIdCache(whitelist.tables[EntryKind.REMOTE])
         aggregator = ProofAggregator(roster, attachments, first_ids, radio_parameters.mtu_bytes)
         backlog = self.backlog = RadioBacklog(arena, attachments, radio_parameters)
@@ -140,16 +128,20 @@ class Boundary:
             whitelist, channel, attachments, self._announces, self._pacer, cache, self._report_restart, now_s
         )
         self._outbound = OutboundForwarder(
-            hold_queue, whitelist, channel, self._replicator, attachments, router, paths, random
+            hold_queue,
+            whitelist,
+            channel,
+            self._replicator,
+            attachments,
+            router,
+            paths,
+            random,
+            self._is_online,
         )
         self._inbound = InboundForwarder(
             arena, whitelist, channel, attachments, router, paths, radio_parameters
         )
         self.airtime_limits = self._inbound.airtime.limits
-
-    @property
-    def session(self) -> UplinkSession:
-        return self._session
 
     def handle_membership_change(self, now_s: float) -> None:
         self._replicator.handle_membership_change(now_s)
@@ -159,10 +151,6 @@ class Boundary:
         """Handle an authenticated packet. Return False if the radio must not acknowledge it."""
         self._inbound.airtime.observe_outbound_packet(packet)
         return self._outbound.receive_radio_packet(packet, now_s)
-
-    def attach_radio(self, radio: RadioPort, now_s: float) -> None:
-        self._attachments.radio = radio
-        radio.set_uplink_available(False, now_s)
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self._filter.reset_stream()
@@ -233,20 +221,26 @@ class Boundary:
             },
         }
 
+    def _is_online(self) -> bool:
+        return self.phase is Phase.ONLINE
+
+    def _use_announce_slot(self, now_s: float) -> None:
+        self._paths.publish_next_announce(now_s)
+
     def _replicate_records(self, records: Sequence[Record], now_s: float) -> None:
         self._replicator.replicate_records(records, now_s)
 
     def _handle_ready(self, is_tunnel_restored: bool, now_s: float) -> None:
         # Probes test each path, so `is_tunnel_restored` is not needed.
         self.phase = Phase.CATCHING_UP
-        if self.updates:
-            self.updates.handle_uplink_ready(now_s)
+        if self._node.updates:
+            self._node.updates.handle_uplink_ready(now_s)
         self._replicator.handle_uplink_ready(now_s)
         self._advance_phase(now_s)
 
     def _report_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None:
-        if self.updates:
-            self.updates.report_restart(handheld, emission_time_s, now_s)
+        if self._node.updates:
+            self._node.updates.report_restart(handheld, emission_time_s, now_s)
 
     def _advance_phase(self, now_s: float) -> None:
         if self.phase is not Phase.OFFLINE and not self._session.is_ready:
@@ -277,8 +271,7 @@ class Boundary:
     def _set_online(self, is_online: bool, now_s: float) -> None:
         self.phase = Phase.ONLINE if is_online else Phase.OFFLINE
         self._survey_time_s = math.inf
-        self._outbound.is_online = is_online
-        self._attachments.radio.set_uplink_available(is_online, now_s)
+        self._radio.set_uplink_available(is_online, now_s)
         if is_online:
             self._attachments.report_all_handhelds(True, now_s)
             self._router.dispatcher.repeat_packets(None, now_s)
@@ -291,7 +284,7 @@ class Boundary:
     def _advance_tick(self, now_s: float) -> None:
         self.whitelist.advance_tick(now_s)
         self._attachments.expire_outsider_contacts(now_s)
-        if self.phase is Phase.ONLINE:
+        if self._is_online():
             self._outbound.send_keepalives()
             self._paths.start_sweeps(now_s)
 
@@ -312,10 +305,10 @@ class Boundary:
 
     def _receive_own_packet(self, packet: BackbonePacket, now_s: float) -> Verdict:
         channel = self.channel
-        if self.updates and self.updates.has_valid_tag(packet.body):
+        if self._node.updates and self._node.updates.has_valid_tag(packet.body):
             if not channel.acquire_work(packet.body, now_s):
                 return Verdict.RATE_LIMITED
-            self.updates.receive_body(packet.body, now_s)
+            self._node.updates.receive_body(packet.body, now_s)
             return Verdict.ADMITTED
         message = channel.receive_body(packet.body, now_s)
         if isinstance(message, Rejection):
@@ -324,13 +317,13 @@ class Boundary:
         if message_type == MessageType.DELIVERY:
             return self._receive_delivery(message, now_s)
         if message_type == MessageType.GROUP:
-            return Verdict.ADMITTED if self.start_broadcast(content, now_s) else Verdict.UNLISTED
+            return Verdict.ADMITTED if self._node.start_broadcast(content, now_s) else Verdict.UNLISTED
         if message_type == MessageType.DELIVERY_RESULT:
             self._router.dispatcher.receive_result(sender.short_address, content, now_s)
         elif message_type == MessageType.ANNOUNCE_SLOT:
             self._pacer.receive_message(sender.short_address, content, now_s)
         elif message_type == MessageType.TRACE and sender.role is Role.COORDINATOR:
-            self.start_trace(sender.short_address, content, now_s)
+            self._node.answer_trace_request(sender.short_address, content, now_s)
         elif sender.role is Role.GATEWAY:
             self._receive_peer_message(sender.short_address, message_type, content, now_s)
         else:
@@ -342,7 +335,7 @@ class Boundary:
         if delivery.packet.kind not in MEMBER_KINDS and message.sender.role is not Role.GATEWAY:
             return Verdict.UNAUTHENTICATED
         if delivery.packet.destination != UPLINK_ADDRESS:
-            return self._router.receive_delivery(delivery, self.phase is Phase.ONLINE, now_s)
+            return self._router.receive_delivery(delivery, self._is_online(), now_s)
         self._inbound.airtime.observe_outbound_packet(delivery.packet)
         if not self._outbound.receive_hand_off(delivery.packet, now_s):
             return Verdict.UNLISTED
@@ -358,10 +351,10 @@ class Boundary:
             self._outbound.release_held_packets(now_s)
             self._advance_phase(now_s)
         elif message_type == MessageType.RADIO:
-            self._attachments.radio.receive_peer_message(peer, content, now_s)
+            self._radio.receive_peer_message(peer, content, now_s)
         elif message_type == MessageType.OBSERVATIONS:
             report = parse_report(content)
-            for packet in self._attachments.receive_report(peer, report, self.phase is Phase.ONLINE, now_s):
+            for packet in self._attachments.receive_report(peer, report, self._is_online(), now_s):
                 # A queued proof has lost its source, but a peer admits only a member's proof.
                 source = packet.source or self.channel.own_short_address * (packet.kind is PacketKind.PROOF)
                 self._router.dispatcher.send_packet(packet._replace(source=source), now_s)

@@ -43,6 +43,7 @@ class NodeContext:
     flash: Flash | None = None  # gateway
     endpoint: EndpointPorts | None = None  # handheld, coordinator, outsider
     is_call_sign_public: bool = False  # handheld, coordinator
+    log_alerts: Callable[[set[str]], None] | None = None  # Gets the texts of all alerts after each change.
 
     @property
     def roster(self) -> Roster | None:

@@ -20,7 +20,11 @@ def create_node(context: NodeContext, now_s: float) -> Node:
             from ridgemesh.node.handheld import HandheldNode
 
             return HandheldNode(context, now_s)
-        case Role.COORDINATOR | Role.OUTSIDER:
+        case Role.COORDINATOR:
+            from ridgemesh.node.coordinator import CoordinatorNode
+
+            return CoordinatorNode(context, now_s)
+        case Role.OUTSIDER:
             from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 
             return BackboneEndpointNode(context, now_s)

@@ -3,11 +3,12 @@
 from typing import Any
 
 from ridgemesh.backbone.member_channel import MessageType
-from ridgemesh.core.arena import Arena
+from ridgemesh.core.arena import Region
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.gateway.forwarding.retransmissions import RetransmissionLimiter
+from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.whitelist.admission import explain_admission
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
@@ -16,36 +17,68 @@ from ridgemesh.node.health.report import ADDRESS, GATEWAY_INTERVAL_S, encode_lin
 from ridgemesh.node.health.trace import TRACE_REQUEST, TRACE_RESULT, TraceResult
 from ridgemesh.node.relay import RouterNode
 from ridgemesh.node.updates.backbone_exchange import BackboneExchange
+from ridgemesh.radio.network import RadioNetwork
 
 
 class GatewayNode(RouterNode):
+    """It is the `NodePort` of its `boundary`."""
+
     def __init__(self, context: NodeContext, now_s: float) -> None:
         assert context.membership is not None and context.uplink is not None and context.flash is not None
-        arena = Arena(context.state_budget_bytes)
+        super().__init__(context, now_s)
         self.boundary = Boundary(
             identity=context.identity,
-            short_address=context.membership.short_address,
-            roster=context.membership.roster,
+            short_address=self._short_address,
+            roster=self._roster,
             district_key=context.membership.district_key,
             radio_parameters=context.radio_parameters,
             uplink=context.uplink,
             flash=context.flash,
-            arena=arena,
+            arena=self.arena,
+            node=self,
             random=context.random,
             now_s=now_s,
         )
-        super().__init__(context, arena, now_s, self.boundary.channel, self.boundary.queue_region)
+        self.boundary.channel.set_district_keys(self.updater.list_district_keys())
+        self.updates = BackboneExchange(self.updater, self.boundary.channel.session)
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
-        self.boundary.start_broadcast = self._broadcaster.start_broadcast
-        self.boundary.start_trace = self._start_trace
-        self.boundary.attach_radio(self.radio, now_s)
         self._retransmissions = RetransmissionLimiter(
             self.boundary.airtime_limits, context.radio_parameters, self.radio.stop_retries
         )
-        self.radio.set_frame_observer(self._retransmissions.observe_frame)
-        self._updates = self.boundary.updates = BackboneExchange(self.updater, self.boundary.session)
-        self.updater.subscribe_to_keys(self.boundary.set_district_keys)
-        self.updater.listeners.append(self.boundary.handle_membership_change)
+
+    def create_radio(self, channel: PeerChannel, queue_region: Region, now_s: float) -> RadioNetwork:
+        self._start_observations(now_s)
+        self.radio = self._create_radio(now_s, channel, queue_region, self._observe_sent_frame)
+        return self.radio
+
+    def start_broadcast(self, payload: bytes, now_s: float) -> bool:
+        return self._broadcaster.start_broadcast(payload, now_s)
+
+    def answer_trace_request(self, coordinator: int, request: bytes, now_s: float) -> None:
+        target, probe = TRACE_REQUEST.unpack(request)
+        member, route = self._roster.get_member(target), self.radio.list_route(target)
+        if not (member and route) or (
+            member.role is Role.HANDHELD and not self.boundary.whitelist.get_local(member.address)
+        ):
+            return
+        self._send_trace_result(
+            coordinator, target, TraceResult.ROUTE, b"".join(map(ADDRESS.pack, route)), now_s
+        )
+        if len(route) == 1:
+            answer = self._health.create_answer(probe, self.radio.get_status(now_s), now_s)
+            self._forward_report(target, answer, now_s)
+        else:
+            self.radio.send_packet(Packet(PacketKind.HEALTH, UPLINK_ADDRESS, target, probe), now_s)
+
+    def handle_membership_change(self, now_s: float) -> None:
+        super().handle_membership_change(now_s)
+        self.updates.handle_membership_change(now_s)
+        self.boundary.channel.set_district_keys(self.updater.list_district_keys())
+        self.boundary.handle_membership_change(now_s)
+
+    def handle_alert_change(self, now_s: float) -> None:
+        super().handle_alert_change(now_s)
+        self.updates.send_reports(now_s)
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self.boundary.handle_uplink_connected(now_s)
@@ -57,11 +90,11 @@ class GatewayNode(RouterNode):
         self.boundary.receive_uplink_bytes(data, now_s)
 
     def get_timer(self) -> float:
-        return min(super().get_timer(), self.boundary.get_timer(), self._updates.timer_s, self._report_due_s)
+        return min(super().get_timer(), self.boundary.get_timer(), self.updates.timer_s, self._report_due_s)
 
     def handle_timer(self, now_s: float) -> None:
         self.boundary.handle_timer(now_s)
-        self._updates.handle_timer(now_s)
+        self.updates.handle_timer(now_s)
         if now_s >= self._report_due_s:
             self._send_report(now_s)
         super().handle_timer(now_s)
@@ -74,6 +107,9 @@ class GatewayNode(RouterNode):
             return {"is_admitted": True, "reason": "This gateway's own address admits authenticated packets."}
         return explain_admission(self.boundary.whitelist, self._roster, address, now_s)
 
+    def _observe_sent_frame(self, frame: bytes, now_s: float) -> None:
+        self._retransmissions.observe_frame(frame, now_s)
+
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         self._retransmissions.observe_outbound_packet(packet)
         if packet.kind not in (PacketKind.GROUP, PacketKind.HEALTH):
@@ -83,7 +119,7 @@ class GatewayNode(RouterNode):
         match packet.kind, self._roster.get_role(packet.source):
             case PacketKind.GROUP, Role.HANDHELD:
                 gateways = self._roster.list_short_addresses(Role.GATEWAY)
-                self.boundary.send_to_members(gateways, MessageType.GROUP, packet.payload, now_s)
+                self.boundary.channel.send_to_members(gateways, MessageType.GROUP, packet.payload, now_s)
                 self._broadcaster.start_broadcast(packet.payload, now_s)
             case PacketKind.HEALTH, _:
                 self._forward_report(packet.source, packet.payload, now_s)
@@ -102,8 +138,7 @@ class GatewayNode(RouterNode):
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         status = self.radio.get_status(now_s)
         report = self._health.create_report(status, now_s) + self._neighbors.encode_changes(now_s)
-        reporter = self.boundary.channel.own_short_address
-        self._forward_report(reporter, report + encode_links(status["neighbors"]), now_s)
+        self._forward_report(self._short_address, report + encode_links(status["neighbors"]), now_s)
 
     def _forward_report(self, reporter: int, payload: bytes, now_s: float) -> None:
         requester, report = split_requester(payload)
@@ -111,26 +146,12 @@ class GatewayNode(RouterNode):
             self._send_trace_result(requester, reporter, TraceResult.ANSWER, report, now_s)
         if self._roster.get_role(reporter) in ROUTER_ROLES:
             message = ADDRESS.pack(reporter) + report
-            self.boundary.send_to_members(list_collectors(self._roster), MessageType.HEALTH, message, now_s)
-
-    def _start_trace(self, coordinator: int, request: bytes, now_s: float) -> None:
-        target, probe = TRACE_REQUEST.unpack(request)
-        member, route = self._roster.get_member(target), self.radio.list_route(target)
-        if not (member and route) or (
-            member.role is Role.HANDHELD and not self.boundary.whitelist.get_local(member.address)
-        ):
-            return
-        self._send_trace_result(
-            coordinator, target, TraceResult.ROUTE, b"".join(map(ADDRESS.pack, route)), now_s
-        )
-        if len(route) == 1:
-            answer = self._health.create_answer(probe, self.radio.get_status(now_s), now_s)
-            self._forward_report(target, answer, now_s)
-        else:
-            self.radio.send_packet(Packet(PacketKind.HEALTH, UPLINK_ADDRESS, target, probe), now_s)
+            self.boundary.channel.send_to_members(
+                list_collectors(self._roster), MessageType.HEALTH, message, now_s
+            )
 
     def _send_trace_result(
         self, coordinator: int, target: int, result: TraceResult, content: bytes, now_s: float
     ) -> None:
         message = TRACE_RESULT.pack(target, result) + content
-        self.boundary.send_to_members([coordinator], MessageType.TRACE, message, now_s)
+        self.boundary.channel.send_to_members([coordinator], MessageType.TRACE, message, now_s)

@@ -4,7 +4,6 @@ import math
 from contextlib import suppress
 from typing import Any
 
-from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.core.payloads import AnnounceRequest, create_outbound_packet, parse_payload
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
@@ -21,17 +20,20 @@ _ANNOUNCE_LEVEL_MAX = 2  # On a more congested channel, the gateway's requests p
 
 class HandheldNode(RadioNode, EndpointNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
-        assert context.membership is not None and context.endpoint is not None
-        super().__init__(context, Arena(context.state_budget_bytes), self._receive_packet, now_s)
+        assert context.endpoint is not None
+        super().__init__(context, now_s)
+        self.radio = self._create_radio(now_s)
         self.messenger = create_messenger(context, self.radio, RADIO_PROFILE, now_s)
-        self.updater.listeners.append(self.messenger.broadcasts.retry_unverified_payloads)
         self._identity = context.identity
-        self._short_address = context.membership.short_address
         self._display_name = context.display_name
         self._get_utc_s = context.endpoint.get_utc_s
         self._emission_time_s = 0
         self._announced_s = -math.inf
         self._announce_reply: Packet | None = None
+
+    def handle_membership_change(self, now_s: float) -> None:
+        super().handle_membership_change(now_s)
+        self.messenger.broadcasts.retry_unverified_payloads(now_s)
 
     def get_timer(self) -> float:
         radio_timer_s, messenger_timer_s = super().get_timer(), self.messenger.get_timer()

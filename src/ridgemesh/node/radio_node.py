@@ -15,38 +15,55 @@ from ridgemesh.radio.routing.peers import PeerPort
 
 
 class RadioNode(Node):
-    updater: MembershipUpdater
+    """A subclass assigns the result of `_create_radio` to `radio` in its constructor."""
 
-    def __init__(
+    updater: MembershipUpdater
+    radio: RadioNetwork
+
+    def __init__(self, context: NodeContext, now_s: float) -> None:
+        assert context.membership is not None and context.modem is not None
+        self.context = context
+        self.arena = Arena(context.state_budget_bytes)
+        self.updater = MembershipUpdater(context, self.arena, self, now_s)
+        self._roster = context.membership.roster
+        self._short_address = context.membership.short_address
+        self._health = HealthSampler(context.modem, now_s)
+
+    def _create_radio(
         self,
-        context: NodeContext,
-        arena: Arena,
-        deliver_packet: Callable[[Packet, float], bool],
         now_s: float,
         peers: PeerPort | None = None,
         queue_region: Region | None = None,
-    ) -> None:
-        assert context.membership is not None and context.modem is not None
-        self.context = context
-        self.arena = arena
-        self._health = HealthSampler(context.modem, now_s)
-        self.updater = MembershipUpdater(context, arena, now_s)
-        self.radio = RadioNetwork(
+        observe_sent_frame: Callable[[bytes, float], None] | None = None,
+    ) -> RadioNetwork:
+        context = self.context
+        assert context.modem is not None
+        self._radio_updates = RadioExchange(context, self.updater, lambda: self.radio.congestion_level, now_s)
+        radio = RadioNetwork(
             role=context.role,
-            short_address=context.membership.short_address,
-            roster=context.membership.roster,
-            district_key=context.membership.district_key,
+            short_address=self._short_address,
+            roster=self._roster,
+            district_key=self.updater.membership.district_key,
             parameters=context.radio_parameters,
             modem=context.modem,
-            arena=arena,
+            arena=self.arena,
             random=context.random,
-            deliver_packet=deliver_packet,
+            deliver_packet=self._receive_packet,
             now_s=now_s,
-            updates=RadioExchange(context, self.updater, lambda: self.radio.congestion_level, now_s),
+            updates=self._radio_updates,
             peers=peers,
             queue_region=queue_region,
+            observe_sent_frame=observe_sent_frame,
         )
-        self.updater.subscribe_to_keys(self.radio.set_district_keys)
+        radio.set_district_keys(self.updater.list_district_keys())
+        return radio
+
+    def handle_membership_change(self, now_s: float) -> None:
+        self._radio_updates.handle_membership_change(now_s)
+        self.radio.set_district_keys(self.updater.list_district_keys())
+
+    def handle_alert_change(self, now_s: float) -> None:
+        self._radio_updates.schedule_reports(now_s)
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
         self.radio.receive_frame(frame, margin_db, now_s)
@@ -75,6 +92,10 @@ class RadioNode(Node):
             },
         }
 
+    def _receive_packet(self, packet: Packet, now_s: float) -> bool:
+        """Handle a packet that leaves the radio network here. Return False to refuse it."""
+        raise NotImplementedError
+
     def _answer_probe(self, probe: bytes, now_s: float) -> None:
         """Answer a trace. A parent's probe is empty, and the acknowledgement of its frame is the answer."""
         if len(probe) == ADDRESS.size:
@@ -83,6 +104,4 @@ class RadioNode(Node):
             )
 
     def _send_health_packet(self, payload: bytes, now_s: float) -> None:
-        assert self.context.membership is not None
-        source = self.context.membership.short_address
-        self.radio.send_packet(Packet(PacketKind.HEALTH, source, UPLINK_ADDRESS, payload), now_s)
+        self.radio.send_packet(Packet(PacketKind.HEALTH, self._short_address, UPLINK_ADDRESS, payload), now_s)

@@ -1,13 +1,11 @@
 """The relay role, and the base class that it shares with the gateway."""
 
-from ridgemesh.core.arena import Arena, Region
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.health.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
 from ridgemesh.node.health.report import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S
 from ridgemesh.node.radio_node import RadioNode
 from ridgemesh.radio.broadcast import CellBroadcaster
-from ridgemesh.radio.routing.peers import PeerPort
 
 _REPORT_WAIT_S = RELAY_INTERVAL_MAX_S - RELAY_INTERVAL_MIN_S
 _MOVE_REPORT_DELAY_S = 180.0  # Before the previous parent can report this relay as lost.
@@ -16,26 +14,15 @@ _MOVE_REPORT_DELAY_S = 180.0  # Before the previous parent can report this relay
 class RouterNode(RadioNode):
     """What relays and gateways share: group broadcasts and health reports."""
 
-    def __init__(
-        self,
-        context: NodeContext,
-        arena: Arena,
-        now_s: float,
-        peers: PeerPort | None = None,
-        queue_region: Region | None = None,
-    ) -> None:
-        assert context.membership is not None
-        self._roster = context.membership.roster
-        self._observation_due_s = now_s + context.random.uniform(0, OBSERVATION_INTERVAL_S)
-        self._neighbors = NeighborMonitor(arena)
+    def __init__(self, context: NodeContext, now_s: float) -> None:
+        super().__init__(context, now_s)
+        self._neighbors = NeighborMonitor(self.arena)
         self._broadcaster = CellBroadcaster(
-            arena,
-            self._roster,
-            context.random,
-            self._send_packet,
-            self._list_broadcast_routes,
+            self.arena, self._roster, context.random, self._send_packet, self._list_broadcast_routes
         )
-        super().__init__(context, arena, self._receive_packet, now_s, peers, queue_region)
+
+    def _start_observations(self, now_s: float) -> None:
+        self._observation_due_s = now_s + self.context.random.uniform(0, OBSERVATION_INTERVAL_S)
 
     def get_timer(self) -> float:
         return min(super().get_timer(), self._broadcaster.timer_s, self._observation_due_s)
@@ -79,7 +66,9 @@ class RelayNode(RouterNode):
     """Forwards between radio neighbors."""
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
-        super().__init__(context, Arena(context.state_budget_bytes), now_s)
+        super().__init__(context, now_s)
+        self._start_observations(now_s)
+        self.radio = self._create_radio(now_s)
         self._report_deadline_s = now_s + context.random.uniform(_REPORT_WAIT_S, RELAY_INTERVAL_MAX_S)
         self._reported_parent = 0
 

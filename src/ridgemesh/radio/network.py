@@ -43,6 +43,7 @@ class RadioNetwork:
 
     `deliver_packet` gets each packet that leaves the radio network at this node, and returns False to
     leave it with the previous hop. A gateway reaches the other gateways' radios through `peers`.
+    `observe_sent_frame` gets each frame that is given to the modem, and may stop retries.
     """
 
     def __init__(
@@ -61,6 +62,7 @@ class RadioNetwork:
         updates: UpdateExchange | None = None,
         peers: PeerPort | None = None,
         queue_region: Region | None = None,
+        observe_sent_frame: Callable[[bytes, float], None] | None = None,
     ) -> None:
         if parameters.mtu_bytes < MTU_BYTES_MIN:
             raise InputError(f"mtu_bytes={parameters.mtu_bytes} is below the minimum of {MTU_BYTES_MIN}")
@@ -69,7 +71,7 @@ class RadioNetwork:
         )
         self._is_handheld = role is Role.HANDHELD
         self._deliver_upper_packet = deliver_packet
-        self._observe_frame: Callable[[bytes, float], None] | None = None
+        self._observe_frame = observe_sent_frame
         clock = MeshClock(random, role, now_s)
         context = RadioContext(
             role, short_address, roster, parameters, clock, arena, random, compute_time_scale(parameters)
@@ -172,10 +174,6 @@ class RadioNetwork:
 
     def stop_retries(self, packet: Packet) -> None:
         self._link.stop_retries(self._find_entries(packet))
-
-    def set_frame_observer(self, observe_frame: Callable[[bytes, float], None]) -> None:
-        """Have `observe_frame` called with each frame that is given to the modem. It may stop retries."""
-        self._observe_frame = observe_frame
 
     def _find_entries(self, packet: Packet) -> list[QueueEntry]:
         digests = (

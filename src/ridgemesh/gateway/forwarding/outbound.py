@@ -1,5 +1,6 @@
 """Radio to backbone: the only code that creates whitelist entries from packets."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
 from random import Random
@@ -56,8 +57,8 @@ class OutboundForwarder:
         router: DeliveryRouter,
         paths: PathKeeper,
         random: Random,
+        is_online: Callable[[], bool],
     ) -> None:
-        self.is_online = False
         self.forwarded_count = 0
         self.refused_count = 0
         self.malformed_count = 0
@@ -69,6 +70,7 @@ class OutboundForwarder:
         self._paths = paths
         self._router = router
         self._random = random
+        self._is_online = is_online
 
     def receive_radio_packet(self, packet: Packet, now_s: float) -> bool:
         """Handle an authenticated packet. Return False if the radio must not acknowledge it."""
@@ -82,7 +84,7 @@ class OutboundForwarder:
         """Forward a `packet` from another gateway's radio. Return False if this one lacks its state too."""
         handheld = self._channel.roster.get_member(packet.source)
         entry = self._attachments.get_entry(packet.source)
-        if not (handheld and entry and self.is_online and self._has_state(packet, entry)):
+        if not (handheld and entry and self._is_online() and self._has_state(packet, entry)):
             return False
         try:
             return self._forward_packet(packet, handheld, entry, now_s)
@@ -132,7 +134,7 @@ class OutboundForwarder:
             return True
         is_queued = None
         if packet.kind in MEMBER_KINDS and roster.get_role(packet.destination) is Role.HANDHELD:
-            is_queued = self._router.return_to_radio(packet, self.is_online, now_s)
+            is_queued = self._router.return_to_radio(packet, self._is_online(), now_s)
         try:
             entry = self._record_source(handheld, packet, now_s)
             if is_queued is None and packet.kind != PacketKind.ATTACH:
@@ -150,17 +152,17 @@ class OutboundForwarder:
                 self._router.dispatcher.send_packet(packet, now_s)
             else:
                 self.handle_expired_delivery(packet, now_s)
-            return self.is_online
+            return self._is_online()
         payload = self._parse_payload(packet)
         if isinstance(payload, payloads.AnnounceReply):
             self._paths.receive_announce_reply(handheld, entry, payload, now_s)
             return True
         if isinstance(payload, payloads.PathRequest):
             self._paths.prioritize_path(handheld.address, entry, now_s)
-        if payload is not None and not self.is_online:
+        if payload is not None and not self._is_online():
             return False
         # Without an uplink, the dispatcher keeps a member's packet in case the gateway is only reconnecting.
-        return self._forward_packet(packet, handheld, entry, now_s) and self.is_online
+        return self._forward_packet(packet, handheld, entry, now_s) and self._is_online()
 
     def _has_state(self, packet: Packet, entry: LocalEntry) -> bool:
         """Return False if `packet` needs a remote address, link or reverse path that this gateway lacks."""
@@ -201,7 +203,11 @@ class OutboundForwarder:
         has_quota = is_contact or packet.kind == PacketKind.GATEWAY_CONTROL
         quota_address = handheld.address if has_quota else None
         has_new_entry = self._whitelist.record_mentions(mentions, quota_address, packet.is_emergency, now_s)
-        if has_new_entry and self.is_online and not self._replicator.is_replicated(self._replicator.sequence):
+        if (
+            has_new_entry
+            and self._is_online()
+            and not self._replicator.is_replicated(self._replicator.sequence)
+        ):
             return self.hold_queue.append_packet(packet, self._replicator.sequence, now_s)
         return self._send_packet(packet, now_s)
 
@@ -282,7 +288,7 @@ class OutboundForwarder:
         match payload:
             case None:
                 self._router.dispatcher.send_packet(packet, now_s)
-                self.forwarded_count += self.is_online
+                self.forwarded_count += self._is_online()
                 return True
             case payloads.LinkData() | payloads.LinkProof():
                 link = self._whitelist.find_link(payload.link_prefix, packet.source)

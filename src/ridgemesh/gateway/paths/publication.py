@@ -42,6 +42,9 @@ class DeferredPublication:
         if self.is_enabled:
             self.timer_s = min(self.timer_s, now_s + REQUEST_INTERVAL_S)
 
+    def stop_timer(self) -> None:
+        self.timer_s = math.inf
+
     def handle_timer(self, is_suspended: bool, now_s: float) -> None:
         """Ask the next handheld for an announce, unless `is_suspended` or the radio is busy."""
         self.timer_s = now_s + REQUEST_INTERVAL_S

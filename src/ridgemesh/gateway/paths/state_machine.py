@@ -81,7 +81,6 @@ class PathKeeper:
         self._store = store
         self._pacer = pacer
         self._publication = DeferredPublication(whitelist, channel.roster, attachments, store)
-        pacer.use_slot = self._publish_next_announce
         self._cache = cache
         self._report_restart = report_restart
         self._is_running = False
@@ -102,7 +101,7 @@ class PathKeeper:
     def stop_sweeps(self, now_s: float) -> None:
         self._is_running = False
         self._sweep_time_s = self._announce_time_s = math.inf
-        self._publication.timer_s = math.inf
+        self._publication.stop_timer()
         for address, entry in self._whitelist.iterate_locals(LocalEntry(has_reverse_path=True).encode()):
             self.remove_reverse_path(address, entry, now_s)
 
@@ -358,7 +357,7 @@ class PathKeeper:
         if candidates:
             self._schedule_announce(now_s)
 
-    def _publish_next_announce(self, now_s: float) -> None:
+    def publish_next_announce(self, now_s: float) -> None:
         if (deferred := self._publication.pop_handheld()) and self._is_running:
             self._publish_announce(deferred, now_s)
             return

@@ -10,13 +10,13 @@ server reaches the handheld through another relay.
 
 import math
 from collections.abc import Iterable
-from typing import Protocol
 
 from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.messages import RECENT_OBSERVATION_S, AttachmentReport, Observation
+from ridgemesh.gateway.ports import RadioPort
 from ridgemesh.gateway.whitelist.entries import (
     LOCAL_LIFETIME_TICKS,
     REPLY_LIFETIME_TICKS,
@@ -38,47 +38,11 @@ _CONTACT_LIFETIME_S = (REPLY_LIFETIME_TICKS - 1) * TICK_S
 _REPORT_MASK = LocalEntry(is_report_due=True).encode()
 
 
-class RadioPort(Protocol):
-    """What a gateway uses of its radio network."""
-
-    @property
-    def is_dense(self) -> bool:
-        """Whether all relays of the district share one channel."""
-
-    @property
-    def queued_bytes(self) -> int: ...
-
-    def send_packet(self, packet: Packet, now_s: float) -> bool: ...
-
-    def replace_packet(self, old_packet: Packet, new_packet: Packet, now_s: float) -> bool: ...
-
-    def list_waiting_packets(self) -> list[Packet]:
-        """Return the queued downward packets that have never been transmitted."""
-
-    def find_last_relay(self, handheld: int) -> int:
-        """Return the relay or gateway that transmits the last hop to `handheld`."""
-
-    def list_route(self, destination: int) -> list[int]:
-        """Return the nodes from this gateway to `destination`, both included, or nothing."""
-
-    def has_route(self, short_address: int) -> bool:
-        """Return whether the radio remembers where it last heard the handheld, however long ago."""
-
-    def get_working_relay(self, short_address: int) -> int:
-        """Return the handheld's last relay, or 0 if the route through it has failed."""
-
-    def remove_route(self, short_address: int, now_s: float) -> list[Packet]:
-        """Return the packets for the handheld that the radio has given back."""
-
-    def receive_peer_message(self, peer: int, content: bytes, now_s: float) -> None: ...
-
-    def set_uplink_available(self, is_available: bool, now_s: float) -> None: ...
-
-
 class Attachments:
-    radio: RadioPort  # Assigned after construction, because the radio uses the peer channel.
-
-    def __init__(self, whitelist: Whitelist, channel: PeerChannel, cache: HandheldCache) -> None:
+    def __init__(
+        self, whitelist: Whitelist, channel: PeerChannel, cache: HandheldCache, radio: RadioPort
+    ) -> None:
+        self.radio = radio
         self.timer_s = math.inf
         self._whitelist = whitelist
         self._channel = channel

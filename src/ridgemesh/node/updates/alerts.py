@@ -102,12 +102,19 @@ def _encode_reports(reports: Iterable[Report], now_s: float) -> bytes:
 
 
 class AlertTable:
-    """Calls each of `listeners` after it has added or removed a report."""
+    """Calls `handle_change(now_s)` after it has added or removed a report."""
 
     STATE_BYTES = REPORT_COUNT_MAX * _STORED_REPORT.size
 
-    def __init__(self, membership: Membership, arena: Arena, random: Random, now_s: float) -> None:
-        self.listeners: list[Callable[[float], None]] = []
+    def __init__(
+        self,
+        membership: Membership,
+        arena: Arena,
+        random: Random,
+        handle_change: Callable[[float], None],
+        now_s: float,
+    ) -> None:
+        self._handle_change = handle_change
         self.expiry_s = math.inf  # When `remove_obsolete_reports` is next due.
         self.is_abandoned = False
         self._membership = membership
@@ -138,7 +145,7 @@ class AlertTable:
     def report_abandonment(self, now_s: float) -> None:
         """Raise an alert that stays local, because this node's short address means nothing to others."""
         self.is_abandoned = True
-        self._notify_listeners(now_s)
+        self._handle_change(now_s)
 
     def receive_reports(self, data: bytes, delay_max_s: float, now_s: float, *, is_from_radio: bool) -> None:
         """Merge the authenticated `data`, which a peer encoded at most `delay_max_s` ago."""
@@ -189,7 +196,7 @@ class AlertTable:
         reports = [report for report in self._read_reports() if self._is_current(report, now_s)]
         if len(reports) < self._report_count:
             self._store_reports(reports)
-            self._notify_listeners(now_s)
+            self._handle_change(now_s)
 
     def _check_own_instance(self, report: Report, now_s: float) -> None:
         if report.kind == ReportKind.RESTART:
@@ -222,7 +229,7 @@ class AlertTable:
         send_count = _POLICIES[report.kind].radio_send_count if is_sent_by_radio else 0
         reports[report.key] = report._replace(radio_send_count=send_count)
         self._store_reports(sorted(reports.values(), key=lambda other: other.kind)[:REPORT_COUNT_MAX])
-        self._notify_listeners(now_s)
+        self._handle_change(now_s)
 
     def _read_alerts(self) -> list[Report]:
         return [report for report in self._read_reports() if _POLICIES[report.kind].alert_text]
@@ -236,7 +243,3 @@ class AlertTable:
             _STORED_REPORT.pack_into(self._buffer, index * _STORED_REPORT.size, *report)
         self._report_count = len(reports)
         self.expiry_s = min((report.expiry_s for report in reports), default=math.inf)
-
-    def _notify_listeners(self, now_s: float) -> None:
-        for listener in self.listeners:
-            listener(now_s)

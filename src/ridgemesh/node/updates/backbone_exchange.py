@@ -1,14 +1,26 @@
-"""Roster updates, keys and alerts between gateways and coordinators. A request also advertises a version."""
+"""Roster updates, keys and alerts between gateways and coordinators. A request also advertises a version.
 
-import hmac
+Packets have the member channel's format, but a tag that members of every key epoch can verify. They bypass
+its replay windows and roster check, because a revoked node and a second device with this node's keys must be
+reached too. journal/update-channel.md compares the options.
+"""
+
 import math
 from contextlib import suppress
 from functools import partial
 
+from ridgemesh.backbone.member_codec import (
+    UINT32_RANGE,
+    BodyType,
+    DistrictCodec,
+    Stamp,
+    decrypt_message,
+    derive_pairwise_key,
+    encrypt_message,
+)
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.crypto.envelope import EnvelopeCipher
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.crypto.roster_changes import UPDATE_BYTES_MAX, encode_revocation, get_update
 from ridgemesh.crypto.roster_format import ChangeType
@@ -16,11 +28,6 @@ from ridgemesh.node.updates.address_probe import AddressProbe
 from ridgemesh.node.updates.messages import MessageType, UpdateMessage, parse_message
 from ridgemesh.node.updates.updater import MembershipUpdater
 
-_FORMAT = b"\xe1"
-_SALT_BYTES = 8  # A hub drops a packet that equals an earlier one.
-_HEADER_BYTES = 3 + _SALT_BYTES  # format, masked sender, salt
-_TAG_BYTES = 12
-_KEY_DOMAIN = b"ridgemesh update exchange 1"
 _POLL_INTERVAL_S = 60.0
 _PUSH_DELAY_S = 1.0  # Merges a series of updates.
 _DELAY_MAX_S = 1.0
@@ -34,14 +41,14 @@ class BackboneExchange:
         self._poll_due_s = math.inf
         self._updater = updater
         self._session = session
+        self._identity = updater.identity
+        self._codec = DistrictCodec([updater.tag_key])
         self._roster = updater.membership.roster
         self._own_short_address = updater.membership.short_address
         self._pushed_version = updater.version
         self._pushed_number = self._roster.number
         self._poll_count = 0
         self._probe = AddressProbe(updater.alerts)
-        updater.listeners.append(self._handle_change)
-        updater.alerts.listeners.append(self._send_reports)
 
     @property
     def timer_s(self) -> float:
@@ -52,8 +59,8 @@ class BackboneExchange:
         if self._roster.get_role(self._own_short_address) is Role.GATEWAY:  # It may be the only one.
             self._contact_next_peers(Role.COORDINATOR)
         self._schedule_poll(now_s)
-        self._handle_change(now_s)
-        self._send_reports(now_s)
+        self.handle_membership_change(now_s)
+        self.send_reports(now_s)
         self._probe.start_probing(now_s)
 
     def handle_timer(self, now_s: float) -> None:
@@ -76,23 +83,24 @@ class BackboneExchange:
         self._updater.alerts.report_restart(handheld, emission_time_s, now_s)
 
     def has_valid_tag(self, body: bytes) -> bool:
-        """Return whether `body` belongs to this exchange, for the cost of at most one hash."""
-        return body.startswith(_FORMAT) and hmac.compare_digest(body, self._append_tag(body[:-_TAG_BYTES]))
+        """Return whether `body` belongs to this exchange, without a public-key operation."""
+        return self._codec.decode_body(self._identity.address, body) is not None
 
     def receive_body(self, body: bytes, now_s: float) -> None:
         """Handle a `body` that has a valid tag."""
-        sender = self._mask_sender(int.from_bytes(body[1:3]), body[3:_HEADER_BYTES])
-        if not 1 <= sender <= len(self._roster):
+        decoded = self._codec.decode_body(self._identity.address, body)
+        assert decoded is not None
+        stamp, ciphertext = decoded
+        if stamp.body_type != BodyType.UPDATE or not 1 <= stamp.origin <= len(self._roster):
             return
-        member = self._roster.read_record(sender)
+        member = self._roster.read_record(stamp.origin)
+        key = derive_pairwise_key(self._identity, member.public_key)
         with suppress(MalformedPacketError):
-            message = parse_message(
-                self._create_cipher(member).decrypt_envelope(body[_HEADER_BYTES:-_TAG_BYTES])
-            )
+            message = parse_message(decrypt_message(key, self._identity.address, stamp, ciphertext))
             if member.is_revoked:
                 self._inform_revoked_peer(member, message, now_s)
             else:
-                self._receive_message(sender, message, now_s)
+                self._receive_message(member.short_address, message, now_s)
 
     def _inform_revoked_peer(self, peer: Member, request: UpdateMessage, now_s: float) -> None:
         """Serve the updates up to the revocation of `peer`, so that it stops accepting messages."""
@@ -105,7 +113,7 @@ class BackboneExchange:
         if any(update and update.startswith(revocation) for update in updates) and (
             response := self._updater.create_response(peer.short_address, request, UPDATE_BYTES_MAX, now_s)
         ):
-            self._send_envelope(peer, response)
+            self._send_to_member(peer, response)
 
     def _receive_message(self, peer: int, message: UpdateMessage, now_s: float) -> None:
         updater, has_progressed = self._updater, False
@@ -134,7 +142,7 @@ class BackboneExchange:
         if alerts := updater.alerts.encode_alerts(now_s):  # The peer may have been offline.
             self._send_message(peer, updater.create_message(MessageType.REPORTS, alerts))
 
-    def _send_reports(self, now_s: float) -> None:
+    def send_reports(self, now_s: float) -> None:
         if self._session.is_ready and (reports := self._updater.alerts.take_backbone_reports(now_s)):
             peers = self._list_peers(Role.GATEWAY)
             if self._updater.alerts.list_alerts():
@@ -148,7 +156,7 @@ class BackboneExchange:
         message = self._updater.create_message(MessageType.PROBE, self._probe.take_probe(now_s))
         self._send_message(self._own_short_address, message)
 
-    def _handle_change(self, now_s: float) -> None:
+    def handle_membership_change(self, now_s: float) -> None:
         if self._pushed_version != self._updater.version:
             self._poll_due_s = now_s + _PUSH_DELAY_S
 
@@ -164,7 +172,7 @@ class BackboneExchange:
             if update[0] == ChangeType.REVOCATION:
                 peer = self._roster.read_record(int.from_bytes(update[1:3]))
                 if peer.role in (Role.GATEWAY, Role.COORDINATOR):
-                    self._send_envelope(peer, self._updater.create_request())
+                    self._send_to_member(peer, self._updater.create_request())
 
     def _contact_next_peers(self, role: Role) -> None:
         for peer in self._list_peers(role)[:_PEER_COUNT]:
@@ -177,21 +185,13 @@ class BackboneExchange:
 
     def _send_message(self, peer: int, message: UpdateMessage) -> None:
         if member := self._roster.get_member(peer):
-            self._send_envelope(member, message)
+            self._send_to_member(member, message)
 
-    def _send_envelope(self, peer: Member, message: UpdateMessage) -> None:
-        envelope = self._create_cipher(peer).encrypt_envelope(message.encode())
-        salt = self._updater.random.randbytes(_SALT_BYTES)
-        sender = self._mask_sender(self._own_short_address, salt)
-        body = self._append_tag(_FORMAT + sender.to_bytes(2) + salt + envelope)
+    def _send_to_member(self, peer: Member, message: UpdateMessage) -> None:
+        # A hub drops a packet that equals an earlier one, so the session id and the counter are random.
+        session_id, counter = divmod(self._updater.random.getrandbits(64), UINT32_RANGE)
+        stamp = Stamp(self._own_short_address, session_id, counter, 0, body_type=BodyType.UPDATE)
+        key = derive_pairwise_key(self._identity, peer.public_key)
+        ciphertext = encrypt_message(key, peer.address, stamp, message.encode())
+        body = self._codec.encode_body(peer.address, stamp, ciphertext)
         self._session.send_packet(BackbonePacket(PacketType.DATA, peer.address, body))
-
-    def _mask_sender(self, short_address: int, salt: bytes) -> int:
-        """Hide `short_address` from the hub. A second call restores it."""
-        return short_address ^ int.from_bytes(self._updater.compute_tag(_KEY_DOMAIN + salt)[:2])
-
-    def _create_cipher(self, peer: Member) -> EnvelopeCipher:
-        return EnvelopeCipher(self._updater.identity, peer.public_key, _KEY_DOMAIN)
-
-    def _append_tag(self, content: bytes) -> bytes:
-        return content + self._updater.compute_tag(content)[:_TAG_BYTES]

@@ -80,10 +80,8 @@ class RadioExchange:
         self._is_key_obsolete = False  # A neighbor sends with a key that this node lacks.
         self._request_count = 0  # Since the last useful response.
         self._pending_request: tuple[int, UpdateMessage] | None = None
-        updater.listeners.append(self._handle_change)
-        updater.alerts.listeners.append(self._schedule_reports)
         if not self._is_handheld:
-            self._handle_change(now_s)
+            self.handle_membership_change(now_s)
 
     def take_frame(self, now_s: float) -> bytes | None:
         message: UpdateMessage | None
@@ -187,7 +185,7 @@ class RadioExchange:
             delay_s = _HOP_DELAY_MAX_S * self._time_scale
             self._updater.alerts.receive_reports(reports, delay_s, now_s, is_from_radio=True)
 
-    def _schedule_reports(self, now_s: float) -> None:
+    def schedule_reports(self, now_s: float) -> None:
         if self._reports_due_s == math.inf and self._updater.alerts.has_radio_reports():
             delay_max_s = _HANDHELD_REPORT_DELAY_MAX_S if self._is_handheld else _REPORT_DELAY_MAX_S
             delay_s = self._draw_delay_s(_REPORT_DELAY_MIN_S, delay_max_s)
@@ -198,7 +196,7 @@ class RadioExchange:
         updater = self._updater
         reports = updater.alerts.take_radio_reports(now_s)
         self._reports_due_s, self._reports_allowed_s = math.inf, now_s + _REPORT_GAP_S * self._time_scale
-        self._schedule_reports(now_s)
+        self.schedule_reports(now_s)
         payload = _append_report_tag(updater.list_district_keys()[0], reports)
         return updater.create_message(MessageType.REPORTS, payload) if reports else None
 
@@ -251,7 +249,7 @@ class RadioExchange:
         payload = self._updater.send_epoch.to_bytes(2)
         return self._updater.create_message(MessageType.ADVERTISEMENT, payload)
 
-    def _handle_change(self, now_s: float) -> None:
+    def handle_membership_change(self, now_s: float) -> None:
         if now_s < self._updater.expedited_until_s and self._request_due_s < math.inf:
             start_s = max(now_s, self._router_priority_end_s)
             due_s = start_s + self._draw_delay_s(0, _EXPEDITED_WINDOW_S) + self._draw_request_backoff_s()

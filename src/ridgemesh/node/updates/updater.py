@@ -3,8 +3,7 @@
 import hmac
 import math
 import struct
-from collections.abc import Callable
-from typing import Any
+from typing import Any, Protocol
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
@@ -35,8 +34,17 @@ KEY_RETIREMENT_AGE_S = 2 * KEY_SWITCH_AGE_S
 _OLD_KEY_COUNT_MAX = 3
 
 
+class MembershipObserver(Protocol):
+    """The node, which passes each change on to its other parts."""
+
+    def handle_membership_change(self, now_s: float) -> None:
+        """Handle a change of the roster, of the keys in use, or of the urgency of an update."""
+
+    def handle_alert_change(self, now_s: float) -> None: ...
+
+
 class MembershipUpdater:
-    """Changes `membership` in place, after storing the change, and then calls each of `listeners`.
+    """Changes `membership` in place, after storing the change, and then calls `observer`.
 
     A key is accepted only after the roster that starts its epoch. A node that holds a key therefore knows
     every revocation that precedes it, and can be trusted to pass it on.
@@ -44,12 +52,15 @@ class MembershipUpdater:
 
     STATE_BYTES = UPDATE_BYTES_MAX + AlertTable.STATE_BYTES
 
-    def __init__(self, context: NodeContext, arena: Arena, now_s: float) -> None:
+    def __init__(
+        self, context: NodeContext, arena: Arena, observer: MembershipObserver, now_s: float
+    ) -> None:
         assert context.membership is not None
         membership = self.membership = context.membership
         self.identity = context.identity
-        self.listeners: list[Callable[[float], None]] = []
-        self.alerts = AlertTable(membership, arena, context.random, now_s)
+        self._observer = observer
+        self._log_alerts = context.log_alerts
+        self.alerts = AlertTable(membership, arena, context.random, self._handle_alert_change, now_s)
         self.expedited_until_s = -math.inf
         self._key_timer_s = math.inf
         self.random = context.random
@@ -59,15 +70,12 @@ class MembershipUpdater:
         self._received_bytes = 0
         self._last_error: str | None = None
         first_key = derive_earlier_key(membership.district_key, membership.key_epoch)
-        self._tag_key = hmac.digest(first_key, b"ridgemesh update tag 1", "sha256")
+        self.tag_key = hmac.digest(first_key, b"ridgemesh update tag 1", "sha256")
         self._key_published_s = now_s - KEY_SWITCH_AGE_S
         self.send_epoch = membership.key_epoch
         if membership.base_epoch < membership.key_epoch:
             self._key_timer_s = self._key_published_s + KEY_RETIREMENT_AGE_S
         self.timer_s = self._key_timer_s
-        self.alerts.listeners.append(self._update_timer)
-        self.listeners.append(self.alerts.remove_obsolete_reports)
-        self.listeners.append(self._update_timer)
 
     @property
     def version(self) -> tuple[int, int]:
@@ -80,11 +88,6 @@ class MembershipUpdater:
         """Whether the district's current roster lacks this node's short address, which ends its updates."""
         return self.membership.is_revoked or self.alerts.is_abandoned
 
-    def subscribe_to_keys(self, set_district_keys: Callable[[list[bytes]], None]) -> None:
-        """Call `set_district_keys` now and after each change. The first key is the one to send with."""
-        self.listeners.append(lambda now_s: set_district_keys(self.list_district_keys()))
-        set_district_keys(self.list_district_keys())
-
     def list_district_keys(self) -> list[bytes]:
         """Return the accepted keys, starting with the one to send with."""
         keys = self.membership.list_district_keys()
@@ -92,13 +95,13 @@ class MembershipUpdater:
 
     def compute_tag(self, data: bytes) -> bytes:
         """Return a tag that members of every epoch can verify. It excludes only strangers."""
-        return hmac.digest(self._tag_key, data, "sha256")
+        return hmac.digest(self.tag_key, data, "sha256")
 
     def expedite_update(self, now_s: float) -> None:
         """Fetch any newer roster and key promptly, because a received message needs them."""
         was_expedited, self.expedited_until_s = now_s < self.expedited_until_s, now_s + KEY_SWITCH_AGE_S
         if not was_expedited:
-            self._notify_listeners(now_s)
+            self._handle_change(now_s)
 
     def is_behind(self, message: UpdateMessage) -> bool:
         return message.version > self.version and not self.is_excluded
@@ -184,7 +187,7 @@ class MembershipUpdater:
         if self._undone_signature and update.endswith(self._undone_signature):
             raise MalformedPacketError("update belongs to a history that the authority has abandoned")
         self._replace_roster(data)
-        self._notify_listeners(now_s)
+        self._handle_change(now_s)
 
     def apply_abandonment(self, abandonment: bytes, now_s: float) -> bool:
         """Return to the common roster, or raise as `apply_update` does. Return False if it lacks the node."""
@@ -196,7 +199,7 @@ class MembershipUpdater:
         self._undone_signature = membership.roster.get_signature(common_roster.number + 1)
         self._replace_roster(bytes(common_roster))
         membership.is_key_age_known = False  # The node lacks revocations now, so it must not grant its key.
-        self._notify_listeners(now_s)
+        self._handle_change(now_s)
         return True
 
     def apply_authority_grant(self, wrapped_grant: bytes, now_s: float) -> None:
@@ -226,7 +229,7 @@ class MembershipUpdater:
                 self._save_key(membership.district_key, membership.key_epoch, membership.base_epoch)
             except StorageError as error:  # The next start repeats the second half of the transition.
                 self._last_error = str(error)
-        self._notify_listeners(now_s)
+        self._handle_change(now_s)
 
     def get_status(self) -> dict[str, Any]:
         membership = self.membership
@@ -286,16 +289,23 @@ class MembershipUpdater:
         membership.is_key_age_known = True
         self._key_published_s = now_s - grant.age_s
         self._key_timer_s = self._key_published_s + KEY_SWITCH_AGE_S
-        self._notify_listeners(now_s)
+        self._handle_change(now_s)
         return True
 
     def _save_key(self, key: bytes, epoch: int, base_epoch: int) -> None:
         if self.membership.store:
             self.membership.store.save_district_key(key, epoch, base_epoch)
 
-    def _update_timer(self, now_s: float) -> None:
+    def _update_timer(self) -> None:
         self.timer_s = min(self._key_timer_s, self.alerts.expiry_s)
 
-    def _notify_listeners(self, now_s: float) -> None:
-        for listener in self.listeners:
-            listener(now_s)
+    def _handle_alert_change(self, now_s: float) -> None:
+        self._update_timer()
+        self._observer.handle_alert_change(now_s)
+        if self._log_alerts:
+            self._log_alerts({alert["text"] for alert in self.alerts.list_alerts()})
+
+    def _handle_change(self, now_s: float) -> None:
+        self.alerts.remove_obsolete_reports(now_s)
+        self._update_timer()
+        self._observer.handle_membership_change(now_s)

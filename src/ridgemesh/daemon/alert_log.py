@@ -1,0 +1,16 @@
+"""Writes a node's membership alerts to the log."""
+
+import logging
+
+_logger = logging.getLogger(__name__)
+
+
+class AlertLog:
+    def __init__(self) -> None:
+        self._logged_texts: set[str] = set()
+
+    def log_alerts(self, texts: set[str]) -> None:
+        """Log those of the current alerts' `texts` that the previous call lacked."""
+        for text in sorted(texts - self._logged_texts):
+            _logger.error("%s", text)
+        self._logged_texts = texts

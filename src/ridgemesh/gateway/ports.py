@@ -1,0 +1,69 @@
+"""What a gateway's backbone side uses of the rest of its node."""
+
+from typing import Protocol
+
+from ridgemesh.core.arena import Region
+from ridgemesh.core.radio_packet import Packet
+from ridgemesh.gateway.peers.channel import PeerChannel
+
+
+class RadioPort(Protocol):
+    """What a gateway uses of its radio network."""
+
+    @property
+    def is_dense(self) -> bool:
+        """Whether all relays of the district share one channel."""
+
+    @property
+    def queued_bytes(self) -> int: ...
+
+    def send_packet(self, packet: Packet, now_s: float) -> bool: ...
+
+    def replace_packet(self, old_packet: Packet, new_packet: Packet, now_s: float) -> bool: ...
+
+    def list_waiting_packets(self) -> list[Packet]:
+        """Return the queued downward packets that have never been transmitted."""
+
+    def find_last_relay(self, handheld: int) -> int:
+        """Return the relay or gateway that transmits the last hop to `handheld`."""
+
+    def list_route(self, destination: int) -> list[int]:
+        """Return the nodes from this gateway to `destination`, both included, or nothing."""
+
+    def has_route(self, short_address: int) -> bool:
+        """Return whether the radio remembers where it last heard the handheld, however long ago."""
+
+    def get_working_relay(self, short_address: int) -> int:
+        """Return the handheld's last relay, or 0 if the route through it has failed."""
+
+    def remove_route(self, short_address: int, now_s: float) -> list[Packet]:
+        """Return the packets for the handheld that the radio has given back."""
+
+    def receive_peer_message(self, peer: int, content: bytes, now_s: float) -> None: ...
+
+    def set_uplink_available(self, is_available: bool, now_s: float) -> None: ...
+
+
+class UpdatePort(Protocol):
+    """The exchange of roster updates and district keys with other backbone members."""
+
+    def handle_uplink_ready(self, now_s: float) -> None: ...
+
+    def report_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None: ...
+
+    def has_valid_tag(self, body: bytes) -> bool: ...
+
+    def receive_body(self, body: bytes, now_s: float) -> None: ...
+
+
+class NodePort(Protocol):
+    @property
+    def updates(self) -> UpdatePort | None: ...
+
+    def create_radio(self, channel: PeerChannel, queue_region: Region, now_s: float) -> RadioPort:
+        """Called once. The radio reaches other gateways by `channel`, and borrows from the whitelist."""
+
+    def start_broadcast(self, payload: bytes, now_s: float) -> bool:
+        """Return whether the group message `payload` was admitted."""
+
+    def answer_trace_request(self, coordinator: int, request: bytes, now_s: float) -> None: ...

@@ -1,0 +1,166 @@
+"""The coordinator role: a backbone endpoint that is a member of the district."""
+
+from typing import Any
+
+from ridgemesh.backbone.member_channel import MemberChannel, Message, MessageType
+from ridgemesh.backbone.pacing import AnnouncePacer
+from ridgemesh.backbone.replay import Rejection
+from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
+from ridgemesh.core.errors import InputError
+from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
+from ridgemesh.crypto.roster import Role
+from ridgemesh.gateway.peers.messages import MEMBER_KINDS
+from ridgemesh.incident.replica import Replica
+from ridgemesh.incident.shared_outbox import OutboxArbiter
+from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
+from ridgemesh.node.context import NodeContext
+from ridgemesh.node.health.exchange import HealthExchange
+from ridgemesh.node.health.trace import Tracer
+from ridgemesh.node.member_transport import MemberTransport
+from ridgemesh.node.updates.backbone_exchange import BackboneExchange
+from ridgemesh.node.updates.updater import MembershipUpdater
+
+
+class CoordinatorNode(BackboneEndpointNode):
+    """Adds the member channel, which carries members' packets, the incident log, health and traces."""
+
+    updater: MembershipUpdater
+    replica: Replica
+
+    def __init__(self, context: NodeContext, now_s: float) -> None:
+        super().__init__(context, now_s, OutboxArbiter(self._acquire_outbox_lease, self._get_outcome_delay_s))
+        membership = context.membership
+        assert membership is not None and context.uplink is not None
+        roster, short_address = membership.roster, membership.short_address
+        self._channel = MemberChannel(
+            identity=context.identity,
+            short_address=short_address,
+            roster=roster,
+            district_key=membership.district_key,
+            send_packet=self._session.send_packet,
+            arena=Arena(DEFAULT_STATE_BUDGET_BYTES),
+            random=context.random,
+            now_s=now_s,
+        )
+        self.replica = Replica(
+            self.messenger, self._send_incident_message, context.uplink.is_congested, now_s
+        )
+        self._transport = MemberTransport(
+            self._channel,
+            context.random,
+            self.messenger.receive_member_packet,
+            self.messenger.resend_pending,
+            lambda: self.replica.is_joining,
+        )
+        self._pacer = AnnouncePacer(self._session, self._channel, now_s)
+        self._health = HealthExchange(roster, short_address, self._send_health_message, now_s)
+        self._tracer = Tracer(roster, short_address, self._send_trace_request)
+        self.updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), self, now_s)
+        self._updates = BackboneExchange(self.updater, self._session)
+        self._channel.set_district_keys(self.updater.list_district_keys())
+
+    def handle_membership_change(self, now_s: float) -> None:
+        self._channel.set_district_keys(self.updater.list_district_keys())
+        self._updates.handle_membership_change(now_s)
+
+    def handle_alert_change(self, now_s: float) -> None:
+        self._updates.send_reports(now_s)
+
+    def get_timer(self) -> float:
+        return min(
+            super().get_timer(),
+            self._pacer.get_timer(),
+            self.replica.get_timer(),
+            self._transport.dispatcher.timer_s,
+            self.updater.timer_s,
+            self._updates.timer_s,
+        )
+
+    def handle_timer(self, now_s: float) -> None:
+        self._session.handle_timer(now_s)
+        self._pacer.handle_timer(now_s)
+        self.replica.handle_timer(now_s)
+        self._transport.release_replies(now_s)
+        self._transport.dispatcher.handle_timer(now_s)
+        self.updater.handle_timer(now_s)
+        self._updates.handle_timer(now_s)
+        self.messenger.handle_timer(now_s)
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        return super().get_status(now_s) | {
+            "membership": self.updater.get_status(),
+            "incident_log": self.replica.get_status(self._session.is_ready, now_s),
+        }
+
+    def list_health_records(self, now_s: float) -> list[dict[str, Any]]:
+        return self._health.list_records(now_s)
+
+    def start_trace(self, address: bytes, now_s: float) -> None:
+        if not self._session.is_ready:
+            raise InputError("only a coordinator that is connected to a hub can trace a node")
+        self._tracer.start_trace(address, now_s)
+
+    def list_traces(self, now_s: float) -> list[dict[str, Any]]:
+        return self._tracer.list_traces(self._health.table, now_s)
+
+    def get_retry_timeout_s(self, destination: int) -> float:
+        return RETRY_TIMEOUT_S if self._channel.roster.get_role(destination) is Role.HANDHELD else 0.0
+
+    def send_packet(self, packet: Packet, now_s: float) -> bool:
+        if packet.kind is PacketKind.GROUP:
+            # Each gateway decides whether its radio side has a member of the group.
+            gateways = self._channel.roster.list_short_addresses(Role.GATEWAY)
+            self._channel.send_to_members(gateways, MessageType.GROUP, packet.payload, now_s)
+        elif packet.kind not in MEMBER_KINDS:
+            return super().send_packet(packet, now_s)
+        elif self._session.is_ready:
+            self._transport.send_packet(packet, now_s)
+        return self._session.is_ready
+
+    def is_queued(self, packet: Packet) -> bool:
+        return self._transport.dispatcher.is_waiting(packet)
+
+    def cancel_packet(self, packet: Packet) -> None:
+        self._transport.dispatcher.cancel_packet(packet)
+
+    def _handle_ready(self, is_tunnel_restored: bool, now_s: float) -> None:
+        super()._handle_ready(is_tunnel_restored, now_s)
+        self._updates.handle_uplink_ready(now_s)
+        self._transport.dispatcher.repeat_packets(None, now_s)
+        self.replica.handle_uplink_ready(now_s)
+
+    def _acquire_outbox_lease(self, author: bytes, now_s: float) -> bool:
+        return self.replica.acquire_outbox_lease(author, now_s)
+
+    def _get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
+        return self.replica.get_outcome_delay_s(author, now_s)
+
+    def _send_health_message(self, coordinator: int, message: bytes, now_s: float) -> None:
+        self._channel.send_message(coordinator, MessageType.HEALTH, message, now_s)
+
+    def _send_trace_request(self, gateways: list[int], message: bytes, now_s: float) -> None:
+        self._channel.send_to_members(gateways, MessageType.TRACE, message, now_s)
+
+    def _send_incident_message(self, coordinator: int, message: bytes, now_s: float) -> None:
+        self._channel.send_message(coordinator, MessageType.INCIDENT, message, now_s)
+
+    def _receive_data(self, body: bytes, now_s: float) -> None:
+        message = self._channel.receive_body(body, now_s)
+        if isinstance(message, Message):
+            self._receive_message(message, now_s)
+        elif self._updates.has_valid_tag(body):
+            self._updates.receive_body(body, now_s)
+        elif message is Rejection.UNTAGGED:
+            super()._receive_data(body, now_s)
+
+    def _receive_message(self, message: Message, now_s: float) -> None:
+        if message.message_type == MessageType.HEALTH:
+            self._health.receive_message(message.sender.short_address, message.content, now_s)
+        elif message.message_type == MessageType.TRACE and message.sender.role is Role.GATEWAY:
+            self._tracer.receive_result(message.sender.short_address, message.content, now_s)
+        elif message.message_type == MessageType.INCIDENT:
+            self.replica.receive_datagram(message.sender, message.content, now_s)
+        elif message.message_type == MessageType.ANNOUNCE_SLOT:
+            self._pacer.receive_message(message.sender.short_address, message.content, now_s)
+        else:
+            self._transport.receive_message(message, now_s)
