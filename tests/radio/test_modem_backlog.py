@@ -3,6 +3,7 @@
 from unittest.mock import Mock
 
 import pytest
+from support.busy_district import create_district, create_links, run_traffic
 from support.radio_context import FIRST_RELAY, create_context
 
 from ridgemesh.radio.access.modem import Modem
@@ -41,3 +42,13 @@ def test_ack_confirms_its_frame_and_all_earlier_ones(frame_index, delay_max_s):
     assert modem.timeout_s > now_s + 30
     modem.confirm_frames([get_frame_id(FRAMES[frame_index])], now_s)
     assert modem.timeout_s <= now_s + delay_max_s
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("modem", ["plain", "rnode"])
+def test_overloaded_cell_of_hidden_handhelds_loses_no_reply(modem):
+    simulation = create_district(links=create_links([150], ["gateway0"]), startup_s=900, modem=modem)
+    run_traffic(simulation, 420, 4000)
+    simulation.advance_time(180)
+    assert not simulation.runner.medium.modems["gateway0"].counters["queue_full"]
+    simulation.assert_promises_kept()
