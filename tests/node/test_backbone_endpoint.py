@@ -15,7 +15,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
-from ridgemesh.messaging.delivery.member_sender import MemberSender
+from ridgemesh.messaging.delivery.member_receiver import MemberReceiver
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.context import EndpointPorts, NodeContext
@@ -29,6 +29,8 @@ class Host:
     """A node and its `UplinkPort`."""
 
     hub_count = 1
+
+    is_congested = False
 
     def __init__(self, backbone, connection_id, identity, membership):
         self.backbone, self.connection_id, self.identity = backbone, connection_id, identity
@@ -165,7 +167,12 @@ def test_replayed_member_packet_never_reaches_the_messenger(backbone, is_restart
     backbone.advance_time(2)
     assert [event.kind for event in sender.events] == ["delivered"]
     captured, received = sender.list_packets(recipient.identity.address), []
-    monkeypatch.setattr(MemberSender, "receive_envelope", lambda self, packet, now_s: received.append(packet))
+
+    def record_packet(receiver, packet, now_s):
+        received.append(packet)
+        return None, None
+
+    monkeypatch.setattr(MemberReceiver, "receive_envelope", record_packet)
     if is_restarted:
         recipient.node = create_node(recipient.context, backbone.now_s)
         backbone.timer_owners[recipient.connection_id] = recipient.node
