@@ -93,7 +93,7 @@ class Transceiver:
         """Return the next frame and its fields. Its packets are then in the modem."""
         router, link = self._router, self._link
         frame = Frame(
-            self._context.own_address, (), link.feedback.list_acks(), link.feedback.list_indications()
+            self._context.own_address, (), link.feedback.list_acks(now_s), link.feedback.list_indications()
         )
         if isinstance(router, HandheldRouter):
             kinds = {entry.kind for entry in link.queue.list_entries()}

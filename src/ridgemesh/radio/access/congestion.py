@@ -34,15 +34,19 @@ _FIRST_WINDOW_SHARE = 0.5
 _RETRY_WINDOW_S = 2.0
 _EMERGENCY_SHARE = 0.25  # Of each delay and timeout, on a clear channel.
 _EMERGENCY_LEVEL_MAX = 4.0
+_EMERGENCY_COUNT_MAX = 1.8  # Recent changes between handhelds whose emergencies are heard. More are a burst.
+_EMERGENCY_MEMORY_S = 180.0
+_EMERGENCY_ACK_TIMEOUT_S = 3.5
 _CELL_ACK_DELAY_S = 3.5
 _ACK_DELAY_S = 9.0  # An acknowledgement waits this long for a frame that is sent anyway.
-_HANDHELD_ACK_TIMEOUT_S = 5.0
+_HANDHELD_ACK_TIMEOUT_S = 7.5
 _CELL_ACK_TIMEOUT_S = 13.0
 _RELAY_ACK_TIMEOUT_S = 16.0
 # On a quiet channel, silence soon means a loss, and a needless repetition delays nothing.
 _QUIET_BUSY_SHARE = 0.08
 _LOADED_BUSY_SHARE = 0.2
 _QUIET_ACK_TIMEOUT_S = 8.0
+_QUIET_HANDHELD_ACK_TIMEOUT_S = 5.0
 _QUIET_RETRY_TIMEOUT_S = 40.0
 _QUIET_RETRY_TIMEOUT_PER_HOP_S = 12.0
 _FEEDBACK_DELAY_S = 1.1  # A frame waits this long for the channel, and cannot take acknowledgements then.
@@ -74,6 +78,7 @@ class CongestionControl:
         self._router = router
         self._is_handheld = context.role is Role.HANDHELD
         self.last_level, self._updated_s = 0.0, now_s
+        self._emergency_count, self._emergency_handheld, self._emergency_heard_s = 0.0, 0, now_s
         parameters = context.parameters
         self._retry_share_target = (
             _RETRY_SHARE_TARGET if parameters.is_persistence_honored else _FIRMWARE_RETRY_SHARE_TARGET
@@ -123,6 +128,16 @@ class CongestionControl:
             self.last_level = max(own_level, level - _OTHER_RELAY_DISCOUNT)
         self._updated_s = now_s
 
+    def record_emergency(self, handheld: int, now_s: float) -> None:
+        """Count an emergency packet from or to `handheld`."""
+        count = self._emergency_count * math.exp((self._emergency_heard_s - now_s) / _EMERGENCY_MEMORY_S)
+        self._emergency_count = min(count + (handheld != self._emergency_handheld), 2 * _EMERGENCY_COUNT_MAX)
+        self._emergency_handheld, self._emergency_heard_s = handheld, now_s
+
+    def is_expedited(self, is_emergency: bool) -> bool:
+        """Every privilege costs airtime, and so would slow a burst of emergencies."""
+        return is_emergency and self._emergency_count < _EMERGENCY_COUNT_MAX
+
     def get_window_s(self, now_s: float) -> float:
         relay_unit_s = _DENSE_RELAY_WINDOW_S if self.turn_delay_s else _RELAY_WINDOW_S
         unit_s = _HANDHELD_WINDOW_S if self._is_handheld else relay_unit_s
@@ -131,6 +146,8 @@ class CongestionControl:
 
     def draw_first_delay_s(self, packet: Packet, now_s: float) -> float:
         """A proof follows its message at once, while the neighbors keep silent for it."""
+        if packet.is_emergency:  # This only lets the count decay.
+            self.record_emergency(self._emergency_handheld, now_s)
         if not self._is_handheld:
             return _CONTROL_DELAY_S * self._context.time_scale * (packet.kind in _CONTROL_KINDS)
         if packet.kind in (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF):
@@ -152,11 +169,12 @@ class CongestionControl:
         elif (exponent := entry.attempt_count - _FREE_ATTEMPT_COUNT) > 0:
             window_s = min(_ATTEMPT_WINDOW_S * 2.0**exponent, _ATTEMPT_WINDOW_MAX_S)
         backoff_s *= self._get_share(entry.is_emergency)
+        window_s *= self._get_share(entry.is_emergency) ** 2
         return backoff_s + context.draw_delay_s(window_s / 2, window_s) * self._is_handheld
 
     def _get_share(self, is_emergency: bool) -> float:
         """Emergencies get priority inside the control: their advantage ends where they congest it."""
-        if not is_emergency:
+        if not self.is_expedited(is_emergency):
             return 1.0
         return min(_EMERGENCY_SHARE + (1 - _EMERGENCY_SHARE) * self.last_level / _EMERGENCY_LEVEL_MAX, 1.0)
 
@@ -167,12 +185,13 @@ class CongestionControl:
 
     def get_ack_timeout_s(self, is_emergency: bool, next_hop: int) -> float:
         if self._is_handheld:
-            timeout_s = _HANDHELD_ACK_TIMEOUT_S
+            timeout_s = self._interpolate_timeout_s(_QUIET_HANDHELD_ACK_TIMEOUT_S, _HANDHELD_ACK_TIMEOUT_S)
         else:
             loaded_s = _RELAY_ACK_TIMEOUT_S if self._context.is_relay(next_hop) else _CELL_ACK_TIMEOUT_S
             timeout_s = self._select_hop_timeout_s(_QUIET_ACK_TIMEOUT_S, loaded_s)
         timeout_s = (
-            max(timeout_s * self._get_share(is_emergency), _HANDHELD_ACK_TIMEOUT_S) * self._context.time_scale
+            max(timeout_s * self._get_share(is_emergency), _EMERGENCY_ACK_TIMEOUT_S)
+            * self._context.time_scale
         )
         return timeout_s + _ACCESS_TIMEOUT_COUNT * self._access_delay_s + self.turn_delay_s
 

@@ -138,6 +138,10 @@ class ChannelAccess:
         elif hops and not self._is_handheld and context.is_relay(hops[0].next_hop):
             weight = 1 if hops[0].next_hop == context.own_address else _OVERHEARD_ATTEMPT_WEIGHT
             self._congestion.record_attempt(frame.is_retry, weight, now_s)
+        if hops and (packet := hops[0].packet).is_emergency:
+            self._congestion.record_emergency(
+                packet.source if hops[0].is_upward else packet.destination, now_s
+            )
         has_answer = False
         for hop in hops:
             if hop.next_hop == context.own_address:

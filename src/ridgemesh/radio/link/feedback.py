@@ -9,6 +9,7 @@ from ridgemesh.radio.tables import RecordList
 INDICATION_COPY_COUNT = 3
 
 _CAPACITY = 14
+_ACK_LIFETIME_S = 70.0  # Two beacons of a quiet relay. By then, a sender that has missed it has tried again.
 _CELL_ACK_COPY_COUNT = 2
 _ACK_COPY_COUNT = 3  # A lost acknowledgement costs a whole frame, and a copy 2 bytes.
 
@@ -35,9 +36,12 @@ class Feedback:
         self._acks = RecordList(context.arena, "radio_acks", _CAPACITY, "H2sB", _Ack)
         self._indications = RecordList(context.arena, "radio_indications", _CAPACITY, "BB", _Indication)
         self._is_handheld = context.is_handheld
-        self.due_s = math.inf
+        self._ack_lifetime_s = _ACK_LIFETIME_S * context.time_scale
+        self.due_s = self._expiry_s = math.inf
 
-    def add_ack(self, neighbor: int, frame_id: bytes, due_s: float) -> None:
+    def add_ack(self, neighbor: int, frame_id: bytes, due_s: float, now_s: float) -> None:
+        self._remove_expired_acks(now_s)
+        self._expiry_s = now_s + self._ack_lifetime_s
         others = [ack for ack in self._acks.read_records() if ack.frame_id != frame_id]
         self._acks.store_records([_Ack(neighbor, frame_id, 0), *others])
         self.due_s = min(self.due_s, due_s)
@@ -50,8 +54,13 @@ class Feedback:
         acks = self._acks.read_records()
         self._acks.store_records(ack for ack in acks if ack.neighbor != handheld or not ack.sent_count)
 
-    def list_acks(self) -> list[bytes]:
+    def _remove_expired_acks(self, now_s: float) -> None:
+        if now_s > self._expiry_s and self.due_s == math.inf:
+            self._acks.store_records(())
+
+    def list_acks(self, now_s: float) -> list[bytes]:
         """Return the frame ids, the newest first."""
+        self._remove_expired_acks(now_s)
         return [ack.frame_id for ack in self._acks.read_records()]
 
     def list_indications(self) -> bytes:

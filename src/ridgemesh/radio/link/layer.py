@@ -27,6 +27,7 @@ from ridgemesh.radio.link.feedback import INDICATION_COPY_COUNT, Feedback, creat
 from ridgemesh.radio.link.queue import (
     AWAITS_PROOF_FLAG,
     FRAME_IDS_BYTES,
+    REPEATED_FLAG,
     EntryState,
     PacketQueue,
     QueueEntry,
@@ -83,6 +84,9 @@ class Timing(Protocol):
 
     feedback_delay_s: float  # A frame that starts this long after another has ended can acknowledge it.
 
+    def is_expedited(self, is_emergency: bool) -> bool:
+        """Return whether a packet may use more airtime than a routine one, to arrive sooner."""
+
     def draw_first_delay_s(self, packet: Packet, now_s: float) -> float: ...
 
     def draw_backoff_s(self, entry: QueueEntry, now_s: float) -> float: ...
@@ -124,6 +128,7 @@ class LinkLayer:
         self._context = context
         self._routes = routes
         self._timing = timing
+        self.is_expedited = timing.is_expedited
         self._is_handheld = context.role is Role.HANDHELD
         lifetime_s = _OWN_LIFETIME_S if self._is_handheld else _FORWARDED_LIFETIME_S
         self._lifetime_s = lifetime_s * context.time_scale
@@ -225,6 +230,9 @@ class LinkLayer:
             )
             if not needs_ack(entry):
                 state, due_s = EntryState.RETAINED, now_s + _RETENTION_S * self._context.time_scale
+                is_first_proof = entry.kind == PacketKind.PROOF and entry.attempt_count == 1
+                if is_first_proof and self.is_expedited(entry.is_emergency):  # It is sent twice.
+                    state, due_s = EntryState.WAITING, now_s
             self.queue.store_entry(entry._replace(state=state, due_s=due_s, sent_stamp=create_stamp(now_s)))
         self.update_timers(now_s)
 
@@ -233,7 +241,7 @@ class LinkLayer:
         hops = [hop for hop in frame.hops if hop.next_hop == self._context.own_address]
         is_emergency = any(hop.packet.is_emergency for hop in hops)
         due_s = now_s + self._timing.get_ack_delay_s(is_emergency, frame.sender) if hops else math.inf
-        self.feedback.add_ack(frame.sender, frame.frame_id, due_s)
+        self.feedback.add_ack(frame.sender, frame.frame_id, due_s, now_s)
 
     def receive_feedback(self, frame: Frame, start_s: float, now_s: float) -> None:
         """Apply what `frame`, which began at `start_s`, shows about the queued packets."""
@@ -247,6 +255,7 @@ class LinkLayer:
             is_taken = (entry.digest, entry.attempt_id) in forwarded or (
                 frame.acks and _has_frame_id(entry, frame.acks)
             )
+            is_taken = is_taken and (sender == entry.next_hop or not entry.flags & REPEATED_FLAG)
             if is_taken and self._routes.is_further_along(sender, entry):
                 taken_entries.append(entry)
             elif entry.state == EntryState.SENT and entry.next_hop == sender:
@@ -301,7 +310,7 @@ class LinkLayer:
         if entries := [e for e in self.list_entries(EntryState.ACCEPTED) if e.flags & AWAITS_PROOF_FLAG]:
             self.record_proof(frame, now_s)
             delay_s = self._timing.draw_backoff_s(entries[0], now_s)
-            self._release_entry(entries[0], now_s + delay_s)
+            self._release_entry(entries[0]._replace(flags=entries[0].flags | REPEATED_FLAG), now_s + delay_s)
             self.update_timers(now_s)
 
     def expect_proof(self, digest: bytes) -> None:

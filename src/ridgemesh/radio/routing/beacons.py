@@ -27,6 +27,8 @@ _ANSWER_INTERVAL_S = 900.0
 _ADDRESSED_ANSWER_INTERVAL_S = 120.0
 _ANSWER_BURST_COUNT = 4
 _PAGING_INTERVAL_S = 60.0  # Paging requests bring a beacon forward at most this often.
+# On a busier channel they wait for a regular beacon, because collisions cause most of them.
+_PAGING_BUSY_SHARE_MAX = 0.15
 
 
 def estimate_busy_share(interval_s: float) -> float:
@@ -126,11 +128,14 @@ class BeaconSchedule:
         if not self._paging_requests.get_record(handheld):
             self._paging_requests.put_record(_PagingRequest(handheld, _COPY_COUNT))
 
+    @property
+    def _is_paging_urgent(self) -> bool:
+        return bool(self._paging_requests) and self.busy_share < _PAGING_BUSY_SHARE_MAX
+
     def advance_paging_requests(self, now_s: float) -> None:
         """Bring the beacon forward if it has a new paging request."""
-        if now_s >= self._paging_allowed_s and any(
-            count == _COPY_COUNT for _, count in self._paging_requests
-        ):
+        is_allowed = now_s >= self._paging_allowed_s and self._is_paging_urgent
+        if is_allowed and any(count == _COPY_COUNT for _, count in self._paging_requests):
             interval_s = _DENSE_PAGING_INTERVAL_S if self._neighbors.is_dense else _PAGING_INTERVAL_S
             self._paging_allowed_s = now_s + interval_s * self._context.time_scale
             self._advance_beacon(self.spread_s, now_s)
@@ -177,7 +182,7 @@ class BeaconSchedule:
             _count_copies(self._nonces)
             _count_copies(self._paging_requests)
             self._is_steady = self._interval_s == steady_interval_s and not (
-                self._nonces or self._paging_requests
+                self._nonces or self._is_paging_urgent
             )
             early_count = _SHARED_INTERVAL_COUNT if self._is_steady else 0.5
             self.early_s = now_s + early_count * self._interval_s * self._context.time_scale

@@ -113,26 +113,28 @@ class Forwarder:
                 hop for hop in hops if is_open or not _is_new_message(hop) or self._is_duplicate(hop, now_s)
             ]
         else:
-            if self._is_whole(frame) and router.has_own_uplink and self._peers:  # noqa: SIM102
-                if self._peers.pass_frame(data, next_hop, has_new_message, now_s):
-                    self._link.acknowledge_frame(frame, now_s)
+            is_refusable = has_new_message and not hops[0].packet.is_emergency
+            peers = self._peers if router.has_own_uplink else None
+            if peers and peers.pass_frame(data, next_hop, is_refusable, now_s) and self._is_whole(frame):
+                self._link.acknowledge_frame(frame, now_s)
             return
         accepted_count = sum(self._accept_hop(router, hop, frame, now_s) for hop in own_hops)
         if accepted_count == len(hops) and (next_hop == own_address or self._is_whole(frame)):
             self._link.acknowledge_frame(frame, now_s)
 
     def receive_passed_frame(self, frame: Frame, now_s: float) -> None:
-        """Take the packets of an upward `frame` of this tree, which another gateway has acknowledged."""
+        """Take the packets of an upward `frame` of this tree, which another gateway has overheard."""
         router = self._router
         assert isinstance(router, RelayRouter)
         hops = [hop for hop in frame.hops if hop.is_upward and router.tree.find_path(hop.next_hop)]
-        if hops and all([self._accept_hop(router, hop, frame, now_s) for hop in hops]):  # noqa: C419
-            self._link.feedback.add_ack(frame.sender, frame.frame_id, math.inf)
+        accepted_count = sum(self._accept_hop(router, hop, frame, now_s) for hop in hops)
+        if hops and accepted_count == len(hops) and self._is_whole(frame):
+            self._link.feedback.add_ack(frame.sender, frame.frame_id, math.inf, now_s)
 
     @staticmethod
     def _is_whole(frame: Frame) -> bool:
         """Return whether the next hop of `frame` may be skipped. Each relay must learn from reports."""
-        return not any(hop.packet.kind in _CONTROL_KINDS for hop in frame.hops)
+        return frame.advertisement is None or not any(hop.packet.kind in _CONTROL_KINDS for hop in frame.hops)
 
     def _is_on_route(self, router: RelayRouter, hop: Hop) -> bool:
         """Return whether the downward `hop` is for an ancestor, which would pass it on to this relay."""
