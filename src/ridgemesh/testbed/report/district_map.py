@@ -125,4 +125,5 @@ def draw_router(name: str, role: Role, x: float, y: float, color: str, detail: s
         fill=color,
         stroke="#1c2430",
     )
-    return [marker, create_element("text", text=name, x=x, y=y - size / 2 - 4, text_anchor="middle")]
+    label_y = y - size / 2 - 4 if y > size + 16 else y + size / 2 + 14  # Below a marker at the top edge.
+    return [marker, create_element("text", text=name, x=x, y=label_y, text_anchor="middle")]

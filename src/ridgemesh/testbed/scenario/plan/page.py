@@ -91,7 +91,7 @@ class PlanReport:
 
     def render_page(self) -> str:
         plan, budget = self._plan, self._budget
-        origin = "from the spreadsheet" if plan.has_listed_handhelds else "placed at random covered positions"
+        origin = "from the spreadsheet" if plan.has_listed_handhelds else "placed at random near the sites"
         reliable = f"{COVERAGE_MARGIN_DB_MIN:g} dB or more"
         return render_page(
             "Coverage plan",
