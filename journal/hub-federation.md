@@ -34,9 +34,29 @@ hub cannot tell that case from its own. It sends a notice instead, and a node mo
 - The first test compared proof times at 1 kbit/s with and without the fault. Collisions alone moved single messages by over 100 s, minutes
   after the fault, and its third hub had no clients. The test now uses a 50 kbit/s radio, and a third of the nodes prefer each hub.
 
-## Results
+## Outsiders' packets
 
-docs/performance.md has the current figures. Members meet the 60 s target. Outsiders miss it, because gateways keep no copy of an LXMF packet and
-its sender waits 2 minutes or more: the test is a strict expected failure. On a draft of the contention radio, with its longer timers, 7 of 27 runs
-missed it, by up to 396 s. About half of those losses came from the voluntary return to the first hub, which a federation does not need. Two remedies
-remain untried: staying on a healthy federated hub, and having a gateway that reconnects tell the handhelds whose proofs it awaits.
+Members met the 60 s target from the start. Outsiders missed it in 5 of 27 simulated runs, by up to 128 s, because nobody keeps a copy of an LXMF
+packet and its sender waits one or two minutes. Of the eight late messages, three were sent into a silent hub or peer link. Five were lost two
+minutes after the fault's end, when nodes return to their preferred hub.
+
+| Option | Result |
+| --- | --- |
+| Stay on a healthy federated hub | Not built. It covers only the five, and a node cannot tell whether the other hubs of its list belong to the federation. |
+| Hubs or gateways keep a copy | Not built. A recipient may drop an identical packet, so a copy cannot replace a lost proof. |
+| Tell the sender, which makes a new attempt | Chosen. |
+
+Two events cover every loss. If the sender's own connection has changed, it knows that its unproven packets are lost, because a proof returns only
+on the connection of its packet. Otherwise its hub sees the route to the recipient change, and warns it. The warning waits until the new route
+works, so the repetition is not lost too. A gateway passes either event to the handheld in 8 bytes.
+
+The repetition leaves no earlier than 38 s after the lost attempt. A gateway takes a copy within 36 s for a stock client's retry, and a recipient
+proves a message only once in 20 s. The wait also lets a proof that was not lost arrive.
+
+| Simulated, 50 kbit/s radio | Before | After |
+| --- | --- | --- |
+| Runs with a proof delayed by over 60 s, seeds 1-3 | 5 of 27, up to 128 s | 0 of 27, up to 39 s |
+| The same on seeds 4-6, which were first run afterward | not run | 0 of 27, up to 38 s |
+| One message sent at the moment of the fault, and unproven after 60 s | 22 of 24 | 0 of 24 |
+
+The two events were not measured apart. A stock client gets no warning, and depends on its own retries.

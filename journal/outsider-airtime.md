@@ -56,6 +56,21 @@ Both runs had P4 reports, which were not investigated here. One run cannot rank 
 
 Announces were therefore left alone. Each handheld sent one at its boot, and 64 of its 69 bytes are the signature.
 
+## What remains at 4,000 messages an hour
+
+One simulated hour of seed 3001 with `--field`, a district that this load overloads (83% on time). Outsiders had 176 of 4,085 messages and 42 of
+the 680 late ones. Counts include every hop, repetition and the drain.
+
+| Packets | Share of transmitted payload bytes | Distinct | Transmissions |
+| --- | --- | --- | --- |
+| Fragments of LXMF messages | 16.2% | 425 | 1,564 |
+| Their proofs | 3.4% | 183 | 496 |
+| Key lookups, both directions | 2.9% | 232 | 804 |
+
+Every outgoing message was the first to its recipient, so it needed a lookup: its median time to proof was 58 s, against 29 s for an incoming one
+and 12 s between members. A message has at least two fragments, so end-to-end retries are at most a sixth of the first row. Nothing was changed.
+The only option below that saves over 2% of all payload bytes gives up forward secrecy.
+
 ## Not built
 
 | Option | Gain | Reason |

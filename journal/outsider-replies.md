@@ -42,3 +42,19 @@ The spare airtime is needed here too: with the link's guaranteed 3% alone, a rep
 
 A stock client (lxmf 0.6.2, on a stock hub, against real processes) delivered 5 of 5 direct replies on such a link under 50 junk
 packets a second. Its opportunistic messages do not use links, and nothing helps a stranger's first message.
+
+## The slow handshake on the contention radio
+
+A reply link took so long that the test with a stock client had its wait raised from 30 s to 90 s. A gateway admits 16 s of a flood's airtime
+before it recognizes the flood, and with a gap after each frame that takes a minute to send. Simulated with one hop and 50 flood packets a second,
+from the link request's arrival at the gateway until the outsider has the identification:
+
+| Change | Seeds | Time |
+| --- | --- | --- |
+| None. The link proof waits behind the flood. | 1-10 | 32-73 s |
+| Link packets rank with proofs. | 1-10 | 22-61 s |
+| Also, a full gateway does not pause a link packet's fragments. | 1-20 | 11-28 s |
+
+The queue order looked like the whole cause, but gained little. The flood's backlog also made the gateway advertise that it was full, and the
+two fragments of the identification counted as a new message. The test waits 30 s again, and passed in one run on real processes. A cell's routine
+messages still pause while the gateway is full, which was the first 45 s of the flood in the one trace that was read.
