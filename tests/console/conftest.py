@@ -25,7 +25,8 @@ from ridgemesh.daemon.client import NodeClient
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.run import open_cluster
 from ridgemesh.testbed.scenario.generator import DEFAULT_SETTINGS
-from ridgemesh.testbed.scenario.model import FORMAT_VERSION, parse_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.scenario.schema import FORMAT_VERSION
 
 TEAMS = {"Ridge 1": "Ridge", "Ridge 2": "Ridge", "Gully 1": "Gully", "Dog 1": "Dog unit"}
 UNREACHABLE_CALL_SIGN = "Ridge 2"

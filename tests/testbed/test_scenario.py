@@ -57,6 +57,12 @@ def test_null_duty_cycle_is_the_default():
     assert parse_scenario(document) == parse_scenario(create_scenario_document())
 
 
+def test_other_spellings_of_numbers_and_choices_give_the_same_scenario():
+    document = create_scenario_document(events=[SEND])
+    variant = document | {"format": 1.0, "events": [SEND | {"at_s": "1", "type": " Send "}]}
+    assert parse_scenario(variant) == parse_scenario(document)
+
+
 def test_generator_refuses_more_gateways_than_relays():
     result = CliRunner().invoke(main, "scenario --relays 3")
     assert result.exit_code == 2

@@ -37,7 +37,7 @@ def command(address: TcpAddress, modem: str | None, directory: Path, count: int)
     from random import Random
 
     from ridgemesh.daemon.connection import open_listener
-    from ridgemesh.daemon.tasks import wait_for_first, wait_for_stop_signal
+    from ridgemesh.daemon.tasks import run_until_stop_signal
     from ridgemesh.testbed.cluster.channel_server import ChannelServer, open_serial_channel
 
     async def serve_channel() -> None:
@@ -53,4 +53,4 @@ def command(address: TcpAddress, modem: str | None, directory: Path, count: int)
                 click.echo(f"Simulated radio channel is listening on kiss+tcp://{bound_address}", err=True)
             await asyncio.Future()
 
-    asyncio.run(wait_for_first([wait_for_stop_signal(), serve_channel()]))
+    run_until_stop_signal(serve_channel())

@@ -17,11 +17,10 @@ from ridgemesh.node.config import TcpAddress, parse_tcp_address
 )
 def command(address: TcpAddress, peers: tuple[str, ...]) -> None:
     """Run a backbone hub for gateways and coordinators."""
-    import asyncio
 
     from ridgemesh.daemon.hub_server import HubServer
     from ridgemesh.daemon.service import configure_logging
-    from ridgemesh.daemon.tasks import wait_for_first, wait_for_stop_signal
+    from ridgemesh.daemon.tasks import run_until_stop_signal
 
     async def serve_hub() -> None:
         server = HubServer(list(dict.fromkeys(map(parse_tcp_address, peers))))
@@ -29,4 +28,4 @@ def command(address: TcpAddress, peers: tuple[str, ...]) -> None:
         await server.serve_forever()
 
     configure_logging()
-    asyncio.run(wait_for_first([wait_for_stop_signal(), serve_hub()]))
+    run_until_stop_signal(serve_hub())

@@ -76,10 +76,9 @@ def command(
     budget = LinkBudget(frequency_mhz, link_budget_db, handheld_loss_db)
     if any(map(math.isnan, budget)):
         raise InputError(f"{budget} has a value that is not a number")
+    resolved_paths = [path.resolve() for path in (sites_path, *elevation_paths, scenario_path, page_path)]
     for path in scenario_path, page_path:
-        if [p.resolve() for p in (sites_path, *elevation_paths, scenario_path, page_path)].count(
-            path.resolve()
-        ) > 1:
+        if resolved_paths.count(path.resolve()) > 1:
             raise InputError(f"output {path} is also an input or the other output")
     sites = read_sites(sites_path)
     if handheld_count and any(site.role is Role.HANDHELD for site in sites):

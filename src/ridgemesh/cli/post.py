@@ -18,11 +18,10 @@ def command(gateway: Path, coordinator: Path, address: TcpAddress) -> None:
     It runs a hub, and the nodes in the directories GATEWAY and COORDINATOR. They use their configured hubs
     while one answers, and otherwise this one. A node that exits is restarted.
     """
-    import asyncio
 
     from ridgemesh.daemon.command_post import serve_command_post
     from ridgemesh.daemon.service import configure_logging
-    from ridgemesh.daemon.tasks import wait_for_first, wait_for_stop_signal
+    from ridgemesh.daemon.tasks import run_until_stop_signal
 
     configure_logging()
-    asyncio.run(wait_for_first([wait_for_stop_signal(), serve_command_post(gateway, coordinator, address)]))
+    run_until_stop_signal(serve_command_post(gateway, coordinator, address))

@@ -1,19 +1,20 @@
 """The JSON objects for markers, call-out answers and teams, described in docs/reference/api.md."""
 
-from typing import NotRequired, TypedDict
+from typing import Any, NotRequired, TypedDict
 
 from ridgemesh.daemon.incident_schema import PeerRecord
 from ridgemesh.daemon.schema import InboxRecord, OutboxRecord
+from ridgemesh.node.validation import Number, Text
 
 
 class MarkerRequest(TypedDict):
-    kind: str
-    to: NotRequired[str]
-    text: NotRequired[str]
-    location: NotRequired[dict[str, float]]
-    expiry_s: NotRequired[float]
+    kind: Text
+    to: NotRequired[Text]
+    text: NotRequired[Text]
+    location: NotRequired[dict[str, Any]]
+    expiry_s: NotRequired[Number]
     is_private: NotRequired[bool]
-    idempotency_key: NotRequired[str]
+    idempotency_key: NotRequired[Text]
 
 
 class MarkerRecord(PeerRecord):
@@ -33,6 +34,6 @@ class ReceivedGroupRecord(InboxRecord):
 
 
 class TeamRequest(TypedDict):
-    name: str
-    members: NotRequired[list[str]]
-    assignment: NotRequired[str]
+    name: Text
+    members: NotRequired[list[Text]]
+    assignment: NotRequired[Text]

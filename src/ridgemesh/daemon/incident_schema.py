@@ -3,6 +3,7 @@
 from typing import Any, NotRequired, TypedDict
 
 from ridgemesh.daemon.schema import AnswerFields
+from ridgemesh.node.validation import Number, Text
 
 
 class PeerRecord(TypedDict):
@@ -51,12 +52,12 @@ class DeliveryRecord(PeerRecord):
 
 
 class GroupRequest(TypedDict):
-    text: str
-    team: NotRequired[str]
+    text: Text
+    team: NotRequired[Text]
     is_to_everyone: NotRequired[bool]
     is_callout: NotRequired[bool]
-    expiry_s: NotRequired[float]
-    idempotency_key: NotRequired[str]
+    expiry_s: NotRequired[Number]
+    idempotency_key: NotRequired[Text]
 
 
 class GroupSummaryRecord(TypedDict):
@@ -82,12 +83,12 @@ class GroupRecord(GroupSummaryRecord):
 
 
 class SosRequest(TypedDict, total=False):
-    to: list[str]
-    text: str
-    location: dict[str, float]
-    fix_time_s: float
-    expiry_s: float
-    idempotency_key: str
+    to: list[Text]
+    text: Text
+    location: dict[str, Any]
+    fix_time_s: Number
+    expiry_s: Number
+    idempotency_key: Text
 
 
 class AcknowledgementRecord(PeerRecord):

@@ -24,3 +24,8 @@ async def wait_for_stop_signal() -> None:
     for signal_number in signal.SIGINT, signal.SIGTERM:
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
     await stop_requested.wait()
+
+
+def run_until_stop_signal(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Run `coroutine` in a new event loop, and cancel it at SIGINT or SIGTERM."""
+    asyncio.run(wait_for_first([wait_for_stop_signal(), coroutine]))

@@ -44,8 +44,8 @@ def create_field_error(path: str, value: object, expected: str) -> InputError:
 
 def _explain_error(message: str, value: Any, value_type: Any, path: str) -> InputError:
     """msgspec's `message` gives the path of the invalid field, but neither its value nor all its limits."""
-    reason, _, location = message.rpartition(" - at `$") if message.endswith("`") else ("", "", "")
-    steps: list[str] = re.findall(r"\w+", location) if reason else []
+    location = re.search(r" - at `\$([^`]*)`$", message)
+    steps: list[str] = re.findall(r"\w+", location[1]) if location else []
     for step in steps + re.findall(r"^Object missing required field `(\w+)`", message):
         while isinstance(value_type, inspect.Metadata | inspect.UnionType):  # Every union is `X | None`.
             value_type = value_type.type if isinstance(value_type, inspect.Metadata) else value_type.types[0]

@@ -71,12 +71,18 @@ def _parse_antenna_height_m(cells: dict[str, str], role: Role) -> float:
     )
 
 
+def _normalize_angle(cell: str) -> str:
+    """Replace a decimal comma, and a spreadsheet's scientific notation, whose E would mean east."""
+    text = cell.replace(",", ".")
+    return f"{float(text):.8f}" if re.fullmatch(r"-?\d(\.\d+)?[Ee][-+]\d+", text) else text
+
+
 def _parse_site(cells: dict[str, str]) -> Site:
     name, role, _ = create_row(cells["name"], cells["role"] or "relay", "")
     if role is Role.COORDINATOR:
         return Site(name, role, 0, 0, 0)
     if cells["lat"] and cells["lon"]:
-        position = f"{cells['lat']}; {cells['lon']}".replace(",", ".")
+        position = f"{_normalize_angle(cells['lat'])}; {_normalize_angle(cells['lon'])}"
     elif not (position := cells["position"]):
         raise InputError(f"site {name!r} lacks lat or lon")
     location = parse_coordinates(position)

@@ -8,14 +8,14 @@ from microdot import Request
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox, format_location, parse_location
-from ridgemesh.daemon.api.request_schema import AnswerRequest, MarkerRequest, OffsetQuery, SinceQuery
+from ridgemesh.daemon.api.request_schema import AnswerRequest, OffsetQuery, SinceQuery
 from ridgemesh.daemon.api.validation import (
     get_query_parameters,
     parse_body,
     parse_hexadecimal,
     parse_query,
 )
-from ridgemesh.daemon.field_schema import MarkerRecord, ReceivedGroupRecord
+from ridgemesh.daemon.field_schema import MarkerRecord, MarkerRequest, ReceivedGroupRecord
 from ridgemesh.daemon.schema import OutboxRecord
 from ridgemesh.incident import callouts
 from ridgemesh.incident.coordinates import parse_coordinates

@@ -13,12 +13,10 @@ from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox, format_answer, format_location, parse_location
 from ridgemesh.daemon.api.request_schema import (
     ConversationQuery,
-    GroupRequest,
     LimitQuery,
     MarkReadRequest,
     OffsetQuery,
     SinceQuery,
-    SosRequest,
 )
 from ridgemesh.daemon.api.validation import (
     parse_body,
@@ -29,9 +27,11 @@ from ridgemesh.daemon.incident_schema import (
     ConversationRecord,
     DeliveryRecord,
     GroupRecord,
+    GroupRequest,
     GroupSummaryRecord,
     PositionRecord,
     SosRecord,
+    SosRequest,
 )
 from ridgemesh.daemon.schema import OutboxRecord
 from ridgemesh.incident.assignments import list_assigned_members

@@ -1,6 +1,6 @@
-"""The bodies and query parameters that the API accepts. `SendRequest`, which clients use, is in `schema`."""
+"""The bodies and query parameters that the API accepts, except those in the public `schema` modules."""
 
-from typing import Annotated, Any, Required, TypedDict
+from typing import Annotated, Required, TypedDict
 
 from msgspec import Meta
 
@@ -18,33 +18,6 @@ class LocationFields(TypedDict, total=False):
     accuracy_m: Number
 
 
-class _Submission(TypedDict, total=False):
-    expiry_s: Number
-    idempotency_key: Text
-
-
-class GroupRequest(_Submission, total=False):
-    text: Required[Text]
-    team: Text
-    is_to_everyone: bool
-    is_callout: bool
-
-
-class SosRequest(_Submission, total=False):
-    to: list[Text]
-    text: Text
-    location: dict[str, Any]
-    fix_time_s: Number
-
-
-class MarkerRequest(_Submission, total=False):
-    kind: Text
-    to: Text
-    text: Text
-    location: dict[str, Any]
-    is_private: bool
-
-
 class AnswerRequest(TypedDict, total=False):
     is_coming: Required[bool]
     arrival_delay_s: Number
@@ -53,12 +26,6 @@ class AnswerRequest(TypedDict, total=False):
 class MarkReadRequest(TypedDict, total=False):
     row_id: Required[Unsigned]
     is_private: bool
-
-
-class TeamRequest(TypedDict, total=False):
-    name: Required[Text]
-    members: list[Text]
-    assignment: Text
 
 
 class DisbandRequest(TypedDict):

@@ -7,8 +7,9 @@ from microdot import Request
 
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox
-from ridgemesh.daemon.api.request_schema import DisbandRequest, TeamRequest
+from ridgemesh.daemon.api.request_schema import DisbandRequest
 from ridgemesh.daemon.api.validation import parse_body
+from ridgemesh.daemon.field_schema import TeamRequest
 from ridgemesh.daemon.incident_schema import MemberRecord, TeamRecord
 from ridgemesh.incident.accountability import Accountability, MemberStatus
 from ridgemesh.incident.assignments import Assignment, list_other_assigned_members, read_assignments

@@ -19,7 +19,7 @@ from ridgemesh.testbed.field.events import (
 )
 from ridgemesh.testbed.scenario.district import create_random
 from ridgemesh.testbed.scenario.generator import DEFAULT_SETTINGS, GeneratorOptions, JsonObject, create_send
-from ridgemesh.testbed.scenario.model import FORMAT_VERSION
+from ridgemesh.testbed.scenario.schema import FORMAT_VERSION
 from ridgemesh.testbed.scenario.terrain import create_link
 from ridgemesh.testbed.sim.fading import FIELD_FADING
 

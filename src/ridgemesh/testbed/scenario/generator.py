@@ -11,7 +11,8 @@ from random import Random
 from typing import Any
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.testbed.scenario.model import FORMAT_VERSION, Scenario, parse_scenario
+from ridgemesh.testbed.scenario.model import Scenario, parse_scenario
+from ridgemesh.testbed.scenario.schema import FORMAT_VERSION
 from ridgemesh.testbed.scenario.shapes import TeamMovement, load_prose
 from ridgemesh.testbed.scenario.terrain import (
     HANDHELD_MAST_M,

@@ -23,7 +23,6 @@ from ridgemesh.testbed.sim.fading import FadingParameters
 from ridgemesh.testbed.sim.medium import Link
 from ridgemesh.testbed.sim.modems import MODEM_CLASSES, describe_modem
 
-FORMAT_VERSION = 1
 FILE_BYTES_MAX = 256 * 2**20
 
 _CHOICE_KEYS = ("type", "role", "priority", "disk", "kind", "modem")
@@ -126,7 +125,9 @@ class Scenario:
 def _convert_object(value: object, fields_type: type[_T], path: str) -> _T:
     """Validate the JSON object at `path`, whose choices may be in any letter case."""
     if isinstance(value, dict):
-        value = value | {key: value[key].lower() for key in _CHOICE_KEYS if isinstance(value.get(key), str)}
+        value = value | {
+            key: value[key].strip().lower() for key in _CHOICE_KEYS if isinstance(value.get(key), str)
+        }
     return convert_input(value, fields_type, path, is_strict=False)
 
 

@@ -6,6 +6,7 @@ from msgspec import Meta, Struct, field
 
 from ridgemesh.node.validation import Text
 
+FORMAT_VERSION = 1
 PACKET_RATE_MAX = 1_000_000
 DESTINATION_COUNT_MAX = 1_000_000
 FADING_DEVIATION_DB_MAX = 100
@@ -71,7 +72,7 @@ _Links = list[Annotated[LinkFields, Meta(description=LINK_DESCRIPTION)]]
 
 
 class ScenarioHeader(Struct):
-    format: Literal[1]
+    format: Annotated[int, Meta(ge=FORMAT_VERSION, le=FORMAT_VERSION, description=str(FORMAT_VERSION))]
 
 
 class ScenarioFields(Struct):
