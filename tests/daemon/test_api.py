@@ -114,6 +114,11 @@ def test_invalid_request_gets_a_json_error(directories, method, path, body, expe
     assert (status, list(response)) == (expected_status, ["error"])
 
 
+def test_opened_incident_is_listed(directories):
+    assert invoke_command(directories["Base"], "incident", "open", "North face").exit_code == 0
+    assert "North face" in invoke_command(directories["Base"], "incident", "list").stdout
+
+
 def test_listing_spans_pages(directories, monkeypatch):
     monkeypatch.setattr("ridgemesh.daemon.client.PAGE_SIZE_MAX", 2)
     client = NodeClient(directories["Base"])

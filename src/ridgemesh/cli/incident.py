@@ -25,6 +25,7 @@ from ridgemesh.incident import incidents
 from ridgemesh.incident.archive import remove_positions
 from ridgemesh.incident.timeline import Timeline, TimelineEvent
 from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.incidents import list_incidents
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.positions import is_position_source
 from ridgemesh.messaging.store.snapshot import open_current_snapshot
@@ -102,7 +103,7 @@ def close_incident(name: str | None, directory: Path, time_text: str | None, as_
 @command.command("list")
 @node_option
 @json_option
-def list_incidents(directory: Path, as_json: bool) -> None:
+def print_incidents(directory: Path, as_json: bool) -> None:
     """List the incidents, newest first. The node may be stopped."""
     node = _load_coordinator(directory)
     with open_current_snapshot(node.layout.database) as database:
