@@ -82,9 +82,31 @@ datagrams, without the hub's share. Generated scenarios send nothing to `command
 Seed 77's on-time share is not explained. The replica shares the node's random generator, which shifts retry times, but with a
 generator of its own the share was 90.6%. The other four seeds have the same share and total airtime before and after.
 
+<<<<<<< HEAD
 ## A call-out's rows
 
 619 rows are about 95 fragments for each of 19 peers, so the pacing of 500 fragments a second took 3.6 s of the 5.3 s. That rate was also
 too high for an uplink below 2 Mbit/s. The server now sends up to 4,000 a second, and pauses while the socket's buffer is full. Three call-outs
 in one run took 0.97 to 1.15 s, with about 0.3 s of CPU at each coordinator and no dropped write. Short addresses in the entries would have
 saved only a quarter of the bytes, and forwarding by peers needs a second announcement delay; neither was built.
+=======
+## Two hundred coordinators
+
+Suppression needs equal logs. A region logs five entries a second, and a datagram takes 0.16 s, so logs were seldom equal. Each merge
+was then announced again to everybody. An entry that rode in a concurrent announcement was also fetched, because the announced digest
+was no prefix of the receiver's log.
+
+| Datagrams for each entry and peer, simulated, one run each | Before | After |
+| --- | --- | --- |
+| 20 coordinators, 100 entries at 1/s | 2.5 | 1.6 |
+| 60 coordinators, 100 entries at 5/s | 5.4 | 1.06 |
+| 200 coordinators, 50 entries at 5/s | 13.8 | 1.00 |
+
+All logs were equal 3 s after the last entry. There were two changes. An announcement names the prefix that its entries extend, so a
+receiver that has this prefix fetches nothing; that alone explains the first row. Above 20 peers, an announcement that only repeats merged
+entries waits longer with the square of their number, so at 200 a lost announcement is repaired by the next one or by a heartbeat.
+
+Delaying a coordinator's own entries too was not built: after 10 s they would no longer fit in one announcement with the merged ones.
+A message to `command` is an own entry at every coordinator, so by calculation about 30 of 200 announce it before the first
+announcement arrives. Generated scenarios have no such messages, and this was not measured.
+>>>>>>> 3b08b97 (Record the region's simulation time and the log's announcement traffic)

@@ -66,6 +66,28 @@ against 116 in the district.
 | The generator finds links through a grid and keeps cumulative weights | 47 s to 16 s, identical output |
 | The simulator keeps only the nearest 0.25 s of events in its heap | The loop had 14.5% of a region's profile samples before. It was not timed alone. |
 
+## Under contention and field conditions
+
+With fading and walking teams, seed 101 had 97.2% of 3,416 messages on time at 30,000/h, after 1,400 s of warm-up, and no violation.
+Three districts at the same load each had 99.9%. Most late messages were in five neighborhoods. In the worst, one gateway
+advertised a full queue, and most of its bytes were proofs.
+
+That area was cut out, with 30 relays, 583 handhelds and 329 measured messages. Its traffic stayed the same, and the other random draws
+had three seeds. The last three rows are from a later commit.
+
+| Variant | On time |
+| --- | --- |
+| Under a roster of its own | 99.1%, 95.7%, 92.4% |
+| Under the region's roster, with the other radios out of range | 86.9%, 92.4%, 89.7% |
+| The same without deferred publication | 96.0%, 95.7%, 93.3% |
+| The region's roster again | 87.2%, 91.5%, 86.3% |
+| A gateway whose channel is over 15% busy publishes only handhelds that wrote to an outsider | 86.6%, 91.2%, 91.2% |
+| The same, at every other turn only | 89.7%, 88.4%, 85.7% |
+
+The area is overloaded by itself, and the second announces seem to cost it about five points more. Neither restriction recovered
+them, which is not explained, so both were dropped. Suspending all publication under load was rejected, because outsiders behind
+other hubs need the announces of those who write to them.
+
 ## Several machines
 
 | Option | Result |

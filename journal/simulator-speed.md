@@ -85,3 +85,23 @@ key (4%). They were shortened, and not timed apart. With the last two of these c
 simulated seconds under load took 654 CPU seconds on Python 3.14 and a busy machine, in one run. That extrapolates to 49 minutes for
 an hour, so the target of 45 was missed. Radio reception is now 12% of it. About half is members' backbone packets, above all
 the incident log, whose every entry goes to 200 coordinators and into 200 databases.
+
+## Fifth pass: the region under contention
+
+The wrong guess was that idle handhelds' receptions dominate. In a field district of 830 s, frames reaching nodes take 21%, timers
+24%, and backbone packets 29%. No function exceeds 5%, so a district did not become measurably faster. The same run took 67.5 s on
+pyenv's Python 3.11, which is built without profile-guided optimization, and 43.5 s on conda-forge's 3.14, with identical frames.
+
+The region (seed 101, 30,000 messages/h) had larger items. These are CPU seconds of single runs on Python 3.14 and a shared machine,
+and the second column includes a sampling profiler.
+
+| Simulated interval | Before | After | Change |
+| --- | --- | --- | --- |
+| 0-700 s, joining, with identical frames | 605 | 523 | The checker compares only radio messages with a gateway's last 256 frames (10% of the samples). Lists of peers and roster records are shared (3% each). The caches hold every pairwise key. |
+| 700-800 s, the first traffic | 369 | 77 | [Linear announcements of the incident log](incident-log.md#two-hundred-coordinators) |
+| 1,400-1,700 s, under load | not reached | 266 | |
+
+The last row extrapolates to 53 minutes for an hour. Repeated log entries, searches of the roster's index (2%) and reordering the key
+cache (1%) were removed afterwards, and not timed apart. Garbage collection takes 0.8%. A second under load has about 2,100 members'
+packets: half announce log entries, and a quarter report attachments to all 320 gateways and coordinators. Two thirds of the reports to
+gateways are challenged, because a gateway has 33 replay windows.
