@@ -9,6 +9,7 @@ airtime than messages and proofs. All figures are simulated, one run each, with 
 | `uplink-loss`, seed 3001 | The remaining gateways requested an announce every 10 s, however long the route. | Each hop beyond the third adds 20 s before the next request that no outsider awaits. | Not separated. All control airtime fell from 4,035 s to 2,974 s. |
 
 Late messages fell from 1 to 0 of 83, and from 4 to 1 of 228, which alone is within the noise.
+On the new seeds 5101-5104, `uplink-loss` then had 239 of 243 texts between valleys proven in 300 s with two uplinks, and all 278 with none.
 
 **Cost.** During a long loss of uplinks, an idle handheld far along a detour regains its backbone path much later. Only a first message
 from an outsider needs that path. A handheld that writes to an outsider is still asked at once.
