@@ -18,6 +18,7 @@ PROVEN_STATUSES = "delivered", "received"
 _Event = dict[str, Any]
 _Conditions = Iterator[tuple[str, object]]  # Each condition's name and its truth value.
 
+_POINT_FORMAT = "Point of interest: {lat:.5f}, {lon:.5f}, altitude {altitude_m} m, accuracy {accuracy_m} m"
 _NAMES_BY_ADDRESS = {identity.address.hex(): name for name, identity in DISTRICT.identities.items()}
 
 
@@ -25,8 +26,16 @@ def _get_content(message: _Event) -> object:
     return message["text"] if "text" in message else message["location"]
 
 
-def _evaluate_acceptance(request: _Event, stored: _Event | None) -> _Conditions:
-    expected = request["to"], _get_content(request)
+def _get_expected_content(sender: str, request: _Event) -> object:
+    """LXMF has no point of interest, so one from or to an outsider is stored and sent as text."""
+    roles = SCENARIO.roles[sender], SCENARIO.roles[_NAMES_BY_ADDRESS[request["to"]]]
+    if "location" in request and Role.OUTSIDER in roles:
+        return _POINT_FORMAT.format_map(request["location"])
+    return _get_content(request)
+
+
+def _evaluate_acceptance(sender: str, request: _Event, stored: _Event | None) -> _Conditions:
+    expected = request["to"], _get_expected_content(sender, request)
     actual = stored and (stored["recipient"], _get_content(stored))
     yield "P2: accepted message is stored unchanged", actual == expected
     if request["expiry_s"] != SHORT_EXPIRY_S:
@@ -55,7 +64,7 @@ def _evaluate_event(
     """`shown` and `stored` are the message's rows in the final inbox and outbox."""
     status = event.get("status", "pending")
     if event["event"] == "accepted":
-        yield from _evaluate_acceptance(event["request"], stored)
+        yield from _evaluate_acceptance(event["node"], event["request"], stored)
     if event["event"] == "final_outbox":
         yield "P2: a repeated request creates no second message", is_accepted
         yield "P2: message has ended", status != "pending"

@@ -20,6 +20,17 @@ from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario.model import Scenario
 
 RESIDENT_GROWTH_BYTES_MAX = 2**20  # 18 s of the backbone's announces.
+UPLINK_READ_DELAY_S = 1.0
+
+
+class DelayedUplinkConnection(UplinkConnection):
+    """A gateway's first tunnel can precede the modem connection that tells the checker of its boot."""
+
+    def connection_made(self, transport: Any) -> None:
+        super().connection_made(transport)
+        loop = asyncio.get_running_loop()
+        loop.call_soon(transport.pause_reading)
+        loop.call_later(UPLINK_READ_DELAY_S, transport.resume_reading)
 
 
 class RemoteDriver:
@@ -70,7 +81,7 @@ async def serve_district(scenario: Scenario, listen_host: str) -> dict[str, Any]
         create_modem_connection = partial(driver.create_modem_connection, name, server)
         await open_listener(create_modem_connection, TcpAddress(listen_host, port))
     for name, port in UPLINK_PORTS.items():
-        create_uplink = partial(UplinkConnection, name, driver.runner.backbone, driver.scheduler)
+        create_uplink = partial(DelayedUplinkConnection, name, driver.runner.backbone, driver.scheduler)
         await open_listener(create_uplink, TcpAddress(listen_host, port))
     await asyncio.start_server(driver.receive_status, listen_host, STATUS_PORT)
     driver.runner.start_run()
