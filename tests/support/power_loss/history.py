@@ -18,7 +18,6 @@ PROVEN_STATUSES = "delivered", "received"
 _Event = dict[str, Any]
 _Conditions = Iterator[tuple[str, object]]  # Each condition's name and its truth value.
 
-_POINT_FORMAT = "Point of interest: {lat:.5f}, {lon:.5f}, altitude {altitude_m} m, accuracy {accuracy_m} m"
 _NAMES_BY_ADDRESS = {identity.address.hex(): name for name, identity in DISTRICT.identities.items()}
 
 
@@ -30,7 +29,9 @@ def _get_expected_content(sender: str, request: _Event) -> object:
     """LXMF has no point of interest, so one from or to an outsider is stored and sent as text."""
     roles = SCENARIO.roles[sender], SCENARIO.roles[_NAMES_BY_ADDRESS[request["to"]]]
     if "location" in request and Role.OUTSIDER in roles:
-        return _POINT_FORMAT.format_map(request["location"])
+        altitude = ", altitude {altitude_m} m" if request["location"]["altitude_m"] else ""
+        text = "Point of interest: {lat:.5f}, {lon:.5f}" + altitude + ", accuracy {accuracy_m} m"
+        return text.format_map(request["location"])
     return _get_content(request)
 
 
