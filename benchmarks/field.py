@@ -13,10 +13,10 @@ from dataclasses import replace
 from functools import cache, partial
 
 import click
+from field_cases.cases import CASES, STABILITY_CASES
+from field_cases.districts import OUTAGE_PROOF_LIMIT_S
+from field_cases.runs import simulate_variant
 
-from ridgemesh.testbed.field.cases import CASES, STABILITY_CASES
-from ridgemesh.testbed.field.districts import OUTAGE_PROOF_LIMIT_S
-from ridgemesh.testbed.field.runs import simulate_variant
 from ridgemesh.testbed.scenario.generator import GeneratorOptions
 from ridgemesh.testbed.sim.modems import MODEM_CLASSES
 

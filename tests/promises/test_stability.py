@@ -8,15 +8,15 @@ from random import Random
 from types import SimpleNamespace
 
 import pytest
+from field_cases.cases import CASES, STABILITY_CASES
+from field_cases.overloads import build_sos_burst
+from field_cases.runs import simulate_variant
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, is_proven, reboot_nodes
 
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import Location
 from ridgemesh.radio.network import RadioNetwork
-from ridgemesh.testbed.field.cases import CASES, STABILITY_CASES
-from ridgemesh.testbed.field.overloads import build_sos_burst
-from ridgemesh.testbed.field.runs import simulate_variant
 from ridgemesh.testbed.scenario.generator import GeneratorOptions
 
 SEEDS = 2101, 2102, 2103

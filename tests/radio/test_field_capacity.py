@@ -1,9 +1,9 @@
 """Whole districts with fading, walking teams and the full backbone load."""
 
 import pytest
+from field_cases.figures import measure_median_s, measure_share
+from field_cases.runs import Variant, simulate_variant
 
-from ridgemesh.testbed.field.figures import measure_median_s, measure_share
-from ridgemesh.testbed.field.runs import Variant, simulate_variant
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 
 

@@ -1,6 +1,8 @@
 """Districts with many relays, gateways or handhelds, some of which exceed the capacity of a table."""
 
 import pytest
+from field_cases.figures import measure_share
+from field_cases.runs import Variant, simulate_variant
 from support.busy_district import (
     compute_on_time_share,
     create_busy_district,
@@ -12,8 +14,6 @@ from support.busy_district import (
 from support.simulation import create_chain
 
 from ridgemesh.radio.routing.peers import PEER_COUNT_MAX
-from ridgemesh.testbed.field.figures import measure_share
-from ridgemesh.testbed.field.runs import Variant, simulate_variant
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 
 

@@ -8,15 +8,15 @@ from itertools import pairwise
 from pathlib import Path
 
 import pytest
+from field_cases import cells, districts, figures
+from field_cases.cases import CASES
+from field_cases.events import create_fault, create_move
+from field_cases.figures import Figure, Sample
+from field_cases.runs import RunResult, Variant, simulate_variant
+from field_cases.topology import Topology
 from support.simulation import create_chain, create_scenario_document
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.testbed.field import cells, districts, figures
-from ridgemesh.testbed.field.cases import CASES
-from ridgemesh.testbed.field.events import create_fault, create_move
-from ridgemesh.testbed.field.figures import Figure, Sample
-from ridgemesh.testbed.field.runs import RunResult, Variant, simulate_variant
-from ridgemesh.testbed.field.topology import Topology
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, create_send
 from ridgemesh.testbed.scenario.model import parse_scenario
 

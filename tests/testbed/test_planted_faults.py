@@ -4,6 +4,7 @@ from itertools import count
 from random import Random
 
 import pytest
+from field_cases.overloads import build_outsider_overload
 from support.simulation import create_simulation
 from support.traffic import assert_delivered, reboot_nodes
 
@@ -16,7 +17,6 @@ from ridgemesh.gateway.peers.routing import DeliveryRouter
 from ridgemesh.gateway.whitelist.entries import LAYOUTS, EntryKind
 from ridgemesh.gateway.whitelist.filter import Verdict
 from ridgemesh.gateway.whitelist.tables import Whitelist
-from ridgemesh.testbed.field.overloads import build_outsider_overload
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 from ridgemesh.testbed.scenario.model import parse_scenario
 from ridgemesh.testbed.sim.simulator import Simulator

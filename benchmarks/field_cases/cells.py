@@ -8,8 +8,8 @@ from dataclasses import replace
 from itertools import combinations, cycle
 from typing import Any
 
-from ridgemesh.testbed.field.districts import EXTRA_PREAMBLE_S
-from ridgemesh.testbed.field.events import (
+from field_cases.districts import EXTRA_PREAMBLE_S
+from field_cases.events import (
     COORDINATOR,
     create_fault,
     create_move,

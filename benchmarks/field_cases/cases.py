@@ -5,10 +5,10 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+from field_cases import cells, districts, figures, overloads
+from field_cases.figures import Figure, measure_reference, measure_share, measure_share_difference
+from field_cases.runs import Variant
 from ridgemesh.crypto.roster import Role
-from ridgemesh.testbed.field import cells, districts, figures, overloads
-from ridgemesh.testbed.field.figures import Figure, measure_reference, measure_share, measure_share_difference
-from ridgemesh.testbed.field.runs import Variant
 from ridgemesh.testbed.report.summary import ON_TIME_SHARE_MIN
 from ridgemesh.testbed.scenario.generator import generate_scenario
 

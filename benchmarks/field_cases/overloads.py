@@ -10,8 +10,8 @@ from random import Random
 from string import ascii_lowercase, digits
 from typing import Any
 
-from ridgemesh.testbed.field.cells import WARMUP_S, create_document
-from ridgemesh.testbed.field.events import COORDINATOR, create_move, create_text, generate_arrivals_s
+from field_cases.cells import WARMUP_S, create_document
+from field_cases.events import COORDINATOR, create_move, create_text, generate_arrivals_s
 from ridgemesh.testbed.scenario.district import create_random
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, JsonObject, create_send, generate_scenario
 from ridgemesh.testbed.scenario.terrain import create_link

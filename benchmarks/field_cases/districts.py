@@ -5,8 +5,7 @@ from collections.abc import Collection
 from dataclasses import replace
 from typing import Any
 
-from ridgemesh.crypto.roster import Role
-from ridgemesh.testbed.field.events import (
+from field_cases.events import (
     COORDINATOR,
     add_events,
     create_fault,
@@ -15,7 +14,8 @@ from ridgemesh.testbed.field.events import (
     generate_arrivals_s,
     generate_coordinator_texts,
 )
-from ridgemesh.testbed.field.topology import Topology
+from field_cases.topology import Topology
+from ridgemesh.crypto.roster import Role
 from ridgemesh.testbed.scenario.district import create_random
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, JsonObject, generate_scenario
 from ridgemesh.testbed.scenario.model import parse_scenario

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from statistics import fmean, median, median_low
 from typing import Any, NamedTuple
 
-from ridgemesh.testbed.field.runs import MessageOutcome, RunResult
+from field_cases.runs import MessageOutcome, RunResult
 from ridgemesh.testbed.report.summary import ON_TIME_LIMIT_S
 
 _TOLERANCE = 1e-9  # A difference of shares that equals its target is subject to rounding.
