@@ -18,6 +18,7 @@ a 45 s trial.
 | Target | Input | Cases | Findings |
 | --- | --- | --- | --- |
 | `radio_frame` | frames with a timed tag, an untimed one or none | 592,478 | 0 |
+| `radio_frame` | again at 64f4a59, after a change of the frame format | 515,000 | 0 |
 | `radio_payload` | reassembled packets | 122,045 | 0 |
 | `peer_message` | the member channel, with the incident log's datagrams | 703,643 | 0 |
 | `uplink` | a hub's bytes, to gateways and endpoints | 431,343 | 0 |

@@ -69,7 +69,7 @@ the 680 late ones. Counts include every hop, repetition and the drain.
 
 Every outgoing message was the first to its recipient, so it needed a lookup: its median time to proof was 58 s, against 29 s for an incoming one
 and 12 s between members. A message has at least two fragments, so end-to-end retries are at most a sixth of the first row. Nothing was changed.
-The only option below that saves over 2% of all payload bytes gives up forward secrecy.
+The derived ephemeral key below would save an estimated 1% of all payload bytes, and gives up forward secrecy.
 
 ## Not built
 
