@@ -14,7 +14,7 @@ from ridgemesh.radio.link.queue import QueueEntry
 
 _GAIN = 0.4
 _RETRY_SHARE_TARGET = 0.44
-_FIRMWARE_RETRY_SHARE_TARGET = 0.33  # A firmware's own CSMA starves a relay before the channel is full.
+_FIRMWARE_RETRY_SHARE_TARGET = 0.24  # A firmware's own CSMA starves a relay before the channel is full.
 _DECAY_PER_S = 0.01
 _OTHER_RELAY_DISCOUNT = 0.7  # Levels. A handheld disturbs the relays that it does not use, too.
 _HANDHELD_WINDOW_S = 1.2
