@@ -8,7 +8,7 @@ from unittest.mock import patch
 from ridgemesh.core.result_cache import enable_result_caches
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.factory import create_node
-from ridgemesh.node.updates.radio_exchange import RadioExchange
+from ridgemesh.node.updates.radio_distributor import RadioDistributor
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 from ridgemesh.testbed.scenario.model import parse_scenario
 from ridgemesh.testbed.sim.simulator import Simulator
@@ -20,15 +20,15 @@ def run_benchmark(seed: int, restart_count: int, load: int) -> None:
     document = generate_scenario(GeneratorOptions(seed, load, warmup=1200, duration=2 * PHASE_S, drain=125))
     document["backbone"]["announces_per_s"] = 1
     scenario = parse_scenario(document)
-    simulator, take_frame, airtimes_s = Simulator(scenario), RadioExchange.take_frame, []
+    simulator, take_frame, airtimes_s = Simulator(scenario), RadioDistributor.take_frame, []
     original, computer, *names = Random(seed).sample(scenario.get_names(Role.HANDHELD), 2 + restart_count)
 
-    def record_frame(exchange: RadioExchange, now_s: float) -> bytes | None:
+    def record_frame(exchange: RadioDistributor, now_s: float) -> bytes | None:
         if frame := take_frame(exchange, now_s):
             airtimes_s.append(scenario.radio.get_airtime_s(len(frame)))
         return frame
 
-    with patch.object(RadioExchange, "take_frame", record_frame):
+    with patch.object(RadioDistributor, "take_frame", record_frame):
         simulator.scheduler.run_until(scenario.warmup_s)
         print(f"cold start: {len(airtimes_s)} frames, {sum(airtimes_s):.0f} s of airtime")
         airtimes_s.clear()

@@ -14,7 +14,7 @@ GATEWAY_COUNTS = [3, ADJACENT_COUNT_MAX + 4]
 
 def send_upward(gateway, source, destination=COORDINATOR, kind=PacketKind.MESSAGE, duration_s=2.5):
     payload = gateway.random.randbytes(20)
-    gateway.rig.locations[source] = gateway
+    gateway.rig.serving_gateways[source] = gateway
     gateway.deliver_packet(Packet(kind, source, destination, payload))
     gateway.rig.advance_time(duration_s)
     return payload
@@ -67,7 +67,7 @@ def test_handhelds_exchange_packets_while_both_change_gateways(gateway_count):
     for step in range(30):
         kind = (PacketKind.MESSAGE, PacketKind.PROOF)[step % 2]
         payload = send_upward(rig.random.choice(rig.gateways[:3]), sender, recipient, kind)
-        assert pop_transmissions(rig) == [(rig.locations[recipient], payload)]
+        assert pop_transmissions(rig) == [(rig.serving_gateways[recipient], payload)]
         sender, recipient = recipient, sender
 
 
@@ -85,7 +85,7 @@ def test_packet_that_surfaces_at_two_gateways_leaves_one_server(delay_s, order):
     for index in order:
         send_upward(rig.gateways[index], rig.handhelds[0], duration_s=delay_s)
     rig.advance_time(3)
-    (rig.locations[rig.handhelds[0]],) = (g for g in rig.gateways if g.has_route(rig.handhelds[0]))
+    (rig.serving_gateways[rig.handhelds[0]],) = (g for g in rig.gateways if g.has_route(rig.handhelds[0]))
     rig.assert_reachable(rig.handhelds[0])
 
 

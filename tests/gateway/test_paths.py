@@ -116,10 +116,10 @@ def test_announce_request_is_retried_with_backoff():
     rig = Rig(gateway_count=1)
     gateway, handheld = rig.gateways[0], rig.handhelds[0]
     contact_outsider(gateway, handheld)
-    del rig.locations[handheld]
+    del rig.serving_gateways[handheld]
     rig.advance_time(150)
     assert count_announce_requests(rig) == 3
-    rig.locations[handheld] = gateway
+    rig.serving_gateways[handheld] = gateway
     rig.advance_time(80)
     rig.assert_reachable_by_outsider(handheld)
 
@@ -174,15 +174,17 @@ def test_random_moves_and_crashes_converge(seed):
             stale_disks.setdefault(gateway, bytes(gateway.flash.data))
             gateway.crash_node()
             gateway.flash = SimulatedFlash(disk)
-            rig.locations = {handheld: g for handheld, g in rig.locations.items() if g is not gateway}
+            rig.serving_gateways = {
+                handheld: g for handheld, g in rig.serving_gateways.items() if g is not gateway
+            }
         elif random.random() < 0.03:
             rig.restart_hub()
-            rig.locations.clear()  # The radio makes handhelds attach again after an uplink loss.
+            rig.serving_gateways.clear()  # The radio makes handhelds attach again after an uplink loss.
         elif gateway.is_uplink_available:
             gateway.attach_handheld(random.choice(rig.handhelds))
         rig.advance_time(random.choice([2, 2, 5, 15]))
     rig.advance_time(90)
-    for handheld in rig.locations:
+    for handheld in rig.serving_gateways:
         rig.assert_reachable(handheld)
         rig.assert_reachable_by_outsider(handheld)
 

@@ -38,7 +38,7 @@ def test_paths_are_installed_by_all_gateways_in_parallel():
 
 def test_each_handheld_is_published_later_for_one_more_announce():
     rig, (absent, *present) = create_joined_rig(gateway_count=1, joined_count=4)
-    del rig.locations[absent]
+    del rig.serving_gateways[absent]
     rig.advance_time(IDLE_HOLDOFF_S - rig.now_s)
     assert not rig.gateways[0].radio_packets
     for _ in range(10):

@@ -2,7 +2,7 @@
 
 from support.simulation import create_chain, create_simulation
 
-from ridgemesh.node.health.exchange import REQUEST_INTERVAL_S
+from ridgemesh.node.health.replicator import REQUEST_INTERVAL_S
 from ridgemesh.node.health.report import RELAY_INTERVAL_MAX_S
 
 
@@ -56,7 +56,7 @@ def test_gateway_explains_an_address_before_a_mention_after_it_and_at_its_expiry
 
 
 def test_coordinator_beyond_the_collectors_gets_a_snapshot_from_a_running_one(monkeypatch):
-    monkeypatch.setattr("ridgemesh.node.health.exchange.COLLECTOR_COUNT", 2)
+    monkeypatch.setattr("ridgemesh.node.health.replicator.COLLECTOR_COUNT", 2)
     simulation = create_simulation(gateway_count=2, coordinator_count=3, backbone={"announces_per_s": 0.1})
     *collectors, viewer = sorted(simulation.coordinators, key=lambda node: node.host.membership.short_address)
 

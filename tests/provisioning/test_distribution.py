@@ -25,7 +25,7 @@ from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.config import ModemAddress, NodeConfig
 from ridgemesh.node.directory import load_node, provision_node
 from ridgemesh.node.updates.messages import MessageType
-from ridgemesh.node.updates.radio_exchange import RadioExchange
+from ridgemesh.node.updates.radio_distributor import RadioDistributor
 from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S
 from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 from ridgemesh.radio.network import RadioNetwork
@@ -48,7 +48,7 @@ def test_advertisements_back_off_and_a_revocation_still_spreads(monkeypatch, lev
 
     relay, intervals_s = simulation.relays[0].node, []
     for _ in range(50):
-        exchange = RadioExchange(relay.context, relay.updater, lambda: level, 0)
+        exchange = RadioDistributor(relay.context, relay.updater, lambda: level, 0)
         sent_s = exchange.due_s
         assert exchange.take_frame(sent_s)
         intervals_s.append(exchange.due_s - sent_s)

@@ -128,7 +128,7 @@ class Coordinator(HubClient):
 
 
 class Gateway(HubClient):
-    """A `NodePort` and a `RadioPort`. Handhelds whose entry in `rig.locations` is this one are in range."""
+    """A `NodePort` and a `RadioPort`. `rig.serving_gateways` says which handhelds are in range."""
 
     updates = None
     queued_bytes = 0
@@ -196,7 +196,7 @@ class Gateway(HubClient):
 
     def attach_handheld(self, handheld, sends_announce=True):
         """Deliver the handheld's update and, as after its boot, its first announce."""
-        self.rig.locations[handheld] = self
+        self.rig.serving_gateways[handheld] = self
         self.deliver_packet(Packet(PacketKind.ATTACH, handheld, UPLINK_ADDRESS, handheld.to_bytes(2)))
         if sends_announce and handheld not in self.rig.announced_handhelds:
             self.rig.announced_handhelds.add(handheld)
@@ -225,7 +225,7 @@ class Gateway(HubClient):
         if (
             packet.kind is PacketKind.GATEWAY_CONTROL
             and isinstance(payloads.parse_payload(packet), payloads.AnnounceRequest)
-            and self.rig.locations.get(packet.destination) is self
+            and self.rig.serving_gateways.get(packet.destination) is self
         ):
             reply = self.rig.sign_announce(packet.destination)
             self.rig.schedule_call(self.deliver_payload, packet.destination, reply)
@@ -279,7 +279,7 @@ class Rig:
         self.budget_bytes = budget_bytes
         self.identities, self.roster = create_members(gateway_count, handheld_count, coordinator_count)
         self.handhelds = range(2 + gateway_count, 2 + gateway_count + handheld_count)
-        self.locations = {}
+        self.serving_gateways = {}
         self.announced_handhelds = set()
         self.clients = {}
         self.connection_ids = count(1)
@@ -340,7 +340,7 @@ class Rig:
         receivers = [
             g.short_address for g in self.gateways for message in g.list_messages() if message == payload
         ]
-        assert receivers == [self.locations[handheld].short_address]
+        assert receivers == [self.serving_gateways[handheld].short_address]
 
     def assert_reachable_by_outsider(self, handheld):
         """Check the same for a packet that follows the hub's path to the handheld's address."""
@@ -348,7 +348,7 @@ class Rig:
         self.coordinator.send_packet(self.identities[handheld].address, body)
         self.advance_time(1.5)
         receivers = [g for g in self.gateways for packet in g.radio_packets if body[:32] in packet.payload]
-        assert receivers == [self.locations[handheld]]
+        assert receivers == [self.serving_gateways[handheld]]
         receivers[0].deliver_payload(handheld, payloads.OutboundProof(bytes(16), bytes(64)))
         self.advance_time(1.5)
 

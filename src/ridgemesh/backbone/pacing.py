@@ -23,8 +23,8 @@ _ARBITER_COUNT = 3
 _REQUESTS_PER_ARBITER = 2
 _REQUEST_TIMEOUT_S = 1.5
 _ARBITER_RESET_INTERVAL_S = 60.0
-_GRANT = struct.Struct(">I")  # The delay until the slot. A request has no payload.
-_GRANT_UNIT_S = 0.005
+_ASSIGNMENT = struct.Struct(">I")  # The delay until the slot. A request has no payload.
+_DELAY_UNIT_S = 0.005
 
 
 class AnnouncePacer:
@@ -42,9 +42,9 @@ class AnnouncePacer:
         self._channel = channel
         self._roster = channel.roster
         self._own_short_address = channel.own_short_address
-        self._is_requested = self._is_granted = False
+        self._is_requested = self._is_assigned = False
         self._request_count = 0  # Selects the arbiter.
-        self._deadline_s = now_s  # The granted slot, or the timeout of a request.
+        self._deadline_s = now_s  # The assigned slot, or the timeout of a request.
         self._arbiter_reset_s = now_s
         self._free_slot_s: float | None = None  # As arbiter.
 
@@ -58,12 +58,14 @@ class AnnouncePacer:
         self._is_requested = True
 
     def receive_message(self, sender: int, content: bytes, now_s: float) -> None:
-        """Handle a request or grant."""
+        """Handle a request or assignment."""
         if not content:
-            delay_units = math.ceil((self._allocate_slot(now_s) - now_s) / _GRANT_UNIT_S)
-            self._channel.send_message(sender, MessageType.ANNOUNCE_SLOT, _GRANT.pack(delay_units), now_s)
-        elif len(content) == _GRANT.size and sender in self._arbiters and not self._is_granted:
-            self._accept_grant(sender, now_s + _GRANT.unpack(content)[0] * _GRANT_UNIT_S)
+            delay_units = math.ceil((self._allocate_slot(now_s) - now_s) / _DELAY_UNIT_S)
+            self._channel.send_message(
+                sender, MessageType.ANNOUNCE_SLOT, _ASSIGNMENT.pack(delay_units), now_s
+            )
+        elif len(content) == _ASSIGNMENT.size and sender in self._arbiters and not self._is_assigned:
+            self._accept_slot(sender, now_s + _ASSIGNMENT.unpack(content)[0] * _DELAY_UNIT_S)
 
     def get_timer(self) -> float:
         if not (self._is_requested or self._session.is_announce_due):
@@ -73,8 +75,8 @@ class AnnouncePacer:
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.get_timer():
             return
-        has_slot = self._is_granted and now_s < self._deadline_s + SLOT_INTERVAL_S
-        self._is_granted = False
+        has_slot = self._is_assigned and now_s < self._deadline_s + SLOT_INTERVAL_S
+        self._is_assigned = False
         if not has_slot:
             self._send_request(now_s)
         elif self._session.is_announce_due:
@@ -88,15 +90,15 @@ class AnnouncePacer:
             self._request_count, self._arbiter_reset_s = 0, now_s + _ARBITER_RESET_INTERVAL_S
         arbiter = self._arbiters[self._request_count // _REQUESTS_PER_ARBITER]
         if arbiter == self._own_short_address:
-            self._accept_grant(arbiter, self._allocate_slot(now_s))
+            self._accept_slot(arbiter, self._allocate_slot(now_s))
             return
         self._request_count += 1
         self._deadline_s = now_s + _REQUEST_TIMEOUT_S
         self._channel.send_message(arbiter, MessageType.ANNOUNCE_SLOT, b"", now_s)
 
-    def _accept_grant(self, arbiter: int, slot_s: float) -> None:
+    def _accept_slot(self, arbiter: int, slot_s: float) -> None:
         self._request_count = self._arbiters.index(arbiter) * _REQUESTS_PER_ARBITER
-        self._is_granted, self._deadline_s = True, slot_s
+        self._is_assigned, self._deadline_s = True, slot_s
 
     def _allocate_slot(self, now_s: float) -> float:
         if self._free_slot_s is None:

@@ -14,10 +14,10 @@ from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.shared_outbox import OutboxArbiter
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 from ridgemesh.node.context import NodeContext
-from ridgemesh.node.health.exchange import HealthExchange
+from ridgemesh.node.health.replicator import HealthReplicator
 from ridgemesh.node.health.trace import Tracer
 from ridgemesh.node.member_transport import MemberTransport
-from ridgemesh.node.updates.backbone_exchange import BackboneExchange
+from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
 from ridgemesh.node.updates.updater import MembershipUpdater
 
 
@@ -53,10 +53,10 @@ class CoordinatorNode(BackboneEndpointNode):
             lambda: self.replica.is_joining,
         )
         self._pacer = AnnouncePacer(self._session, self._channel, now_s)
-        self._health = HealthExchange(roster, short_address, self._send_health_message, now_s)
+        self._health = HealthReplicator(roster, short_address, self._send_health_message, now_s)
         self._tracer = Tracer(roster, short_address, self._send_trace_request)
         self.updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), self, now_s)
-        self._updates = BackboneExchange(self.updater, self._session)
+        self._updates = BackboneDistributor(self.updater, self._session)
         self._channel.set_district_keys(self.updater.list_district_keys())
 
     def handle_membership_change(self, now_s: float) -> None:

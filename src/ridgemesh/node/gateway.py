@@ -12,11 +12,11 @@ from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.whitelist.admission import explain_admission
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
-from ridgemesh.node.health.exchange import list_collectors
+from ridgemesh.node.health.replicator import list_collectors
 from ridgemesh.node.health.report import ADDRESS, GATEWAY_INTERVAL_S, encode_links, split_requester
 from ridgemesh.node.health.trace import TRACE_REQUEST, TRACE_RESULT, TraceResult
 from ridgemesh.node.relay import RouterNode
-from ridgemesh.node.updates.backbone_exchange import BackboneExchange
+from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
 from ridgemesh.radio.network import RadioNetwork
 
 
@@ -40,7 +40,7 @@ class GatewayNode(RouterNode):
             now_s=now_s,
         )
         self.boundary.channel.set_district_keys(self.updater.list_district_keys())
-        self.updates = BackboneExchange(self.updater, self.boundary.channel.session)
+        self.updates = BackboneDistributor(self.updater, self.boundary.channel.session)
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         self._retransmissions = RetransmissionLimiter(
             self.boundary.airtime_limits, context.radio_parameters, self.radio.stop_retries

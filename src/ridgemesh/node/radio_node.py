@@ -8,7 +8,7 @@ from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.node.base import Node
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.health.report import ADDRESS, HealthSampler
-from ridgemesh.node.updates.radio_exchange import RadioExchange
+from ridgemesh.node.updates.radio_distributor import RadioDistributor
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.radio.routing.peers import PeerPort
@@ -38,7 +38,9 @@ class RadioNode(Node):
     ) -> RadioNetwork:
         context = self.context
         assert context.modem is not None
-        self._radio_updates = RadioExchange(context, self.updater, lambda: self.radio.congestion_level, now_s)
+        self._radio_updates = RadioDistributor(
+            context, self.updater, lambda: self.radio.congestion_level, now_s
+        )
         radio = RadioNetwork(
             role=context.role,
             short_address=self._short_address,

@@ -24,7 +24,7 @@ from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.handheld_routes import Presence
 from ridgemesh.radio.routing.peers import PeerGateways, PeerPort
 from ridgemesh.radio.routing.relay import RelayRouter
-from ridgemesh.radio.transceiver import Transceiver, UpdateExchange
+from ridgemesh.radio.transceiver import Transceiver, UpdateDistributor
 from ridgemesh.radio.wire.authentication import FrameAuthenticator
 from ridgemesh.radio.wire.frame import (
     ITEM_PAYLOAD_BYTES_MAX,
@@ -59,7 +59,7 @@ class RadioNetwork:
         random: Random,
         deliver_packet: Callable[[Packet, float], bool],
         now_s: float,
-        updates: UpdateExchange | None = None,
+        updates: UpdateDistributor | None = None,
         peers: PeerPort | None = None,
         queue_region: Region | None = None,
         observe_sent_frame: Callable[[bytes, float], None] | None = None,

@@ -27,7 +27,7 @@ from ridgemesh.radio.wire.routing_items import encode_beacon, encode_solicitatio
 _RESERVED_BYTES = 4  # A next hop, and padding.
 
 
-class UpdateExchange(Protocol):
+class UpdateDistributor(Protocol):
     """Sends and receives UPDATE frames, which reach nodes that lack the district key or the mesh time."""
 
     due_s: float
@@ -51,7 +51,7 @@ class Transceiver:
         router: HandheldRouter | RelayRouter,
         link: LinkLayer,
         authenticator: FrameAuthenticator,
-        updates: UpdateExchange | None,
+        updates: UpdateDistributor | None,
         now_s: float,
     ) -> None:
         self._context = context

@@ -1,4 +1,4 @@
-"""Reports of a forked roster or a duplicated device, in a fixed table that the exchanges replicate.
+"""Reports of a forked roster or a duplicated device, in a fixed table that the distributors replicate.
 
 Two handhelds with one key need not hear each other. They are found in three steps, without a wall clock:
 
@@ -26,7 +26,7 @@ REPORT_COUNT_MAX = 10  # They fit one frame of the smallest MTU.
 RESTART_COUNT_MAX = 6
 
 _WIRE_REPORT = struct.Struct(">BHHH")  # kind, subject, value, age
-_STORED_REPORT = struct.Struct(">BHHdB?")  # A `Report`.
+_STORED_REPORT = struct.Struct(">BHHdB?")  # A `AlertReport`.
 _VALUE_RANGE = 1 << 16
 _OWN_ANNOUNCE_COUNT_MAX = 8
 _RENEWAL_AGE_S = 1500
@@ -69,7 +69,7 @@ _ABANDONED_TEXT = (
 )
 
 
-class Report(NamedTuple):
+class AlertReport(NamedTuple):
     kind: int
     subject: int  # A short address.
     value: int
@@ -93,7 +93,7 @@ class Alert(TypedDict):
     text: str
 
 
-def _encode_reports(reports: Iterable[Report], now_s: float) -> bytes:
+def _encode_reports(reports: Iterable[AlertReport], now_s: float) -> bytes:
     return b"".join(
         _WIRE_REPORT.pack(*report[:3], math.ceil(now_s - report.created_s))
         for report in reports
@@ -134,7 +134,9 @@ class AlertTable:
         self._own_announces.append(emission_time_s % _VALUE_RANGE)
 
     def report_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None:
-        self._add_report(Report(ReportKind.RESTART, handheld, emission_time_s % _VALUE_RANGE, now_s), now_s)
+        self._add_report(
+            AlertReport(ReportKind.RESTART, handheld, emission_time_s % _VALUE_RANGE, now_s), now_s
+        )
 
     def report_fork(self, now_s: float) -> None:
         self._add_own_report(ReportKind.FORKED_ROSTER, self._membership.roster.number, now_s)
@@ -154,7 +156,9 @@ class AlertTable:
         for kind, subject, value, age_s in _WIRE_REPORT.iter_unpack(data):
             if kind not in _POLICIES:
                 continue
-            report = Report(kind, subject, value, now_s - age_s - delay_max_s, is_backbone_due=is_from_radio)
+            report = AlertReport(
+                kind, subject, value, now_s - age_s - delay_max_s, is_backbone_due=is_from_radio
+            )
             if _POLICIES[kind].alert_text or not self._is_handheld:
                 self._add_report(report, now_s, is_sent_by_radio=not self._is_handheld)
             elif subject == self._membership.short_address:
@@ -198,14 +202,14 @@ class AlertTable:
             self._store_reports(reports)
             self._handle_change(now_s)
 
-    def _check_own_instance(self, report: Report, now_s: float) -> None:
+    def _check_own_instance(self, report: AlertReport, now_s: float) -> None:
         if report.kind == ReportKind.RESTART:
             if report.value not in self._own_announces:
                 self._add_own_report(ReportKind.INSTANCE, self.instance_id, now_s)
         elif report.value != self.instance_id and report.created_s > self._booted_s:
             self.report_duplicate(now_s)
 
-    def _is_current(self, report: Report, now_s: float) -> bool:
+    def _is_current(self, report: AlertReport, now_s: float) -> bool:
         """A merge ends the report of a fork, and a revocation ends those about the revoked device."""
         roster = self._membership.roster
         if report.kind == ReportKind.FORKED_ROSTER:
@@ -213,9 +217,9 @@ class AlertTable:
         return now_s < report.expiry_s and roster.get_role(report.subject) is not None
 
     def _add_own_report(self, kind: ReportKind, value: int, now_s: float) -> None:
-        self._add_report(Report(kind, self._membership.short_address, value, now_s), now_s)
+        self._add_report(AlertReport(kind, self._membership.short_address, value, now_s), now_s)
 
-    def _add_report(self, report: Report, now_s: float, is_sent_by_radio: bool = True) -> None:
+    def _add_report(self, report: AlertReport, now_s: float, is_sent_by_radio: bool = True) -> None:
         if not self._is_current(report, now_s):
             return
         reports = {stored.key: stored for stored in self._read_reports()}
@@ -231,14 +235,14 @@ class AlertTable:
         self._store_reports(sorted(reports.values(), key=lambda other: other.kind)[:REPORT_COUNT_MAX])
         self._handle_change(now_s)
 
-    def _read_alerts(self) -> list[Report]:
+    def _read_alerts(self) -> list[AlertReport]:
         return [report for report in self._read_reports() if _POLICIES[report.kind].alert_text]
 
-    def _read_reports(self) -> list[Report]:
+    def _read_reports(self) -> list[AlertReport]:
         data = self._buffer[: self._report_count * _STORED_REPORT.size]
-        return list(map(Report._make, _STORED_REPORT.iter_unpack(data)))
+        return list(map(AlertReport._make, _STORED_REPORT.iter_unpack(data)))
 
-    def _store_reports(self, reports: list[Report]) -> None:
+    def _store_reports(self, reports: list[AlertReport]) -> None:
         for index, report in enumerate(reports):
             _STORED_REPORT.pack_into(self._buffer, index * _STORED_REPORT.size, *report)
         self._report_count = len(reports)

@@ -1,4 +1,4 @@
-"""The wire format that the radio and backbone exchanges share."""
+"""The wire format that the radio and backbone distributors share."""
 
 import struct
 from enum import IntEnum

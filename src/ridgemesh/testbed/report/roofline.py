@@ -19,7 +19,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.radio.wire.frame import FRAME_OVERHEAD_BYTES
-from ridgemesh.testbed.report.exchange_sizes import ExchangeSizer
+from ridgemesh.testbed.report.message_sizes import MessageSizer
 from ridgemesh.testbed.scenario.model import Scenario, SendEvent
 from ridgemesh.testbed.sim.medium import index_links
 
@@ -117,7 +117,7 @@ def compute_roofline(scenario: Scenario, has_full_frames: bool) -> dict[str, flo
 
     Each packet pays for a preamble and a frame header or, with `has_full_frames`, for its share of an MTU.
     """
-    topology, sizer, radio = _Topology(scenario), ExchangeSizer(scenario), scenario.radio
+    topology, sizer, radio = _Topology(scenario), MessageSizer(scenario), scenario.radio
     frame_capacity_bytes = max(radio.mtu_bytes - FRAME_OVERHEAD_BYTES, 1)
     demands_s: defaultdict[DirectedLink, float] = defaultdict(float)
     message_count = hop_count = 0

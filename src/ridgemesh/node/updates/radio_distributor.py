@@ -50,8 +50,8 @@ def _append_report_tag(district_key: bytes, reports: bytes) -> bytes:
     return reports + hmac.digest(district_key, b"ridgemesh reports 1" + reports, "sha256")[:_REPORT_TAG_BYTES]
 
 
-class RadioExchange:
-    """Implements `UpdateExchange` in a fixed number of scalars. It is silent until an update or report."""
+class RadioDistributor:
+    """Implements `UpdateDistributor` in a fixed number of scalars. It is silent until an update or report."""
 
     def __init__(
         self,

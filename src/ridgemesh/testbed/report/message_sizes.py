@@ -22,8 +22,8 @@ from ridgemesh.testbed.scenario.model import Scenario, SendEvent
 from ridgemesh.testbed.sim.scheduler import SIMULATED_UTC_ORIGIN_S
 
 
-class ExchangeSizer:
-    """Key lookups, fragment headers and fragment reports are not counted, and no two proofs are merged.
+class MessageSizer:
+    """Key lookups, fragment headers and fragment statuses are not counted, and no two proofs are merged.
 
     Each position counts as near the previous one.
     """

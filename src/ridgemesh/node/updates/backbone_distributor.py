@@ -34,7 +34,7 @@ _DELAY_MAX_S = 1.0
 _PEER_COUNT = 4  # Of each role. The gateways among them hold this gateway's whitelist replicas.
 
 
-class BackboneExchange:
+class BackboneDistributor:
     """Contacts the next peers in roster order after a connection or a change, and all others in turn."""
 
     def __init__(self, updater: MembershipUpdater, session: UplinkSession) -> None:

@@ -20,7 +20,7 @@ def list_collectors(roster: Roster) -> list[int]:
     return roster.list_short_addresses(Role.COORDINATOR)[:COLLECTOR_COUNT]
 
 
-class HealthExchange:
+class HealthReplicator:
     """`send_message(coordinator, message, now_s)` sends a tagged packet. An empty message is a request."""
 
     def __init__(
