@@ -11,6 +11,10 @@ airtime than messages and proofs. All figures are simulated, one run each, with 
 Late messages fell from 1 to 0 of 83, and from 4 to 1 of 228, which alone is within the noise.
 On the new seeds 5101-5104, `uplink-loss` then had 239 of 243 texts between valleys proven in 300 s with two uplinks, and all 278 with none.
 
+**The longer window for large trees was removed again.** Of the new seeds 5101-5107, two got much worse. In the traced one, a tree of depth 10,
+the announces' backlog lasted into the traffic. Of 380 messages on those two seeds and both modems, 38 were late without the
+window, 160 with 5 s for each handheld, and 42 with 20 s. So `single-gateway` is not solved.
+
 **Cost.** During a long loss of uplinks, an idle handheld far along a detour regains its backbone path much later. Only a first message
 from an outsider needs that path. A handheld that writes to an outsider is still asked at once.
 

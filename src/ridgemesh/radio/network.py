@@ -113,7 +113,7 @@ class RadioNetwork:
 
     def is_announce_deferred(self, now_s: float) -> bool:
         """Return whether a handheld's first announce must wait, because the district has just started."""
-        return isinstance(self._router, HandheldRouter) and self._router.is_announce_deferred(now_s)
+        return isinstance(self._router, HandheldRouter) and self._router.is_start_deferred(now_s)
 
     @property
     def is_dense(self) -> bool:

@@ -29,7 +29,6 @@ from ridgemesh.gateway.peers.messages import MEMBER_KINDS
 from ridgemesh.gateway.whitelist.entries import EntryKind, LocalEntry, PathState
 from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
 from ridgemesh.gateway.whitelist.tables import LOCAL_REFRESH_TICKS, Whitelist
-from ridgemesh.radio.routing.startup import compute_announce_delay_max_s
 
 # A stock client waits 18 + 6 * hops seconds for a proof, so this gives the radio 120 s.
 ANNOUNCE_HOP_COUNT = 17
@@ -270,7 +269,7 @@ class PathKeeper:
                 candidates.append((handheld, entry))
         self._holdoff_s = SHORT_HOLDOFF_S
         if not 0 < pathless_count <= _SHORT_HOLDOFF_COUNT_MAX:
-            self._holdoff_s = IDLE_HOLDOFF_S + compute_announce_delay_max_s(self._channel.roster)
+            self._holdoff_s = IDLE_HOLDOFF_S
         if candidates:
             self._request_announce(
                 *min(candidates, key=lambda item: (not _is_urgent(item[1]), item[1].request_count)), now_s

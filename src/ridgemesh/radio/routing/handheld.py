@@ -10,7 +10,6 @@ from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.beacons import estimate_busy_share
 from ridgemesh.radio.routing.peer_time import PeerTime
 from ridgemesh.radio.routing.router import Router
-from ridgemesh.radio.routing.startup import compute_announce_delay_max_s
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.addresses import encode_addresses
 from ridgemesh.radio.wire.frame import Frame
@@ -248,7 +247,7 @@ class HandheldRouter(Router):
         parent = self.neighbors.get_neighbor(self.parent)
         if parent is None or not parent.has_uplink or self.neighbors.is_lost(parent, now_s):
             self.parent = best
-        if not self.registered_relay and self._is_start_deferred(now_s):
+        if not self.registered_relay and self.is_start_deferred(now_s):
             self._update_due_s = math.inf
         elif self._needs_update(best, now_s):
             self._schedule_update(self._select_update_window_s(now_s), now_s)
@@ -292,13 +291,9 @@ class HandheldRouter(Router):
             and now_s - registered.heard_s > silence_s * self._context.time_scale
         )
 
-    def is_announce_deferred(self, now_s: float) -> bool:
-        return self._is_start_deferred(now_s, compute_announce_delay_max_s(self._context.roster))
-
-    def _is_start_deferred(self, now_s: float, extra_window_s: float = 0.0) -> bool:
+    def is_start_deferred(self, now_s: float) -> bool:
         """Spread the first updates of a district that has just started. A dense one shares one channel."""
         window_s = self._compute_shared_window_s() * (_DENSE_WINDOW_COUNT if self.neighbors.is_dense else 1)
-        window_s += extra_window_s
         return (
             self._context.clock.get_mesh_time_s(now_s)
             < self._start_share * window_s * self._context.time_scale
