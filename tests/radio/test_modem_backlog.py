@@ -14,20 +14,25 @@ FRAMES = [bytes([index]) * 30 for index in range(PlainModem.queue_frames_max)]
 CONGESTED_LEVEL = 5
 
 
-def transmit_frames(congestion_level):
+def transmit_frames(congestion_level, expects_ack=True):
     """Write each of `FRAMES` at the previous one's timeout. Return the modem and the last frame's time."""
     modem, now_s = Modem(create_context(FIRST_RELAY), Mock(), None), 0
-    modem.transmit_frame(FRAMES[0], 127, congestion_level, now_s)
+    modem.transmit_frame(FRAMES[0], 127, congestion_level, expects_ack, now_s)
     for frame in FRAMES[1:]:
         now_s = modem.timeout_s
         modem.finish_frame(False)
-        modem.transmit_frame(frame, 127, congestion_level, now_s)
+        modem.transmit_frame(frame, 127, congestion_level, expects_ack, now_s)
     return modem, now_s
 
 
 def test_unconfirmed_frames_do_not_overflow_a_tnc_within_two_minutes_of_congestion():
     modem, _ = transmit_frames(CONGESTED_LEVEL)
     assert modem.timeout_s > 120
+
+
+def test_frames_that_request_no_ack_do_not_stall_a_congested_node():
+    modem, now_s = transmit_frames(CONGESTED_LEVEL, expects_ack=False)
+    assert modem.timeout_s < now_s + 5
 
 
 def test_unconfirmed_frames_delay_nothing_without_congestion():

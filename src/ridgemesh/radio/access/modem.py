@@ -20,6 +20,8 @@ _ACCESS_DELAY_ESTIMATE_S = 0.2  # Of a clear channel, for a modem that sends no 
 _UNCONFIRMED_COUNT_MAX = 7  # A TNC drops what exceeds its queue of 8 frames.
 _UNCONFIRMED_FREE_COUNT = 2  # Acknowledgements are delayed, and some frames get none.
 _CONFIRMATION_TIMEOUT_MAX_S = 40.0
+# A cell that only gets proofs confirms nothing. Each unconfirmed frame that expects an ack doubles this.
+_UNCONFIRMABLE_DELAY_MAX_S = 4.0
 _UNCONGESTED_LEVEL = 1.0
 _CONGESTED_LEVEL = 4.0
 
@@ -36,6 +38,7 @@ class Modem:
         self._airtime_share, self._sent_s = 0.0, -math.inf
         self._unconfirmed_ids: tuple[bytes, ...] = ()  # The newest first.
         self._estimated_end_s = math.inf
+        self._expects_acks: tuple[bool, ...] = ()  # For the last frames, the newest first.
         self._congestion_share = 0.0
         self.timeout_s = math.inf  # Finite while a frame is in the modem.
         self.airtime_s = 0.0
@@ -44,7 +47,9 @@ class Modem:
         """Return the size that a frame may have now, which is 0 if the duty cycle forbids one."""
         return self.limiter.request_frame_bytes(now_s) if self.limiter else self._context.parameters.mtu_bytes
 
-    def transmit_frame(self, frame: bytes, persistence: int, congestion_level: float, now_s: float) -> None:
+    def transmit_frame(
+        self, frame: bytes, persistence: int, congestion_level: float, expects_ack: bool, now_s: float
+    ) -> None:
         parameters = self._context.parameters
         if persistence != self._persistence:
             self._persistence = persistence
@@ -65,6 +70,7 @@ class Modem:
             self._unconfirmed_ids = (get_frame_id(frame), *self._unconfirmed_ids)[:_UNCONFIRMED_COUNT_MAX]
         share = (congestion_level - _UNCONGESTED_LEVEL) / (_CONGESTED_LEVEL - _UNCONGESTED_LEVEL)
         self._congestion_share = min(max(share, 0.0), 1.0) ** 2
+        self._expects_acks = (expects_ack, *self._expects_acks)[:_UNCONFIRMED_COUNT_MAX]
         self._update_timeout()
         self._port.transmit_frame(frame)
 
@@ -88,6 +94,7 @@ class Modem:
         self.timeout_s = self._estimated_end_s
         if (frame_count := len(self._unconfirmed_ids)) > _UNCONFIRMED_FREE_COUNT:
             delay_s = _CONFIRMATION_TIMEOUT_MAX_S * math.exp2(frame_count - _UNCONFIRMED_COUNT_MAX)
+            delay_s = min(delay_s, _UNCONFIRMABLE_DELAY_MAX_S * 2 ** sum(self._expects_acks[:frame_count]))
             self.timeout_s += delay_s * self._congestion_share * self._context.time_scale
 
     def finish_frame(self, is_reported: bool) -> None:
