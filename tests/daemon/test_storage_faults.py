@@ -19,7 +19,7 @@ pytestmark = pytest.mark.slow
 
 PAGE_BYTES = 4096
 MESSAGE_COUNT = 800
-SCHEMA_2_PATH = Path(__file__).parents[1] / "messaging" / "data" / "schema2_recipient.sqlite.gz"
+SCHEMA_2_PATH = Path(__file__).parents[1] / "messaging" / "store" / "data" / "schema2_recipient.sqlite.gz"
 
 
 @pytest.fixture

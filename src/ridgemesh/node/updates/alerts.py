@@ -26,7 +26,7 @@ REPORT_COUNT_MAX = 10  # They fit one frame of the smallest MTU.
 RESTART_COUNT_MAX = 6
 
 _WIRE_REPORT = struct.Struct(">BHHH")  # kind, subject, value, age
-_STORED_REPORT = struct.Struct(">BHHdB?")  # A `AlertReport`.
+_STORED_REPORT = struct.Struct(">BHHdB?")  # An `AlertReport`.
 _VALUE_RANGE = 1 << 16
 _OWN_ANNOUNCE_COUNT_MAX = 8
 _RENEWAL_AGE_S = 1500
