@@ -4,7 +4,6 @@ import pytest
 
 _SLOW_EMERGENCIES = "a burst of emergencies is proven later than the same burst at routine priority"
 KNOWN_FAILURES = {
-    "test_case[dense-plain]": "a dense district is under 99% on time at 500 messages/h",
     "test_case[sos-12-None]": _SLOW_EMERGENCIES,
     "test_case[sos-30-None]": _SLOW_EMERGENCIES,
     "test_case[sos-30-plain]": _SLOW_EMERGENCIES,

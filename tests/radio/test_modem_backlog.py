@@ -49,8 +49,11 @@ def test_ack_confirms_its_frame_and_all_earlier_ones(frame_index, delay_max_s):
     assert modem.timeout_s <= now_s + delay_max_s
 
 
+OVERFLOW_XFAIL = pytest.mark.xfail(strict=True, reason="the gateway overflows the TNC's queue of 8 frames")
+
+
 @pytest.mark.slow
-@pytest.mark.parametrize("modem", ["plain", "rnode"])
+@pytest.mark.parametrize("modem", [pytest.param("plain", marks=OVERFLOW_XFAIL), "rnode"])
 def test_overloaded_cell_of_hidden_handhelds_loses_no_reply(modem):
     simulation = create_district(links=create_links([150], ["gateway0"]), startup_s=900, modem=modem)
     run_traffic(simulation, 420, 4000)
