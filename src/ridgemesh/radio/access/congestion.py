@@ -168,8 +168,9 @@ class CongestionControl:
             window_s = min(_CONTROL_WINDOW_S * 2.0 ** (entry.attempt_count - 1), _CONTROL_WINDOW_MAX_S)
         elif (exponent := entry.attempt_count - _FREE_ATTEMPT_COUNT) > 0:
             window_s = min(_ATTEMPT_WINDOW_S * 2.0**exponent, _ATTEMPT_WINDOW_MAX_S)
-        backoff_s *= self._get_share(entry.is_emergency)
-        window_s *= self._get_share(entry.is_emergency) ** 2
+        share = self._get_share(entry.is_emergency)
+        backoff_s *= share
+        window_s *= share**2
         return backoff_s + context.draw_delay_s(window_s / 2, window_s) * self._is_handheld
 
     def _get_share(self, is_emergency: bool) -> float:

@@ -137,11 +137,8 @@ class LinkLayer:
             region or context.arena.allocate_region("radio_queue", _QUEUE_BYTES[context.role])
         )
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
-        self._answered_frame = (
-            0,
-            0,
-            -math.inf,
-        )  # The sender, sequence and time of the last proof or indication.
+        # The sender, sequence and time of the last proof or indication.
+        self._answered_frame = 0, 0, -math.inf
         self.message_pause_end_s = -math.inf  # No new message goes to a relay before this time.
         self._updated_s = 0.0
         self.retransmission_count = self.drop_count = 0
@@ -199,6 +196,8 @@ class LinkLayer:
         ]
 
     def _get_pause_end_s(self, entry: QueueEntry, next_hop: int) -> float:
+        if self.message_pause_end_s == -math.inf:  # Spares every timer update a copy of each payload.
+            return -math.inf
         is_paused = entry.is_upward and is_new_message(self.queue.read_packet(entry))
         return self.message_pause_end_s if is_paused and self._context.is_relay(next_hop) else -math.inf
 
