@@ -58,3 +58,19 @@ from the link request's arrival at the gateway until the outsider has the identi
 The queue order looked like the whole cause, but gained little. The flood's backlog also made the gateway advertise that it was full, and the
 two fragments of the identification counted as a new message. The test waits 30 s again, and passed in one run on real processes. A cell's routine
 messages still pause while the gateway is full, which was the first 45 s of the flood in the one trace that was read.
+
+## The handshake's tail
+
+The test with a stock client failed once in CI: the first reply was not delivered in 120 s. The likely cause is that the client wrote before it had the
+identification. It then opens a link of its own, which competes with the flood, and lxmf 0.6.2 forgets the reply link when that attempt fails.
+Twenty seeds had hidden the tail. Same simulation as above:
+
+| Change | Seeds | Median | Over 30 s | Worst |
+| --- | --- | --- | --- | --- |
+| None | 1-200 | 17.7 s | 1 | 31.5 s |
+| A handheld's link packets and their fragments get no random first delay. | 1-200 | 12.4 s | 2 | 40.5 s |
+| Also, link packets precede overdue downward packets. | 1-600 | 12.4 s | 0 | 27.0 s |
+
+The full gateway raises the handheld's congestion level to 5, so each of the three handshake frames drew up to 18 s of delay. The delays could also
+put the identification ahead of the packet that activates the link, and a stock client listens for it only on an active link. The first change alone made the worst
+case worse: the flood's backlog was over 60 s old by then, so it overtook the link proof. The 2% of runs over 20 s each lost a frame.

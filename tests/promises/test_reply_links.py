@@ -36,7 +36,7 @@ def test_replies_are_on_time_under_a_targeted_flood(kind, rate_per_s, is_flood_f
     assert (report["messages"]["delivered"], report["on_time_share"], report["violations"]) == (15, 1, [])
 
 
-@pytest.mark.parametrize("seed", range(1, 6))
+@pytest.mark.parametrize("seed", [*range(1, 6), 23, 174, 199])
 def test_reply_link_is_ready_30_s_after_its_request(seed):
     simulation = create_simulation(seed, handheld_count=1, outsider_count=1)
     handheld, outsider = simulation.handhelds[0], simulation.outsiders[0]

@@ -10,6 +10,7 @@ from typing import Protocol
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.fragments import is_link_fragment
 from ridgemesh.radio.link.queue import QueueEntry
 
 _GAIN = 0.4
@@ -56,6 +57,7 @@ _ACCESS_TIMEOUT_COUNT = 1.5
 _ACCESS_FEEDBACK_COUNT = 1.7
 _LOOKUP_BYTES = 17  # A path request, for which a message waits.
 _CONTROL_DELAY_S = 6.0  # A relay's control packets wait for traffic whose frame they can share.
+_ANSWER_KINDS = PacketKind.PROOF, PacketKind.OUTSIDER_PROOF, PacketKind.LINK
 _CONTROL_KINDS = PacketKind.ATTACH, PacketKind.ROUTING, PacketKind.HEALTH
 
 
@@ -145,12 +147,15 @@ class CongestionControl:
         return (math.exp2(level) - 1) * unit_s * self._context.time_scale
 
     def draw_first_delay_s(self, packet: Packet, now_s: float) -> float:
-        """A proof follows its message at once, while the neighbors keep silent for it."""
+        """A proof follows its message at once, while the neighbors keep silent for it.
+
+        So do the packets of a Reticulum link, whose handshake fails if random delays reorder them.
+        """
         if packet.is_emergency:  # This only lets the count decay.
             self.record_emergency(self._emergency_handheld, now_s)
         if not self._is_handheld:
             return _CONTROL_DELAY_S * self._context.time_scale * (packet.kind in _CONTROL_KINDS)
-        if packet.kind in (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF):
+        if packet.kind in _ANSWER_KINDS or is_link_fragment(packet):
             return 0.0
         window_s = _FIRST_WINDOW_SHARE * self.get_window_s(now_s) * self._get_share(packet.is_emergency)
         return self._context.random.uniform(0, window_s)

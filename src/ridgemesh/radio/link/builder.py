@@ -1,5 +1,8 @@
 """Selects the packets of one frame."""
 
+import math
+
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.layer import LinkLayer, needs_ack, rank_entry
 from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
@@ -10,7 +13,12 @@ _OVERDUE_AGE_S = 60.0
 
 
 def _rank_with_age(entry: QueueEntry, age_max_s: float, now_s: float) -> tuple[int, float]:
-    """Old downward packets that were never transmitted precede proofs and retries, the oldest first."""
+    """Old downward packets that were never transmitted precede proofs and retries, the oldest first.
+
+    A flood's backlog is that old, so the short packets of a reply link's handshake precede them too.
+    """
+    if entry.kind == PacketKind.LINK:
+        return rank_entry(entry), -math.inf
     if entry.is_unsent_downward and (age_s := compute_age_s(entry.queued_stamp, now_s)) > age_max_s:
         return min(rank_entry(entry), 1), -age_s
     return rank_entry(entry), 0.0
