@@ -94,32 +94,40 @@ class Boundary:
             handle_ready=self._handle_ready,
             now_s=now_s,
             is_paced=True,
-            handle_loss=lambda reply_address, now_s: self._outbound.report_lost_packet(reply_address, now_s),
+            handle_loss=self._handle_loss,
         )
-        channel = self.channel = PeerChannel(
+        self.channel = PeerChannel(
             arena, identity, short_address, roster, district_key, self._session, random, now_s
         )
-        self._pacer = AnnouncePacer(self._session, channel, now_s, self._use_announce_slot)
+        self._pacer = AnnouncePacer(self._session, self.channel, now_s, self._use_announce_slot)
+        self._create_whitelist(arena, radio_bytes, now_s)
+        self._create_forwarders(arena, radio_parameters, now_s)
+
+    def _create_whitelist(self, arena: Arena, radio_bytes: int, now_s: float) -> None:
+        """Give the whitelist all of `arena` but `radio_bytes` and the state of the parts that follow it."""
         later_parts = BoundaryFilter, Replicator, HoldQueue, RadioBacklog, DeliveryRouter, InboundForwarder
         reserved_bytes = radio_bytes + sum(part.STATE_BYTES for part in later_parts)
-        whitelist = Whitelist(
+        whitelist = self.whitelist = Whitelist(
             arena,
             reserved_bytes,
             FACT_BYTES_MAX + FIRST_ID_BYTES_MAX,
             self._journal,
-            short_address,
+            self.channel.own_short_address,
             self._replicate_records,
             now_s,
         )
-        self.whitelist = whitelist
-        self._filter = BoundaryFilter(arena, whitelist.tables, identity.address, self._receive_packet)
-        self._replicator = Replicator(arena, channel, self._journal, whitelist)
+        self._filter = BoundaryFilter(arena, whitelist.tables, self._identity.address, self._receive_packet)
+        self._replicator = Replicator(arena, self.channel, self._journal, whitelist)
+
+    def _create_forwarders(self, arena: Arena, radio_parameters: RadioParameters, now_s: float) -> None:
+        """Create the radio, and the parts that move packets between it and the backbone."""
+        whitelist, channel, random = self.whitelist, self.channel, self._random
         cache, hold_queue = HandheldCache(whitelist.tables[EntryKind.REMOTE]), HoldQueue(arena)
-        radio = self._radio = node.create_radio(channel, whitelist.queue_region, now_s)
+        radio = self._radio = self._node.create_radio(channel, whitelist.queue_region, now_s)
         radio.set_uplink_available(False, now_s)
         attachments = self._attachments = Attachments(whitelist, channel, cache, radio)
         first_ids = FirstIdCache(whitelist.tables[EntryKind.REMOTE])
-        aggregator = ProofAggregator(roster, attachments, first_ids, radio_parameters.mtu_bytes)
+        aggregator = ProofAggregator(channel.roster, attachments, first_ids, radio_parameters.mtu_bytes)
         backlog = self.backlog = RadioBacklog(arena, attachments, radio_parameters)
         router = self._router = DeliveryRouter(
             arena, channel, attachments, backlog, cache, hold_queue, aggregator, random
@@ -223,6 +231,9 @@ class Boundary:
 
     def _is_online(self) -> bool:
         return self.phase is Phase.ONLINE
+
+    def _handle_loss(self, reply_address: bytes, now_s: float) -> None:
+        self._outbound.report_lost_packet(reply_address, now_s)
 
     def _use_announce_slot(self, now_s: float) -> None:
         self._paths.publish_next_announce(now_s)
