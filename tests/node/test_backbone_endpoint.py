@@ -170,7 +170,7 @@ def test_replayed_member_packet_never_reaches_the_messenger(backbone, is_restart
 
     def record_packet(receiver, packet, now_s):
         received.append(packet)
-        return None, None
+        return None, None, None
 
     monkeypatch.setattr(MemberReceiver, "receive_envelope", record_packet)
     if is_restarted:

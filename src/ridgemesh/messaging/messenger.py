@@ -51,11 +51,9 @@ class Messenger:
         self._outbox = Outbox(context, now_s)
         self._replies = ReplyQueue(context)
         self._members = MemberSender(context, self._outbox)
-        self._receiver = MemberReceiver(
-            context, self._outbox, self._members.command_keys, self._replies.send_reply
-        )
+        self._receiver = MemberReceiver(context, self._outbox, self._members.command_keys)
         self._outsiders = LxmfEndpoint(context, self._outbox, self._replies.send_reply)
-        self.broadcasts = Broadcaster(context, self._replies.send_reply, self._outbox.is_pending)
+        self.broadcasts = Broadcaster(context, self._outbox)
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
         self._clock = context.clock
         self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S if context.host else math.inf
@@ -109,27 +107,18 @@ class Messenger:
         if is_lxmf and is_point and isinstance(content, Location):
             # LXMF telemetry always means the sender's own position.
             content, is_point = _describe_point(content), False
-        records = self._members.records
+        position = None
         if isinstance(content, Location) and not is_point:
-            record = records.create_position_report(content, is_emergency, fix_time_s, is_fix_current)
-        elif is_lxmf:
-            record = None
+            records = self._members.records
+            position = records.create_position_report(content, is_emergency, fix_time_s, is_fix_current)
+        if is_lxmf:
+            encoded = self._encode_lxmf_message(recipient, content, is_direct, fix_time_s, position)
         else:
-            record = (
-                records.repeat_record(original) if original else records.create_record(content, is_emergency)
-            )
-        if record and not is_lxmf:
+            record = position or self._create_record(content, is_emergency, original)
             record, (message_id,) = self._members.assign_message_ids([recipient], record)
             encoded = self._members.encode_message(message_id, record)
-        else:
-            encoded = self._outsiders.encode_message(recipient, content, is_direct, fix_time_s)
-        if record and is_lxmf:  # It is this device's newest fix for an SOS too.
-            encoded = encoded._replace(written_at_s=record.created_at_s, fix_order_key=record.get_order_key())
         encoded = encoded._replace(is_point=is_point, clock_offset_s=self._clock.get_offset_s())
-        if idempotency_key is not None and (previous := self.store.find_by_idempotency_key(idempotency_key)):
-            request = recipient, encoded.content, is_emergency
-            if request != (previous.recipient, previous.content, previous.is_emergency):
-                raise InputError(f"{idempotency_key=} was already used for a different message")
+        if previous := self._find_previous_message(idempotency_key, recipient, encoded.content, is_emergency):
             return previous
         encoded = encoded._replace(is_shared=is_message_shared(self.context, recipient, encoded, is_private))
         message = self._submit_message(
@@ -169,8 +158,7 @@ class Messenger:
                 raise InputError(
                     f"recipient {recipient.hex()} is outside the roster and can get only messages"
                 )
-        records = self._members.records
-        record = records.repeat_record(original) if original else records.create_record(notice, is_emergency)
+        record = self._create_record(notice, is_emergency, original)
         is_shared &= self.context.incident_log is not None
         messages = self.fanout.send_notice(recipients, record, expiry_s, idempotency_key, now_s, is_shared)
         self._handle_sent_notice(notice, now_s)
@@ -203,11 +191,7 @@ class Messenger:
             elif packet.kind == PacketKind.GROUP:
                 self.broadcasts.receive_broadcast(packet.payload, now_s)
             else:
-                sender, record = self._receiver.receive_envelope(packet, now_s)
-                if isinstance(record, FragmentStatusRecord):
-                    self._members.receive_fragment_status(sender, record, now_s)
-                elif isinstance(record, MessageRecord) and isinstance(record.content, Notice):
-                    self._handle_received_notice(record.content, now_s)
+                self._receive_envelope(packet, now_s)
 
     def receive_payload(self, payload: Payload, now_s: float) -> None:
         """Handle LXMF traffic or a gateway's answer. Other payload types are ignored."""
@@ -255,8 +239,20 @@ class Messenger:
             "last_storage_error": self._last_storage_error,
         }
 
+    def _receive_envelope(self, packet: Packet, now_s: float) -> None:
+        sender, record, reply = self._receiver.receive_envelope(packet, now_s)
+        if reply:
+            self._replies.send_reply(reply, now_s)
+        if record is None:
+            self._rejected_count += 1
+        elif isinstance(record, FragmentStatusRecord):
+            self._members.receive_fragment_status(sender, record, now_s)
+        elif isinstance(record, MessageRecord) and isinstance(record.content, Notice):
+            self._handle_received_notice(record.content, now_s)
+
     def _handle_delivery_timers(self, now_s: float) -> None:
-        self.broadcasts.handle_timer(now_s)
+        for proof in self.broadcasts.handle_timer(now_s):
+            self._replies.send_reply(proof, now_s)
         self.fanout.handle_timer(now_s)
         self._outsiders.handle_timer(now_s)
         self._outbox.handle_timer(now_s)
@@ -272,6 +268,40 @@ class Messenger:
         is_removal = isinstance(content, Notice) and content.kind is NoticeKind.MARKER_REMOVAL
         is_logged = recipient == COMMAND_RECIPIENT and self.context.incident_log is not None
         return is_logged and (is_removal or isinstance(content, Marker))
+
+    def _create_record(
+        self, content: Content, is_emergency: bool, original: OutboxMessage | None
+    ) -> MessageRecord:
+        records = self._members.records
+        return records.repeat_record(original) if original else records.create_record(content, is_emergency)
+
+    def _encode_lxmf_message(
+        self,
+        recipient: bytes,
+        content: Content,
+        is_direct: bool,
+        fix_time_s: float | None,
+        position: MessageRecord | None,
+    ) -> EncodedMessage:
+        """A `position` for an outsider is this device's newest fix for an SOS too, so its order is kept."""
+        encoded = self._outsiders.encode_message(recipient, content, is_direct, fix_time_s)
+        if position is None:
+            return encoded
+        return encoded._replace(written_at_s=position.created_at_s, fix_order_key=position.get_order_key())
+
+    def _find_previous_message(
+        self, idempotency_key: str | None, recipient: bytes, content: Content, is_emergency: bool
+    ) -> OutboxMessage | None:
+        """Return the message with `idempotency_key`, or raise `InputError` if its other fields differ."""
+        if idempotency_key is None or not (previous := self.store.find_by_idempotency_key(idempotency_key)):
+            return None
+        if (previous.recipient, previous.content, previous.is_emergency) != (
+            recipient,
+            content,
+            is_emergency,
+        ):
+            raise InputError(f"{idempotency_key=} was already used for a different message")
+        return previous
 
     def _submit_message(
         self,

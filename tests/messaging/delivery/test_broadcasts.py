@@ -72,7 +72,7 @@ def count_copies(simulation):
 def create_broadcast(simulation, context):
     record = MessageRecord(0, 0, False, Notice(NoticeKind.CALLOUT, text=TEXT))
     members = [context.find_member(handheld.address) for handheld in simulation.handhelds]
-    return Broadcaster(context, None, None).create_broadcast(list(filter(None, members)), record, 3600)
+    return Broadcaster(context, None).create_broadcast(list(filter(None, members)), record, 3600)
 
 
 @pytest.mark.parametrize("sender", ["coordinator0", "handheld0"])

@@ -7,7 +7,7 @@ shows the message once, and one proof answers either.
 import math
 import struct
 from collections import OrderedDict
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -24,6 +24,7 @@ from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.aggregate_proofs import ProofSigner
 from ridgemesh.messaging.delivery.inbox import accept_record
+from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.delivery.records import (
     MessageRecord,
     encode_canonical_message,
@@ -101,16 +102,10 @@ class _Repetition:
 
 
 class Broadcaster:
-    def __init__(
-        self,
-        context: MessagingContext,
-        send_reply: Callable[[Packet, float], None],
-        is_pending: Callable[[bytes], bool],
-    ) -> None:
+    def __init__(self, context: MessagingContext, outbox: Outbox) -> None:
         self.timer_s = math.inf
         self._context = context
-        self._send_reply = send_reply
-        self._is_pending = is_pending
+        self._outbox = outbox
         self._signer = ProofSigner(context)
         self._repetitions: dict[Broadcast, _Repetition] = {}
         self._held_proofs: list[_HeldProof] = []  # After a restart, unicast repair replaces these.
@@ -218,17 +213,17 @@ class Broadcaster:
             with suppress(MalformedPacketError, StorageError):
                 self.receive_broadcast(payload, now_s)
 
-    def handle_timer(self, now_s: float) -> None:
+    def handle_timer(self, now_s: float) -> list[Packet]:
+        """Repeat the broadcasts that are due, and return the proofs that are due."""
         if now_s < self.timer_s:
-            return
+            return []
         for broadcast, repetition in list(self._repetitions.items()):
             if repetition.due_s <= now_s:
                 self._repeat_broadcast(broadcast, repetition, now_s)
-        for proof in list(self._held_proofs):
-            if proof.due_s <= now_s:
-                self._held_proofs.remove(proof)
-                self._send_reply(proof.packet, now_s)
+        due_proofs = [proof.packet for proof in self._held_proofs if proof.due_s <= now_s]
+        self._held_proofs = [proof for proof in self._held_proofs if proof.due_s > now_s]
         self._update_timer()
+        return due_proofs
 
     def _update_timer(self) -> None:
         due_times_s = [proof.due_s for proof in self._held_proofs]
@@ -239,7 +234,7 @@ class Broadcaster:
         """A revocation ends the repetitions, because the revoked member has their key."""
         assert self._context.group_keys is not None
         if (
-            sum(map(self._is_pending, repetition.message_ids)) < REPEAT_UNPROVEN_COUNT_MIN
+            sum(map(self._outbox.is_pending, repetition.message_ids)) < REPEAT_UNPROVEN_COUNT_MIN
             or broadcast.group_key != self._context.group_keys.get_confidential_group_key()
         ):
             del self._repetitions[broadcast]

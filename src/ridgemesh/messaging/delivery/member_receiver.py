@@ -1,6 +1,6 @@
 """The receiving end of members' envelopes: decryption, reassembly, and the proof or status in reply."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from functools import partial
 from typing import NamedTuple
 
@@ -32,6 +32,14 @@ from ridgemesh.messaging.delivery.records import (
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
 
+class ReceiveResult(NamedTuple):
+    """The owner sends `reply`, and applies `record` if it is a fragment status."""
+
+    sender: Member
+    record: Record | None  # None if the envelope failed authentication.
+    reply: Packet | None
+
+
 class _Reception(NamedTuple):
     """An authenticated envelope."""
 
@@ -46,27 +54,22 @@ class _Reception(NamedTuple):
 
 
 class MemberReceiver:
-    def __init__(
-        self,
-        context: MessagingContext,
-        outbox: Outbox,
-        command_keys: CommandKeys,
-        send_reply: Callable[[Packet, float], None],
-    ) -> None:
+    def __init__(self, context: MessagingContext, outbox: Outbox, command_keys: CommandKeys) -> None:
         self._context = context
         self._outbox = outbox
         self._command_keys = command_keys
-        self._send_reply = send_reply
         self._abbreviator = Abbreviator(context)
         self._reassemblies = ReassemblyTable(context.profile.reassembly_count_max)
         self._proof_signer = ProofSigner(context)
 
-    def receive_envelope(self, packet: Packet, now_s: float) -> tuple[Member, Record]:
-        """Handle a MESSAGE packet, and return its sender and record. The caller applies a fragment status."""
-        reception = self._decrypt_packet(packet, now_s)
-        if reply := self._receive_record(reception, now_s):
-            self._send_reply(reply, now_s)
-        return reception.sender, reception.record
+    def receive_envelope(self, packet: Packet, now_s: float) -> ReceiveResult:
+        """Handle a MESSAGE packet. May raise `MalformedPacketError` or `StorageError`."""
+        sender = self._context.get_member(packet.source)
+        if sender is None or sender.role not in MEMBER_ENDPOINT_ROLES:
+            raise MalformedPacketError(f"source {packet.source} is not a handheld or coordinator")
+        if reception := self._decrypt_packet(packet, sender):
+            return ReceiveResult(sender, reception.record, self._receive_record(reception, now_s))
+        return ReceiveResult(sender, None, self._create_rejection(packet, sender, now_s))
 
     def _generate_receive_keys(
         self, sender: Member, is_to_command: bool
@@ -79,19 +82,20 @@ class MemberReceiver:
         if sender.role is Role.COORDINATOR:
             yield self._command_keys.get_inbound_key(sender), True
 
-    def _decrypt_packet(self, packet: Packet, now_s: float) -> _Reception:
-        sender = self._context.get_member(packet.source)
-        if sender is None or sender.role not in MEMBER_ENDPOINT_ROLES:
-            raise MalformedPacketError(f"source {packet.source} is not a handheld or coordinator")
+    def _decrypt_packet(self, packet: Packet, sender: Member) -> _Reception | None:
         is_to_command = packet.destination == COMMAND_ADDRESS
         expand_record = partial(self._abbreviator.expand_record, sender.address)
         for key, is_from_command in self._generate_receive_keys(sender, is_to_command):
             if result := key.decrypt_envelope(packet.payload, expand_record):
                 return self._parse_envelope(packet, sender, key, is_from_command, *result)
-        is_for_other_coordinator = is_to_command and self._command_keys.is_key_missing
-        if not is_for_other_coordinator and self._abbreviator.acquire_rejection(sender.address, now_s):
-            self._send_reply(self._create_record_packet(sender, REJECTION, False), now_s)
-        raise MalformedPacketError("envelope failed authentication")
+        return None
+
+    def _create_rejection(self, packet: Packet, sender: Member, now_s: float) -> Packet | None:
+        """Return the request to send whole records, if one is due for the unauthenticated `packet`."""
+        is_for_other_coordinator = packet.destination == COMMAND_ADDRESS and self._command_keys.is_key_missing
+        if is_for_other_coordinator or not self._abbreviator.acquire_rejection(sender.address, now_s):
+            return None
+        return self._create_record_packet(sender, REJECTION, False)
 
     def _parse_envelope(
         self,
