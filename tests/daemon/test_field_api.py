@@ -30,6 +30,7 @@ def test_marker_reaches_the_list_the_conversation_and_the_export_of_both_ends(di
         f"hazard {marker['marker_id']} from Air Desk  46.5583"
         in invoke_command(air_desk, "marker", "list").stdout
     )
+    assert "altitude" not in invoke_command(air_desk, "marker", "list").stdout  # 0 means unknown.
     assert "[hazard]  Loose <cornice>" in invoke_command(base, "conversations", "Air Desk").stdout
     for directory in base, air_desk:
         assert NodeClient(directory).list_positions() == []

@@ -10,6 +10,7 @@ import click
 
 from ridgemesh.daemon.incident_schema import DeliveryRecord, PeerRecord
 from ridgemesh.daemon.schema import InboxRecord, MessageRecord, OutboxRecord
+from ridgemesh.messaging.model import Location
 
 # Control characters, line separators and bidirectional overrides could forge or hide terminal output.
 _UNSAFE_CHARACTERS = re.compile("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
@@ -59,9 +60,7 @@ def format_time(unix_time_s: float) -> str:
 
 
 def format_location(location: dict[str, float]) -> str:
-    return "location {lat:.5f}, {lon:.5f}, altitude {altitude_m:.0f} m, accuracy {accuracy_m:.0f} m".format(
-        **location
-    )
+    return f"location {Location(**location).format_text()}"
 
 
 def format_content(message: MessageRecord) -> str:

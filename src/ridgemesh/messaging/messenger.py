@@ -371,9 +371,7 @@ class Messenger:
 
 
 def _describe_point(point: Location, label: str = "Point of interest", note: str = "") -> str:
-    details = {"altitude": point.altitude_m, "accuracy": point.accuracy_m}
-    suffix = "".join(f", {name} {value:.0f} m" for name, value in details.items() if value)
-    return f"{label}: {point.lat:.5f}, {point.lon:.5f}{suffix}\n{note}".rstrip()
+    return f"{label}: {point.format_text()}\n{note}".rstrip()
 
 
 def _validate_options(expiry_s: float, idempotency_key: str | None) -> None:

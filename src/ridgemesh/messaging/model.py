@@ -42,6 +42,12 @@ class Location:
             if type(value) not in (int, float) or not minimum <= value <= maximum:
                 raise InputError(f"{name}={value!r} is not a number from {minimum} to {maximum}")
 
+    def format_text(self) -> str:
+        """Return the coordinates, with the altitude and accuracy unless they are 0, which means unknown."""
+        details = {"altitude": self.altitude_m, "accuracy": self.accuracy_m}
+        suffix = "".join(f", {name} {value:.0f} m" for name, value in details.items() if value)
+        return f"{self.lat:.5f}, {self.lon:.5f}{suffix}"
+
 
 class NoticeKind(StrEnum):
     """The index of a kind in this list is its wire value."""
