@@ -59,6 +59,14 @@ def test_node_starts_on_a_damaged_database(layout, damage_file, message_count_mi
         assert client.send_message({"to": "Air Desk", "text": "Radio check"})["status"] == "pending"
 
 
+def test_altered_text_that_is_valid_utf8_is_shown_with_a_warning(layout):
+    layout.database.write_bytes(layout.database.read_bytes().replace(b"marker0799", b"marker0798"))
+    with start_command("run", layout.directory) as process:
+        intact, altered = wait_for_start(layout.directory, process).list_inbox(limit=2)
+        assert intact["text"] == "marker0798"
+        assert altered["text"] == "[Damaged on disk: the text or position may be wrong.] marker0798"
+
+
 def test_node_starts_on_a_full_disk_and_sends_once_there_is_space(layout):
     def limit_file_size():
         resource.setrlimit(resource.RLIMIT_FSIZE, (16, resource.RLIM_INFINITY))

@@ -1,16 +1,20 @@
 """The start-up check of a damaged database."""
 
+import struct
 from contextlib import closing
 from random import Random
 
 import pytest
+from support.messaging import MemberNetwork
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.messaging.model import Location
+from ridgemesh.crypto.roster import Role
+from ridgemesh.incident.log_entries import parse_entry
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store import conversations
 from ridgemesh.messaging.store.database import open_database
-from ridgemesh.messaging.store.messages import RECOVERY_COUNTER, MessageStore
+from ridgemesh.messaging.store.messages import DAMAGED_TEXT_PREFIX, RECOVERY_COUNTER, MessageStore
 from ridgemesh.node.recovery import prepare_database
 
 PAGE_BYTES = 4096
@@ -98,6 +102,48 @@ def test_flipped_bit_in_a_text_or_the_schema_loses_no_message(
     assert len(recipient.store.list_inbox()) == 10 and len(recipient.store.list_outbox()) == 4
     assert "unsent" in sender.list_event_contents("shown")
     assert recipient.messenger.get_status(network.now_s)[RECOVERY_COUNTER] == 1
+
+
+def test_altered_texts_are_marked_once_and_a_pending_one_is_sent_as_written(
+    tmp_path, network, sender, recipient, data
+):
+    for original, altered in (b"received 4", b"received 5"), (b"unsent", b"unsemt"):
+        data = data.replace(original, altered)
+    restart_from_file(recipient, tmp_path / "messages", data)
+    recipient.has_route = True
+    network.advance_time(60)
+    contents = [message.content for message in recipient.store.list_inbox() + recipient.store.list_outbox()]
+    assert [text for text in contents if DAMAGED_TEXT_PREFIX in str(text)] == [
+        f"{DAMAGED_TEXT_PREFIX}received 5",
+        f"{DAMAGED_TEXT_PREFIX}unsemt",
+    ]
+    assert "unsent" in sender.list_event_contents("shown")
+    recipient.database.close()
+    assert prepare_database(tmp_path / "messages") is None
+
+
+def test_altered_position_is_removed(tmp_path, network, sender, recipient):
+    for lat in 46.25, 46.5:
+        sender.send_message(recipient, Location(lat, -0.0, 1200, 5))
+        network.advance_time(60)
+    data = recipient.database.serialize().replace(struct.pack(">d", 46.5), struct.pack(">d", 47.5))
+    restart_from_file(recipient, tmp_path / "messages", data)
+    assert [message.content.lat for message in recipient.store.list_inbox()] == [46.25]
+
+
+def test_altered_log_entry_is_not_replicated(tmp_path):
+    network = MemberNetwork(2, overrides={1: {"role": Role.COORDINATOR}})
+    sender, base = network.endpoints
+    for text in "Segment 3 clear", "Do not climb to the summit":
+        sender.messenger.send_message(COMMAND_RECIPIENT, text, network.now_s)
+        network.advance_time(60)
+    query = "SELECT body FROM incident_log"
+    *intact_bodies, body = (body for (body,) in base.database.execute(query))
+    altered_body = body[:-14] + bytes([body[-14] ^ 1]) + body[-13:]
+    assert parse_entry(altered_body).plaintext != parse_entry(body).plaintext
+    restart_from_file(base, tmp_path / "messages", base.database.serialize().replace(body, altered_body))
+    assert [body for (body,) in base.database.execute(query)] == intact_bodies
+    assert base.store.list_inbox()[0].content == "Do not climb to the summit"
 
 
 def test_lost_outbox_rows_are_counted_and_pending_texts_fail(tmp_path, network, recipient, data):

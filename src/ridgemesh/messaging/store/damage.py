@@ -10,6 +10,7 @@ from ridgemesh.backbone.serialization import unpack_value
 from ridgemesh.core.errors import StorageError
 from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, parse_message_record
 from ridgemesh.messaging.model import Content
+from ridgemesh.messaging.store.checksums import HAS_LOG_MISMATCH_SQL, HAS_MESSAGE_MISMATCH_SQL
 from ridgemesh.messaging.store.conversations import list_conversations
 from ridgemesh.messaging.store.database import (
     SCHEMA_VERSION,
@@ -17,7 +18,7 @@ from ridgemesh.messaging.store.database import (
     open_database,
     read_schema_version,
 )
-from ridgemesh.messaging.store.messages import MessageStore, is_corruption
+from ridgemesh.messaging.store.messages import DAMAGED_TEXT_PREFIX, MessageStore, is_corruption
 
 # A larger file gets the check that omits comparing indexes with tables, which takes linear time.
 _FULL_CHECK_PAGE_COUNT_MAX = 4096
@@ -81,26 +82,26 @@ def is_damage(error: Exception) -> bool:
 
 
 def generate_invalid_messages(database: sqlite3.Connection) -> Iterator[tuple[str, int]]:
-    """Yield the table and row id of each message that the node could not read. The schema is current."""
+    """Yield the table and row id of each message that is unreadable or altered. The schema is current."""
     store = MessageStore(database)
     for table, is_valid in _IS_VALID_WITHOUT_PARSING.items():
-        has_valid_types = _format_type_check(database, table)
+        is_intact = f"{_format_type_check(database, table)} AND NOT {HAS_MESSAGE_MISMATCH_SQL}"
         if table == "outbox":  # New keys continue from the greatest.
-            has_valid_types += (
-                f" AND max(coalesce(order_key, 0), coalesce(fix_order_key, 0)) < {ORDER_KEY_COUNT}"
-            )
-        query = f"SELECT row_id, {has_valid_types} AS is_typed FROM {table}"
-        for row_id, is_typed in database.execute(f"{query} WHERE NOT (is_typed AND coalesce({is_valid}, 0))"):
-            if not (is_typed and _can_parse_message(store, table, row_id)):
+            is_intact += f" AND max(coalesce(order_key, 0), coalesce(fix_order_key, 0)) < {ORDER_KEY_COUNT}"
+        query = f"SELECT row_id, {is_intact} AS is_intact FROM {table}"
+        for row_id, can_parse in database.execute(
+            f"{query} WHERE NOT (coalesce({is_valid}, 0) AND is_intact)"
+        ):
+            if not (can_parse and _can_parse_message(store, table, row_id)):
                 yield table, row_id
 
 
 def has_invalid_rows(database: sqlite3.Connection) -> bool:
     """Check the values in every table. The schema is current."""
     try:
-        clauses = list_mistyped_row_clauses(database)
-        has_mistyped_row = any(database.execute(f"SELECT 1 {clause}").fetchall() for clause in clauses)
-        if has_mistyped_row or any(generate_invalid_messages(database)):
+        clauses = [*list_mistyped_row_clauses(database), f"FROM incident_log WHERE {HAS_LOG_MISMATCH_SQL}"]
+        has_invalid_row = any(database.execute(f"SELECT 1 {clause}").fetchall() for clause in clauses)
+        if has_invalid_row or any(generate_invalid_messages(database)):
             return True
         list_conversations(MessageStore(database), limit=_CONVERSATION_COUNT_MAX)
         return False
@@ -138,7 +139,9 @@ def _format_type_check(database: sqlite3.Connection, table: str) -> str:
 @lru_cache(1)  # The copies of a group message are consecutive.
 def _has_content(plaintext: bytes, content: Content) -> bool:
     """A flipped bit in a compressed record would be sent, and shown, as a different but authentic text."""
-    is_content_salvaged = "\N{REPLACEMENT CHARACTER}" in str(content)
+    is_content_salvaged = any(
+        mark in str(content) for mark in (DAMAGED_TEXT_PREFIX, "\N{REPLACEMENT CHARACTER}")
+    )
     return is_content_salvaged or parse_message_record(plaintext).content == content
 
 

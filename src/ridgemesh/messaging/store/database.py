@@ -7,6 +7,7 @@ from contextlib import closing, contextmanager, suppress
 from os import PathLike
 
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.messaging.store.checksums import register_checksum_functions
 from ridgemesh.messaging.store.schema import MIGRATIONS
 
 SCHEMA_VERSION = len(MIGRATIONS)
@@ -89,6 +90,7 @@ def _rebuild_baseline_inbox(database: sqlite3.Connection) -> None:
 
 
 def upgrade_schema(database: sqlite3.Connection, schema_version: int = SCHEMA_VERSION) -> None:
+    register_checksum_functions(database)
     if has_baseline_inbox(database):
         _rebuild_baseline_inbox(database)
     version = read_schema_version(database)

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple
+from zlib import crc32
 
 from ridgemesh.messaging.store.messages import MessageStore, format_placeholders
 
@@ -26,9 +27,8 @@ class LogRow(NamedTuple):
 
 def add_row(store: MessageStore, row: LogRow) -> bool:
     """Return False if the log already has the key of `row`."""
-    return bool(
-        store.execute_statement("INSERT OR IGNORE INTO incident_log VALUES (?, ?, ?, ?) RETURNING 1", *row)
-    )
+    statement = "INSERT OR IGNORE INTO incident_log VALUES (?, ?, ?, ?, ?) RETURNING 1"
+    return bool(store.execute_statement(statement, *row, crc32(row.body)))
 
 
 def is_archived(store: MessageStore, key: bytes) -> bool:
@@ -41,7 +41,9 @@ def read_head(store: MessageStore) -> LogPosition:
 
 
 def list_rows(store: MessageStore, after_row_id: int, last_row_id: int) -> list[LogRow]:
-    query = "SELECT * FROM incident_log WHERE row_id > ? AND row_id <= ? ORDER BY row_id"
+    query = (
+        "SELECT row_id, key, digest, body FROM incident_log WHERE row_id > ? AND row_id <= ? ORDER BY row_id"
+    )
     return list(map(LogRow._make, store.execute_statement(query, after_row_id, last_row_id)))
 
 

@@ -23,11 +23,13 @@ from ridgemesh.messaging.model import (
     NoticeKind,
     OutboxMessage,
 )
+from ridgemesh.messaging.store.checksums import compute_message_checksum
 
 PAGE_SIZE_DEFAULT = 100
 RECOVERY_COUNTER = "database_recoveries"
 LOST_MESSAGE_COUNTER = "lost_outbox_messages"
 LOST_MESSAGE_TEXT = "[This message was lost to database damage, and may not have arrived. Write it again.]"
+DAMAGED_TEXT_PREFIX = "[Damaged on disk: the text or position may be wrong.] "
 UNUSED_PEER_COUNT_MAX = 512
 
 _LOCATION_COLUMNS = ("lat", "lon", "altitude_m", "accuracy_m")
@@ -45,7 +47,7 @@ _INBOX_COLUMNS = (
 _COPIED_COLUMNS = (
     "text, lat, lon, altitude_m, accuracy_m, notice_kind, notice_id, fix_age_s, team, members,"
     " created_at_s, expires_at_s, is_emergency, is_lxmf, plaintext,"
-    " written_at_s, clock_offset_s, order_key, fix_order_key, key_generation"
+    " written_at_s, clock_offset_s, order_key, fix_order_key, key_generation, checksum"
 )
 _STATEMENT = struct.Struct(f"{BLS_PUBLIC_KEY_BYTES}s{len(get_share_signed_bytes(bytes(SHARE_ID_BYTES)))}s")
 _WRITTEN_ORDER = ("list_row_id", "order_key", "row_id")
@@ -247,7 +249,7 @@ class MessageStore:
     ) -> OutboxMessage:
         """Save a message. `fix_age_s` is the age of a location report's fix; a notice has its own."""
         values: dict[str, Any] = encoded._asdict() | {"fix_age_s": fix_age_s}
-        values |= _encode_content(values.pop("content"))
+        values |= _encode_row_content(values.pop("content"))
         values |= {"recipient": recipient, "expires_at_s": expires_at_s}
         values |= {"is_emergency": is_emergency, "idempotency_key": idempotency_key}
         return _parse_outbox_row(self._write_row("INSERT INTO outbox", values)[0])
@@ -300,7 +302,7 @@ class MessageStore:
     def add_inbox_message(self, message: InboxMessage, **order_columns: Any) -> InboxMessage:
         """Save the new `message` and return it with its assigned `row_id`."""
         values = {name: getattr(message, name) for name in _INBOX_COLUMNS}
-        values |= _encode_content(message.content) | order_columns
+        values |= _encode_row_content(message.content) | order_columns
         return _parse_inbox_row(self._write_row("INSERT INTO inbox", values)[0])
 
     def find_inbox_id(self, sender: bytes, id_prefix: bytes) -> bytes | None:
@@ -429,6 +431,12 @@ def get_resend_key(message: OutboxMessage) -> str:
 
 def _get_upper_bound(hash_prefix: bytes) -> bytes:
     return hash_prefix.ljust(32, b"\xff")
+
+
+def _encode_row_content(content: Content) -> dict[str, Any]:
+    values = _encode_content(content)
+    text = values.get("text", "").encode()
+    return values | {"checksum": compute_message_checksum(text, *map(values.get, _LOCATION_COLUMNS))}
 
 
 def _encode_content(content: Content) -> dict[str, Any]:

@@ -4,7 +4,9 @@ import sqlite3
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, Protocol
+from zlib import crc32
 
+from ridgemesh.messaging.store.checksums import HAS_MESSAGE_MISMATCH_SQL, MESSAGE_CHECKSUM_SQL
 from ridgemesh.messaging.store.conversations import mark_read
 from ridgemesh.messaging.store.damage import (
     find_damaged_definitions,
@@ -14,6 +16,7 @@ from ridgemesh.messaging.store.damage import (
 )
 from ridgemesh.messaging.store.database import SCHEMA_VERSION, upgrade_schema
 from ridgemesh.messaging.store.messages import (
+    DAMAGED_TEXT_PREFIX,
     LOST_MESSAGE_COUNTER,
     LOST_MESSAGE_TEXT,
     RECOVERY_COUNTER,
@@ -24,6 +27,7 @@ from ridgemesh.messaging.store.messages import (
 
 # Triggers rebuild the summaries, and the log is replayed.
 _DERIVED_TABLES = ("contacts", "conversations", "sent_notices", "urgent_messages", "incident_log")
+_CHECKSUM_SCHEMA_VERSION = 5
 _UNREADABLE_ROW_COUNT_MAX = 50_000  # In a row. More than one interior page above the leaves can hide.
 
 
@@ -34,6 +38,14 @@ def _ignore_damage() -> Iterator[None]:
     except (sqlite3.Error, UnicodeDecodeError) as error:
         if not is_damage(error):
             raise
+
+
+def _mark_altered_texts(store: MessageStore) -> None:
+    """Keep a text that fails its checksum, with a warning: its sender has a proof and will not repeat it."""
+    for table in "inbox", "outbox":
+        condition = f"WHERE typeof(text) = 'text' AND {HAS_MESSAGE_MISMATCH_SQL}"
+        store.execute_statement(f"UPDATE {table} SET text = ? || text {condition}", DAMAGED_TEXT_PREFIX)
+        store.execute_statement(f"UPDATE {table} SET checksum = {MESSAGE_CHECKSUM_SQL} {condition}")
 
 
 class RestorableLog(Protocol):
@@ -62,6 +74,7 @@ class Salvager:
                 if table not in _DERIVED_TABLES:
                     self._copy_table(store, table, invalid_rows)
         upgrade_schema(target)
+        _mark_altered_texts(store)
 
     def restore_derived_state(self, target: sqlite3.Connection, saved_at_s: float) -> None:
         """`saved_at_s` is the Unix time that substitutes for lost messages get."""
@@ -115,8 +128,12 @@ class Salvager:
         """Restore the messages of the readable entries. The digests are new, so peers supply the rest."""
         log = self._create_log(store)
         offsets = store.execute_statement("SELECT clock_offset_s FROM inbox ORDER BY row_id DESC LIMIT 1")
-        for _, key, body in self._read_rows("incident_log", ["row_id", "key", "body"]):
-            log.restore_entry(key, body, offsets[0][0] if offsets else 0.0)
+        checksum_column = "checksum" if self._schema_version >= _CHECKSUM_SCHEMA_VERSION else "NULL"
+        for _, key, body, checksum in self._read_rows(
+            "incident_log", ["row_id", "key", "body", checksum_column]
+        ):
+            if not (body and isinstance(body, bytes)) or checksum in (None, crc32(body)):
+                log.restore_entry(key, body, offsets[0][0] if offsets else 0.0)
 
     def _record_lost_messages(self, store: MessageStore, saved_at_s: float) -> None:
         """Count the outbox rows that only an index still names. A pending text gets a failed substitute."""

@@ -1,6 +1,7 @@
 """The message database's schema, as the sequence of its upgrades."""
 
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, EXPIRY_S_MAX
+from ridgemesh.messaging.store.checksums import MESSAGE_CHECKSUM_SQL
 
 _MESSAGE_COLUMNS = """
     row_id INTEGER PRIMARY KEY,
@@ -332,5 +333,13 @@ MIGRATIONS = (
         SELECT max(row_id) FROM outbox WHERE lat IS NOT NULL AND written_at_s IS NULL
         AND (notice_kind IS NULL OR row_id IN (SELECT first_row_id FROM sent_notices))
     ) AND NOT EXISTS (SELECT 1 FROM outbox WHERE fix_order_key IS NOT NULL);
+    """,
+    # Checksums. Only existing texts get one, because rewriting every row would need as much free space again.
+    f"""
+    ALTER TABLE inbox ADD checksum INTEGER;
+    ALTER TABLE outbox ADD checksum INTEGER;
+    ALTER TABLE incident_log ADD checksum INTEGER;
+    UPDATE inbox SET checksum = {MESSAGE_CHECKSUM_SQL} WHERE text IS NOT NULL;
+    UPDATE outbox SET checksum = {MESSAGE_CHECKSUM_SQL} WHERE text IS NOT NULL;
     """,
 )
