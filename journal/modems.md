@@ -56,3 +56,9 @@ followed only the level that its relay advertised, and that relay never found 17
 
 What remains on an RNode is hidden relays on a branch: a frame is committed seconds before it leaves, so no silence can place it.
 At 1,000 messages/h, the doubling backoff gave 98% and 97%.
+
+## The unplugging test and a shared hub
+
+The `rnode` and `plain` cases of the unplugging test once failed after an earlier case had used the same hub and keys, which suggested that wiped nodes cannot
+return to a hub with old paths. However, each case's coordinator kept running until the module ended, so up to four processes held one key. Each
+coordinator now stops with its test, and the cases share one hub again: 8 of 8 runs passed. The failure did not recur in one run with the clones either, so they are only the likely cause.

@@ -74,3 +74,6 @@ Twenty seeds had hidden the tail. Same simulation as above:
 The full gateway raises the handheld's congestion level to 5, so each of the three handshake frames drew up to 18 s of delay. The delays could also
 put the identification ahead of the packet that activates the link, and a stock client listens for it only on an active link. The first change alone made the worst
 case worse: the flood's backlog was over 60 s old by then, so it overtook the link proof. The 2% of runs over 20 s each lost a frame.
+
+On real processes the flood's backlog was older when the handshake began, so the fault was far more common than in the simulator. The test failed in 6 of 14
+runs before these changes; in the three logs that were read, the client opened its own link before the handheld's was ready. It passed in 20 of 20 afterward, with its limits unchanged.

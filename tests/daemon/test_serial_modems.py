@@ -223,9 +223,17 @@ def test_status_shows_an_absent_or_unplugged_modem_and_hub(tmp_path, create_list
         assert wait_for_status("is_hub_connected", True)["hub_error"] is None
 
 
+@pytest.fixture
+def base(tmp_path, hub_port, start_node):
+    """A coordinator that stops with its test, because the next test's coordinator has the same key."""
+    process, client = start_node(provision_member(tmp_path / "base", "Base", hub_port))
+    yield client
+    process.terminate()
+    process.wait(TIMEOUT_S)
+
+
 @pytest.mark.slow
-def test_message_and_proof_cross_an_rnode_and_a_serial_tnc(tmp_path, hub_port, start_node):
-    _, base = start_node(provision_member(tmp_path / "base", "Base", hub_port))
+def test_message_and_proof_cross_an_rnode_and_a_serial_tnc(tmp_path, hub_port, base):
     hubs = (TcpAddress("127.0.0.1", hub_port),)
     with (
         RNode(tmp_path / "rnode") as device,
@@ -237,25 +245,17 @@ def test_message_and_proof_cross_an_rnode_and_a_serial_tnc(tmp_path, hub_port, s
         assert_text_is_delivered(handheld, base, "Segment 3 clear")
 
 
-@pytest.fixture
-def new_hub_port():
-    """A hub for each case, because the cases reuse the same keys."""
-    with start_command("hub", "--listen", "127.0.0.1:0", stderr=subprocess.PIPE) as process:
-        yield int(process.stderr.readline().rpartition(":")[2])
-
-
 @pytest.mark.slow
 @pytest.mark.parametrize("modem", ["meshcore", "rnode", "plain"])
-def test_nodes_on_the_serial_channel_survive_unplugging(tmp_path, new_hub_port, start_node, modem):
+def test_nodes_on_the_serial_channel_survive_unplugging(tmp_path, hub_port, base, modem):
     def plug_modems():
         arguments = "channel", "--modem", modem, "--directory", tmp_path / "ports", "--count", 2
         channel = resources.enter_context(start_command(*arguments, stdout=subprocess.PIPE))
         return channel, [channel.stdout.readline().strip() for _ in range(2)]
 
-    _, base = start_node(provision_member(tmp_path / "base", "Base", new_hub_port))
     with ExitStack() as resources:
         channel, urls = plug_modems()
-        hubs = (TcpAddress("127.0.0.1", new_hub_port),)
+        hubs = (TcpAddress("127.0.0.1", hub_port),)
         gateway = resources.enter_context(run_node(tmp_path / "gateway", "North", urls[0], hubs=hubs))
         handheld = resources.enter_context(run_node(tmp_path / "handheld", "Team 1", urls[1]))
         assert_text_is_delivered(handheld, base, "Before")
