@@ -133,3 +133,12 @@ def test_published_key_switches_a_running_district_to_aggregate_proofs():
         "ed25519",
         "bls12381",
     ]
+
+
+def test_adding_a_key_does_not_parse_the_listed_keys():
+    """Otherwise `district add` takes the product of the new and the listed keys in time."""
+    roster = create_roster(202, key_count=200)
+    with patch.object(Roster, "read_proof_key", autospec=True, side_effect=Roster.read_proof_key) as read_key:
+        sign_change(roster, AUTHORITY, encode_proof_key(create_key(201)))
+    assert read_key.call_count == 0
+    assert roster.list_proof_keys() == list(map(create_key, range(1, 202)))

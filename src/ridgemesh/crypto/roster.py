@@ -272,6 +272,10 @@ class Roster:
         offset = self._proof_key_offset + index * PROOF_KEY_RECORD.size
         return ProofKey._make(PROOF_KEY_RECORD.unpack_from(self._data, offset))
 
+    def read_proof_key_records(self) -> bytes:
+        start = self._proof_key_offset
+        return self._data[start : start + self.proof_key_count * PROOF_KEY_RECORD.size]
+
     def read_log_entry(self, number: int) -> tuple[int, int, bytes] | None:
         """Return the entry of the change that led to roster `number`."""
         log_end = len(self._data) - SIGNATURE_BYTES

@@ -81,17 +81,21 @@ class _Lists(NamedTuple):
     """What lies between the index and the log."""
 
     abandonments: Sequence[bytes]
-    proof_keys: Sequence[ProofKey]
+    proof_keys: (
+        bytes  # The joined records: there is one for each endpoint, too many to parse for each change.
+    )
     command_keys: Sequence[bytes]
 
     def encode(self) -> tuple[int, bytes]:
         """Return the lowest format version that holds the lists, and their bytes."""
         if not any(self):
             return FORMAT_VERSION, b""
-        lists = [self.abandonments, [PROOF_KEY_RECORD.pack(*key) for key in self.proof_keys]]
-        lists += [self.command_keys] if self.command_keys else []
-        version = COMMAND_FORMAT_VERSION if self.command_keys else EXTENDED_FORMAT_VERSION
-        return version, b"".join(LIST_COUNT.pack(len(items)) + b"".join(items) for items in lists)
+        parts = [LIST_COUNT.pack(len(self.abandonments)), *self.abandonments]
+        parts += [LIST_COUNT.pack(len(self.proof_keys) // PROOF_KEY_RECORD.size), self.proof_keys]
+        if not self.command_keys:
+            return EXTENDED_FORMAT_VERSION, b"".join(parts)
+        parts += [LIST_COUNT.pack(len(self.command_keys)), *self.command_keys]
+        return COMMAND_FORMAT_VERSION, b"".join(parts)
 
 
 def _grant_command_key(authority: Identity, generation: int, members: Iterable[Member]) -> list[bytes]:
@@ -112,7 +116,8 @@ def sign_roster(
     if len(members) > MEMBER_COUNT_MAX:
         raise InputError(f"roster has {len(members)} members, exceeding {MEMBER_COUNT_MAX}")
     assert all(member.short_address == index for index, member in enumerate(members, 1))
-    version, lists = _Lists([], proof_keys, _grant_command_key(authority, 0, members)).encode()
+    key_records = b"".join(PROOF_KEY_RECORD.pack(*key) for key in proof_keys)
+    version, lists = _Lists([], key_records, _grant_command_key(authority, 0, members)).encode()
     parts = [ROSTER_HEADER.pack(ROSTER_MAGIC, version, number, 0, len(members))]
     parts += map(_encode_record, members)
     parts += sorted(INDEX_ENTRY.pack(m.address, m.short_address) for m in members)
@@ -196,7 +201,7 @@ def undo_changes(roster: Roster, abandonment: bytes) -> Roster:
 
 
 def _apply_change(roster: Roster, change: bytes) -> bytes:
-    body = bytearray(roster._data[:-SIGNATURE_BYTES])
+    body = bytearray(memoryview(roster._data)[:-SIGNATURE_BYTES])
     _, version, number, key_epoch, member_count = ROSTER_HEADER.unpack_from(body)
     if number == ROSTER_NUMBER_MAX:
         raise MalformedPacketError(f"a district is limited to {ROSTER_NUMBER_MAX} rosters")
@@ -214,9 +219,9 @@ def _apply_change(roster: Roster, change: bytes) -> bytes:
     elif len(change) == 1 + ABANDONMENT_RECORD.size and change[0] == ChangeType.ABANDONMENT:
         index = len(roster.list_abandonments()) + 1
         version = _replace_lists(roster, body, abandonments=[*roster.list_abandonments(), change[1:]])
-    elif change == encode_proof_key(key := ProofKey(index, change[3:])) and roster.can_add_proof_key(index):
+    elif change == encode_proof_key(ProofKey(index, change[3:])) and roster.can_add_proof_key(index):
         index = roster.proof_key_count + 1
-        version = _replace_lists(roster, body, proof_keys=[*roster.list_proof_keys(), key])
+        version = _replace_lists(roster, body, proof_keys=roster.read_proof_key_records() + change[1:])
     elif change.startswith(bytes([ChangeType.COMMAND_KEY])):
         index = len(roster.read_command_keys()) + 1
         record = change[1:].ljust(COMMAND_KEY_RECORD_BYTES, b"\0")
@@ -229,7 +234,8 @@ def _apply_change(roster: Roster, change: bytes) -> bytes:
             f"and {KEY_EPOCH_MAX} key replacements"
         )
     ROSTER_HEADER.pack_into(body, 0, ROSTER_MAGIC, version, number + 1, key_epoch, member_count)
-    return bytes(body) + CHANGE_LOG_ENTRY.pack(change[0], index, roster._data[-SIGNATURE_BYTES:])
+    body += CHANGE_LOG_ENTRY.pack(change[0], index, roster._data[-SIGNATURE_BYTES:])
+    return bytes(body)
 
 
 def _undo_change(roster: Roster) -> None:
@@ -251,7 +257,8 @@ def _undo_change(roster: Roster) -> None:
         case ChangeType.ABANDONMENT:
             version = _replace_lists(roster, body, abandonments=roster.list_abandonments()[:-1])
         case ChangeType.PROOF_KEY:
-            version = _replace_lists(roster, body, proof_keys=roster.list_proof_keys()[:-1])
+            records = roster.read_proof_key_records()[: -PROOF_KEY_RECORD.size]
+            version = _replace_lists(roster, body, proof_keys=records)
         case ChangeType.COMMAND_KEY:
             version = _replace_lists(roster, body, command_keys=roster.read_command_keys()[:-1])
     ROSTER_HEADER.pack_into(body, 0, ROSTER_MAGIC, version, number - 1, key_epoch, member_count)
@@ -260,9 +267,8 @@ def _undo_change(roster: Roster) -> None:
 
 def _replace_lists(roster: Roster, body: bytearray, **changed_lists: Sequence[Any]) -> int:
     """Write the lists into `body`, a copy of `roster`, and return its new format version."""
-    present_lists = _Lists(roster.list_abandonments(), roster.list_proof_keys(), roster.read_command_keys())
-    version, lists = present_lists._replace(**changed_lists).encode()
-    body[roster.index_end : roster.log_offset] = lists
+    lists = _Lists(roster.list_abandonments(), roster.read_proof_key_records(), roster.read_command_keys())
+    version, body[roster.index_end : roster.log_offset] = lists._replace(**changed_lists).encode()
     return version
 
 
