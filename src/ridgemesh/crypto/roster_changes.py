@@ -265,7 +265,7 @@ def _undo_change(roster: Roster) -> None:
     roster.replace_data(bytes(body) + signature)
 
 
-def _replace_lists(roster: Roster, body: bytearray, **changed_lists: Sequence[Any]) -> int:
+def _replace_lists(roster: Roster, body: bytearray, **changed_lists: Any) -> int:
     """Write the lists into `body`, a copy of `roster`, and return its new format version."""
     lists = _Lists(roster.list_abandonments(), roster.read_proof_key_records(), roster.read_command_keys())
     version, body[roster.index_end : roster.log_offset] = lists._replace(**changed_lists).encode()
