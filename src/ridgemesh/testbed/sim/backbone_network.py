@@ -9,7 +9,7 @@ from itertools import count, islice
 from typing import Protocol
 
 from ridgemesh.backbone.framing import FrameSplitter
-from ridgemesh.backbone.packet import BackbonePacket, PacketType, parse_packet
+from ridgemesh.backbone.packet import PACKET_TYPE_MASK, BackbonePacket, PacketType, parse_packet
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.testbed.scenario.model import Scenario
@@ -60,23 +60,51 @@ class UplinkObserver(Protocol):
 class _Direction:
     """One direction of a connection: a fixed delay, then a backlog that grows while `is_blocked()`."""
 
-    def __init__(self, scheduler: Scheduler, latency_s: float, is_blocked: Callable[[], bool]) -> None:
+    def __init__(self, delay_line: "_DelayLine", is_blocked: Callable[[], bool]) -> None:
         self.is_blocked = is_blocked
         self.splitter = FrameSplitter(SOCKET_BUFFER_BYTES)
-        self._scheduler = scheduler
-        self._latency_s = latency_s
+        self._delay_line = delay_line
         self._deliveries: deque[Callable[[], None]] = deque()
         self._due_count = 0
 
     def schedule_delivery(self, deliver: Callable[[], None]) -> None:
         self._deliveries.append(deliver)
-        self._scheduler.call_at(self._scheduler.now_s + self._latency_s, self.flush_backlog, 1)
+        self._delay_line.schedule_arrival(self)
+
+    def can_extend_delivery(self) -> bool:
+        """Return whether a new delivery would directly follow the previous one, at the same time."""
+        return self._delay_line.is_last_arrival(self)
 
     def flush_backlog(self, arrival_count: int = 0) -> None:
         self._due_count += arrival_count
         while self._due_count and not self.is_blocked():
             self._due_count -= 1
             self._deliveries.popleft()()
+
+
+class _DelayLine:
+    """The latency of all connections. Arrivals with equal times, as of a broadcast, share one event."""
+
+    def __init__(self, scheduler: Scheduler, latency_s: float) -> None:
+        self._scheduler = scheduler
+        self._latency_s = latency_s
+        self._sent_at_s = -math.inf  # The time at which `_arrivals` were scheduled.
+        self._arrivals: list[_Direction] = []
+
+    def schedule_arrival(self, direction: _Direction) -> None:
+        if (now_s := self._scheduler.now_s) != self._sent_at_s:
+            self._sent_at_s, self._arrivals = now_s, []
+            self._scheduler.call_at(now_s + self._latency_s, self._flush_arrivals, self._arrivals)
+        self._arrivals.append(direction)
+
+    def is_last_arrival(self, direction: _Direction) -> bool:
+        return self._scheduler.now_s == self._sent_at_s and self._arrivals[-1] is direction
+
+    def _flush_arrivals(self, arrivals: list[_Direction]) -> None:
+        if arrivals is self._arrivals:  # Without latency, further writes have the same time.
+            self._sent_at_s = -math.inf
+        for direction in arrivals:
+            direction.flush_backlog(1)
 
 
 class Connection:
@@ -97,15 +125,20 @@ class Connection:
         self._is_open_at_hub = False
         self._load_backlog_bytes = 0
         self._progress_count = 0  # Invalidates a pending hub timeout.
-        create_direction = partial(_Direction, network.scheduler, network.scenario.backbone.latency_s)
+        self._writes: list[bytes] = []  # The latest, which the hub gets in one read.
+        create_direction = partial(_Direction, network.delay_line)
         self._upstream = create_direction(lambda: network.is_silent(name))
         self._downstream = create_direction(lambda: network.is_silent(name) or name in network.paused_names)
         self._upstream.schedule_delivery(self._accept_at_hub)
 
     def send_bytes(self, data: bytes) -> None:
-        if self._client is not None:
-            self._observe_bytes(data, is_outbound=True)
-            self._upstream.schedule_delivery(partial(self._deliver_to_hub, data))
+        if self._client is None:
+            return
+        self._observe_bytes(data, is_outbound=True)
+        if not (self._writes and self._upstream.can_extend_delivery()):
+            self._writes = []
+            self._upstream.schedule_delivery(partial(self._deliver_to_hub, self._writes))
+        self._writes.append(data)
 
     def close(self) -> None:
         self._client = None
@@ -118,7 +151,7 @@ class Connection:
         self.start_timeout()
 
     def send_to_client(self, data: bytes) -> None:
-        self._downstream.schedule_delivery(partial(self._deliver_to_client, data, is_load=False))
+        self._downstream.schedule_delivery(partial(self._deliver_to_client, data))
 
     def send_load(self, data: bytes) -> None:
         """Insert whole frames into a gateway's stream, unless its socket buffer is full."""
@@ -167,11 +200,11 @@ class Connection:
             self._is_established = True
             self._client.handle_connected()
 
-    def _deliver_to_hub(self, data: bytes) -> None:
+    def _deliver_to_hub(self, writes: list[bytes]) -> None:
         if self._is_open_at_hub:
-            self._network.call_hub(self._network.hub.receive_bytes, self._id, data)
+            self._network.call_hub(self._network.hub.receive_bytes, self._id, b"".join(writes))
 
-    def _deliver_to_client(self, data: bytes, is_load: bool) -> None:
+    def _deliver_to_client(self, data: bytes, is_load: bool = False) -> None:
         if self._client is None:
             return
         if self._client.can_receive():
@@ -194,6 +227,8 @@ class Connection:
     def _observe_bytes(self, data: bytes, is_outbound: bool) -> None:
         direction = self._upstream if is_outbound else self._downstream
         for packet_bytes in direction.splitter.split_packets(data):
+            if not self._is_gateway and packet_bytes[0] & PACKET_TYPE_MASK != PacketType.ANNOUNCE:
+                continue
             try:
                 packet = parse_packet(packet_bytes)
             except MalformedPacketError:
@@ -221,6 +256,7 @@ class BackboneNetwork:
         self.scenario: Scenario = scenario
         self.scheduler: Scheduler = scheduler
         self.observer: UplinkObserver = observer
+        self.delay_line = _DelayLine(scheduler, scenario.backbone.latency_s)
         self.connections: dict[int, Connection] = {}
         self.announces: dict[bytes, BackbonePacket] = {}  # The latest of each address, for replay floods.
         self.paused_names: set[str] = set()
