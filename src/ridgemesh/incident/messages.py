@@ -4,6 +4,7 @@ from typing import NamedTuple, get_args, get_origin
 
 from ridgemesh.backbone.serialization import pack_value, unpack_value
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.incident.log import LogBatch
 
 # What remains of a 500-byte packet after its header, the member channel and a message's other fields.
@@ -51,6 +52,7 @@ def encode_message(message: IncidentMessage) -> bytes:
     return pack_value([_MESSAGE_TYPES.index(type(message)), *message])
 
 
+@cache_in_simulation(64)
 def parse_message(data: bytes) -> IncidentMessage:
     """Decode `data`, or raise `MalformedPacketError`."""
     match unpack_value(data):

@@ -234,7 +234,8 @@ class BatchFetcher:
         return _TIMEOUT_MIN_S + 2 * self.round_trips_s.get(peer, 0)
 
     def _is_held(self, digest: int) -> bool:
-        return digest in self._cursors.values() or self._log.has_prefix(digest)
+        # The newest cursor is the likeliest match.
+        return digest in reversed(self._cursors.values()) or self._log.has_prefix(digest)
 
     def _send_request(self, peer: int, target: _Target, now_s: float) -> None:
         digests = [
