@@ -44,7 +44,7 @@ def run_with_server(check_interface):
     async def run_check():
         connections = asyncio.Queue()
         server = await asyncio.start_server(lambda *streams: connections.put_nowait(streams), "127.0.0.1", 0)
-        driver = NodeDriver(Random(1))
+        driver = NodeDriver(Random(1), lambda event: None)
         driver.start_node(RecordingNode())
         async with asyncio.timeout(TIMEOUT_S):
             await check_interface(driver, TcpAddress(*server.sockets[0].getsockname()), connections)

@@ -48,7 +48,11 @@ def run_with_driver(tmp_path, monkeypatch):
     monkeypatch.setattr(lora_modem, "BOOT_DELAY_S", 0)
 
     async def run_check(scheme, check_modem):
-        loop, driver, node = asyncio.get_running_loop(), NodeDriver(Random(1)), Mock(wraps=Node())
+        loop, driver, node = (
+            asyncio.get_running_loop(),
+            NodeDriver(Random(1), lambda event: None),
+            Mock(wraps=Node()),
+        )
         driver.start_node(node)
         address = parse_modem_address(f"{scheme}://{tmp_path}/tty?{LORA_OPTIONS}")
         modem = create_modem(address, RadioParameters(duty_cycle_percent=10), driver)

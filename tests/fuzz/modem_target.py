@@ -87,7 +87,7 @@ class ModemTarget:
         async def open_streams():
             return port, port
 
-        driver = NodeDriver(Random(0))
+        driver = NodeDriver(Random(0), lambda event: None)
         driver.start_node(CheckingNode())
         modem = create_modem(parse_modem_address(url), RadioParameters(), driver)
         with patch.object(modem, "_open_streams", open_streams), suppress(OSError):

@@ -34,14 +34,19 @@ class Host:
 
     def __init__(self, backbone, connection_id, identity, membership):
         self.backbone, self.connection_id, self.identity = backbone, connection_id, identity
-        self.events, self.sent_packets = [], []
+        self._events, self.sent_packets = [], []
         self.database = open_database(":memory:")
         role = Role.COORDINATOR if membership else Role.OUTSIDER
-        ports = EndpointPorts(self.database, backbone.get_utc_s, self.events.append)
+        ports = EndpointPorts(self.database, backbone.get_utc_s)
         context = self.context = NodeContext(
             role, identity, backbone.random, membership, uplink=self, endpoint=ports
         )
         self.node = backbone.timer_owners[connection_id] = create_node(context, 0)
+
+    @property
+    def events(self):
+        self._events += self.node.take_events()
+        return self._events
 
     def open_connection(self, hub_index):
         self.backbone.call_later(LATENCY_S, self.backbone.hub.add_connection, self.connection_id)

@@ -97,7 +97,7 @@ class Endpoint:
             self.store,
             network.random,
             self.get_utc_s,
-            self.events.append,
+            self.events,  # Never taken, so it also holds those before a restart.
             host=self if self.boot_count else None,
         )
         self._get_network_utc_s = network.get_utc_s

@@ -33,15 +33,18 @@ def create_node_factory(kind, transform_messages):
     """Return a factory of nodes that emit `transform_messages(history)` instead of each event of `kind`."""
 
     def create_broken_node(context, now_s):
-        history = []
+        history, node = [], create_node(context, now_s)
+        take_events = node.take_events
 
-        def emit_event(event):
-            history.append(event.message)
-            for message in transform_messages(history) if event.kind is kind else [event.message]:
-                context.endpoint.emit_event(MessageEvent(event.kind, message))
+        def generate_events():
+            for event in take_events():
+                history.append(event.message)
+                for message in transform_messages(history) if event.kind is kind else [event.message]:
+                    yield MessageEvent(event.kind, message)
 
-        endpoint = context.endpoint and replace(context.endpoint, emit_event=emit_event)
-        return create_node(replace(context, endpoint=endpoint), now_s)
+        if context.endpoint:
+            node.take_events = generate_events
+        return node
 
     return create_broken_node
 

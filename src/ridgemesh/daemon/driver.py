@@ -4,9 +4,12 @@ import asyncio
 import math
 from collections.abc import Callable
 from random import Random
-from typing import Any, Generic, Protocol, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeVar
 
 from ridgemesh.node.base import Node
+
+if TYPE_CHECKING:
+    from ridgemesh.messaging.model import MessageEvent
 
 
 class TimedNode(Protocol):
@@ -39,7 +42,7 @@ class Driver(Generic[NodeT]):
 
     def start_node(self, node: NodeT) -> None:
         self.node = node
-        self.update_timer()
+        self.poll_node()
 
     def stop_node(self) -> None:
         """Make no further call to the node, so that its storage can be closed."""
@@ -53,12 +56,13 @@ class Driver(Generic[NodeT]):
             return
         try:
             handler(*arguments, self.get_time_s())
-            self.update_timer()
+            self.poll_node()
         except Exception as error:
             # The node's tables may be half updated. A restart rebuilds them from durable state.
             self.stopped.set_exception(error)
 
-    def update_timer(self) -> None:
+    def poll_node(self) -> None:
+        """Read what the last call into the node has changed. This must follow every such call."""
         # A later deadline keeps the pending timer, because an early `handle_timer` is harmless.
         deadline_s = self.node.get_timer()
         if deadline_s < self._deadline_s:
@@ -73,4 +77,14 @@ class Driver(Generic[NodeT]):
         self.call_handler(self.node.handle_timer)
 
 
-NodeDriver = Driver[Node]
+class NodeDriver(Driver[Node]):
+    """Also passes the node's message events to `publish_event`."""
+
+    def __init__(self, random: Random, publish_event: Callable[["MessageEvent"], None]) -> None:
+        super().__init__(random)
+        self._publish_event = publish_event
+
+    def poll_node(self) -> None:
+        for event in self.node.take_events():
+            self._publish_event(event)
+        super().poll_node()

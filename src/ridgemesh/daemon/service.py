@@ -70,9 +70,9 @@ class NodeService:
     def __init__(self, provisioned: ProvisionedNode) -> None:
         config = provisioned.config
         self._provisioned = provisioned
-        self._driver = NodeDriver(SystemRandom())
-        self._boot_time_s = self._driver.get_time_s()
         self._broker = EventBroker()
+        self._driver = NodeDriver(SystemRandom(), self._broker.publish_event)
+        self._boot_time_s = self._driver.get_time_s()
         self._modem = create_modem(config.modem, config.radio, self._driver) if config.modem else None
         self._integrations: dict[str, Integration] = {}
         self._uplink = TcpUplink(config.hubs, self._driver) if config.hubs else None
@@ -154,9 +154,7 @@ class NodeService:
             from ridgemesh.messaging.store.database import open_database
 
             database = resources.enter_context(closing(open_database(layout.database)))
-            endpoint = EndpointPorts(
-                database, time.time, self._broker.publish_event, SystemHost(layout.database)
-            )
+            endpoint = EndpointPorts(database, time.time, SystemHost(layout.database))
         if self._uplink is not None:
             resources.callback(self._uplink.close_connection)
         return NodeContext(

@@ -1,7 +1,7 @@
 """What all parts of an endpoint's messaging layer share."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from random import Random
 from typing import Protocol
@@ -49,7 +49,7 @@ class MessagingContext:
     store: MessageStore
     random: Random
     get_utc_s: Callable[[], float]
-    emit_event: Callable[[MessageEvent], None]
+    events: list[MessageEvent] = field(default_factory=list)  # Until `Messenger.take_events`.
     group_keys: GroupKeys | None = None
     host: HostPort | None = None  # None if the driver guarantees a correct UTC and enough storage.
     is_own_device_revoked: Callable[[], bool] = lambda: False
@@ -73,6 +73,10 @@ class MessagingContext:
     @property
     def lookup_timeout_s(self) -> float:
         return max(self.profile.lookup_timeout_s, self.network.get_retry_timeout_s(UPLINK_ADDRESS) / 2)
+
+    def emit_event(self, event: MessageEvent) -> None:
+        """Queue `event` for the driver. Call this after the commit that it reports."""
+        self.events.append(event)
 
     def find_member(self, address: bytes) -> Member | None:
         return self.roster.find_member(address) if self.roster else None

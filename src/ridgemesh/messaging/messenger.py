@@ -30,6 +30,7 @@ from ridgemesh.messaging.model import (
     Content,
     Location,
     Marker,
+    MessageEvent,
     Notice,
     NoticeKind,
     OutboxMessage,
@@ -208,6 +209,12 @@ class Messenger:
 
     def is_key_requested(self, address: bytes) -> bool:
         return self._outsiders.keys.is_requested(address)
+
+    def take_events(self) -> list[MessageEvent]:
+        """Return the messages shown and the outcomes reached since the previous call, oldest first."""
+        events = self.context.events.copy()
+        self.context.events.clear()
+        return events
 
     def get_timer(self) -> float:
         return min(

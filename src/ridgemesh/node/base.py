@@ -1,17 +1,20 @@
 """The calls by which a driver runs a node."""
 
 import math
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.node.updates.updater import MembershipUpdater
+
+if TYPE_CHECKING:
+    from ridgemesh.messaging.model import MessageEvent
 
 
 class Node:
     """A node without I/O. Roles override the inputs that they have.
 
     `now_s` is a monotonic clock with an arbitrary origin, which may change at each boot. After every
-    call, the driver reads `get_timer` and calls `handle_timer` at that time.
+    call, the driver calls `take_events`, reads `get_timer` and calls `handle_timer` at that time.
     """
 
     updater: MembershipUpdater | None = None  # An outsider has none.
@@ -30,6 +33,10 @@ class Node:
 
     def receive_uplink_bytes(self, data: bytes, now_s: float) -> None:
         """Handle the next part of the hub's stream, split at any byte."""
+
+    def take_events(self) -> "list[MessageEvent]":
+        """Return the message events since the previous call, oldest first. Only endpoints have any."""
+        return []
 
     def get_timer(self) -> float:
         """Return the `now_s` at which `handle_timer` is due, or infinity. This call is cheap."""

@@ -15,7 +15,6 @@ if TYPE_CHECKING:
     from sqlite3 import Connection
 
     from ridgemesh.messaging.clock import HostPort
-    from ridgemesh.messaging.model import MessageEvent
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,7 +23,6 @@ class EndpointPorts:
 
     database: "Connection"
     get_utc_s: Callable[[], float]
-    emit_event: Callable[["MessageEvent"], None]
     host: "HostPort | None" = None  # None if the driver guarantees a correct UTC and enough storage.
 
 

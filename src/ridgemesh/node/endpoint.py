@@ -10,14 +10,18 @@ if TYPE_CHECKING:
     from ridgemesh.incident.messenger import IncidentMessenger
     from ridgemesh.incident.replica import Replica
     from ridgemesh.incident.shared_outbox import OutboxArbiter
+    from ridgemesh.messaging.model import MessageEvent
     from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
 
 
 class EndpointNode(Node):
-    """A handheld, coordinator or outsider. After a call to `messenger`, the driver rereads `get_timer`."""
+    """A handheld, coordinator or outsider. A call to `messenger` counts as a call to the node."""
 
     messenger: "IncidentMessenger"
     replica: "Replica | None" = None  # Only a coordinator has one.
+
+    def take_events(self) -> "list[MessageEvent]":
+        return self.messenger.take_events()
 
 
 def create_messenger(
@@ -43,7 +47,6 @@ def create_messenger(
         store=MessageStore(ports.database),
         random=context.random,
         get_utc_s=ports.get_utc_s,
-        emit_event=ports.emit_event,
         group_keys=membership,
         host=ports.host,
         is_own_device_revoked=lambda: membership is not None and membership.is_revoked,

@@ -156,11 +156,11 @@ class Mailbox:
 
     @contextmanager
     def open_submission(self) -> Iterator[float]:
-        """Yield the node's time for a call that adds to the outbox, then schedule the node's timer."""
+        """Yield the node's time for a call that adds to the outbox, then poll the node."""
         try:
             yield self._driver.get_time_s()
         finally:
-            self._driver.update_timer()
+            self._driver.poll_node()
 
     def get_outbox_message(self, message_id: str) -> OutboxMessage:
         message = self.store.get_outbox_message(parse_hexadecimal("message_id", message_id))

@@ -27,7 +27,7 @@ def register_membership_routes(server: HttpServer, driver: NodeDriver) -> None:
             apply_data(data, driver.get_time_s())
         except MalformedPacketError as error:
             raise InputError(f'cannot apply the {item} in the field "hex": {error}') from error
-        driver.update_timer()
+        driver.poll_node()
         return updater.get_status()
 
     server.post(f"{API_PREFIX}/membership/<re:update|key|abandonment:item>")(apply_item)

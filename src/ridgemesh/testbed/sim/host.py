@@ -97,7 +97,6 @@ class SimulatedHost:
         modem = self._runner.medium.modems.get(self.name)
         if modem:
             modem.power_on(self)
-        emit_event = partial(self._runner.recorder.record_message_event, self.name)
         context = self._context = NodeContext(
             role=self.role,
             identity=self._district.identities[self.name],
@@ -108,7 +107,7 @@ class SimulatedHost:
             modem=modem,
             uplink=self if self.role in UPLINK_ROLES else None,
             flash=self.flash,
-            endpoint=EndpointPorts(self.database, self.get_utc_s, emit_event) if self.database else None,
+            endpoint=EndpointPorts(self.database, self.get_utc_s) if self.database else None,
         )
         self.node = create_node(context, self.now_s)
         self.schedule_timer()
@@ -135,8 +134,12 @@ class SimulatedHost:
         return measure_status(self.node, self._context, self.now_s)
 
     def schedule_timer(self) -> None:
-        """Read the node's timer. This must follow every call into the node."""
-        if self.node is not None and (timer_s := self.node.get_timer()) < self._timer_s:
+        """Record the node's events and read its timer. This must follow every call into the node."""
+        if self.node is None:
+            return
+        for event in self.node.take_events():
+            self._runner.recorder.record_message_event(self.name, event)
+        if (timer_s := self.node.get_timer()) < self._timer_s:
             self._timer_s = timer_s
             # The extra 10 ns outweighs rounding, so that the node's clock has reached `timer_s`.
             due_s = (timer_s - self._clock_offset_s) / self._clock_rate + 1e-8
