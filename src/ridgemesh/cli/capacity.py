@@ -7,11 +7,13 @@ import sys
 from functools import partial
 from multiprocessing import Pool
 from pathlib import Path
-from typing import Any, TextIO
+from typing import Any
 
 import click
 from click.core import ParameterSource
 
+from ridgemesh.cli.number_range import NumberRange
+from ridgemesh.cli.output_files import check_output_paths, open_output
 from ridgemesh.cli.scenario_options import add_generator_options, page_option
 from ridgemesh.core.errors import InputError
 from ridgemesh.testbed.report.capacity import (
@@ -77,6 +79,13 @@ def _search_seed(
     return result | {"next_uplink": next_uplink}
 
 
+def _describe_district(scenario_path: Path | None, options: dict[str, Any]) -> str:
+    defaults = GeneratorOptions()
+    parts = [scenario_path.name] if scenario_path else []
+    parts += (f"{name}={value}" for name, value in options.items() if value != getattr(defaults, name))
+    return ", ".join(parts) or "default"
+
+
 def _list_trials(result: dict[str, Any]) -> list[dict[str, Any]]:
     uplink_trials = result["next_uplink"]["trials"].values() if result["next_uplink"] else ()
     return [trial for trials in (result["trials"], *uplink_trials) for trial in trials]
@@ -92,7 +101,7 @@ def _list_trials(result: dict[str, Any]) -> list[dict[str, Any]]:
 )
 @click.option(
     "--resolution",
-    type=click.FloatRange(min=0),
+    type=NumberRange(min=0),
     default=0.04,
     show_default=True,
     help="Relative gap between a passing and a failing load at which the search ends.",
@@ -119,7 +128,7 @@ def command(
     candidate_count: int,
     job_count: int | None,
     as_json: bool,
-    page_file: TextIO | None,
+    page_path: Path | None,
     **options: Any,
 ) -> None:
     """Find the highest load with 99% on time, and the relay whose uplink would gain most, by simulation.
@@ -129,6 +138,8 @@ def command(
     """
     district = _load_district(scenario_path, options) if scenario_path else None
     searches = [GeneratorOptions(seed=seed, load=start_load, **options) for seed in _parse_seeds(seeds)]
+    check_output_paths([scenario_path], [page_path])
+    page_file = open_output(page_path)
     with Pool(min(job_count or os.cpu_count() or 1, len(searches))) as pool:
         results = pool.map(
             partial(_search_seed, district=district, resolution=resolution, candidate_count=candidate_count),
@@ -139,15 +150,8 @@ def command(
     median, worst = statistics.median(capacities), min(capacities)
     summary = f"capacity: median {median:g}, worst {worst} messages/h"
     if page_file:
-        changes = [
-            f"{name}={value}" for name, value in options.items() if value != getattr(GeneratorOptions(), name)
-        ]
-        changes[:0] = [scenario_path.name] if scenario_path else []
-        page_file.write(
-            render_capacity_page(
-                f"Simulated {summary}. District: {', '.join(changes) or 'default'}.", results
-            )
-        )
+        description = _describe_district(scenario_path, options)
+        page_file.write(render_capacity_page(f"Simulated {summary}. District: {description}.", results))
     if as_json:
         click.echo(json.dumps({"median": median, "worst": worst, "seeds": results}, indent=2))
     else:

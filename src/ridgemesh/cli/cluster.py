@@ -1,10 +1,11 @@
 """`ridgemesh cluster`."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, TextIO
+from typing import TYPE_CHECKING
 
 import click
 
+from ridgemesh.cli.output_files import check_output_paths, open_output
 from ridgemesh.cli.report_output import print_report
 from ridgemesh.cli.scenario_options import add_replay_options
 from ridgemesh.node.config import parse_tcp_address
@@ -57,7 +58,7 @@ def _check_shard_options(
 def command(
     scenario_path: Path,
     as_json: bool,
-    trace_file: TextIO | None,
+    trace_path: Path | None,
     is_plain_tnc: bool,
     modem: str | None,
     hubs: tuple[str, ...],
@@ -78,6 +79,8 @@ def command(
     _check_shard_options(shard_index, shard_count, controller, hubs)
     hub_addresses = [parse_tcp_address(hub) for hub in hubs]
     scenario = load_scenario(scenario_path, modem)
+    check_output_paths([scenario_path], [trace_path])
+    trace_file = open_output(trace_path)
     if controller is None or shard_count is None:
         click.echo(f"Starting {len(scenario.roles)} nodes", err=True)
         report = asyncio.run(run_cluster(scenario, trace_file, is_plain_tnc, hub_addresses, _print_progress))

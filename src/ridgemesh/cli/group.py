@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from ridgemesh.cli.node_options import expiry_option, json_option, node_option
+from ridgemesh.cli.number_range import NumberRange
 from ridgemesh.cli.output import (
     escape_text,
     format_delivery,
@@ -135,7 +136,7 @@ def list_received_group_messages(directory: Path, as_json: bool) -> None:
 @click.argument("notice_id", metavar="ID")
 @node_option
 @click.option(
-    "--coming", "delay_min", type=click.FloatRange(min=0), metavar="MINUTES", help="Arriving in this time."
+    "--coming", "delay_min", type=NumberRange(min=0), metavar="MINUTES", help="Arriving in this time."
 )
 @click.option("--unavailable", "is_unavailable", is_flag=True, help="Not available.")
 @json_option

@@ -1,11 +1,12 @@
 """`ridgemesh plan`."""
 
-import math
 from importlib.util import find_spec
 from pathlib import Path
 
 import click
 
+from ridgemesh.cli.number_range import NumberRange
+from ridgemesh.cli.output_files import OUTPUT_FILE, check_output_paths
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import RADIO_ROLES, ROUTER_ROLES
@@ -16,24 +17,23 @@ from ridgemesh.testbed.scenario.model import save_document
 
 _HANDHELDS_PER_ROUTER = 15
 _INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
-_OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
 
 
 @click.command("plan", context_settings={"show_default": True})
 @click.argument("sites_path", metavar="SITES", type=_INPUT_FILE)
 @click.argument("elevation_paths", metavar="ELEVATION...", nargs=-1, required=True, type=_INPUT_FILE)
-@click.option("-o", "--output", "scenario_path", type=_OUTPUT_FILE, default="plan.json", help="The scenario.")
-@click.option("--report", "page_path", type=_OUTPUT_FILE, default="plan.html", help="The coverage page.")
-@click.option("--frequency-mhz", type=click.FloatRange(30, 3000), default=869.5, help="The radio frequency.")
+@click.option("-o", "--output", "scenario_path", type=OUTPUT_FILE, default="plan.json", help="The scenario.")
+@click.option("--report", "page_path", type=OUTPUT_FILE, default="plan.html", help="The coverage page.")
+@click.option("--frequency-mhz", type=NumberRange(30, 3000), default=869.5, help="The radio frequency.")
 @click.option(
     "--link-budget-db",
-    type=click.FloatRange(60, 200),
+    type=NumberRange(60, 200),
     default=146.0,
     help="Transmit power plus both antenna gains, minus the receiver's sensitivity.",
 )
 @click.option(
     "--handheld-loss-db",
-    type=click.FloatRange(0, 60),
+    type=NumberRange(0, 60),
     default=15.0,
     help="Vegetation and body loss at a handheld.",
 )
@@ -74,12 +74,7 @@ def command(
     from ridgemesh.testbed.scenario.plan.propagation import LinkBudget, PropagationModel
 
     budget = LinkBudget(frequency_mhz, link_budget_db, handheld_loss_db)
-    if any(map(math.isnan, budget)):
-        raise InputError(f"{budget} has a value that is not a number")
-    resolved_paths = [path.resolve() for path in (sites_path, *elevation_paths, scenario_path, page_path)]
-    for path in scenario_path, page_path:
-        if resolved_paths.count(path.resolve()) > 1:
-            raise InputError(f"output {path} is also an input or the other output")
+    check_output_paths([sites_path, *elevation_paths], [scenario_path, page_path])
     sites = read_sites(sites_path)
     if handheld_count and any(site.role is Role.HANDHELD for site in sites):
         raise InputError(f"--handhelds does not apply, because {sites_path} lists handhelds")

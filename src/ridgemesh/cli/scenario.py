@@ -6,6 +6,7 @@ from typing import Any
 
 import click
 
+from ridgemesh.cli.output_files import OUTPUT_FILE
 from ridgemesh.cli.scenario_options import add_generator_options
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 from ridgemesh.testbed.scenario.model import save_document
@@ -17,7 +18,7 @@ from ridgemesh.testbed.scenario.model import save_document
     "-o",
     "--output",
     "output_path",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=OUTPUT_FILE,
     help="Write to this .json or .json.gz file instead of standard output.",
 )
 def command(output_path: Path | None, **options: Any) -> None:

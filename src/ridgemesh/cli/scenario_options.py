@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 
+from ridgemesh.cli.output_files import OUTPUT_FILE
 from ridgemesh.testbed.scenario.generator import GeneratorOptions
 from ridgemesh.testbed.sim.modems import MODEM_CLASSES
 
@@ -34,15 +35,12 @@ scenario_argument = click.argument(
     "scenario_path", metavar="SCENARIO", type=click.Path(dir_okay=False, path_type=Path)
 )
 page_option = click.option(
-    "--report",
-    "page_file",
-    type=click.File("w", "utf-8", lazy=False),
-    help="Write a self-contained HTML page.",
+    "--report", "page_path", type=OUTPUT_FILE, help="Write a self-contained HTML page."
 )
 _REPLAY_PARAMETERS = (
     scenario_argument,
     click.option("--json", "as_json", is_flag=True, help="Print the report as JSON."),
-    click.option("--trace", "trace_file", type=click.File("w", lazy=False), help="Write a JSON Lines trace."),
+    click.option("--trace", "trace_path", type=OUTPUT_FILE, help="Write a JSON Lines trace."),
     click.option("--plain-tnc", "is_plain_tnc", is_flag=True, help="Modems send no READY or signal reports."),
     click.option(
         "--modem",
@@ -53,7 +51,7 @@ _REPLAY_PARAMETERS = (
 
 
 def add_replay_options(callback: _Callback) -> _Callback:
-    """Add the parameters `scenario_path`, `as_json`, `trace_file`, `is_plain_tnc` and `modem`."""
+    """Add the parameters `scenario_path`, `as_json`, `trace_path`, `is_plain_tnc` and `modem`."""
     for add_parameter in reversed(_REPLAY_PARAMETERS):
         callback = add_parameter(callback)
     return callback

@@ -8,6 +8,7 @@ import click
 
 from ridgemesh.cli.locations import parse_location
 from ridgemesh.cli.node_options import expiry_option, json_option, node_option
+from ridgemesh.cli.number_range import NumberRange
 from ridgemesh.cli.output import format_outbox_message, print_record
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
@@ -44,7 +45,7 @@ WAIT_EXIT_CODES = {
 @click.option(
     "--timeout",
     "timeout_s",
-    type=click.FloatRange(min=0),
+    type=NumberRange(min=0),
     metavar="SECONDS",
     help="Wait at most this long. The message stays in the outbox. Implies --wait.",
 )

@@ -4,10 +4,11 @@ import math
 from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import TextIO
 
 import click
 
+from ridgemesh.cli.number_range import NumberRange
+from ridgemesh.cli.output_files import check_output_paths, open_output
 from ridgemesh.cli.report_output import print_report
 from ridgemesh.cli.scenario_options import add_replay_options, page_option
 from ridgemesh.crypto.roster import Role
@@ -29,7 +30,7 @@ def _parse_batteries(values: Sequence[tuple[str, float, float, float]]) -> dict[
 @page_option
 @click.option(
     "--duty-cycle",
-    type=click.FloatRange(0.1, 100),
+    type=NumberRange(0.1, 100),
     help="Each radio's airtime limit, in percent of any hour. Overrides the scenario's.",
 )
 @click.option(
@@ -49,10 +50,10 @@ def _parse_batteries(values: Sequence[tuple[str, float, float, float]]) -> dict[
 def command(
     scenario_path: Path,
     as_json: bool,
-    trace_file: TextIO | None,
+    trace_path: Path | None,
     is_plain_tnc: bool,
     modem: str | None,
-    page_file: TextIO | None,
+    page_path: Path | None,
     duty_cycle: float | None,
     batteries: dict[Role, Battery],
 ) -> None:
@@ -65,6 +66,8 @@ def command(
     scenario = replace(load_scenario(scenario_path, modem), batteries=batteries)
     if duty_cycle is not None:
         scenario = replace(scenario, radio=replace(scenario.radio, duty_cycle_percent=duty_cycle))
+    check_output_paths([scenario_path], [trace_path, page_path])
+    trace_file, page_file = open_output(trace_path), open_output(page_path)
     report = Simulator(scenario, trace_file, is_plain_tnc).run_scenario()
     if page_file:
         page_file.write(render_run_page(scenario, report))
