@@ -39,3 +39,13 @@ def test_refused_command_changes_no_file(command_line, message):
 def test_dash_selects_standard_output():
     assert "<!doctype html>" in run_line("sim scenario.json --report -")
     assert not Path("-").exists()
+
+
+def test_capacity_reads_quoted_numbers_and_padded_choices_like_clean_ones():
+    district = "--relays 2 --gateways 1 --handhelds 4 --coordinators 1 --outsiders 0"
+    text = run_line(f"scenario {district} --faults --warmup 20 --duration 70 --drain 0")
+    Path("clean.json").write_text(text)
+    typed_text = json.dumps(json.loads(text, parse_float=str, parse_int=str) | {"format": 1})
+    Path("typed.json").write_text(typed_text.replace('"gateway"', '" Gateway "').replace('"send"', '"send "'))
+    search = "--seeds 1 --start-load 200 --resolution 1000 --uplink-candidates 1 --json"
+    assert run_line(f"capacity typed.json {search}") == run_line(f"capacity clean.json {search}")

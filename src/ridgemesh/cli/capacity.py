@@ -46,8 +46,9 @@ def _load_district(path: Path, options: dict[str, Any]) -> JsonObject:
         raise InputError(
             f"--{names[0].replace('_', '-')} applies only to a generated district, not to {path}"
         )
-    document, _ = load_document(path)
-    options |= {name: round(document[f"{name}_s"]) for name in {"warmup", "duration", "drain"} - given_names}
+    document, scenario = load_document(path)
+    times_s = {"warmup": scenario.warmup_s, "duration": scenario.duration_s, "drain": scenario.drain_s}
+    options |= {name: round(time_s) for name, time_s in times_s.items() if name not in given_names}
     topology = Topology(document)
     if names := sorted(topology.handhelds - topology.compute_routes().keys()):
         click.echo(

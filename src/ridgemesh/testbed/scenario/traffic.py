@@ -17,6 +17,11 @@ TRAFFIC_OPTION_NAMES |= {"extra_uplinks", "fading", "duty_cycle", "modem"}
 _FIX_DEVIATION_DEGREES = 0.0005
 
 
+def _draw_angle(random: Random, mean_degrees: float, limit_degrees: float) -> float:
+    degrees = random.gauss(mean_degrees, _FIX_DEVIATION_DEGREES)
+    return round(min(max(degrees, -limit_degrees), limit_degrees), 5)
+
+
 def replace_traffic(document: JsonObject, options: GeneratorOptions) -> JsonObject:
     """Return the valid scenario `document` with new sends and announce bursts, and its other events."""
     handhelds, coordinators, outsiders = (
@@ -31,16 +36,16 @@ def replace_traffic(document: JsonObject, options: GeneratorOptions) -> JsonObje
 
     def generate_location(name: str, at_s: float) -> dict[str, float]:
         fix = {
-            key: round(
-                min(max(random.gauss(nodes[name].get(key) or 0, _FIX_DEVIATION_DEGREES), -limit), limit), 5
-            )
+            key: _draw_angle(random, float(nodes[name].get(key) or 0), limit)
             for key, limit in (("lat", 90), ("lon", 180))
         }
         return fix | {"altitude_m": random.randint(900, 2300), "accuracy_m": random.randint(3, 30)}
 
     traffic = TrafficGenerator(options, random, handhelds, coordinators, outsiders, generate_location)
     events = [
-        event for event in document["events"] if event["type"].lower() not in ("send", "announce_burst")
+        event
+        for event in document["events"]
+        if event["type"].strip().lower() not in ("send", "announce_burst")
     ]
-    events = sorted(events + traffic.generate_events(), key=lambda event: event["at_s"])
+    events = sorted(events + traffic.generate_events(), key=lambda event: float(event["at_s"]))
     return apply_settings(document | {"events": events}, options)

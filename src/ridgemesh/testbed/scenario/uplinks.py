@@ -16,7 +16,7 @@ class Route(NamedTuple):
 
 
 def list_names(document: Mapping[str, Any], role: str) -> list[str]:
-    return [node["name"] for node in document["nodes"] if node["role"].lower() == role]
+    return [node["name"] for node in document["nodes"] if node["role"].strip().lower() == role]
 
 
 class Topology:
@@ -26,8 +26,8 @@ class Topology:
         self.gateways, self.relays = list_names(document, "gateway"), list_names(document, "relay")
         self.handhelds = set(list_names(document, "handheld"))
         self._costs: defaultdict[str, dict[str, float]] = defaultdict(dict)
-        for a, b, margin_db, *_ in document["links"]:
-            if margin_db >= margin_db_min:
+        for a, b, margin, *_ in document["links"]:
+            if (margin_db := float(margin)) >= margin_db_min:
                 cost = 1 + 22 * math.exp(-margin_db / 2.2) + 20 * math.exp(-margin_db / 1.5)
                 self._costs[a][b] = self._costs[b][a] = cost
 
