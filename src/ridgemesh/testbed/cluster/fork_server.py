@@ -27,11 +27,11 @@ from ridgemesh.node.directory import load_node
 # The daemon imports these lazily.
 _PRELOADED_MODULES = (
     "encodings.idna",
-    "ridgemesh.messaging.store.messages",
-    "ridgemesh.node.backbone_endpoint",
+    "ridgemesh.daemon.host",
+    "ridgemesh.node.coordinator",
     "ridgemesh.node.gateway",
     "ridgemesh.node.handheld",
-    "ridgemesh.node.relay",
+    "ridgemesh.node.recovery",
 )
 _STOP_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
 _STDIN, _STDOUT, _STDERR = range(3)
