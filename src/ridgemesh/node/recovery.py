@@ -20,6 +20,7 @@ from ridgemesh.messaging.store.database import (
     open_unjournaled_database,
 )
 from ridgemesh.messaging.store.salvage import Salvager
+from ridgemesh.node.files import sync_directory
 
 _FILE_SUFFIXES = ("-shm", "-wal")
 
@@ -83,9 +84,5 @@ def _replace_file(path: Path, recovered_path: Path) -> Path:
         with suppress(FileNotFoundError):
             os.rename(f"{path}{suffix}", f"{damaged_path}{suffix}")
     os.replace(recovered_path, path)
-    directory = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory)
-    finally:
-        os.close(directory)
+    sync_directory(path.parent)
     return damaged_path

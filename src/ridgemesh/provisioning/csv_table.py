@@ -36,6 +36,22 @@ class TableFormat(NamedTuple):
     empty_table_error: str
 
 
+class UniqueNames:
+    """The names of one column so far. `label` is that column's name in an error."""
+
+    def __init__(self, label: str) -> None:
+        self._label = label
+        self._line_numbers: dict[str, int] = {}
+
+    def __len__(self) -> int:
+        return len(self._line_numbers)
+
+    def add_name(self, name: str, line_number: int) -> None:
+        first_line_number = self._line_numbers.setdefault(normalize_name(name), line_number)
+        if first_line_number != line_number:
+            raise InputError(f"{self._label} {name!r} repeats that of line {first_line_number}")
+
+
 def read_table(
     path: Path, table_format: TableFormat, parse_row: Callable[[dict[str, str], int], _Row]
 ) -> list[_Row]:

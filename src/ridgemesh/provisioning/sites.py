@@ -9,8 +9,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.coordinates import parse_coordinates
 from ridgemesh.node.config import ROUTER_ROLES
-from ridgemesh.node.names import normalize_name
-from ridgemesh.provisioning.csv_table import TableFormat, read_table
+from ridgemesh.provisioning.csv_table import TableFormat, UniqueNames, read_table
 from ridgemesh.provisioning.spreadsheet import create_row
 
 RELAY_MAST_M = 10.0
@@ -90,14 +89,11 @@ def _parse_site(cells: dict[str, str]) -> Site:
 
 
 def read_sites(path: Path) -> list[Site]:
-    line_numbers: dict[str, int] = {}
+    names = UniqueNames("name")
 
     def parse_row(cells: dict[str, str], line_number: int) -> Site:
         site = _parse_site(cells)
-        if (
-            first_line_number := line_numbers.setdefault(normalize_name(site.name), line_number)
-        ) != line_number:
-            raise InputError(f"name {site.name!r} repeats that of line {first_line_number}")
+        names.add_name(site.name, line_number)
         return site
 
     sites = read_table(path, _FORMAT, parse_row)

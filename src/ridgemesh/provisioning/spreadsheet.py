@@ -6,8 +6,13 @@ from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, Role, check_name_size
-from ridgemesh.node.names import normalize_name
-from ridgemesh.provisioning.csv_table import TableFormat, clean_cell, normalize_keyword, read_table
+from ridgemesh.provisioning.csv_table import (
+    TableFormat,
+    UniqueNames,
+    clean_cell,
+    normalize_keyword,
+    read_table,
+)
 
 MEMBER_ROLES = {role.name.lower(): role for role in Role if role is not Role.OUTSIDER}
 
@@ -43,14 +48,12 @@ def create_row(call_sign: str, role_name: str, team: str) -> RosterRow:
 
 
 def read_spreadsheet(path: Path) -> list[RosterRow]:
-    line_numbers: dict[str, int] = {}
+    call_signs = UniqueNames("call sign")
 
     def parse_row(cells: dict[str, str], line_number: int) -> RosterRow:
         row = create_row(cells["callsign"], cells["role"], cells["team"])
-        first_line_number = line_numbers.setdefault(normalize_name(row.call_sign), line_number)
-        if first_line_number != line_number:
-            raise InputError(f"call sign {row.call_sign!r} repeats that of line {first_line_number}")
-        if len(line_numbers) > MEMBER_COUNT_MAX:
+        call_signs.add_name(row.call_sign, line_number)
+        if len(call_signs) > MEMBER_COUNT_MAX:
             raise InputError(f"a district is limited to {MEMBER_COUNT_MAX} members")
         return row
 

@@ -75,6 +75,10 @@ class Recorder:
         )
         self._write_trace(event.sender, "skipped", index=event.index, reason=reason)
 
+    def start_real_time(self, utc_s: float) -> None:
+        """Note that scenario time 0 is the Unix time `utc_s` on the nodes' real clocks."""
+        self.utc_origin_s = utc_s
+
     def record_message_event(self, name: str, event: MessageEvent) -> None:
         message = event.message
         if isinstance(message, InboxMessage):

@@ -4,8 +4,8 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import ClassVar, NamedTuple, Self
 
-# Lifetimes count ticks of this length. A mention can come just before a tick, so 7 ticks are 30-35 minutes.
-# An entry that is stored just before a tick lasts six ticks, and its packet can leave a second later.
+# Lifetimes count ticks of this length. An entry of 7 ticks that is stored just before a tick lasts only six.
+# The extra second keeps that above 30 minutes, even if the entry's packet leaves a second later.
 TICK_S = 301
 REPLY_LIFETIME_TICKS = 7
 LOCAL_LIFETIME_TICKS = 63
@@ -29,7 +29,7 @@ class Record(NamedTuple):
     attributes: int
 
 
-class Layout(NamedTuple):
+class ValueLayout(NamedTuple):
     """A table value holds, from its lowest bit: the lifetime, durable attributes, volatile fields."""
 
     value_bits: int
@@ -46,10 +46,10 @@ class Layout(NamedTuple):
 
 
 LAYOUTS = (  # Indexed by EntryKind.
-    Layout(38, LOCAL_LIFETIME_TICKS, 15),
-    Layout(4, REPLY_LIFETIME_TICKS, 13),  # In memory, PENDING_REQUEST_FLAG replaces the attributes.
-    Layout(18, REPLY_LIFETIME_TICKS, 13),
-    Layout(18, REPLY_LIFETIME_TICKS, 14),
+    ValueLayout(38, LOCAL_LIFETIME_TICKS, 15),
+    ValueLayout(4, REPLY_LIFETIME_TICKS, 13),  # In memory, PENDING_REQUEST_FLAG replaces the attributes.
+    ValueLayout(18, REPLY_LIFETIME_TICKS, 13),
+    ValueLayout(18, REPLY_LIFETIME_TICKS, 14),
 )
 
 

@@ -54,7 +54,7 @@ _Route = tuple[int, slice, memoryview, bytearray, int, HashTable]
 def _create_route(flags: int, table: HashTable) -> _Route:
     offset = 2 + (ADDRESS_BYTES if flags & FLAG_HEADER_2 else 0)
     if flags & DESTINATION_TYPE_MASK == DestinationType.PLAIN:
-        offset += ADDRESS_BYTES + 1  # A path request is judged by the address at the start of its body.
+        offset += ADDRESS_BYTES + 1  # A path request is filtered by the address at the start of its body.
     return offset, slice(offset + ADDRESS_BYTES), table.index, table.rows, table.row_bytes, table
 
 
@@ -111,7 +111,7 @@ class BoundaryFilter:
 
     def _filter_frames(self, frames: list[bytes], now_s: float) -> None:
         # The hot loop; journal/boundary-filter.md has its variants. It repeats the table's lookup inline and
-        # only rejects: `_judge_frame` makes the exact decision for the few frames that pass.
+        # only rejects: `_classify_frame` makes the exact decision for the few frames that pass.
         routes, own_address, own_bucket = self._routes, self._own_address, self._own_address[0]
         unlisted_count = malformed_count = 0
         for frame in filter(None, frames):
@@ -135,14 +135,14 @@ class BoundaryFilter:
                 second_byte in rows[start:end:row_bytes]
                 and rows.find(header[offset + 1 : offset + 16], start, end) >= 0
             ) or (bucket == own_bucket and header.startswith(own_address, offset)):
-                verdict = self._judge_frame(frame, offset, table, now_s)
+                verdict = self._classify_frame(frame, offset, table, now_s)
                 self._counts[verdict] += 1
             else:
                 unlisted_count += 1
         self._counts[Verdict.UNLISTED] += unlisted_count
         self._counts[Verdict.MALFORMED] += malformed_count
 
-    def _judge_frame(self, frame: bytes, key_offset: int, table: HashTable, now_s: float) -> Verdict:
+    def _classify_frame(self, frame: bytes, key_offset: int, table: HashTable, now_s: float) -> Verdict:
         packet = unescape_bytes(frame)
         if len(packet) > PACKET_BYTES_MAX:
             return Verdict.OVERSIZED

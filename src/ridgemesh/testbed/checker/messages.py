@@ -21,7 +21,7 @@ _LOCATION_TOLERANCES = {"lat": 1e-5, "lon": 1e-5, "altitude_m": 1, "accuracy_m":
 
 
 @dataclass(slots=True)
-class MessageRecord:
+class MessageHistory:
     """The history of an accepted message, in scenario time."""
 
     event: SendEvent
@@ -46,13 +46,13 @@ class MessageChecker:
     """Each `record_` method checks one event and then adds it to the message's record."""
 
     def __init__(self, context: CheckContext) -> None:
-        self.records: dict[bytes, MessageRecord] = {}  # By message id.
+        self.records: dict[bytes, MessageHistory] = {}  # By message id.
         self._context = context
-        self._records_by_node: defaultdict[str, list[MessageRecord]] = defaultdict(list)
+        self._records_by_node: defaultdict[str, list[MessageHistory]] = defaultdict(list)
         self._proven_packet_hashes: set[bytes] = set()
 
-    def record_submission(self, event: SendEvent, message_id: bytes) -> MessageRecord:
-        record = MessageRecord(event, message_id, self._context.scheduler.now_s)
+    def record_submission(self, event: SendEvent, message_id: bytes) -> MessageHistory:
+        record = MessageHistory(event, message_id, self._context.scheduler.now_s)
         if earlier := self.records.get(message_id):
             self._report("P2", event.sender, record, f"was merged with message {earlier.event.index}")
         self.records[message_id] = record
@@ -62,7 +62,7 @@ class MessageChecker:
 
     def record_shown(
         self,
-        record: MessageRecord,
+        record: MessageHistory,
         name: str,
         sender: bytes,
         content: str | dict[str, float],
@@ -80,7 +80,7 @@ class MessageChecker:
         else:
             record.shown_at_s = self._context.scheduler.now_s
 
-    def record_delivery(self, record: MessageRecord, name: str, proof: StoredProof) -> None:
+    def record_delivery(self, record: MessageHistory, name: str, proof: StoredProof) -> None:
         event, roles = record.event, self._context.scenario.roles
         signed_bytes = proof.signed_bytes
         if not self._context.district.is_signed_by(event.recipient, proof):
@@ -99,7 +99,7 @@ class MessageChecker:
         if self._check_pending(record, name):
             record.delivered_at_s = self._context.scheduler.now_s
 
-    def record_failure(self, record: MessageRecord, name: str) -> None:
+    def record_failure(self, record: MessageHistory, name: str) -> None:
         now_s = self._context.scheduler.now_s
         if now_s < record.event.at_s + record.event.expiry_s - CLOCK_TOLERANCE_S:
             self._report("P2", name, record, "failed before its expiry")
@@ -139,10 +139,10 @@ class MessageChecker:
             if record.is_pending and now_s > deadline_s + EVENT_DELAY_S_MAX:
                 self._report("P2", sender, record, "passed its expiry without being reported as failed")
 
-    def _check_pending(self, record: MessageRecord, name: str) -> bool:
+    def _check_pending(self, record: MessageHistory, name: str) -> bool:
         if not record.is_pending:
             self._report("P2", name, record, "had a second outcome reported")
         return record.is_pending
 
-    def _report(self, promise: str, name: str, record: MessageRecord, detail: str) -> None:
+    def _report(self, promise: str, name: str, record: MessageHistory, detail: str) -> None:
         self._context.record_violation(promise, name, f"message {record.event.index} {detail}")

@@ -16,7 +16,12 @@ from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.testbed.cluster.metrics import ProcessMetrics, merge_metrics
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
-from ridgemesh.testbed.cluster.shard_protocol import JOIN_TIMEOUT_S, MessageType, ShardConnection, ShardPlan
+from ridgemesh.testbed.cluster.shard_protocol import (
+    JOIN_TIMEOUT_S,
+    ShardConnection,
+    ShardMessageType,
+    ShardPlan,
+)
 from ridgemesh.testbed.cluster.tasks import TaskFactory
 from ridgemesh.testbed.monitor import RunMonitor
 from ridgemesh.testbed.replayer import get_node_name
@@ -45,10 +50,10 @@ class _RemoteHost:
     connection: ShardConnection
 
     def receive_frame(self, frame: bytes, margin_db: float | None) -> None:
-        self.connection.send_message(MessageType.RECEIVE_FRAME, self.name, frame, margin_db)
+        self.connection.send_message(ShardMessageType.RECEIVE_FRAME, self.name, frame, margin_db)
 
     def handle_ready(self) -> None:
-        self.connection.send_message(MessageType.MODEM_READY, self.name)
+        self.connection.send_message(ShardMessageType.MODEM_READY, self.name)
 
 
 class Controller:
@@ -87,10 +92,10 @@ class Controller:
             if get_node_name(event) is None:
                 self.scheduler.call_at(event.at_s, self.monitor.apply_event, event)
         gc.freeze()  # A collection that scans the medium would delay frames.
-        self.monitor.recorder.utc_origin_s = time.time()
+        self.monitor.recorder.start_real_time(time.time())
         self.scheduler.start_clock()
         for shard in self._shards.values():
-            shard.connection.send_message(MessageType.START)
+            shard.connection.send_message(ShardMessageType.START)
 
     async def finish_run(self) -> dict[str, Any]:
         """Wait for the shards' databases and return the report."""
@@ -100,7 +105,7 @@ class Controller:
         metrics = [shard.metrics for shard in shards if shard.metrics]
         total = merge_metrics(metrics, self.scheduler.lag_max_s)
         report = self.monitor.finish_run() | total.format_report_fields()
-        report["groups"]["surviving_shards"] = self._summarize_survivors()
+        report["groups"]["surviving_shards"] = self._summarize_surviving_shards()
         report["shards"] = [
             {
                 "shard": shard.index,
@@ -112,7 +117,7 @@ class Controller:
         ]
         return report
 
-    def _summarize_survivors(self) -> dict[str, Any]:
+    def _summarize_surviving_shards(self) -> dict[str, Any]:
         scenario = self._plan.scenario
         names = {name for shard in self._shards.values() if shard.metrics for name in shard.names}
         records = [
@@ -127,11 +132,11 @@ class Controller:
         with closing(connection):
             messages = connection.receive_messages()
             match await anext(messages, None):
-                case [MessageType.JOIN, _, digest] if digest != self._plan.digest:
-                    connection.send_message(MessageType.REFUSE, "its scenario or --shards differs")
-                case [MessageType.JOIN, index, _] if index in self._shards:
-                    connection.send_message(MessageType.REFUSE, "that shard has already joined")
-                case [MessageType.JOIN, index, _]:
+                case [ShardMessageType.JOIN, _, digest] if digest != self._plan.digest:
+                    connection.send_message(ShardMessageType.REFUSE, "its scenario or --shards differs")
+                case [ShardMessageType.JOIN, index, _] if index in self._shards:
+                    connection.send_message(ShardMessageType.REFUSE, "that shard has already joined")
+                case [ShardMessageType.JOIN, index, _]:
                     await self._serve_shard(
                         _JoinedShard(index, self._plan.list_names(index), connection), messages
                     )
@@ -153,23 +158,23 @@ class Controller:
     def _handle_message(self, shard: _JoinedShard, message: list[Any]) -> None:
         recorder, modems = self.monitor.recorder, self.monitor.medium.modems
         match message:
-            case [MessageType.UPLINK_PACKET, *arguments]:
+            case [ShardMessageType.UPLINK_PACKET, *arguments]:
                 recorder.boundary.record_uplink_packet(*arguments)
-            case [MessageType.TRANSMIT_FRAME, name, frame]:
+            case [ShardMessageType.TRANSMIT_FRAME, name, frame]:
                 modems[name].transmit_frame(frame)
-            case [MessageType.CONFIGURE_ACCESS, name, *settings]:
+            case [ShardMessageType.CONFIGURE_ACCESS, name, *settings]:
                 modems[name].configure_access(*settings)
-            case [MessageType.RECORD, method_name, arguments, keywords] if method_name.startswith("record_"):
-                getattr(recorder, method_name)(*arguments, **keywords)
-            case [MessageType.POWER_ON, name]:
+            case [ShardMessageType.RECORD, method, arguments, keywords] if method.startswith("record_"):
+                getattr(recorder, method)(*arguments, **keywords)
+            case [ShardMessageType.POWER_ON, name]:
                 modems[name].power_on(_RemoteHost(name, shard.connection))
-            case [MessageType.POWER_OFF, name]:
+            case [ShardMessageType.POWER_OFF, name]:
                 modems[name].power_off()
-            case [MessageType.DATABASE, name, data]:
+            case [ShardMessageType.DATABASE, name, data]:
                 with closing(open_database(":memory:")) as database:
                     database.deserialize(zlib.decompress(data))
                     recorder.audit_store(name, MessageStore(database))
-            case [MessageType.FINISH, *fields]:
+            case [ShardMessageType.FINISH, *fields]:
                 shard.metrics = ProcessMetrics(*fields)
                 shard.connection.close()
             case _:

@@ -31,7 +31,7 @@ class Cluster(ProcessDriver):
 
     def start_nodes(self) -> None:
         super().start_nodes()
-        self.runner.recorder.utc_origin_s = time.time()
+        self.runner.recorder.start_real_time(time.time())
 
     async def finish_cluster(self) -> dict[str, Any]:
         """Stop every node, audit its disk and return the report."""

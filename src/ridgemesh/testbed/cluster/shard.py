@@ -14,7 +14,12 @@ from ridgemesh.node.config import RADIO_ROLES, TcpAddress
 from ridgemesh.testbed.cluster.connect import connect_with_retries
 from ridgemesh.testbed.cluster.process_driver import ProcessDriver
 from ridgemesh.testbed.cluster.processes import ForkClient
-from ridgemesh.testbed.cluster.shard_protocol import JOIN_TIMEOUT_S, MessageType, ShardConnection, ShardPlan
+from ridgemesh.testbed.cluster.shard_protocol import (
+    JOIN_TIMEOUT_S,
+    ShardConnection,
+    ShardMessageType,
+    ShardPlan,
+)
 from ridgemesh.testbed.cluster.tasks import TaskFactory
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.replayer import EventReplayer
@@ -23,7 +28,7 @@ from ridgemesh.testbed.sim.medium import DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, Mo
 
 
 class _MessageSender(Protocol):
-    def __call__(self, message_type: MessageType, *arguments: object) -> None: ...
+    def __call__(self, message_type: ShardMessageType, *arguments: object) -> None: ...
 
 
 class _RemoteModem:
@@ -36,18 +41,20 @@ class _RemoteModem:
 
     def power_on(self, host: ModemHost) -> None:
         self.host: ModemHost | None = host
-        self._send_to_controller(MessageType.POWER_ON, self._name)
+        self._send_to_controller(ShardMessageType.POWER_ON, self._name)
 
     def power_off(self) -> None:
         self._reset_state()
-        self._send_to_controller(MessageType.POWER_OFF, self._name)
+        self._send_to_controller(ShardMessageType.POWER_OFF, self._name)
 
     def configure_access(self, persistence: int, slot_s: float, full_duplex: bool) -> None:
         self.persistence, self.slot_s, self.full_duplex = persistence, slot_s, full_duplex
-        self._send_to_controller(MessageType.CONFIGURE_ACCESS, self._name, persistence, slot_s, full_duplex)
+        self._send_to_controller(
+            ShardMessageType.CONFIGURE_ACCESS, self._name, persistence, slot_s, full_duplex
+        )
 
     def transmit_frame(self, frame: bytes) -> None:
-        self._send_to_controller(MessageType.TRANSMIT_FRAME, self._name, frame)
+        self._send_to_controller(ShardMessageType.TRANSMIT_FRAME, self._name, frame)
 
     def _reset_state(self) -> None:
         self.host = None
@@ -62,12 +69,12 @@ class _RemoteRecorder:
 
     def __getattr__(self, method_name: str) -> Callable[..., None]:
         def call_method(*arguments: object, **keywords: object) -> None:
-            self._send_to_controller(MessageType.RECORD, method_name, list(arguments), keywords)
+            self._send_to_controller(ShardMessageType.RECORD, method_name, list(arguments), keywords)
 
         return call_method
 
     def record_uplink_packet(self, name: str, packet: BackbonePacket, is_outbound: bool) -> None:
-        self._send_to_controller(MessageType.UPLINK_PACKET, name, packet, is_outbound)
+        self._send_to_controller(ShardMessageType.UPLINK_PACKET, name, packet, is_outbound)
 
 
 class Shard(ProcessDriver):
@@ -113,34 +120,38 @@ class Shard(ProcessDriver):
         self._connection = ShardConnection(self.scenario, *streams)
         resources.callback(self._connection.close)
         gc.freeze()  # A collection that scans the scenario would delay frames.
-        self._send_to_controller(MessageType.JOIN, self._index, digest)
+        self._send_to_controller(ShardMessageType.JOIN, self._index, digest)
         self._create_task(self._connection.send_heartbeats())
         self._create_task(self._receive_messages())
         await self._started.wait()
 
     async def finish_shard(self) -> None:
         """Stop the nodes, and return when the controller has their databases."""
-        self._send_to_controller(MessageType.FINISH, *await self.finish_nodes())
+        self._send_to_controller(ShardMessageType.FINISH, *await self.finish_nodes())
         self._is_finished = True
         await self._disconnected.wait()
 
     def _audit_database(self, name: str, database: sqlite3.Connection) -> None:
         database.execute("PRAGMA journal_mode = OFF")  # SQLite cannot deserialize a WAL database.
-        self._send_to_controller(MessageType.DATABASE, name, zlib.compress(database.serialize(), level=1))
+        self._send_to_controller(
+            ShardMessageType.DATABASE, name, zlib.compress(database.serialize(), level=1)
+        )
 
-    def _send_to_controller(self, message_type: MessageType, *arguments: object) -> None:
+    def _send_to_controller(self, message_type: ShardMessageType, *arguments: object) -> None:
         self._connection.send_message(message_type, *arguments)
 
     async def _receive_messages(self) -> None:
         async for message in self._connection.receive_messages():
             match message:
-                case [MessageType.RECEIVE_FRAME, name, frame, margin_db] if host := self._modems[name].host:
+                case [ShardMessageType.RECEIVE_FRAME, name, frame, margin_db] if host := self._modems[
+                    name
+                ].host:
                     host.receive_frame(frame, margin_db)
-                case [MessageType.MODEM_READY, name] if host := self._modems[name].host:
+                case [ShardMessageType.MODEM_READY, name] if host := self._modems[name].host:
                     host.handle_ready()
-                case [MessageType.START]:
+                case [ShardMessageType.START]:
                     self._started.set()
-                case [MessageType.REFUSE, reason]:
+                case [ShardMessageType.REFUSE, reason]:
                     raise InputError(f"shard 0 refused shard {self._index}: {reason}")
         if not self._is_finished:
             raise InputError(f"lost the connection to shard 0 at {self._plan.controller_address}")

@@ -1,8 +1,8 @@
 """What the machines of a cluster agree on: the assignment of nodes, and the messages between them.
 
 Shard 0 is the controller. Every other shard has one TCP connection to it, which carries msgpack arrays of a
-`MessageType` and its arguments. Each shard reads the scenario itself, so the controller sends only the start
-signal and what the modems receive.
+`ShardMessageType` and its arguments. Each shard reads the scenario itself, so the controller sends only the
+start signal and what the modems receive.
 """
 
 import asyncio
@@ -27,7 +27,7 @@ _READ_SIZE_BYTES = 2**16
 _EVENT_CODE, _PACKET_CODE = range(2)
 
 
-class MessageType(IntEnum):
+class ShardMessageType(IntEnum):
     HEARTBEAT = auto()
     # To the controller:
     JOIN = auto()  # shard index, `ShardPlan.digest`
@@ -81,7 +81,7 @@ class ShardConnection:
         self._packer = msgpack.Packer(default=_encode_object, strict_types=True)
         self._unsent_messages: list[bytes] = []
 
-    def send_message(self, message_type: MessageType, *arguments: object) -> None:
+    def send_message(self, message_type: ShardMessageType, *arguments: object) -> None:
         if not self._unsent_messages:
             asyncio.get_running_loop().call_soon(self._flush_messages)
         self._unsent_messages.append(self._packer.pack([message_type.value, *arguments]))
@@ -97,14 +97,14 @@ class ShardConnection:
                     return
                 unpacker.feed(data)
                 for message in unpacker:
-                    if message != [MessageType.HEARTBEAT]:
+                    if message != [ShardMessageType.HEARTBEAT]:
                         yield message
         except (OSError, ValueError, msgpack.UnpackException):
             return
 
     async def send_heartbeats(self) -> None:
         while not self._writer.is_closing():
-            self.send_message(MessageType.HEARTBEAT)
+            self.send_message(ShardMessageType.HEARTBEAT)
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     def close(self) -> None:

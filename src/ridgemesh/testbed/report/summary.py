@@ -8,7 +8,7 @@ from typing import Any
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
-from ridgemesh.testbed.checker.messages import MessageRecord
+from ridgemesh.testbed.checker.messages import MessageHistory
 from ridgemesh.testbed.checker.topology import USABLE_LINK_LOSS_MAX
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.report.battery import summarize_roles
@@ -23,7 +23,7 @@ NEIGHBORHOOD_SAMPLE_COUNT_MIN = 20
 UNLINKED_NEIGHBORHOOD = "(no link)"  # Handhelds that hear no relay or gateway at the start.
 
 
-def compute_time_to_proof_s(record: MessageRecord) -> float:
+def compute_time_to_proof_s(record: MessageHistory) -> float:
     return math.inf if record.delivered_at_s is None else record.delivered_at_s - record.event.at_s
 
 
@@ -72,7 +72,7 @@ def _compute_percentiles_s(times_s: Sequence[float]) -> dict[str, float | None]:
     return {f"p{percent}": get_percentile_s(percent) for percent in (50, 95, 99)}
 
 
-def summarize_times(records: Sequence[MessageRecord]) -> dict[str, Any]:
+def summarize_times(records: Sequence[MessageHistory]) -> dict[str, Any]:
     times_s = list(map(compute_time_to_proof_s, records))
     return {
         "on_time_share": sum(time_s <= ON_TIME_LIMIT_S for time_s in times_s) / len(times_s)
@@ -92,7 +92,7 @@ def format_times(summary: dict[str, Any]) -> str:
     return f"{summary['on_time_share']:.2%} on time; time to proof {percentiles}"
 
 
-def _summarize_groups(scenario: Scenario, records: Sequence[MessageRecord]) -> dict[str, Any]:
+def _summarize_groups(scenario: Scenario, records: Sequence[MessageHistory]) -> dict[str, Any]:
     outsiders, distant_handhelds = set(scenario.get_names(Role.OUTSIDER)), find_distant_handhelds(scenario)
     predicates: dict[str, Callable[[SendEvent], object]] = {
         "emergency": lambda event: event.is_emergency,
@@ -105,7 +105,7 @@ def _summarize_groups(scenario: Scenario, records: Sequence[MessageRecord]) -> d
     return {name: summarize_group(group) for name, group in groups.items()}
 
 
-def summarize_group(records: Sequence[MessageRecord]) -> dict[str, Any]:
+def summarize_group(records: Sequence[MessageHistory]) -> dict[str, Any]:
     proof_times_s = [record.delivered_at_s for record in records if record.delivered_at_s is not None]
     completion_s = None
     if records and len(proof_times_s) == len(records):
@@ -133,7 +133,7 @@ def _summarize_callouts(scenario: Scenario, recorder: Recorder) -> list[dict[str
     ]
 
 
-def _summarize_neighborhoods(scenario: Scenario, records: Sequence[MessageRecord]) -> dict[str, Any]:
+def _summarize_neighborhoods(scenario: Scenario, records: Sequence[MessageHistory]) -> dict[str, Any]:
     routers = dict.fromkeys(scenario.get_names(Role.HANDHELD), UNLINKED_NEIGHBORHOOD)
     routers |= assign_neighborhoods(scenario)
     groups = defaultdict(list)
@@ -156,7 +156,7 @@ def _summarize_neighborhoods(scenario: Scenario, records: Sequence[MessageRecord
 
 
 def create_timeline(
-    scenario: Scenario, records: Sequence[MessageRecord], now_s: float
+    scenario: Scenario, records: Sequence[MessageHistory], now_s: float
 ) -> list[dict[str, Any]]:
     """Summarize each interval after the warm-up. `records` includes the messages of the warm-up."""
     records = sorted(records, key=lambda record: record.event.at_s)
