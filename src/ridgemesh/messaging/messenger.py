@@ -53,7 +53,7 @@ class Messenger:
         self._replies = ReplyQueue(context)
         self._members = MemberSender(context, self._outbox)
         self._receiver = MemberReceiver(context, self._outbox, self._members.command_keys)
-        self._outsiders = LxmfEndpoint(context, self._outbox, self._replies.send_reply)
+        self._outsiders = LxmfEndpoint(context, self._outbox, self._replies)
         self.broadcasts = Broadcaster(context, self._outbox)
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
         self._clock = context.clock

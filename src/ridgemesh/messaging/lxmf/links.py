@@ -2,7 +2,6 @@
 
 import math
 from collections import deque
-from collections.abc import Callable
 from contextlib import suppress
 
 from ridgemesh.backbone.link import Link, LinkData, LinkEvent, LinkSignal, LinkState, accept_link, open_link
@@ -11,6 +10,7 @@ from ridgemesh.core import payloads
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import Packet
 from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.delivery.replies import ReplyQueue
 from ridgemesh.radio.translation import create_link_packet, create_link_payload
 
 # A stock initiator waits six setup round trips for a message's proof. Over TCP alone that is too short
@@ -22,10 +22,10 @@ _SETUP_TIMEOUT_S = 180.0
 class LinkTable:
     """Links are volatile. Their packets collect here until `pop_packets` or `flush_packets`."""
 
-    def __init__(self, context: MessagingContext, send_reply: Callable[[Packet, float], None]) -> None:
+    def __init__(self, context: MessagingContext, replies: ReplyQueue) -> None:
         self.timer_s = math.inf
         self._context = context
-        self._send_reply = send_reply
+        self._replies = replies
         self._links: dict[bytes, Link] = {}  # By link id prefix, oldest first.
         # Those whose initiator sent a message before it identified itself, as a stock client does.
         self._delivery_prefixes: set[bytes] = set()
@@ -111,7 +111,7 @@ class LinkTable:
 
     def flush_packets(self, now_s: float) -> None:
         for packet in self.pop_packets():
-            self._send_reply(packet, now_s)
+            self._replies.send_reply(packet, now_s)
 
     def _accept_request(self, body: bytes, now_s: float) -> None:
         identity, random = self._context.identity, self._context.random

@@ -11,7 +11,6 @@ from ridgemesh.backbone.lxmf import LxmfMessage, parse_message
 from ridgemesh.backbone.packet import HASH_BYTES, BackbonePacket, Context, PacketType
 from ridgemesh.core import payloads
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.radio_packet import Packet
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.identity import KEY_BYTES, compute_address, verify_signature
 from ridgemesh.crypto.stored_proof import StoredProof
@@ -20,6 +19,7 @@ from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.inbox import accept_message
 from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.delivery.records import CREATED_AT_S_MAX
+from ridgemesh.messaging.delivery.replies import ReplyQueue
 from ridgemesh.messaging.lxmf.content import (
     create_lxmf_messages,
     extract_content,
@@ -54,14 +54,12 @@ class _Reception(NamedTuple):
 
 
 class LxmfEndpoint:
-    def __init__(
-        self, context: MessagingContext, outbox: Outbox, send_reply: Callable[[Packet, float], None]
-    ) -> None:
+    def __init__(self, context: MessagingContext, outbox: Outbox, replies: ReplyQueue) -> None:
         self.keys = PeerKeys(context)
         self._context = context
         self._outbox = outbox
-        self._send_reply = send_reply
-        self._links = LinkTable(context, send_reply)
+        self._replies = replies
+        self._links = LinkTable(context, replies)
         self._reply_links = ReplyLinks(context.identity, self._links)
         self._assembler = PartAssembler(context.profile.reassembly_count_max)
         self._unverified: dict[bytes, _Reception] = {}
@@ -258,4 +256,4 @@ class LxmfEndpoint:
         if reception.message.message_id not in self._proof_times_s:
             self._proof_times_s[reception.message.message_id] = reception.received_at_s
             proof = payloads.OutboundProof(packet_hash[:ADDRESS_BYTES], context.identity.sign(packet_hash))
-            self._send_reply(payloads.create_outbound_packet(context.short_address, proof), now_s)
+            self._replies.send_reply(payloads.create_outbound_packet(context.short_address, proof), now_s)
