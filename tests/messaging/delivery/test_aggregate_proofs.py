@@ -190,6 +190,18 @@ def test_signature_of_another_handheld_proves_nothing(network, coordinator, sour
     assert coordinator.get_message_status(message) == "pending"
 
 
+@pytest.mark.parametrize("is_emergency", [False, True])
+def test_prompt_routine_retries_get_the_same_signature_and_others_ed25519(network, coordinator, is_emergency):
+    recipient = network.endpoints[0]
+    network.add_proof_key(recipient)
+    network.drop_packets(lambda packet: packet.kind is PacketKind.PROOF and len(packet.payload) == 48)
+    message = coordinator.send_message(recipient, "Copy", is_emergency=is_emergency)
+    network.advance_time(1500)
+    *signatures, _ = (packet.payload for packet in network.list_packets(recipient))
+    assert (len(set(signatures)), len(signatures) == 1) == (1, is_emergency)
+    assert get_proof(coordinator, message).scheme == "ed25519"
+
+
 def test_sender_that_lacks_a_handhelds_key_gets_ed25519_for_its_retry(network, coordinator):
     older_roster = copy(network.roster)
     network.add_proof_key(network.endpoints[0])

@@ -1,7 +1,8 @@
 """Both ends of a BLS proof: a handheld's bare signature, or coordinators' shares that a gateway has added up.
 
-Only the first copy of a message gets one. A sender that cannot verify it, for example because its roster is
-older, retries and gets an Ed25519 proof. journal/aggregate-proofs.md has the alternatives.
+A duplicate gets the same one only while the message is routine and prompt. A sender that cannot verify it
+retries and gets an Ed25519 proof: at once if it asks for one, as it does when its roster lacks the key.
+journal/aggregate-proofs.md has the alternatives.
 """
 
 from collections import OrderedDict
@@ -33,8 +34,8 @@ class ProofSigner:
     def _key(self) -> BlsKey:
         return BlsKey(self._context.identity)
 
-    def create_first_proof(self, sender: Member, message_id: bytes, variant: int = 0) -> bytes:
-        """Return the shortest proof of the new message with the salted `message_id` from `sender`."""
+    def create_shortest_proof(self, sender: Member, message_id: bytes, variant: int = 0) -> bytes:
+        """Return the shortest proof of the message with the salted `message_id` from `sender`."""
         roster, short_address = self._context.roster, self._context.short_address
         assert roster is not None
         role, signer_id = roster.get_role(short_address), None

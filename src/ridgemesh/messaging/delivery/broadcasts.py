@@ -179,7 +179,7 @@ class Broadcaster:
         if notice.kind in _NEARBY_KINDS:  # It is repeated for hours, so it does not count as prompt.
             accept_record(context, message_id, sender.address, record, Label.DELAYED)
         elif accept_record(context, message_id, sender.address, record, Label.PROMPT, False, is_from_command):
-            proof = self._signer.create_first_proof(sender, message_id)
+            proof = self._signer.create_shortest_proof(sender, message_id)
             # The proof is held for minutes, in which the author's shift may end.
             destination = COMMAND_ADDRESS if is_from_command else sender.short_address
             packet = Packet(PacketKind.PROOF, context.short_address, destination, proof)

@@ -40,7 +40,8 @@ class AttemptPlanner:
         self._received_mask = 0
         self._unanswered_count = 0
 
-    def create_records(self) -> list[bytes]:
+    def create_records(self, requests_ed25519: bool) -> list[bytes]:
+        """With `requests_ed25519`, a routine message asks for that proof if it is a duplicate."""
         self._round_number = (self._round_number + 1) % ROUND_COUNT
         is_query = self._is_query_cheaper()
         self._unanswered_count += 1
@@ -48,7 +49,7 @@ class AttemptPlanner:
             return [encode_record(QueryRecord(self._id_prefix, self._round_number))]
         if self._fragment_count:
             return self._create_fragments()
-        return [set_variant(self._plaintext, self._round_number if self._is_emergency else 0)]
+        return [set_variant(self._plaintext, self._round_number if self._is_emergency else requests_ed25519)]
 
     def is_status_current(self, status: FragmentStatusRecord) -> bool:
         """Return whether `status` answers an unanswered attempt: a round trip can outlast several."""

@@ -126,8 +126,10 @@ class MemberReceiver:
                 context.record_contact(reception.sender.address, context.get_utc_s(), is_shared=False)
             case MessageRecord():
                 message_id, is_new = self._save_message(reception, record, b"", now_s)
+                is_routine = not (record.is_emergency or record.variant)
+                allows_bls = is_new or (is_routine and reception.label is Label.PROMPT)
                 return self._create_proof_packet(
-                    reception, message_id, is_new, record.variant, record.is_emergency
+                    reception, message_id, allows_bls, record.variant, record.is_emergency
                 )
             case FragmentRecord() | QueryRecord():
                 return self._receive_fragment_or_query(reception, record, now_s)
@@ -196,12 +198,12 @@ class MemberReceiver:
         )
 
     def _create_proof_packet(
-        self, reception: _Reception, message_id: bytes, is_new: bool, variant: int, is_emergency: bool
+        self, reception: _Reception, message_id: bytes, allows_bls: bool, variant: int, is_emergency: bool
     ) -> Packet:
         sender, key, label = reception.sender, reception.id_key, reception.label
         # A share reveals its id prefix, which would confirm a guess at the content if it were unsalted.
-        if is_new and label is not Label.UNSALTED:
-            proof = self._proof_signer.create_first_proof(sender, message_id, variant)
+        if allows_bls and label is not Label.UNSALTED:
+            proof = self._proof_signer.create_shortest_proof(sender, message_id, variant)
         else:
             proof = create_proof(self._context.identity, get_proof_subject(key, message_id, label), variant)
         return Packet(

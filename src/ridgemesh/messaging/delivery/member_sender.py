@@ -55,7 +55,8 @@ class MemberTransfer:
         return None if self._sender.find_destination(self.message.recipient) else PendingReason.NO_ROUTE
 
     def create_attempt(self, now_s: float) -> list[Packet]:
-        packets = self._sender.create_packets(self, self.planner.create_records(), now_s)
+        requests_ed25519 = self.unanswered_count > 0 and not self._sender.has_proof_key(self.destination)
+        packets = self._sender.create_packets(self, self.planner.create_records(requests_ed25519), now_s)
         self.unanswered_count += 1
         return packets
 
@@ -121,6 +122,15 @@ class MemberSender:
             return COMMAND_ADDRESS if self._context.list_other_coordinators() else None
         member = self._context.find_member(recipient)
         return member.short_address if member else None
+
+    def has_proof_key(self, destination: int) -> bool:
+        """Return whether the roster has a BLS key of `destination`, or for `command` of any coordinator."""
+        roster = self._context.roster
+        assert roster is not None
+        key = (
+            roster.get_proof_key(0) if destination == COMMAND_ADDRESS else roster.find_proof_key(destination)
+        )
+        return key is not None
 
     def create_packets(self, transfer: MemberTransfer, records: list[bytes], now_s: float) -> list[Packet]:
         """Encrypt the `records` of one attempt of `transfer`."""

@@ -95,7 +95,7 @@ class MessageRecord(NamedTuple):
     sequence: int
     is_emergency: bool
     content: Content
-    variant: int = 0  # One bit outside the message id that changes the envelope's bytes.
+    variant: int = 0  # Outside the id. An emergency alternates it; a routine retry requests Ed25519 by it.
     is_point: bool = False  # `content` is a point of interest.
     order_key: int | None = None  # None if it follows from the other fields.
     fix_order_key: int | None = None  # The same, for the position in a notice.
