@@ -133,6 +133,7 @@ class Gateway(HubClient):
     updates = None
     queued_bytes = 0
     is_dense = False
+    busy_share = 0.0
     is_queue_stalled = False  # Otherwise only proofs count as waiting.
 
     def __init__(self, rig, short_address):
@@ -244,6 +245,9 @@ class Gateway(HubClient):
 
     def list_proofs(self):
         return [packet for packet in self.radio_packets if packet.kind is PacketKind.PROOF]
+
+    def list_mergeable_packets(self):
+        return self.list_proofs()
 
     def find_last_relay(self, handheld):
         return self.last_relays.get(handheld, self.short_address)

@@ -15,6 +15,10 @@ class RadioPort(Protocol):
         """Whether all relays of the district share one channel."""
 
     @property
+    def busy_share(self) -> float:
+        """The share of time in which the gateway's channel has lately been in use."""
+
+    @property
     def queued_bytes(self) -> int: ...
 
     def send_packet(self, packet: Packet, now_s: float) -> bool: ...
@@ -23,6 +27,9 @@ class RadioPort(Protocol):
 
     def list_waiting_packets(self) -> list[Packet]:
         """Return the queued downward packets that have never been transmitted."""
+
+    def list_mergeable_packets(self) -> list[Packet]:
+        """Return the queued downward packets that need another transmission, or probably will."""
 
     def find_last_relay(self, handheld: int) -> int:
         """Return the relay or gateway that transmits the last hop to `handheld`."""

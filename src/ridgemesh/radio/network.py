@@ -116,6 +116,11 @@ class RadioNetwork:
         return isinstance(self._router, HandheldRouter) and self._router.is_start_deferred(now_s)
 
     @property
+    def busy_share(self) -> float:
+        """The share of time in which the channel of this node's cell has lately been in use."""
+        return self._router.busy_share
+
+    @property
     def is_dense(self) -> bool:
         return self._router.neighbors.is_dense
 
@@ -152,6 +157,17 @@ class RadioNetwork:
         entries = (entry for entry in self._link.queue.list_entries() if entry.state < EntryState.RETAINED)
         return [self._link.queue.read_packet(entry) for entry in entries if entry.is_unsent_downward]
 
+    def list_mergeable_packets(self) -> list[Packet]:
+        """Return the downward packets that need another transmission, or probably will."""
+        queue = self._link.queue
+        return [
+            queue.read_packet(entry)
+            for entry in queue.list_entries()
+            if entry.is_unsent_downward
+            or (entry.state == EntryState.WAITING and not entry.is_upward)
+            or (entry.state == EntryState.SENT and entry.attempt_count > 1 and not entry.is_upward)
+        ]
+
     def find_last_relay(self, handheld: int) -> int:
         return self._get_relay_router().find_relay(handheld)
 
@@ -163,11 +179,11 @@ class RadioNetwork:
         self._link.cancel_entries(self._find_entries(packet))
 
     def replace_packet(self, old_packet: Packet, new_packet: Packet, now_s: float) -> bool:
-        """Queue `new_packet` with the age of the queued `old_packet`, which stays if there is no room."""
+        """Queue `new_packet`, as old as `old_packet` if that is unsent. Without room, `old_packet` stays."""
         if not self.send_packet(new_packet, now_s):
             return False
         old_entries = self._find_entries(old_packet)
-        for entry in self._find_entries(new_packet):
+        for entry in self._find_entries(new_packet) if old_entries[0].is_unsent_downward else ():
             self._link.queue.store_entry(entry._replace(queued_stamp=old_entries[0].queued_stamp))
         self._link.cancel_entries(old_entries)
         return True

@@ -1,6 +1,7 @@
-"""Merges coordinators' proof shares for one cell while they wait for the radio. It delays none."""
+"""Merges coordinators' proof shares for one cell while they wait for an attempt. It delays none."""
 
 from hashlib import blake2s
+from typing import NamedTuple
 
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.bls import Statement, add_signatures, verify_aggregate
@@ -49,6 +50,12 @@ class FirstIdCache:
         return max(used_bytes, end - FIRST_ID_BYTES_MAX), end
 
 
+class _QueuedAggregate(NamedTuple):
+    packet: Packet
+    proof: AggregateProof
+    first_id: bytes
+
+
 class ProofAggregator:
     def __init__(
         self, roster: Roster, attachments: Attachments, first_ids: FirstIdCache, mtu_bytes: int
@@ -68,29 +75,37 @@ class ProofAggregator:
         packet = _create_packet(AggregateProof(share.signature, [first_share]), is_emergency)
         signed_bytes = get_share_signed_bytes(share.id_prefix)
         if key and verify_aggregate(share.signature, [Statement(key.public_key, signed_bytes)]):
-            if any(
-                self._merge_share(other, handheld, share, now_s)
-                for other in radio.list_waiting_packets()
-                if other.is_emergency == is_emergency
-            ):
+            aggregates = self._list_aggregates(handheld, is_emergency)
+            for queued in aggregates:
+                if _create_share(queued, handheld, share) in queued.proof.shares:
+                    # The earlier transmission may still be acknowledged, and this copy must have its own.
+                    return queued.packet in radio.list_waiting_packets() or radio.send_packet(
+                        queued.packet, now_s
+                    )
+            if any(self._merge_share(queued, handheld, share, now_s) for queued in aggregates):
                 return True
             self._first_ids.set_first_id(packet.payload, share.id_prefix)
         return radio.send_packet(packet, now_s)
 
-    def _merge_share(self, packet: Packet, handheld: int, share: SignedShare, now_s: float) -> bool:
-        """Replace the waiting `packet` by one that includes `share`, or return False and change nothing."""
-        radio, proof = self._attachments.radio, parse_aggregate_proof(packet)
-        first_id = self._first_ids.get_first_id(packet.payload)
-        if not (proof and first_id) or radio.find_last_relay(packet.destination) != radio.find_last_relay(
-            handheld
-        ):
+    def _list_aggregates(self, handheld: int, is_emergency: bool) -> list[_QueuedAggregate]:
+        """Return the verified aggregates for the cell of `handheld` whose recipients are all attached."""
+        radio, get_entry = self._attachments.radio, self._attachments.get_entry
+        return [
+            _QueuedAggregate(packet, proof, first_id)
+            for packet in radio.list_mergeable_packets()
+            if packet.is_emergency == is_emergency
+            and (proof := parse_aggregate_proof(packet))
+            and (first_id := self._first_ids.get_first_id(packet.payload))
+            and radio.find_last_relay(packet.destination) == radio.find_last_relay(handheld)
+            and all((entry := get_entry(share.handheld)) and entry.is_attached for share in proof.shares)
+        ]
+
+    def _merge_share(self, queued: _QueuedAggregate, handheld: int, share: SignedShare, now_s: float) -> bool:
+        """Replace `queued` by an aggregate that includes `share`, or return False and change nothing."""
+        radio, (packet, proof, first_id) = self._attachments.radio, queued
+        if len(proof.shares) >= SHARE_COUNT_MAX:
             return False
-        new_share = ProofShare(handheld, share.signer_id, xor_ids(first_id, share.id_prefix))
-        if new_share in proof.shares:
-            return True
-        entries = (self._attachments.get_entry(other.handheld) for other in proof.shares)
-        if len(proof.shares) >= SHARE_COUNT_MAX or not all(entry and entry.is_attached for entry in entries):
-            return False
+        new_share = _create_share(queued, handheld, share)
         merged_proof = AggregateProof(
             add_signatures(proof.signature, share.signature), [*proof.shares, new_share]
         )
@@ -101,6 +116,10 @@ class ProofAggregator:
             return False
         self._first_ids.set_first_id(merged_packet.payload, first_id)
         return True
+
+
+def _create_share(queued: _QueuedAggregate, handheld: int, share: SignedShare) -> ProofShare:
+    return ProofShare(handheld, share.signer_id, xor_ids(queued.first_id, share.id_prefix))
 
 
 def _compute_key(payload: bytes) -> bytes:
