@@ -6,7 +6,11 @@ from ridgemesh.backbone.packet import Context, PacketType
 from ridgemesh.core import payloads
 from ridgemesh.crypto.roster import Role, create_member
 from ridgemesh.gateway.paths.announce_store import AnnounceStore, StoredAnnounce
-from ridgemesh.gateway.paths.publication import IMMEDIATE_MEMBER_COUNT_MAX, REQUEST_INTERVAL_S
+from ridgemesh.gateway.paths.publication import (
+    BUSY_TURN_COUNT,
+    IMMEDIATE_MEMBER_COUNT_MAX,
+    REQUEST_INTERVAL_S,
+)
 from ridgemesh.gateway.paths.state_machine import IDLE_HOLDOFF_S
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 
@@ -49,6 +53,13 @@ def test_each_handheld_is_published_later_for_one_more_announce():
     request = payloads.create_inbound_packet(0, payloads.AnnounceRequest(0)).payload
     asked = [packet.destination for packet in rig.gateways[0].radio_packets if packet.payload == request]
     assert sorted(handheld for handheld in asked if handheld != absent) == present
+
+
+def test_busy_channel_slows_publication_but_does_not_stop_it():
+    rig, _ = create_joined_rig(gateway_count=1, joined_count=20)
+    rig.gateways[0].busy_share = 0.3
+    rig.advance_time(IDLE_HOLDOFF_S + 2 * BUSY_TURN_COUNT * REQUEST_INTERVAL_S)
+    assert len(list_rebroadcast_handhelds(rig)) == 2
 
 
 def test_announces_that_share_a_flash_slot_are_all_kept():

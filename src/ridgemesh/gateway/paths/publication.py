@@ -17,6 +17,8 @@ from ridgemesh.gateway.whitelist.tables import Whitelist
 # Slots for this many members take 17 minutes, about as long as the radio needs to deliver their announces.
 IMMEDIATE_MEMBER_COUNT_MAX = 750
 REQUEST_INTERVAL_S = 150.0
+_BUSY_SHARE_MIN = 0.15
+BUSY_TURN_COUNT = 14  # An exchange takes about five frames, like a message with its proof.
 
 
 class DeferredPublication:
@@ -30,7 +32,7 @@ class DeferredPublication:
         self._roster = roster
         self._attachments = attachments
         self._store = store
-        self._request_count = 0
+        self._turn_count = 0
         self._short_address = 0  # The handheld that was asked last.
         self._has_announce = False  # It has answered, and no hub has seen that announce.
 
@@ -38,9 +40,10 @@ class DeferredPublication:
     def is_enabled(self) -> bool:
         return len(self._roster) > IMMEDIATE_MEMBER_COUNT_MAX
 
-    def start_timer(self, now_s: float) -> None:
-        if self.is_enabled:
-            self.timer_s = min(self.timer_s, now_s + REQUEST_INTERVAL_S)
+    def start_timer(self, own_short_address: int, now_s: float) -> None:
+        """The address sets the phase, because the requests of gateways that start together would collide."""
+        if self.is_enabled and self.timer_s == math.inf:
+            self.timer_s = now_s + REQUEST_INTERVAL_S - own_short_address % REQUEST_INTERVAL_S
 
     def stop_timer(self) -> None:
         self.timer_s = math.inf
@@ -50,9 +53,10 @@ class DeferredPublication:
         self.timer_s = now_s + REQUEST_INTERVAL_S
         if self._has_announce or is_suspended or self._attachments.is_radio_congested():
             return
-        if candidates := self._list_candidates():
-            self._request_count += 1  # Rotation keeps a handheld that is off from blocking the others.
-            self._short_address = candidates[self._request_count // 2 % len(candidates)]
+        candidates = self._list_candidates()
+        self._turn_count += 1  # Rotation keeps a handheld that is off from blocking the others.
+        if candidates:
+            self._short_address = candidates[self._turn_count // 2 % len(candidates)]
             request = create_inbound_packet(self._short_address, AnnounceRequest(0))
             self._attachments.radio.send_packet(request, now_s)
 
@@ -76,7 +80,10 @@ class DeferredPublication:
         return handheld if entry and entry.is_attached else None
 
     def _list_candidates(self) -> list[int]:
-        """Return unpublished handhelds. Every other turn is for those whose key an outsider needs."""
+        """Return unpublished handhelds.
+
+        Every other turn is for those whose key an outsider needs. A busy channel gives the rest few turns.
+        """
         has_outsider_contact = {
             handheld.short_address: entry.has_outsider_contact
             for address, entry in self._whitelist.iterate_locals()
@@ -87,4 +94,7 @@ class DeferredPublication:
             and (announce or entry.peer)
         }
         writers = [handheld for handheld, has_contact in has_outsider_contact.items() if has_contact]
-        return writers if writers and self._request_count % 2 == 0 else list(has_outsider_contact)
+        if writers and self._turn_count % 2 == 0:
+            return writers
+        is_quiet = self._attachments.radio.busy_share < _BUSY_SHARE_MIN
+        return list(has_outsider_contact) if is_quiet or self._turn_count % BUSY_TURN_COUNT == 1 else []

@@ -94,7 +94,7 @@ class PathKeeper:
     def start_sweeps(self, now_s: float) -> None:
         """Probe every attached handheld at the next sweep. The handhelds' tunnel must be open."""
         self._is_running = self._is_full_check_due = True
-        self._publication.start_timer(now_s)
+        self._publication.start_timer(self._channel.own_short_address, now_s)
         self.schedule_sweep(now_s)
 
     def stop_sweeps(self, now_s: float) -> None:
