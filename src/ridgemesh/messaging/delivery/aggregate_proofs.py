@@ -1,7 +1,7 @@
 """Both ends of a BLS proof: a handheld's bare signature, or coordinators' shares that a gateway has added up.
 
 A duplicate gets the same one only while the message is routine and prompt. A sender that cannot verify it
-retries and gets an Ed25519 proof: at once if it asks for one, as it does when its roster lacks the key.
+retries and gets an Ed25519 proof: at once if it asks for one, as it does after a proof with an unknown key.
 journal/aggregate-proofs.md has the alternatives.
 """
 
@@ -55,6 +55,13 @@ class AggregateMatcher:
         self._context = context
         self._outbox = outbox
         self._attempted_ids: OrderedDict[bytes, None] = OrderedDict()
+        self._incomplete_roster_number: int | None = None
+
+    @property
+    def is_key_missing(self) -> bool:
+        """Whether a proof has arrived whose signer's key is not in the current roster."""
+        assert self._context.roster is not None
+        return self._incomplete_roster_number == self._context.roster.number
 
     def record_attempt(self, message: OutboxMessage) -> None:
         """Make `message`, which is being sent, a likely candidate."""
@@ -77,6 +84,8 @@ class AggregateMatcher:
                 if signer.role is Role.HANDHELD and proof.verify_signature():
                     self._outbox.complete_message(message.message_id, proof, now_s)
                     return
+            elif signer and signer.role is Role.HANDHELD:
+                self._incomplete_roster_number = context.roster.number
 
     def receive_proof(self, proof: AggregateProof, now_s: float) -> None:
         """Complete each message that a share of `proof` for this handheld signs. A duplicate matches none."""
@@ -114,6 +123,7 @@ class AggregateMatcher:
         assert roster is not None
         keys = list(filter(None, map(roster.get_proof_key, signer_ids)))
         if not len(keys) == len(signer_ids) <= SHARE_COUNT_MAX:
+            self._incomplete_roster_number = roster.number
             raise MalformedPacketError(
                 f"proof has {signer_ids=}, expected at most {SHARE_COUNT_MAX} listed ones"
             )

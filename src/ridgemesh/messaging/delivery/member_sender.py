@@ -55,7 +55,7 @@ class MemberTransfer:
         return None if self._sender.find_destination(self.message.recipient) else PendingReason.NO_ROUTE
 
     def create_attempt(self, now_s: float) -> list[Packet]:
-        requests_ed25519 = self.unanswered_count > 0 and not self._sender.has_proof_key(self.destination)
+        requests_ed25519 = self.unanswered_count > 0 and self._sender.aggregates.is_key_missing
         packets = self._sender.create_packets(self, self.planner.create_records(requests_ed25519), now_s)
         self.unanswered_count += 1
         return packets
@@ -68,7 +68,7 @@ class MemberSender:
         self._context = context
         self._outbox = outbox
         self._proofs = ProofMatcher(context, outbox)
-        self._aggregates = AggregateMatcher(context, outbox)
+        self.aggregates = AggregateMatcher(context, outbox)
         self.command_keys = CommandKeys(context)
 
     def assign_message_ids(
@@ -123,22 +123,13 @@ class MemberSender:
         member = self._context.find_member(recipient)
         return member.short_address if member else None
 
-    def has_proof_key(self, destination: int) -> bool:
-        """Return whether the roster has a BLS key of `destination`, or for `command` of any coordinator."""
-        roster = self._context.roster
-        assert roster is not None
-        key = (
-            roster.get_proof_key(0) if destination == COMMAND_ADDRESS else roster.find_proof_key(destination)
-        )
-        return key is not None
-
     def create_packets(self, transfer: MemberTransfer, records: list[bytes], now_s: float) -> list[Packet]:
         """Encrypt the `records` of one attempt of `transfer`."""
         message = transfer.message
         label = Label.PROMPT if self.records.is_prompt(message) else Label.DELAYED
         if message.key_generation is None:
             label = Label.UNSALTED
-        self._aggregates.record_attempt(message)
+        self.aggregates.record_attempt(message)
         # Without a command key, a coordinator cannot tell a wrong expansion from another's envelope.
         is_rejectable = not (message.recipient == COMMAND_RECIPIENT and self.command_keys.is_key_missing)
         envelopes = []
@@ -179,9 +170,9 @@ class MemberSender:
 
     def receive_proof(self, packet: Packet, now_s: float) -> None:
         if aggregate := parse_aggregate_proof(packet):
-            self._aggregates.receive_proof(aggregate, now_s)
+            self.aggregates.receive_proof(aggregate, now_s)
         elif len(packet.payload) == BLS_SIGNATURE_BYTES:
-            self._aggregates.receive_signature(packet, now_s)
+            self.aggregates.receive_signature(packet, now_s)
         else:
             self._proofs.receive_proof(packet, now_s)
 
