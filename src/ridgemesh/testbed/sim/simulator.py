@@ -18,9 +18,12 @@ from ridgemesh.testbed.scenario.model import CalloutEvent, Scenario, SendEvent
 from ridgemesh.testbed.scenario.schema import Disk
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 from ridgemesh.testbed.sim.host import NodeFactory, SimulatedHost
+from ridgemesh.testbed.sim.huge_pages import collapse_heap_pages
 from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 _BACKLOG_INTERVAL_S = 5
+_HUGE_PAGE_NODE_COUNT_MIN = 2000
+_HUGE_PAGE_INTERVAL_S = 100  # The heap grows during a run.
 
 
 class Simulator:
@@ -51,6 +54,8 @@ class Simulator:
         self._gateways = [self.hosts[name] for name in scenario.get_names(Role.GATEWAY)]
         self.runner.start_run()
         self._poll_backlogs()
+        if len(self.hosts) >= _HUGE_PAGE_NODE_COUNT_MIN:
+            self._collapse_heap()
 
     def run_scenario(self) -> dict[str, Any]:
         """Run to the scenario's end and return the report."""
@@ -124,6 +129,10 @@ class Simulator:
 
     def request_status(self, name: str) -> None:
         self.runner.recorder.record_status(name, self.hosts[name].measure_status())
+
+    def _collapse_heap(self) -> None:
+        collapse_heap_pages()
+        self.scheduler.call_at(self.scheduler.now_s + _HUGE_PAGE_INTERVAL_S, self._collapse_heap)
 
     def _poll_backlogs(self) -> None:
         """A whole status is too costly to take this often, and a retry would hide a drop before the next."""
