@@ -45,6 +45,16 @@ def test_next_coordinator_sees_an_sos_that_only_a_dead_one_saved(district):
     wait_until(lambda: district.list_alert_states("alpha1") == ["acknowledged"])
 
 
+def test_next_coordinator_sees_the_sos_of_a_dead_radio(district):
+    """No repetition arrives, as under an overload. The gateway's copy is the only one."""
+    district.start_nodes("north", "alpha1", "day")
+    send_proven_alert(district, "alpha1", text="Buried")
+    district.kill_nodes("day", "alpha1")
+    district.start_nodes("night")
+    wait_until(lambda: district.list_alert_states("night") == ["open"], timeout_s=180)
+    assert district.list_texts("night") == ["Buried"]
+
+
 def test_next_coordinator_delivers_expires_and_resends_orders(district):
     district.start_nodes("north", "day", "night")
     order = district.post("day", "/outbox", to="alpha1", text="Leave the slope")

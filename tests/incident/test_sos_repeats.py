@@ -49,11 +49,10 @@ def test_sos_is_repeated_often_then_rarely_and_not_after_its_end(network, sender
     notice_id = send_alert(sender)
     network.advance_time(10)
     sender.restart_messenger()
-    (first_s,) = measure_repetitions(network, 140)
     times_s = measure_repetitions(network, 3600)
-    assert all(55 <= later - earlier <= 75 for earlier, later in pairwise([first_s, *times_s]))
+    assert all(100 <= later - earlier <= 140 for earlier, later in pairwise([10, *times_s]))
     assert {(packet.kind, packet.is_emergency) for _, packet in network.transmissions} == {
-        (PacketKind.MESSAGE, True)
+        (PacketKind.MESSAGE, False)
     }
     assert len(base.events) == 1
 
@@ -68,38 +67,11 @@ def test_sos_is_repeated_often_then_rarely_and_not_after_its_end(network, sender
     assert list_states(sender) == list_states(base) != ["acknowledged"]
 
 
-@pytest.mark.parametrize("start_s", range(30, 180, 30))
-def test_new_coordinator_shows_an_sos_in_three_minutes_after_a_lost_repetition(
-    network, sender, base, start_s
-):
-    send_alert(sender)
-    network.advance_time(10 + start_s)
-    base.database = open_database(":memory:")
-    base.restart_messenger()
-    deadline_s, base.is_online = network.now_s + 180, False
-    while not measure_repetitions(network, 1):
-        pass
-    network.advance_time(10)
-    assert list_states(base) == []
-    base.is_online = True
-    network.advance_time(deadline_s - network.now_s)
-    assert list_states(base) == ["open"]
-
-
-def test_repetitions_are_routine_and_rarer_after_another_members_alert(network, sender):
-    call_service(network.endpoints[1], SosService.send_alert, None, recipients=[sender.identity.address])
-    send_alert(sender)
-    network.advance_time(100)
-    times_s = measure_repetitions(network, 1200)
-    assert len(times_s) > 7 and all(100 <= later - earlier <= 140 for earlier, later in pairwise(times_s))
-    assert not any(packet.is_emergency for packet in network.list_packets(sender))
-
-
 def test_many_alerts_of_one_sender_share_the_airtime_of_two(network, sender):
     for _ in range(20):
         send_alert(sender)
     network.advance_time(600)
-    assert len(measure_repetitions(network, 7200)) <= 2 * 7200 / 56
+    assert len(measure_repetitions(network, 7200)) <= 2 * 7200 / 105
 
 
 def test_named_recipients_take_turns():
@@ -108,7 +80,7 @@ def test_named_recipients_take_turns():
     send_alert(sender, recipients=[recipient.identity.address for recipient in recipients])
     network.advance_time(10)
     network.transmissions.clear()
-    network.advance_time(140 + 3 * 75)
+    network.advance_time(4 * 140)
     destinations = [packet.destination for packet in network.list_packets(sender)]
     assert set(destinations) == set(range(2, 9)) and len(destinations) <= 10
 
@@ -118,7 +90,7 @@ def test_repetitions_back_off_while_the_queue_is_stalled(network, sender):
     network.advance_time(10)
     sender.is_queue_stalled = True
     network.advance_time(3600)
-    assert len(sender.queued_packets) <= 12  # It would be 55 without the backoff.
+    assert len(sender.queued_packets) <= 8  # It would be 29 without the backoff.
 
 
 def test_repetition_has_the_start_of_a_long_text_and_outlasts_the_expiry(network, sender, base):

@@ -57,6 +57,7 @@ class MessageType(IntEnum):
     ANNOUNCE_SLOT = 13
     GROUP = 14
     HEALTH = 15
+    ALERT_COPY = 16
     TRACE = 31
     RADIO = 32
     INCIDENT = 48  # Between coordinators. docs/internals/incident-log.md has the layouts.

@@ -19,6 +19,7 @@ from ridgemesh.core.ports import Flash, RadioParameters, UplinkPort
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.gateway.alert_cache import AlertCache
 from ridgemesh.gateway.forwarding.aggregation import FIRST_ID_BYTES_MAX, FirstIdCache, ProofAggregator
 from ridgemesh.gateway.forwarding.backlog import RadioBacklog
 from ridgemesh.gateway.forwarding.inbound import InboundForwarder
@@ -128,6 +129,7 @@ class Boundary:
         attachments = self._attachments = Attachments(whitelist, channel, cache, radio)
         first_ids = FirstIdCache(whitelist.tables[EntryKind.REMOTE])
         aggregator = ProofAggregator(channel.roster, attachments, first_ids, radio_parameters.mtu_bytes)
+        self._alerts = AlertCache(whitelist.tables[EntryKind.REMOTE], channel)
         backlog = self.backlog = RadioBacklog(arena, attachments, radio_parameters)
         router = self._router = DeliveryRouter(
             arena, channel, attachments, backlog, cache, hold_queue, aggregator, random
@@ -335,6 +337,8 @@ class Boundary:
             self._pacer.receive_message(sender.short_address, content, now_s)
         elif message_type == MessageType.TRACE and sender.role is Role.COORDINATOR:
             self._node.answer_trace_request(sender.short_address, content, now_s)
+        elif message_type == MessageType.ALERT_COPY and sender.role is Role.COORDINATOR:
+            self._alerts.receive_message(sender.short_address, content, now_s)
         elif sender.role is Role.GATEWAY:
             self._receive_peer_message(sender.short_address, message_type, content, now_s)
         else:

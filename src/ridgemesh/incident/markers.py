@@ -4,12 +4,12 @@ from hashlib import sha256
 from typing import NamedTuple
 
 from ridgemesh.core.errors import NotFoundError
+from ridgemesh.core.sizes import NOTICE_ID_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.delivery.field_records import encode_marker
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
-    NOTICE_ID_BYTES,
     InboxMessage,
     Marker,
     Notice,

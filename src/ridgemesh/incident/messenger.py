@@ -9,7 +9,9 @@ from ridgemesh.incident.shared_outbox import OutboxArbiter, SharedOutbox
 from ridgemesh.incident.sos_repeats import SosRepeater
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import Notice
+from ridgemesh.messaging.model import Notice, NoticeKind
+
+_ALERT_KINDS = (NoticeKind.SOS, NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE)
 
 
 class IncidentMessenger(Messenger):
@@ -19,6 +21,7 @@ class IncidentMessenger(Messenger):
     """
 
     def __init__(self, context: MessagingContext, now_s: float, arbiter: OutboxArbiter | None = None) -> None:
+        self.alert_notice_count = 0  # Rises with each sent or received notice that starts or ends an SOS.
         roster = context.roster
         is_coordinator = roster and roster.read_record(context.short_address).role is Role.COORDINATOR
         self.log = IncidentLog(context.store, context.identity.address, roster) if is_coordinator else None
@@ -40,7 +43,9 @@ class IncidentMessenger(Messenger):
         super()._handle_delivery_timers(now_s)
 
     def _handle_sent_notice(self, notice: Notice, now_s: float) -> None:
+        self.alert_notice_count += notice.kind in _ALERT_KINDS
         self._sos_repeater.handle_submission(notice, now_s)
 
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
+        self.alert_notice_count += notice.kind in _ALERT_KINDS
         self._sos_repeater.handle_reception(notice, now_s)

@@ -67,7 +67,7 @@ class Replica:
         self._log = messenger.log
         self._send_datagram = send_datagram
         self._server = BatchServer(self._log, self._send_message, is_uplink_congested)
-        self._fetcher = BatchFetcher(self._log, self._send_message, self._merge_entries)
+        self._fetcher = BatchFetcher(self._log, self._send_message, self.merge_entries)
         self._announced = self._log.read_head()  # The last head that any coordinator announced.
         self._change_count = self._log.change_count
         self._log_checked_at_s = now_s
@@ -199,7 +199,7 @@ class Replica:
         if announcement.bodies:
             with self._record_errors():  # On a full disk, the log must still be known to lack them.
                 bodies = [body for body in announcement.bodies if body not in self._recent_bodies]
-                self._merge_entries(bodies)
+                self.merge_entries(bodies)
                 self._recent_bodies += bodies
                 self._fetcher.record_merged_range(peer, announcement.digests[-1], announcement.digests[0])
         head = self._log.read_head()
@@ -248,7 +248,8 @@ class Replica:
     def _create_announcement(self, requests_reply: bool = False) -> Announcement:
         return Announcement(self._log.list_digests(DIGEST_DISTANCES), [], requests_reply)
 
-    def _merge_entries(self, bodies: list[bytes]) -> None:
+    def merge_entries(self, bodies: list[bytes]) -> None:
+        """Save encoded entries from another log, and show their new messages."""
         context = self._context
         for message in self._log.merge_entries(bodies, context.get_utc_s(), context.clock.get_offset_s()):
             context.emit_event(MessageEvent(EventKind.SHOWN, message))

@@ -1,7 +1,7 @@
 """Repeats this node's SOS until it ends, and alerts the members nearby if `command` gives no prompt proof.
 
 The outbox retries an SOS only until its proof or expiry. A repetition then reaches a coordinator that has
-started with an empty log. It is one packet and gets no proof. journal/sos.md has the measurements.
+started with an empty log. It is one routine packet and gets no proof. journal/sos.md has the measurements.
 """
 
 import math
@@ -32,7 +32,6 @@ from ridgemesh.messaging.store.notices import list_received_copies, list_sent_co
 from ridgemesh.messaging.store.sos import count_alert_senders, list_uncancelled_alert_ids
 
 OPEN_INTERVAL_S = 140.0  # With its transit, a repetition reaches a new coordinator within 3 minutes.
-URGENT_INTERVAL_S = 75.0  # Two repetitions do, so one may be lost.
 ACKNOWLEDGED_INTERVAL_S = 900.0
 TEAMMATE_COUNT_MAX = 12
 
@@ -41,8 +40,6 @@ _AGE_SHARE = 0.1  # The interval grows with the age of an SOS that is acknowledg
 _STALE_AGE_S = 72 * 3600
 # This many other alerts in this time are a burst, in which repetitions yield to the alerts without a proof.
 _BURST_ALERT_COUNT, _BURST_DURATION_S = 3, 600.0
-# An open SOS is urgent unless another member's was received in this time: 30 urgent ones would fill a tree.
-_OTHER_ALERT_AGE_S_MAX = 6 * 3600
 _RECIPIENT_COUNT_MAX = 2  # Of one repetition. More named recipients take turns.
 _FULL_RATE_ALERT_COUNT = 2  # More alerts of one node share the airtime of this many.
 # A repetition that is still queued after this time is slow. A lost acknowledgement can cause one,
@@ -55,6 +52,15 @@ _NEARBY_INTERVAL_MIN_S = 120.0
 _NEARBY_INTERVAL_MAX_S = 1800.0
 _NEARBY_CANCELLATION_COUNT = 3
 _RECORD_BYTES_MAX = ENVELOPE_BYTES_MAX - TAG_BYTES - 1  # With the envelope header.
+
+
+def truncate_notice(record: MessageRecord) -> MessageRecord:
+    """Return the notice `record` with as much of its text as fits one packet."""
+    while len(encode_record(record)) > _RECORD_BYTES_MAX:
+        notice = record.content
+        assert isinstance(notice, Notice)
+        record = record._replace(content=replace(notice, text=notice.text[: len(notice.text) * 3 // 4]))
+    return record
 
 
 def is_nearby_alerted(store: MessageStore, notice_id: bytes) -> bool:
@@ -73,15 +79,10 @@ class _Alert:
     nearby_due_s: float
     nearby_count: int = 0  # The broadcasts of the SOS or, once it has ended, of its cancellation.
     is_acknowledged: bool = False
-    is_urgent: bool = False  # Its repetitions are frequent, and have the priority of an emergency.
     has_ended: bool = False
     repeat_count: int = 0
     slow_count: int = 0
     queued_packets: list[Packet] = field(default_factory=list)
-
-    @property
-    def open_interval_s(self) -> float:
-        return URGENT_INTERVAL_S if self.is_urgent else OPEN_INTERVAL_S
 
 
 class SosRepeater:
@@ -134,7 +135,6 @@ class SosRepeater:
             self.timer_s = min(due_times_s, default=math.inf)
 
     def _add_alert(self, notice_id: bytes, now_s: float) -> None:
-        # The first interval is long, because the broadcasts that reveal a burst take `_PROOF_TIMEOUT_S`.
         repeat_due_s = now_s + self._draw_delay_s(OPEN_INTERVAL_S)
         nearby_due_s = now_s + self._draw_delay_s(_OFFLINE_PROOF_TIMEOUT_S)
         self._alerts[notice_id] = _Alert(notice_id, now_s, repeat_due_s, nearby_due_s)
@@ -149,7 +149,6 @@ class SosRepeater:
             return
         copies = list_sent_copies(self._store, NoticeKind.SOS, alert.notice_id)
         alert.is_acknowledged = self._is_acknowledged(alert.notice_id, copies)
-        alert.is_urgent = not (alert.is_acknowledged or self._count_other_alerts(_OTHER_ALERT_AGE_S_MAX))
         if alert.nearby_due_s <= now_s:
             self._alert_nearby(alert, copies, now_s)
         if alert.repeat_due_s <= now_s:
@@ -174,11 +173,9 @@ class SosRepeater:
         for recipient in recipients[alert.repeat_count % turn_count :: turn_count]:
             record = self._create_record(copies[0])
             packets = self._members.create_repetition(recipient, record, alert.repeat_count)
-            if alert.is_urgent and alert.repeat_count:
-                packets = [packet._replace(is_emergency=True) for packet in packets]
             alert.queued_packets += [packet for packet in packets if context.offer_packet(packet, now_s)]
         alert.repeat_count += 1
-        delay_s = _QUEUE_TIMEOUT_S if alert.queued_packets else self._draw_delay_s(alert.open_interval_s)
+        delay_s = _QUEUE_TIMEOUT_S if alert.queued_packets else self._draw_delay_s(OPEN_INTERVAL_S)
         alert.repeat_due_s = now_s + delay_s
 
     def _draw_interval_s(self, alert: _Alert, copies: list[OutboxMessage]) -> float:
@@ -186,7 +183,7 @@ class SosRepeater:
         if alert.is_acknowledged:
             interval_s = max(ACKNOWLEDGED_INTERVAL_S, _AGE_SHARE * age_s)
         else:
-            interval_s = max(alert.open_interval_s, _AGE_SHARE * (age_s - _STALE_AGE_S))
+            interval_s = max(OPEN_INTERVAL_S, _AGE_SHARE * (age_s - _STALE_AGE_S))
         alert_count = sum(
             other.is_acknowledged == alert.is_acknowledged and not other.has_ended
             for other in self._alerts.values()
@@ -254,13 +251,7 @@ class SosRepeater:
         alert.nearby_due_s = now_s + self._draw_delay_s(interval_s)
 
     def _create_record(self, message: OutboxMessage) -> MessageRecord:
-        """Return the record of the notice `message`, with as much of its text as fits one packet."""
-        record = self._members.records.restore_record(message)
-        while len(encode_record(record)) > _RECORD_BYTES_MAX:
-            notice = record.content
-            assert isinstance(notice, Notice)
-            record = record._replace(content=replace(notice, text=notice.text[: len(notice.text) * 3 // 4]))
-        return record
+        return truncate_notice(self._members.records.restore_record(message))
 
     def _has_ended(self, notice_id: bytes) -> bool:
         return bool(

@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import replace
 
 from ridgemesh.core.errors import InputError, NotFoundError
+from ridgemesh.core.sizes import NOTICE_ID_BYTES
 from ridgemesh.crypto.roster import Member, Role, check_name_size
 from ridgemesh.incident.assignments import (
     Assignment,
@@ -12,7 +13,7 @@ from ridgemesh.incident.assignments import (
     read_assignments,
 )
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import NOTICE_ID_BYTES, MessageStatus, Notice, NoticeKind, OutboxMessage
+from ridgemesh.messaging.model import MessageStatus, Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.store.teams import get_newest_team_notice_id
 
 TEAM_SIZE_MAX = 50

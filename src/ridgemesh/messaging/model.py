@@ -6,6 +6,7 @@ from hashlib import sha256
 from typing import Protocol
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.core.sizes import NOTICE_ID_BYTES
 from ridgemesh.crypto.bls import Statement
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 
@@ -14,7 +15,6 @@ EXPIRY_S_MAX = 366 * 86_400
 DEFAULT_EXPIRY_S = 3600
 ALTITUDE_M_MAX = 1_000_000
 ACCURACY_M_MAX = 1_000_000
-NOTICE_ID_BYTES = 6
 FIX_AGE_S_MAX = 2**24 - 1
 CALLOUT_PREFIX_BYTES = 4
 ARRIVAL_DELAY_S_MAX = 48 * 3600

@@ -4,12 +4,12 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.core.sizes import NOTICE_ID_BYTES
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
     EXPIRY_S_MAX,
     FIX_AGE_S_MAX,
-    NOTICE_ID_BYTES,
     Location,
     MessageStatus,
     Notice,

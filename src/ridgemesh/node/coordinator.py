@@ -10,6 +10,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.peers.messages import MEMBER_KINDS
+from ridgemesh.incident.alert_backup import AlertBackup
 from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.shared_outbox import OutboxArbiter
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
@@ -45,6 +46,7 @@ class CoordinatorNode(BackboneEndpointNode):
         self.replica = Replica(
             self.messenger, self._send_incident_message, context.uplink.is_congested, now_s
         )
+        self._alert_backup = AlertBackup(self.messenger, self.replica, self._send_alert_copy, now_s)
         self._transport = MemberTransport(
             self._channel,
             context.random,
@@ -71,6 +73,7 @@ class CoordinatorNode(BackboneEndpointNode):
             super().get_timer(),
             self._pacer.get_timer(),
             self.replica.get_timer(),
+            self._alert_backup.get_timer(),
             self._transport.dispatcher.timer_s,
             self.updater.timer_s,
             self._updates.timer_s,
@@ -80,6 +83,7 @@ class CoordinatorNode(BackboneEndpointNode):
         self._session.handle_timer(now_s)
         self._pacer.handle_timer(now_s)
         self.replica.handle_timer(now_s)
+        self._alert_backup.handle_timer(now_s)
         self._transport.release_replies(now_s)
         self._transport.dispatcher.handle_timer(now_s)
         self.updater.handle_timer(now_s)
@@ -128,6 +132,7 @@ class CoordinatorNode(BackboneEndpointNode):
         self._updates.handle_uplink_ready(now_s)
         self._transport.dispatcher.repeat_packets(None, now_s)
         self.replica.handle_uplink_ready(now_s)
+        self._alert_backup.handle_uplink_ready(now_s)
 
     def _acquire_outbox_lease(self, author: bytes, now_s: float) -> bool:
         return self.replica.acquire_outbox_lease(author, now_s)
@@ -140,6 +145,9 @@ class CoordinatorNode(BackboneEndpointNode):
 
     def _send_trace_request(self, gateways: list[int], message: bytes, now_s: float) -> None:
         self._channel.send_to_members(gateways, MessageType.TRACE, message, now_s)
+
+    def _send_alert_copy(self, gateways: list[int], message: bytes, now_s: float) -> None:
+        self._channel.send_to_members(gateways, MessageType.ALERT_COPY, message, now_s)
 
     def _send_incident_message(self, coordinator: int, message: bytes, now_s: float) -> None:
         self._channel.send_message(coordinator, MessageType.INCIDENT, message, now_s)
@@ -158,6 +166,8 @@ class CoordinatorNode(BackboneEndpointNode):
             self._health.receive_message(message.sender.short_address, message.content, now_s)
         elif message.message_type == MessageType.TRACE and message.sender.role is Role.GATEWAY:
             self._tracer.receive_result(message.sender.short_address, message.content, now_s)
+        elif message.message_type == MessageType.ALERT_COPY and message.sender.role is Role.GATEWAY:
+            self._alert_backup.receive_copy(message.content)
         elif message.message_type == MessageType.INCIDENT:
             self.replica.receive_datagram(message.sender, message.content, now_s)
         elif message.message_type == MessageType.ANNOUNCE_SLOT:

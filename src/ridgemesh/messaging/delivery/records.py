@@ -8,6 +8,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.sizes import NOTICE_ID_BYTES
 from ridgemesh.crypto.envelope import TAG_BYTES
 from ridgemesh.crypto.identity import KEY_BYTES
 from ridgemesh.crypto.roster_format import NAME_BYTES_MAX
@@ -29,7 +30,6 @@ from ridgemesh.messaging.delivery.location_codec import (
     unpack_digits,
 )
 from ridgemesh.messaging.model import (
-    NOTICE_ID_BYTES,
     TEXT_BYTES_MAX,
     Answer,
     Content,
