@@ -48,7 +48,7 @@ def test_advertisements_back_off_and_a_revocation_still_spreads(monkeypatch, lev
 
     relay, intervals_s = simulation.relays[0].node, []
     for _ in range(50):
-        exchange = RadioDistributor(relay.context, relay.updater, lambda: level, 0)
+        exchange = RadioDistributor(relay.context, relay.updater, lambda: level, list, 0)
         sent_s = exchange.due_s
         assert exchange.take_frame(sent_s)
         intervals_s.append(exchange.due_s - sent_s)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.envelope import TAG_BYTES, EnvelopeCipher
-from ridgemesh.crypto.identity import KEY_BYTES, Identity
+from ridgemesh.crypto.identity import KEY_BYTES, Identity, exchange_keys
 
 KEY_EPOCH_MAX = 4095
 
@@ -43,6 +43,13 @@ def derive_district_key(authority: Identity, epoch: int) -> bytes:
 
 def derive_group_secret(authority: Identity) -> bytes:
     return hmac.digest(authority.private_key, b"ridgemesh group secret 1", "sha256")
+
+
+def mask_key(key: bytes, epoch: int, identity: Identity, peer_public_key: bytes) -> bytes:
+    """Encrypt or decrypt the `key` of `epoch` between two devices. The chain, not a tag, authenticates it."""
+    secret = exchange_keys(identity.exchange_key, peer_public_key)
+    pad = hmac.digest(secret, b"ridgemesh key preview 1" + epoch.to_bytes(2), "sha256")
+    return (int.from_bytes(key) ^ int.from_bytes(pad)).to_bytes(KEY_BYTES)
 
 
 def wrap_grant(sender: Identity, recipient_public_key: bytes, grant: KeyGrant, nonce: bytes = b"") -> bytes:

@@ -51,9 +51,6 @@ class GatewayNode(RouterNode):
         self.radio = self._create_radio(now_s, channel, queue_region, self._observe_sent_frame)
         return self.radio
 
-    def start_broadcast(self, payload: bytes, now_s: float) -> bool:
-        return self._broadcaster.start_broadcast(payload, now_s)
-
     def answer_trace_request(self, coordinator: int, request: bytes, now_s: float) -> None:
         target, probe = TRACE_REQUEST.unpack(request)
         member, route = self._roster.get_member(target), self.radio.list_route(target)
@@ -120,7 +117,7 @@ class GatewayNode(RouterNode):
             case PacketKind.GROUP, Role.HANDHELD:
                 gateways = self._roster.list_short_addresses(Role.GATEWAY)
                 self.boundary.channel.send_to_members(gateways, MessageType.GROUP, packet.payload, now_s)
-                self._broadcaster.start_broadcast(packet.payload, now_s)
+                self.start_broadcast(packet.payload, now_s)
             case PacketKind.HEALTH, _:
                 self._forward_report(packet.source, packet.payload, now_s)
         return True

@@ -34,6 +34,8 @@ class HandheldNode(RadioNode, EndpointNode):
     def handle_membership_change(self, now_s: float) -> None:
         super().handle_membership_change(now_s)
         self.messenger.broadcasts.retry_unverified_payloads(now_s)
+        if not self.messenger.broadcasts.unverified_payloads:
+            self.updater.end_expedited_update()
 
     def get_timer(self) -> float:
         radio_timer_s, messenger_timer_s = super().get_timer(), self.messenger.get_timer()

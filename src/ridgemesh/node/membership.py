@@ -35,11 +35,13 @@ class Membership:
     # False until a peer says whether the district still uses keys before the provisioned `district_key`.
     is_key_age_known: bool = True
     is_revoked: bool = False
+    # A later district key that a relay has pushed. It is not stored, and only decrypts group traffic.
+    previewed_key: bytes = field(default=b"", repr=False)
 
     @property
     def group_key(self) -> bytes:
         """The key of group traffic. Relays lack `group_secret`; revoked members lack `district_key`."""
-        return self.list_group_keys()[0]
+        return self._derive_group_key(self.district_key)
 
     def get_confidential_group_key(self) -> bytes | None:
         """Return `group_key`, or None while a revoked member may hold it."""
@@ -49,10 +51,14 @@ class Membership:
         return None if is_exposed else self.group_key
 
     def list_group_keys(self) -> list[bytes]:
-        """Return the keys to try on received group traffic, starting with `group_key`."""
+        """Return the keys to try on received group traffic, newest first."""
+        return [
+            self._derive_group_key(key) for key in (self.previewed_key, *self.list_district_keys()) if key
+        ]
+
+    def _derive_group_key(self, district_key: bytes) -> bytes:
         assert self.group_secret, "only handhelds and coordinators have a group key"
-        keys = self.list_district_keys()
-        return [hmac.digest(self.group_secret, b"ridgemesh group key 1" + key, "sha256") for key in keys]
+        return hmac.digest(self.group_secret, b"ridgemesh group key 1" + district_key, "sha256")
 
     def list_district_keys(self) -> list[bytes]:
         """Return the accepted keys, newest first."""

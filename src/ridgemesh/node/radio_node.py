@@ -39,7 +39,7 @@ class RadioNode(Node):
         context = self.context
         assert context.modem is not None
         self._radio_updates = RadioDistributor(
-            context, self.updater, lambda: self.radio.congestion_level, now_s
+            context, self.updater, lambda: self.radio.congestion_level, self._list_cell_members, now_s
         )
         radio = RadioNetwork(
             role=context.role,
@@ -59,6 +59,9 @@ class RadioNode(Node):
         )
         radio.set_district_keys(self.updater.list_district_keys())
         return radio
+
+    def _list_cell_members(self) -> list[int]:
+        return [handheld for handheld, next_hop in self.radio.list_routes() if next_hop == handheld]
 
     def handle_membership_change(self, now_s: float) -> None:
         self._radio_updates.handle_membership_change(now_s)

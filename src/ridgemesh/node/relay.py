@@ -34,6 +34,13 @@ class RouterNode(RadioNode):
         self._broadcaster.handle_timer(now_s)
         super().handle_timer(now_s)
 
+    def start_broadcast(self, payload: bytes, now_s: float) -> bool:
+        """Return False unless a route leads to a member of the group in `payload`."""
+        is_started = self._broadcaster.start_broadcast(payload, now_s)
+        if is_started:
+            self._radio_updates.handle_broadcast(now_s)
+        return is_started
+
     def _observe_neighbors(self, now_s: float) -> None:
         silent_children = self._neighbors.observe_neighbors(
             self.radio.list_neighbors(now_s), lambda relay: len(self.radio.list_route(relay)) == 2, now_s
@@ -56,7 +63,7 @@ class RouterNode(RadioNode):
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         if packet.kind is PacketKind.GROUP:
-            self._broadcaster.start_broadcast(packet.payload, now_s)
+            self.start_broadcast(packet.payload, now_s)
         elif packet.kind is PacketKind.HEALTH:
             self._answer_probe(packet.payload, now_s)
         return True

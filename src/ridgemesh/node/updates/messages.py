@@ -5,11 +5,13 @@ from enum import IntEnum
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.identity import KEY_BYTES
 from ridgemesh.crypto.roster import FINGERPRINT_BYTES
 
 NONCE_BYTES = 4
 REQUEST = struct.Struct(f">B{NONCE_BYTES}s")  # offset in the next update, nonce
 CHUNK_HEADER = struct.Struct(">HBB")  # number of the resulting roster, offset, size of the whole update
+PREVIEW = struct.Struct(f">H{KEY_BYTES}s")  # handheld, masked key
 # The requester's roster number, and its fingerprint in the sender's history. An abandonment may follow.
 CONFLICT_HEADER = struct.Struct(f">H{FINGERPRINT_BYTES}s")
 
@@ -24,6 +26,7 @@ class MessageType(IntEnum):
     CONFLICT = 4
     REPORTS = 5
     PROBE = 6
+    KEY_PREVIEW = 7
 
 
 class UpdateMessage(NamedTuple):
@@ -43,6 +46,7 @@ def parse_message(data: bytes) -> UpdateMessage:
     if (
         payload_bytes < 0
         or (data[0] == MessageType.REQUEST and payload_bytes != REQUEST.size)
+        or (data[0] == MessageType.KEY_PREVIEW and payload_bytes % PREVIEW.size)
         or (data[0] == MessageType.CONFLICT and payload_bytes < CONFLICT_HEADER.size)
     ):
         raise MalformedPacketError(f"update message has an invalid size of {len(data)} bytes")

@@ -11,6 +11,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
+from ridgemesh.node.updates.key_preview import KeyPreviewer
 from ridgemesh.node.updates.messages import MessageType, UpdateMessage, parse_message
 from ridgemesh.node.updates.updater import KEY_SWITCH_AGE_S, MembershipUpdater
 from ridgemesh.radio.clock import compute_time_scale
@@ -58,11 +59,13 @@ class RadioDistributor:
         context: NodeContext,
         updater: MembershipUpdater,
         get_congestion_level: Callable[[], float],
+        list_cell_members: Callable[[], list[int]],
         now_s: float,
     ) -> None:
         self.due_s = math.inf
         self._get_congestion_level = get_congestion_level
         self._updater = updater
+        self._previewer = KeyPreviewer(updater, list_cell_members, self._draw_delay_s)
         self._membership = updater.membership
         self._random = context.random
         self._parameters = context.radio_parameters
@@ -93,6 +96,8 @@ class RadioDistributor:
                 self._response_allowed_s = now_s + airtime_s / _RESPONSE_AIRTIME_SHARE
         elif self._request_due_s <= now_s:
             target, message = self._server, self._take_request(now_s)
+        elif self._previewer.due_s <= now_s < self._advertisement_due_s:
+            target, message = _NO_ADDRESS, self._previewer.take_message(now_s)
         elif self._reports_due_s <= now_s:
             target, message = _NO_ADDRESS, self._take_reports(now_s)
         else:
@@ -129,9 +134,14 @@ class RadioDistributor:
         self._update_due_time()
 
     def _yield_to_routers(self, sender: int, target: int, message: UpdateMessage, now_s: float) -> None:
-        """Delay expedited requests while relays fetch a version, because their subtrees wait for it."""
+        """Delay expedited requests while relays fetch a version for their subtrees, or send previews."""
         roles = map(self._membership.roster.get_role, (sender, target))
-        if message.version > self._newest_version or all(role in ROUTER_ROLES for role in roles):
+        is_preview = message.message_type == MessageType.KEY_PREVIEW
+        if (
+            is_preview
+            or message.version > self._newest_version
+            or all(role in ROUTER_ROLES for role in roles)
+        ):
             self._newest_version = max(self._newest_version, message.version)
             self._router_priority_end_s = now_s + _ROUTER_PRIORITY_S * self._time_scale
         if now_s < self._updater.expedited_until_s and self._request_due_s < self._router_priority_end_s:
@@ -146,6 +156,10 @@ class RadioDistributor:
             due_s = max(now_s + delay_s, self._trigger_allowed_s)
             self._advertisement_due_s = min(self._advertisement_due_s, due_s)
             self._update_due_time()
+
+    def handle_broadcast(self, now_s: float) -> None:
+        self._previewer.handle_broadcast(now_s)
+        self._update_due_time()
 
     def handle_own_address_frame(self, now_s: float) -> None:
         """Handle a fresh, authenticated frame that has this node's address but came from another radio."""
@@ -210,6 +224,10 @@ class RadioDistributor:
         is_usable = is_addressed or message.message_type == MessageType.UPDATE_CHUNK
         if is_usable and updater.receive_response(sender, message, now_s):
             self._request_count, self._request_due_s = 0, math.inf
+        if message.message_type == MessageType.KEY_PREVIEW and updater.receive_preview(
+            sender, message, now_s
+        ):
+            self._request_count, self._request_due_s = 0, math.inf
         if not updater.is_behind(message):
             self._server, self._request_due_s, self._is_key_obsolete = _NO_ADDRESS, math.inf, False
             return
@@ -250,6 +268,8 @@ class RadioDistributor:
         return self._updater.create_message(MessageType.ADVERTISEMENT, payload)
 
     def handle_membership_change(self, now_s: float) -> None:
+        self._previewer.schedule_previews(now_s)
+        self._update_due_time()
         if now_s < self._updater.expedited_until_s and self._request_due_s < math.inf:
             start_s = max(now_s, self._router_priority_end_s)
             due_s = start_s + self._draw_delay_s(0, _EXPEDITED_WINDOW_S) + self._draw_request_backoff_s()
@@ -287,7 +307,11 @@ class RadioDistributor:
 
     def _update_due_time(self) -> None:
         self.due_s = min(
-            self._advertisement_due_s, self._request_due_s, self._response_due_s, self._reports_due_s
+            self._advertisement_due_s,
+            self._request_due_s,
+            self._response_due_s,
+            self._reports_due_s,
+            self._previewer.due_s,
         )
 
     def _encode_frame(self, target: int, message: UpdateMessage) -> bytes:

@@ -3,11 +3,12 @@
 import hmac
 import math
 import struct
+from collections.abc import Iterable
 from typing import Any, Protocol
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
-from ridgemesh.crypto.key_chain import KeyGrant, derive_earlier_key, unwrap_grant, wrap_grant
+from ridgemesh.crypto.key_chain import KeyGrant, derive_earlier_key, mask_key, unwrap_grant, wrap_grant
 from ridgemesh.crypto.roster_changes import (
     UPDATE_BYTES_MAX,
     apply_update,
@@ -21,6 +22,7 @@ from ridgemesh.node.updates.messages import (
     CHUNK_HEADER,
     CONFLICT_HEADER,
     NONCE_BYTES,
+    PREVIEW,
     REQUEST,
     MessageType,
     UpdateMessage,
@@ -103,6 +105,12 @@ class MembershipUpdater:
         if not was_expedited:
             self._handle_change(now_s)
 
+    def end_expedited_update(self) -> None:
+        self.expedited_until_s = -math.inf
+
+    def get_key_age_s(self, now_s: float) -> float:
+        return now_s - self._key_published_s
+
     def is_behind(self, message: UpdateMessage) -> bool:
         return message.version > self.version and not self.is_excluded
 
@@ -135,10 +143,36 @@ class MembershipUpdater:
         member = membership.roster.get_member(requester)
         if member is None or request.version >= self.version:
             return None
-        age_s = min(round(now_s - self._key_published_s), KEY_RETIREMENT_AGE_S)
+        age_s = min(round(self.get_key_age_s(now_s)), KEY_RETIREMENT_AGE_S)
         grant = KeyGrant(membership.district_key, membership.key_epoch, membership.base_epoch, age_s)
         payload = wrap_grant(self.identity, member.public_key, grant, nonce)
         return self.create_message(MessageType.KEY_GRANT, payload)
+
+    def create_preview(self, handhelds: Iterable[int]) -> UpdateMessage:
+        """Return the newest key, masked for each of `handhelds` that is not revoked."""
+        key, epoch = self.membership.district_key, self.membership.key_epoch
+        members = filter(None, map(self.membership.roster.get_member, handhelds))
+        items = (
+            PREVIEW.pack(m.short_address, mask_key(key, epoch, self.identity, m.public_key)) for m in members
+        )
+        return self.create_message(MessageType.KEY_PREVIEW, b"".join(items))
+
+    def receive_preview(self, sender: int, message: UpdateMessage, now_s: float) -> bool:
+        """Return whether `message` has a new key for this node.
+
+        It could be a replay, so the key's age is unknown, and only a grant changes the keys of the radio.
+        """
+        membership, epoch = self.membership, message.version[1]
+        masked_key = dict(PREVIEW.iter_unpack(message.payload)).get(membership.short_address)
+        member, epoch_count = membership.roster.get_member(sender), epoch - membership.key_epoch
+        if not (masked_key and member and 0 < epoch_count <= _OLD_KEY_COUNT_MAX):
+            return False
+        key = mask_key(masked_key, epoch, self.identity, member.public_key)
+        if key == membership.previewed_key or derive_earlier_key(key, epoch_count) != membership.district_key:
+            return False
+        membership.previewed_key = key
+        self._handle_change(now_s)
+        return True
 
     def handle_forked_peer(self, peer: int, message: UpdateMessage, now_s: float) -> None:
         """Raise the alert for a `message` that `is_forked`, unless `create_response` can repair the peer."""
@@ -286,7 +320,7 @@ class MembershipUpdater:
         self._save_key(grant.key, grant.epoch, base_epoch)
         membership.district_key, membership.key_epoch = grant.key, grant.epoch
         membership.base_epoch = self.send_epoch = base_epoch
-        membership.is_key_age_known = True
+        membership.is_key_age_known, membership.previewed_key = True, b""
         self._key_published_s = now_s - grant.age_s
         self._key_timer_s = self._key_published_s + KEY_SWITCH_AGE_S
         self._handle_change(now_s)
