@@ -8,10 +8,9 @@ from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import quote, urlencode, urlsplit
 
 from ridgemesh.crypto.roster import Member
-from ridgemesh.daemon.feeds.sources import FeedArbiter, MemberPositions
+from ridgemesh.daemon.feeds.sources import POLL_INTERVAL_S, FeedArbiter, MemberPositions
 from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.store.positions import Position
 
 CALTOPO_FIX_AGE_MAX_S = 180

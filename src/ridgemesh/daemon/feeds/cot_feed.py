@@ -13,7 +13,7 @@ from pathlib import Path
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.feeds.cot import STALE_AFTER_S, encode_alert, encode_marker, encode_position
-from ridgemesh.daemon.feeds.sources import FeedArbiter, MemberPositions
+from ridgemesh.daemon.feeds.sources import POLL_INTERVAL_S, FeedArbiter, MemberPositions
 from ridgemesh.daemon.feeds.tls import create_cot_context
 from ridgemesh.daemon.reconnect import Reconnector, Streams, open_tcp_streams
 from ridgemesh.daemon.tasks import wait_for_first
@@ -21,7 +21,6 @@ from ridgemesh.incident.markers import MARKER_LIFETIME_S, list_markers
 from ridgemesh.incident.sos import SosAlert, SosService
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import InboxMessage, get_notice
-from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.node.config import NodeConfig, parse_tcp_address
 
 COT_REFRESH_INTERVAL_S = 60
