@@ -2,17 +2,20 @@
 
 from collections import Counter
 from random import Random
+from unittest.mock import patch
 
 import pytest
 from support.membership import revoke_node
 from support.simulation import call_node, create_chain, create_simulation
 
+from ridgemesh.core.errors import StorageError
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, get_notice
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.conversations import list_conversation_messages
 from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.coordinator import CoordinatorNode
 
 LONG_TEXT = Random(1).randbytes(300).hex()
@@ -41,6 +44,22 @@ def list_orders(handheld):
 def get_alert_states(node):
     alerts = SosService(node.node.messenger).list_alerts()
     return {get_notice(alert.message).notice_id: alert.state for alert in alerts}
+
+
+def test_order_that_expires_during_a_restart_is_not_sent_while_its_failure_cannot_be_saved():
+    simulation = create_district(coordinator_count=1)
+    (author,), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(handheld)
+    order = send_order(author, handheld, "Leave the slope", expiry_s=5)
+    simulation.crash_node(author)
+    simulation.restart_node(handheld)
+    simulation.advance_time(60)
+    with patch.object(MessageStore, "mark_failed", side_effect=StorageError("disk is full")):
+        simulation.restart_node(author)
+        simulation.advance_time(60)
+        assert (author.get_status(order.message_id), count_attempts(author)) == ("pending", 0)
+    simulation.advance_time(30)
+    assert (author.get_status(order.message_id), list_orders(handheld)) == ("failed", [])
 
 
 @pytest.mark.parametrize("text", ["Leave the slope", LONG_TEXT], ids=["short", "fragmented"])

@@ -95,10 +95,7 @@ class Outbox:
         if entry is None or entry.is_standby == is_standby:
             return
         if is_standby:
-            self._detach_entry(entry, now_s)
-            self._repairs.remove_repair(entry.message.recipient, message_id)
-            self._isolate_entry(entry, PendingReason.STANDBY)
-            entry.first_sent_at_s = None
+            self._suspend_entry(entry, PendingReason.STANDBY, now_s)
         else:
             heapq.heappush(self._expiry_heap, (entry.expiry_s, message_id))
             self._release_entry(entry, now_s)
@@ -236,6 +233,13 @@ class Outbox:
             self._repairs.timer_s,
             *(entry.deadline_s for entry in self._in_flight.values()),
         )
+
+    def _suspend_entry(self, entry: OutboxEntry, reason: PendingReason, now_s: float) -> None:
+        """End the attempt of `entry`, and start no other."""
+        self._detach_entry(entry, now_s)
+        self._repairs.remove_repair(entry.message.recipient, entry.message.message_id)
+        self._isolate_entry(entry, reason)
+        entry.first_sent_at_s = None
 
     def _isolate_entry(self, entry: OutboxEntry, reason: PendingReason) -> None:
         """Give the detached `entry` a flow outside `_flows`."""
@@ -410,6 +414,7 @@ class Outbox:
         except StorageError:
             for message_id in message_ids:
                 heapq.heappush(heap, (now_s + STORAGE_RETRY_S, message_id))
+                self._suspend_entry(self._entries[message_id], PendingReason.QUEUED, now_s)
             return
         for message in messages:
             self.end_message(message, now_s)
