@@ -1,17 +1,19 @@
 """Builds and seals outgoing frames, and authenticates incoming ones."""
 
+import math
 from typing import Protocol
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.builder import select_entries
+from ridgemesh.radio.link.builder import has_starved_entry, select_entries
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.wire.authentication import FrameAuthenticator, Freshness
 from ridgemesh.radio.wire.frame import (
+    CONFIRMATION_REQUEST,
     FRAME_OVERHEAD_BYTES,
     SEQUENCE_MODULUS,
     TAG_BYTES,
@@ -25,6 +27,8 @@ from ridgemesh.radio.wire.frame import (
 from ridgemesh.radio.wire.routing_items import encode_beacon, encode_solicitation
 
 _RESERVED_BYTES = 4  # A next hop, and padding.
+_CONFIRMATION_LIFETIME_S = 20.0  # By then another handheld has usually confirmed a later frame.
+_UPDATE_INTERVAL_MAX_S = 600.0  # Starved packets cannot delay a revocation for ever.
 
 
 class UpdateDistributor(Protocol):
@@ -62,6 +66,8 @@ class Transceiver:
         self._updates = updates
         self.sent_count = self.received_count = self.rejected_count = self.own_address_count = 0
         self.other_version_count = 0
+        self._confirmation_id, self._confirmation_expiry_s = b"", -math.inf
+        self._update_sent_s = -math.inf
         self._own_frames_known_s = (
             now_s + authenticator.lifetime_s
         )  # Those of the previous boot have expired.
@@ -77,8 +83,12 @@ class Transceiver:
         return self._updates.due_s if self._updates and self._updates.due_s < due_s else due_s
 
     def take_standalone_frame(self, now_s: float) -> bytes | None:
-        if self._updates and self._updates.due_s <= now_s and (frame := self._updates.take_frame(now_s)):
-            return frame
+        if self._updates and self._updates.due_s <= now_s:
+            is_recent = now_s < self._update_sent_s + _UPDATE_INTERVAL_MAX_S * self._context.time_scale
+            is_deferred = is_recent and has_starved_entry(self._context, self._link, now_s)
+            if not is_deferred and (frame := self._updates.take_frame(now_s)):
+                self._update_sent_s = now_s
+                return frame
         router = self._router
         if now_s < max(router.solicitor.due_s, router.budget.ready_s):
             return None
@@ -89,12 +99,13 @@ class Transceiver:
         router.budget.charge_item(len(frame), now_s)
         return frame
 
-    def build_frame(self, limit_bytes: int, congestion_level: float, now_s: float) -> tuple[bytes, Frame]:
+    def build_frame(
+        self, limit_bytes: int, congestion_level: float, needs_confirmation: bool, now_s: float
+    ) -> tuple[bytes, Frame]:
         """Return the next frame and its fields. Its packets are then in the modem."""
         router, link = self._router, self._link
-        frame = Frame(
-            self._context.own_address, (), link.feedback.list_acks(now_s), link.feedback.list_indications()
-        )
+        acks = self._list_acks(needs_confirmation, now_s)
+        frame = Frame(self._context.own_address, (), acks, link.feedback.list_indications())
         if isinstance(router, HandheldRouter):
             kinds = {entry.kind for entry in link.queue.list_entries()}
             router.select_relay(now_s, PacketKind.FRAGMENT in kinds)
@@ -124,6 +135,15 @@ class Transceiver:
         self.sent_count += 1
         return data, frame
 
+    def _list_acks(self, needs_confirmation: bool, now_s: float) -> list[bytes]:
+        acks = self._link.feedback.list_acks(now_s)
+        if needs_confirmation and isinstance(self._router, RelayRouter):
+            acks.append(CONFIRMATION_REQUEST)
+        if now_s < self._confirmation_expiry_s and self._confirmation_id not in acks:
+            acks.append(self._confirmation_id)
+        self._confirmation_expiry_s = -math.inf
+        return acks
+
     def _seal_frame(self, frame: Frame, now_s: float) -> bytes:
         """A handheld's frames have no sequence number, so a retry that would look like a replay is padded."""
         authenticator = self._authenticator
@@ -147,6 +167,11 @@ class Transceiver:
         frame = self._authenticate_frame(data, margin_db, now_s)
         if frame is None:
             self.other_version_count += self._authenticator.is_other_version(data)
+        elif CONFIRMATION_REQUEST in frame.acks and frame.sender == self._router.parent:
+            # An ack also means that the packets were taken, which a relay cannot promise.
+            if isinstance(self._router, HandheldRouter):
+                self._confirmation_id = frame.frame_id
+                self._confirmation_expiry_s = now_s + _CONFIRMATION_LIFETIME_S * self._context.time_scale
         return frame
 
     def _authenticate_frame(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:

@@ -7,8 +7,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.access.modem import Modem
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.layer import LinkLayer, needs_ack
-from ridgemesh.radio.link.queue import EntryState
+from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.transceiver import Transceiver
 from ridgemesh.radio.wire.frame import Frame
 from ridgemesh.radio.wire.routing_items import FULL_LEVEL
@@ -83,15 +82,13 @@ class ChannelAccess:
             if now_s < self.get_timer():
                 return None
             level = FULL_LEVEL if is_full else self._congestion.get_level(now_s)
-            data, frame = self._transceiver.build_frame(limit_bytes, level, now_s)
+            needs_confirmation = self._modem.needs_confirmation(now_s)
+            data, frame = self._transceiver.build_frame(limit_bytes, level, needs_confirmation, now_s)
             if frame.hops:
                 self._has_sent_packets = True
                 self._record_own_attempt(frame, now_s)
         persistence = _DENSE_PERSISTENCE if is_dense and not self._is_handheld else _PERSISTENCE
-        expects_ack = any(map(needs_ack, self._link.list_entries(EntryState.IN_MODEM)))
-        self._modem.transmit_frame(
-            data, round(256 * persistence) - 1, self._congestion.get_level(now_s), expects_ack, now_s
-        )
+        self._modem.transmit_frame(data, round(256 * persistence) - 1, now_s)
         return data
 
     def _take_turn(self, now_s: float) -> bool:

@@ -1,9 +1,9 @@
 """The frames that are in the modem, and when they have left.
 
 Without READY, the node estimates that time from the frames that it receives. Collided frames also keep the
-modem from transmitting, but never reach the host, so under congestion the estimate can be a minute early.
-There the acknowledgements clock the node: the modem's queue is FIFO, so each one confirms its frame and all
-earlier ones, and the wait doubles with each unconfirmed frame. journal/modem-backlog.md has the measurements.
+modem from transmitting, but never reach the host, so the estimate can be a minute early.
+So a frame counts as queued until a neighbor acknowledges it or a later one, or until it is old, and a sliding
+window limits such frames. journal/modem-backlog.md has the measurements.
 """
 
 import math
@@ -17,13 +17,11 @@ from ridgemesh.radio.wire.frame import get_frame_id
 _SENSE_SLOT_MARGIN_S = 0.01
 _READY_TIMEOUT_S = 15.0
 _ACCESS_DELAY_ESTIMATE_S = 0.2  # Of a clear channel, for a modem that sends no READY.
-_UNCONFIRMED_COUNT_MAX = 7  # A TNC drops what exceeds its queue of 8 frames.
+_UNCONFIRMED_COUNT_MAX = 8  # A TNC drops what exceeds its queue of 8 frames.
 _UNCONFIRMED_FREE_COUNT = 2  # Acknowledgements are delayed, and some frames get none.
-_CONFIRMATION_TIMEOUT_MAX_S = 40.0
-# A cell that only gets proofs confirms nothing. Each unconfirmed frame that expects an ack doubles this.
-_UNCONFIRMABLE_DELAY_MAX_S = 4.0
-_UNCONGESTED_LEVEL = 1.0
-_CONGESTED_LEVEL = 4.0
+# The queue cannot overflow unless a frame waits longer. A node that nobody answers sends 8 frames in this time.
+_CONFIRMATION_TIMEOUT_S = 90.0
+_REQUEST_LEAD_COUNT = 2  # A node asks for confirmation this many frames before the window would delay it.
 
 
 class Modem:
@@ -36,10 +34,8 @@ class Modem:
         self._persistence: int | None = None
         self._reports_ready = False
         self._airtime_share, self._sent_s = 0.0, -math.inf
-        self._unconfirmed_ids: tuple[bytes, ...] = ()  # The newest first.
+        self._unconfirmed_frames: tuple[tuple[bytes, float], ...] = ()  # Ids and times, the newest first.
         self._estimated_end_s = math.inf
-        self._expects_acks: tuple[bool, ...] = ()  # For the last frames, the newest first.
-        self._congestion_share = 0.0
         self.timeout_s = math.inf  # Finite while a frame is in the modem.
         self.airtime_s = 0.0
 
@@ -47,9 +43,11 @@ class Modem:
         """Return the size that a frame may have now, which is 0 if the duty cycle forbids one."""
         return self.limiter.request_frame_bytes(now_s) if self.limiter else self._context.parameters.mtu_bytes
 
-    def transmit_frame(
-        self, frame: bytes, persistence: int, congestion_level: float, expects_ack: bool, now_s: float
-    ) -> None:
+    def needs_confirmation(self, now_s: float) -> bool:
+        """Return whether the next frame should ask the handhelds in range to acknowledge it."""
+        return now_s < self._compute_window_end_s(_REQUEST_LEAD_COUNT)
+
+    def transmit_frame(self, frame: bytes, persistence: int, now_s: float) -> None:
         parameters = self._context.parameters
         if persistence != self._persistence:
             self._persistence = persistence
@@ -67,10 +65,8 @@ class Modem:
         self._airtime_share, self._sent_s = self._airtime_share + airtime_s / CSMA_AIRTIME_WINDOW_S, now_s
         self._estimated_end_s = min(now_s + delay_s, self._estimated_end_s) + airtime_s
         if not self._reports_ready:
-            self._unconfirmed_ids = (get_frame_id(frame), *self._unconfirmed_ids)[:_UNCONFIRMED_COUNT_MAX]
-        share = (congestion_level - _UNCONGESTED_LEVEL) / (_CONGESTED_LEVEL - _UNCONGESTED_LEVEL)
-        self._congestion_share = min(max(share, 0.0), 1.0) ** 2
-        self._expects_acks = (expects_ack, *self._expects_acks)[:_UNCONFIRMED_COUNT_MAX]
+            frames = (get_frame_id(frame), now_s), *self._unconfirmed_frames
+            self._unconfirmed_frames = frames[:_UNCONFIRMED_COUNT_MAX]
         self._update_timeout()
         self._port.transmit_frame(frame)
 
@@ -78,27 +74,35 @@ class Modem:
         """Without READY, allow for the time in which a received frame kept the modem from transmitting."""
         if not self._reports_ready:
             self._estimated_end_s += airtime_s
-            self.timeout_s += airtime_s
+            self.timeout_s = max(self.timeout_s, self._estimated_end_s)
 
     def confirm_frames(self, acks: Sequence[bytes], now_s: float) -> None:
         """Note that this node's frames with ids in `acks`, and all earlier ones, have left the modem."""
-        for index, frame_id in enumerate(self._unconfirmed_ids):
+        for index, (frame_id, _) in enumerate(self._unconfirmed_frames):
             if frame_id in acks:
-                self._unconfirmed_ids = self._unconfirmed_ids[:index]
+                self._unconfirmed_frames = self._unconfirmed_frames[:index]
                 if index == 0 and self.timeout_s < math.inf:
                     self._estimated_end_s = now_s
                 self._update_timeout()
                 return
 
     def _update_timeout(self) -> None:
-        self.timeout_s = self._estimated_end_s
-        if (frame_count := len(self._unconfirmed_ids)) > _UNCONFIRMED_FREE_COUNT:
-            delay_s = _CONFIRMATION_TIMEOUT_MAX_S * math.exp2(frame_count - _UNCONFIRMED_COUNT_MAX)
-            delay_s = min(delay_s, _UNCONFIRMABLE_DELAY_MAX_S * 2 ** sum(self._expects_acks[:frame_count]))
-            self.timeout_s += delay_s * self._congestion_share * self._context.time_scale
+        self.timeout_s = max(self._estimated_end_s, self._compute_window_end_s(0))
+
+    def _compute_window_end_s(self, extra_count: int) -> float:
+        """Return when the window admits another frame, if `extra_count` more were unconfirmed.
+
+        The time that the newest frames must span grows with the square of their count. A short burst
+        therefore passes, and the wait for a full window is spread over its frames.
+        """
+        end_s, timeout_s = -math.inf, _CONFIRMATION_TIMEOUT_S * self._context.time_scale
+        for count, (_, sent_s) in enumerate(self._unconfirmed_frames, 1 + extra_count):
+            share = (count - _UNCONFIRMED_FREE_COUNT) / (_UNCONFIRMED_COUNT_MAX - _UNCONFIRMED_FREE_COUNT)
+            end_s = max(end_s, sent_s + timeout_s * min(max(share, 0), 1) ** 2)
+        return end_s
 
     def finish_frame(self, is_reported: bool) -> None:
         """Handle READY, or the end of the wait for it."""
         self.timeout_s = self._estimated_end_s = math.inf
         if is_reported:
-            self._reports_ready, self._unconfirmed_ids = True, ()
+            self._reports_ready, self._unconfirmed_frames = True, ()

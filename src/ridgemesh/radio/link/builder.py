@@ -10,6 +10,17 @@ from ridgemesh.radio.wire.frame import encode_hop
 
 _PAYLOAD_BYTES_MAX = 140  # A longer frame saves little, and a hidden node is more likely to break it.
 _OVERDUE_AGE_S = 60.0
+_STARVED_AGE_S = 120.0  # The node gets too few frames, usually because of its duty cycle.
+
+
+def _is_starved(context: RadioContext, entry: QueueEntry, now_s: float) -> bool:
+    age_max_s = _STARVED_AGE_S * context.time_scale
+    return entry.is_unsent_downward and compute_age_s(entry.queued_stamp, now_s) > age_max_s
+
+
+def has_starved_entry(context: RadioContext, link: LinkLayer, now_s: float) -> bool:
+    """Return whether a downward packet has waited so long that the next frame must be used for it."""
+    return any(_is_starved(context, entry, now_s) for entry in link.list_sendable_entries(now_s))
 
 
 def _rank_with_age(entry: QueueEntry, age_max_s: float, now_s: float) -> tuple[int, float]:
@@ -49,7 +60,9 @@ def select_entries(context: RadioContext, link: LinkLayer, room_bytes: int, now_
         size_bytes = len(encode_hop(link.queue.read_hop(entry), context.own_address, is_handheld, True))
         limit_bytes = min(room_bytes, _PAYLOAD_BYTES_MAX) if selected_entries else room_bytes
         nodes = answering_nodes | {entry.next_hop} if needs_ack(entry) else answering_nodes
-        if used_bytes + size_bytes <= limit_bytes and len(nodes) <= 1:  # Two answers would collide.
+        # Two answers may collide, but a starved node cannot afford a frame for each.
+        may_join = len(nodes) <= 1 or (entry.is_unsent_downward and _is_starved(context, entries[0], now_s))
+        if used_bytes + size_bytes <= limit_bytes and may_join:
             selected_entries.append(entry)
             used_bytes, answering_nodes = used_bytes + size_bytes, nodes
     return selected_entries
