@@ -102,7 +102,7 @@ def test_drops_in_the_first_minute_after_a_restart(monkeypatch):
 
 def test_deferrals_at_an_empty_queue(monkeypatch):
     simulation = create_contacted_simulation()
-    monkeypatch.setattr(RadioBacklog, "must_defer", lambda self, packet: True)
+    monkeypatch.setattr(RadioBacklog, "must_defer", lambda self, packet, is_from_coordinator: True)
     assert "dropped a reply" in exchange_after_restart(simulation)[0]
 
 

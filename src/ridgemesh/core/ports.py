@@ -78,6 +78,10 @@ class RadioParameters:
             airtime_s += (packet_count - 1) * self.lora.compute_payload_s(LORA_PACKET_BYTES_MAX)
         return airtime_s
 
+    def get_drain_time_s(self, size_bytes: int) -> float:
+        """Return the least time in which the duty cycle lets a node transmit a backlog of `size_bytes`."""
+        return 8 * size_bytes / self.bitrate_bps * (100 / self.duty_cycle_percent)
+
     def find_frame_bytes(self, airtime_s: float) -> int:
         """Return the size of the longest frame, up to `mtu_bytes`, that lasts at most `airtime_s`, or 0."""
         return bisect_right(range(1, self.mtu_bytes + 1), airtime_s, key=self.get_airtime_s)

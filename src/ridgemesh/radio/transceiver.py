@@ -167,11 +167,13 @@ class Transceiver:
         frame = self._authenticate_frame(data, margin_db, now_s)
         if frame is None:
             self.other_version_count += self._authenticator.is_other_version(data)
-        elif CONFIRMATION_REQUEST in frame.acks and frame.sender == self._router.parent:
-            # An ack also means that the packets were taken, which a relay cannot promise.
-            if isinstance(self._router, HandheldRouter):
-                self._confirmation_id = frame.frame_id
-                self._confirmation_expiry_s = now_s + _CONFIRMATION_LIFETIME_S * self._context.time_scale
+        elif (
+            CONFIRMATION_REQUEST in frame.acks
+            and frame.sender == self._router.parent
+            and self._context.role is Role.HANDHELD  # A relay's ack would mean that it took the packets.
+        ):
+            self._confirmation_id = frame.frame_id
+            self._confirmation_expiry_s = now_s + _CONFIRMATION_LIFETIME_S * self._context.time_scale
         return frame
 
     def _authenticate_frame(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:

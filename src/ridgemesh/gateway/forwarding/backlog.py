@@ -12,7 +12,7 @@ from zlib import crc32
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import Packet, PacketKind
-from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES, Attachments
+from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES, DRAIN_TIME_MAX_S, Attachments
 from ridgemesh.gateway.peers.messages import RETRY_DELAY_MAX_S
 from ridgemesh.radio.wire.proofs import list_recipients
 
@@ -21,7 +21,6 @@ _LONG_MESSAGE_BYTES_MIN = 128
 # Neither long texts nor one busy sender can fill the queue ahead of others' messages.
 _CLASS_BACKLOG_BYTES = 400
 _PROOF_BACKLOG_BYTES = 1900  # Proofs wait later than messages, because a late one causes a retry.
-_DRAIN_TIME_MAX_S = 160  # Under a low duty cycle or bit rate, this is reached before the limits in bytes.
 _REFUSAL_COUNT = 16
 _REFUSAL = struct.Struct(">IH")  # CRC-32 of the backbone packet's body, queued bytes
 
@@ -35,12 +34,15 @@ class RadioBacklog:
         self._refusals = arena.allocate_buffer("refusals", self.STATE_BYTES)
         self._refusal_count = 0
 
-    def must_defer(self, packet: Packet) -> bool:
-        """Return whether a coordinator should keep `packet` although the queue could hold it."""
+    def must_defer(self, packet: Packet, is_from_coordinator: bool) -> bool:
+        """Return whether the sender should keep `packet` although the queue could hold it."""
         if packet.is_emergency:
             return False
-        if self.compute_retry_delay_s() > _DRAIN_TIME_MAX_S:
+        if self.compute_retry_delay_s() > DRAIN_TIME_MAX_S:
             return True
+        # A gateway has little room for copies, and its packet has already cost the airtime to get there.
+        if not is_from_coordinator:
+            return False
         if packet.kind == PacketKind.PROOF:
             return self._attachments.radio.queued_bytes > _PROOF_BACKLOG_BYTES
         if self._attachments.is_radio_congested():
@@ -54,12 +56,13 @@ class RadioBacklog:
 
     def compute_retry_delay_s(self) -> int:
         """Return the least time in which the duty cycle lets the radio transmit the backlog."""
-        airtime_s = 8 * self._attachments.radio.queued_bytes / self._parameters.bitrate_bps
-        return min(math.ceil(airtime_s * (100 / self._parameters.duty_cycle_percent)), RETRY_DELAY_MAX_S)
+        drain_time_s = self._parameters.get_drain_time_s(self._attachments.radio.queued_bytes)
+        return min(math.ceil(drain_time_s), RETRY_DELAY_MAX_S)
 
     def record_refusal(self, body: bytes) -> None:
         """Record that an outsider's packet with `body` was dropped, if the queue may be the cause."""
-        if (queued_bytes := self._attachments.radio.queued_bytes) > CONGESTED_BACKLOG_BYTES:
+        queued_bytes = self._attachments.radio.queued_bytes
+        if queued_bytes > CONGESTED_BACKLOG_BYTES or self.compute_retry_delay_s() > DRAIN_TIME_MAX_S:
             offset = self._refusal_count % _REFUSAL_COUNT * _REFUSAL.size
             _REFUSAL.pack_into(self._refusals, offset, crc32(body), queued_bytes)
             self._refusal_count += 1

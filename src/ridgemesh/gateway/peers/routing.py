@@ -124,10 +124,8 @@ class DeliveryRouter:
         if packet.kind == PacketKind.PROOF and not delivery.flags & DeliveryFlag.ALTERNATIVE:
             packet = packet._replace(source=UPLINK_ADDRESS)  # The handheld knows who has to sign it.
         if delivery.delivery_id not in accepted_ids:
-            # A gateway has little room for copies, and its packet has already cost the airtime to get there.
-            if self._channel.roster.get_role(
-                delivery.origin
-            ) is Role.COORDINATOR and self._backlog.must_defer(packet):
+            is_from_coordinator = self._channel.roster.get_role(delivery.origin) is Role.COORDINATOR
+            if self._backlog.must_defer(packet, is_from_coordinator):
                 is_queued = False
             elif packet.kind == PacketKind.PROOF and (share := parse_signed_share(packet.payload)):
                 is_queued = self._aggregator.send_share(packet.destination, share, packet.is_emergency, now_s)

@@ -19,7 +19,7 @@ _READY_TIMEOUT_S = 15.0
 _ACCESS_DELAY_ESTIMATE_S = 0.2  # Of a clear channel, for a modem that sends no READY.
 _UNCONFIRMED_COUNT_MAX = 8  # A TNC drops what exceeds its queue of 8 frames.
 _UNCONFIRMED_FREE_COUNT = 2  # Acknowledgements are delayed, and some frames get none.
-# The queue cannot overflow unless a frame waits longer. A node that nobody answers sends 8 frames in this time.
+# The queue cannot overflow unless a frame waits longer. Without answers, a node sends 8 frames in this time.
 _CONFIRMATION_TIMEOUT_S = 90.0
 _REQUEST_LEAD_COUNT = 2  # A node asks for confirmation this many frames before the window would delay it.
 

@@ -11,6 +11,7 @@ from ridgemesh.radio.wire.frame import encode_hop
 _PAYLOAD_BYTES_MAX = 140  # A longer frame saves little, and a hidden node is more likely to break it.
 _OVERDUE_AGE_S = 60.0
 _STARVED_AGE_S = 120.0  # The node gets too few frames, usually because of its duty cycle.
+_PROBE_BYTES_MAX = 2  # A gateway's own requests for an announce or a health report. No reply is that short.
 
 
 def _is_starved(context: RadioContext, entry: QueueEntry, now_s: float) -> bool:
@@ -23,15 +24,18 @@ def has_starved_entry(context: RadioContext, link: LinkLayer, now_s: float) -> b
     return any(_is_starved(context, entry, now_s) for entry in link.list_sendable_entries(now_s))
 
 
-def _rank_with_age(entry: QueueEntry, age_max_s: float, now_s: float) -> tuple[int, float]:
+def _rank_with_age(context: RadioContext, entry: QueueEntry, now_s: float) -> tuple[int, float]:
     """Old downward packets that were never transmitted precede proofs and retries, the oldest first.
 
     A flood's backlog is that old, so the short packets of a reply link's handshake precede them too.
+    Starved probes follow all other old packets, because there can be one for each handheld.
     """
+    age_max_s = _OVERDUE_AGE_S * context.time_scale
     if entry.kind == PacketKind.LINK:
         return rank_entry(entry), -math.inf
     if entry.is_unsent_downward and (age_s := compute_age_s(entry.queued_stamp, now_s)) > age_max_s:
-        return min(rank_entry(entry), 1), -age_s
+        is_last = entry.payload_bytes <= _PROBE_BYTES_MAX and _is_starved(context, entry, now_s)
+        return min(rank_entry(entry), 1), -age_max_s if is_last else -age_s
     return rank_entry(entry), 0.0
 
 
@@ -44,8 +48,7 @@ def _get_group(context: RadioContext, entry: QueueEntry) -> tuple[int, bool]:
 def select_entries(context: RadioContext, link: LinkLayer, room_bytes: int, now_s: float) -> list[QueueEntry]:
     """Return the first due entry, and those that may share its frame, with their next hops."""
     entries = link.list_sendable_entries(now_s)
-    age_max_s = _OVERDUE_AGE_S * context.time_scale
-    entries.sort(key=lambda entry: (entry.due_s > now_s, _rank_with_age(entry, age_max_s, now_s)))
+    entries.sort(key=lambda entry: (entry.due_s > now_s, _rank_with_age(context, entry, now_s)))
     if not entries or entries[0].due_s > now_s:
         return []
     if link.is_expedited(entries[0].is_emergency):  # A short frame is more likely to arrive.

@@ -26,6 +26,7 @@ _CONTROL_KINDS = PacketKind.ATTACH, PacketKind.ROUTING
 _RELAY_BACKLOG_BYTES_MAX = 900  # With more, a node refuses new upward messages, so that replies go first.
 _GATEWAY_BACKLOG_BYTES_MAX = 1000
 _OVERRUN_BYTES = 400  # For messages whose senders have not heard yet that the node is full.
+_FULL_BACKLOG_DUTY_PERCENT = 10  # Under a lower duty cycle, these limits shrink in proportion.
 _STALLED_AGE_S = 15.0
 _STALLED_ATTEMPT_COUNT = 3
 
@@ -68,7 +69,8 @@ class Forwarder:
     def _is_backlog_short(self, extra_bytes: int) -> bool:
         queue = self._link.queue
         limit_bytes = _RELAY_BACKLOG_BYTES_MAX if self._router.parent else _GATEWAY_BACKLOG_BYTES_MAX
-        limit_bytes += extra_bytes
+        duty_share = min(self._context.parameters.duty_cycle_percent / _FULL_BACKLOG_DUTY_PERCENT, 1)
+        limit_bytes = round((limit_bytes + extra_bytes) * duty_share)
         return queue.used_bytes < limit_bytes or queue.measure_backlog_bytes() < limit_bytes
 
     def send_packets(self, packets: list[Packet], is_upward: bool, now_s: float) -> bool:

@@ -26,7 +26,9 @@ FRAME_OVERHEAD_BYTES = 9  # The header and tag of a relay's frame, with one-byte
 SEQUENCE_MODULUS = 8
 ATTEMPT_ID_COUNT = 4
 ACK_BYTES = 2
-CONFIRMATION_REQUEST = bytes(ACK_BYTES)  # Among a relay's acks, it asks its handhelds to acknowledge the frame.
+CONFIRMATION_REQUEST = bytes(
+    ACK_BYTES
+)  # Among a relay's acks, it asks its handhelds to acknowledge the frame.
 ITEM_PAYLOAD_BYTES_MAX = 127
 ITEM_HEADER_BYTES_MAX = 8
 PACKET_OVERHEAD_BYTES_MAX = FRAME_OVERHEAD_BYTES + 4 + ITEM_HEADER_BYTES_MAX

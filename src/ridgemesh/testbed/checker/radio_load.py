@@ -5,8 +5,11 @@ from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from typing import Any
 
+from ridgemesh.core.ports import RadioParameters
+
 STATUS_AGE_MAX_S = 10  # A process's status may describe a time this long before it is recorded.
 FULL_QUEUE_BYTES = 1500
+FULL_QUEUE_DRAIN_TIME_S = 120  # If the duty cycle forbids sending a queue sooner, the next packet is late.
 _MODEM_FRAME_COUNT = 8
 _MODEM_IDLE_TIME_S = 15  # No modem holds a frame for this long while the channel is clear.
 
@@ -21,7 +24,8 @@ class _Overflow:
 
 
 class RadioLoad:
-    def __init__(self) -> None:
+    def __init__(self, radio: RadioParameters) -> None:
+        self._full_queue_bytes = min(FULL_QUEUE_BYTES, FULL_QUEUE_DRAIN_TIME_S / radio.get_drain_time_s(1))
         self.transmitted_at_s = -math.inf  # The gateway's latest frame with a packet.
         self._frame_times_s: list[float] = []  # Of the gateway and its neighbors.
         self._total_airtimes_s = [0.0]
@@ -40,7 +44,9 @@ class RadioLoad:
         if self._status_at_s <= booted_at_s <= now_s:
             self._refusal_count = 0
         refusals, refusal_count = backlog["latest_refusals"], backlog["refusal_count"]
-        checksums = [item["body_crc32"] for item in refusals if item["queued_bytes"] >= FULL_QUEUE_BYTES]
+        checksums = [
+            item["body_crc32"] for item in refusals if item["queued_bytes"] >= self._full_queue_bytes
+        ]
         self._refused_checksums.update(checksums)
         if checksums and (overwritten_count := refusal_count - self._refusal_count - len(refusals)) > 0:
             self._overflows.append(_Overflow(self._status_at_s - STATUS_AGE_MAX_S, now_s, overwritten_count))

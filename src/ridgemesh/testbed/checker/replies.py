@@ -51,7 +51,9 @@ class _Copy:
 class ReplyChecker:
     def __init__(self, context: CheckContext) -> None:
         self.contacts = ContactLog(context)
-        self.loads = {name: RadioLoad() for name in context.scenario.get_names(Role.GATEWAY)}
+        self.loads = {
+            name: RadioLoad(context.scenario.radio) for name in context.scenario.get_names(Role.GATEWAY)
+        }
         self._context = context
         self._names = {identity.address: name for name, identity in context.district.identities.items()}
         self._outcomes: Counter[str] = Counter()
