@@ -1,59 +1,86 @@
 """Flow control for a modem that sends no READY."""
 
+from itertools import pairwise
 from unittest.mock import Mock
 
 import pytest
-from support.busy_district import create_district, create_links, run_traffic
+from support.busy_district import create_district, create_links, run_traffic, wait_until_proven
 from support.radio_context import FIRST_RELAY, create_context
 
 from ridgemesh.radio.access.modem import Modem
 from ridgemesh.radio.wire.frame import get_frame_id
 from ridgemesh.testbed.sim.modems import PlainModem
 
-FRAMES = [bytes([index]) * 30 for index in range(PlainModem.queue_frames_max)]
-CONGESTED_LEVEL = 5
+QUEUE_FRAMES_MAX = PlainModem.queue_frames_max
+FRAMES = [bytes([index]) * 30 for index in range(1, 41)]
 
 
-def transmit_frames(congestion_level, expects_ack=True):
-    """Write each of `FRAMES` at the previous one's timeout. Return the modem and the last frame's time."""
-    modem, now_s = Modem(create_context(FIRST_RELAY), Mock(), None), 0
-    modem.transmit_frame(FRAMES[0], 127, congestion_level, expects_ack, now_s)
-    for frame in FRAMES[1:]:
-        now_s = modem.timeout_s
+def transmit_frames(frames):
+    """Write each of `frames` at the previous one's timeout. Return the modem and the times."""
+    modem, times_s = Modem(create_context(FIRST_RELAY), Mock(), None), []
+    for frame in frames:
+        times_s.append(modem.timeout_s if times_s else 0)
         modem.finish_frame(False)
-        modem.transmit_frame(frame, 127, congestion_level, expects_ack, now_s)
-    return modem, now_s
+        modem.transmit_frame(frame, 127, times_s[-1])
+    return modem, times_s
 
 
-def test_unconfirmed_frames_do_not_overflow_a_tnc_within_two_minutes_of_congestion():
-    modem, _ = transmit_frames(CONGESTED_LEVEL)
-    assert modem.timeout_s > 120
+def test_unconfirmed_frames_do_not_overflow_a_tnc_that_is_blocked_for_90_seconds():
+    _, times_s = transmit_frames(FRAMES)
+    for first_s, excess_s in zip(times_s, times_s[QUEUE_FRAMES_MAX:], strict=False):
+        assert excess_s >= first_s + 90
 
 
-def test_frames_that_request_no_ack_do_not_stall_a_congested_node():
-    modem, now_s = transmit_frames(CONGESTED_LEVEL, expects_ack=False)
-    assert modem.timeout_s < now_s + 5
+def test_node_that_gets_no_confirmation_keeps_transmitting():
+    _, times_s = transmit_frames(FRAMES)
+    assert max(later_s - earlier_s for earlier_s, later_s in pairwise(times_s)) < 40
+    assert times_s[-1] < 12 * len(FRAMES)
 
 
-def test_unconfirmed_frames_delay_nothing_without_congestion():
-    modem, _ = transmit_frames(0)
-    assert modem.timeout_s < len(FRAMES)
+def test_received_frames_do_not_extend_the_wait_for_a_confirmation():
+    modem, _ = transmit_frames(FRAMES[:QUEUE_FRAMES_MAX])
+    timeout_s = modem.timeout_s
+    modem.record_reception(10)
+    assert modem.timeout_s == timeout_s
+
+
+def test_short_burst_is_not_delayed_but_requests_confirmation():
+    modem, times_s = transmit_frames(FRAMES[:3])
+    assert times_s[-1] < 2
+    assert modem.needs_confirmation(times_s[-1] + 5) and not modem.needs_confirmation(times_s[-1] + 30)
+
+
+def test_modem_with_ready_needs_no_confirmation():
+    modem, times_s = transmit_frames(FRAMES[:3])
+    modem.finish_frame(True)
+    modem.transmit_frame(FRAMES[3], 127, times_s[-1])
+    assert not modem.needs_confirmation(times_s[-1])
 
 
 @pytest.mark.parametrize(("frame_index", "delay_max_s"), [(-1, 0), (-2, 1)])
 def test_ack_confirms_its_frame_and_all_earlier_ones(frame_index, delay_max_s):
-    modem, now_s = transmit_frames(CONGESTED_LEVEL)
+    frames = FRAMES[:QUEUE_FRAMES_MAX]
+    modem, (*_, now_s) = transmit_frames(frames)
     modem.confirm_frames([get_frame_id(b"frame of another node")], now_s)
-    assert modem.timeout_s > now_s + 30
-    modem.confirm_frames([get_frame_id(FRAMES[frame_index])], now_s)
+    assert modem.timeout_s > now_s + 20
+    modem.confirm_frames([get_frame_id(frames[frame_index])], now_s)
     assert modem.timeout_s <= now_s + delay_max_s
 
 
-OVERFLOW_XFAIL = pytest.mark.xfail(strict=True, reason="the gateway overflows the TNC's queue of 8 frames")
+def test_handhelds_confirm_the_frames_of_a_gateway_that_sends_only_proofs():
+    """Without confirmations, the window would admit 8 frames in any 90 s."""
+    simulation = create_district(links=create_links([12], ["gateway0"]), modem="plain")
+    counters = simulation.runner.medium.modems["gateway0"].counters
+    first_count = counters["transmitted"]
+    for handheld in simulation.handhelds * 2:
+        handheld.send_text(simulation.coordinators[0].address, "Segment clear")
+        simulation.advance_time(3.5)
+    assert counters["transmitted"] - first_count > 1.5 * QUEUE_FRAMES_MAX
+    wait_until_proven(simulation)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("modem", [pytest.param("plain", marks=OVERFLOW_XFAIL), "rnode"])
+@pytest.mark.parametrize("modem", ["plain", "rnode"])
 def test_overloaded_cell_of_hidden_handhelds_loses_no_reply(modem):
     simulation = create_district(links=create_links([150], ["gateway0"]), startup_s=900, modem=modem)
     run_traffic(simulation, 420, 4000)

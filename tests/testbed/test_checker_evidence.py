@@ -94,6 +94,13 @@ class Script:
         if decoder:
             self._checker.record_reception(decoder, frame)
 
+    def discard_replies(self, at_s, contents):
+        """Have the modem of gateway0 lose a frame for each of `contents`."""
+        self._scheduler.run_until(at_s)
+        packets = [self._create_packet("coordinator0", "handheld0", content) for content in contents]
+        frames = [self._encode_frame("gateway0", packet) for packet in packets]
+        self._checker.record_discarded_frames("gateway0", frames)
+
     def occupy_channel(self, share):
         """Have relay0 transmit for `share` of the first 900 s."""
         frame = bytes(100)
@@ -173,10 +180,13 @@ class Script:
         frame = encode_packet_frame(packet.source, self._addresses[gateway], [packet], is_upward=True)
         self._checker.record_reception(gateway, frame)
 
-    def _transmit_packet(self, sender, packet):
-        frame = encode_packet_frame(
+    def _encode_frame(self, sender, packet):
+        return encode_packet_frame(
             self._addresses[sender], self._addresses["relay0"], [packet], is_upward=False
         )
+
+    def _transmit_packet(self, sender, packet):
+        frame = self._encode_frame(sender, packet)
         self._checker.record_transmission(sender, frame)
         return frame
 
@@ -375,16 +385,14 @@ def test_crash_excuses_only_the_replies_that_it_affects(script, name, start_s, e
 
 
 @pytest.mark.parametrize(
-    ("busy_share", "crash_s", "expected_outcome"),
-    [(0.01, 310, "gateway_down"), (0.01, 325, "dropped"), (0.9, 325, "gateway_down")],
+    ("content", "expected_outcome"), [(REPLY, "gateway_down"), (OTHER_REPLY, "dropped"), (None, "dropped")]
 )
-def test_crash_excuses_a_reply_only_while_the_modem_can_hold_it(
-    script, busy_share, crash_s, expected_outcome
-):
-    script.occupy_channel(busy_share)
-    script.inject_fault("gateway0", "crash", crash_s, crash_s + 5)
+def test_crash_excuses_a_dequeued_reply_only_if_the_modem_held_it(script, content, expected_outcome):
+    script.occupy_channel(0.9)
+    script.inject_fault("gateway0", "crash", 310, 315)
     script.receive_reply(290)
     script.report_status(305)
+    script.discard_replies(310, [content] if content else [])
     assert script.count_outcomes() == {expected_outcome: 1}
 
 

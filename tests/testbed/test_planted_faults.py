@@ -10,6 +10,7 @@ from support.traffic import assert_delivered, reboot_nodes
 
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.gateway.boundary import Boundary
+from ridgemesh.gateway.forwarding import backlog, untagged
 from ridgemesh.gateway.forwarding.backlog import RadioBacklog
 from ridgemesh.gateway.peers import attachments
 from ridgemesh.gateway.peers.messages import Result
@@ -161,3 +162,35 @@ def test_entries_that_expire_after_ten_minutes(monkeypatch, forgotten, expected_
     simulation.advance_time(180)
     details = list_details(simulation.create_report())
     assert any(expected_detail in detail for detail in details) if forgotten is not None else not details
+
+
+def create_duty_limited_simulation():
+    """Return a cell at a 1% duty cycle, whose handheld has contacted an outsider."""
+    simulation = create_simulation(
+        handheld_count=1,
+        outsider_count=1,
+        startup_s=3600,
+        backbone=IDLE_BACKBONE,
+        radio={"duty_cycle_percent": 1},
+    )
+    simulation.handhelds[0].send_text(simulation.outsiders[0].address, "Is the road open?")
+    simulation.advance_time(1500)
+    assert simulation.outsiders[0].list_inbox_contents()
+    return simulation
+
+
+@pytest.mark.parametrize("fault", [None, "drop", "early refusal"])
+def test_outsiders_replies_under_a_low_duty_cycle(monkeypatch, fault):
+    """A queue that the duty cycle cannot drain excuses only the packets that it made the gateway refuse."""
+    simulation = create_duty_limited_simulation()
+    if fault == "drop":
+        monkeypatch.setattr(RadioBacklog, "record_refusal", lambda self, body: None)
+    elif fault:
+        for module in backlog, untagged:
+            monkeypatch.setattr(module, "DRAIN_TIME_MAX_S", -1)
+    for index in range(5):
+        simulation.outsiders[0].send_text(simulation.handhelds[0].address, f"The road is open to km {index}")
+    simulation.advance_time(900)
+    report = simulation.create_report()
+    assert bool(list_details(report)) == bool(fault)
+    assert fault or simulation.runner.recorder.boundary.count_reply_outcomes()["congested"]

@@ -42,6 +42,7 @@ class RunMonitor:
             handheld_names=scenario.get_names(Role.HANDHELD),
             record_transmission=self.recorder.record_transmission,
             record_reception=self.recorder.boundary.record_reception,
+            record_discarded_frames=self.recorder.boundary.record_discarded_frames,
             record_outcomes=self.recorder.airtime.record_frame,
             record_signal_reports=self.recorder.record_signal_reports,
         )

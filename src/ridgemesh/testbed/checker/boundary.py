@@ -5,11 +5,14 @@ Of a frame, the checks read only the sender, the packets and their next hops. Th
 
 from collections import defaultdict, deque
 from contextlib import suppress
+from copy import deepcopy
+from itertools import chain
 from typing import Any
 
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.payloads import PREFIX_BYTES, PathAnnounce
+from ridgemesh.core.radio_packet import Packet
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.wire.frame import extract_packets, parse_frame
 from ridgemesh.testbed.checker.aggregates import ShareIndex
@@ -122,6 +125,15 @@ class BoundaryChecker:
             except MalformedPacketError:
                 context.record_violation("P4", name, "transmitted a frame that is not in the radio format")
 
+    def record_discarded_frames(self, name: str, frames: list[bytes]) -> None:
+        """Record the `frames` that were waiting in the modem of `name` when it lost its power."""
+        if frames and (gateway := self._gateways.get(name)):
+            fragments = deepcopy(gateway.transmitted_fragments)
+            with suppress(MalformedPacketError):
+                for item in chain.from_iterable(map(extract_packets, frames)):
+                    for _, content in self._list_contents(item, fragments):
+                        self._replies.record_discarded_content(name, content)
+
     def check_deadlines(self) -> None:
         for gateway in self._gateways.values():
             gateway.readiness.check_deadline()
@@ -145,14 +157,20 @@ class BoundaryChecker:
                     self._reply_addresses[packet.source, address[:PREFIX_BYTES]].add(address)
                     self._replies.contacts.record_reply_address(address, packet.source)
 
+    def _list_contents(self, item: Packet, fragments: FragmentCollector) -> list[tuple[Packet, bytes]]:
+        """Return each packet that a gateway's `item` completes, with its content on the backbone."""
+        whole_packet, contents = fragments.add_packet(item), []
+        for packet in self._shares.split_packet(whole_packet) if whole_packet else ():
+            payload = decode_payload(packet)
+            content = payload.public_key if isinstance(payload, PathAnnounce) else extract_content(packet)
+            contents.append((packet, content))
+        return contents
+
     def _check_packets(self, name: str, frame: bytes) -> None:
         gateway, received_payloads = self._gateways[name], self._replies.contacts.radio_payloads[name]
         for item in extract_packets(frame):
             self._replies.loads[name].transmitted_at_s = self._context.scheduler.now_s
-            whole_packet = gateway.transmitted_fragments.add_packet(item)
-            for packet in self._shares.split_packet(whole_packet) if whole_packet else ():
-                payload = decode_payload(packet)
-                content = payload.public_key if isinstance(payload, PathAnnounce) else extract_content(packet)
+            for packet, content in self._list_contents(item, gateway.transmitted_fragments):
                 self._replies.record_transmitted_content(content)
                 self._frame_contents.setdefault(frame, set()).add((packet.destination, content))
                 if received_payloads.isdisjoint((item.payload, packet.payload)):

@@ -55,10 +55,6 @@ class CheckContext:
             for times_s in (self._fault_times_s[name, fault_type] for fault_type in fault_types)
         )
 
-    def find_crash_start_s(self, name: str, after_s: float) -> float | None:
-        """Return when the node first lost its power at or after `after_s`."""
-        return next((at_s for at_s in self._fault_times_s[name, "crash"][::2] if at_s >= after_s), None)
-
     def get_interruption_end_s(self, name: str, *event_types: str) -> float:
         """Return when the node's latest event of `event_types` ended: infinite if one is active."""
         return max(self._interruption_ends_s[name].get(event_type, -math.inf) for event_type in event_types)

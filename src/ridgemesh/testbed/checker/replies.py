@@ -46,6 +46,7 @@ class _Copy:
     handed_at_s: float = math.inf
     retry_at_s: float | None = None  # When `gateway` has told its sender to offer it again.
     missing_at_s: float | None = None  # The first status that lists no waiting packet for the handheld.
+    is_lost_in_modem: bool = False  # Its frame was in the modem's queue at a power loss.
 
 
 class ReplyChecker:
@@ -116,6 +117,10 @@ class ReplyChecker:
         self._outcomes["forwarded"] += self._pending.pop(content, None) is not None
         if content in self._alternative_ids:
             self._alternative_times_s[self._alternative_ids[content]] = self._context.scheduler.now_s
+
+    def record_discarded_content(self, gateway: str, content: bytes) -> None:
+        for copy in self._pending.get(content, ()):
+            copy.is_lost_in_modem |= copy.gateway == gateway
 
     def record_decoded_content(self, content: bytes) -> None:
         """Record that a relay, or the handheld itself, decoded a gateway's transmission of `content`."""
@@ -210,11 +215,10 @@ class ReplyChecker:
         if copy.retry_at_s is not None:
             return "deferred"
         held_until_s = min(copy.missing_at_s or math.inf, context.scheduler.now_s)
-        if context.was_interrupted(copy.gateway, copy.received_at_s, held_until_s, "crash", "pause"):
+        if copy.is_lost_in_modem or context.was_interrupted(
+            copy.gateway, copy.received_at_s, held_until_s, "crash", "pause"
+        ):
             return "gateway_down"
-        crash_s = context.find_crash_start_s(copy.gateway, held_until_s)
-        if crash_s is not None and not self.loads[copy.gateway].is_modem_flushed(held_until_s, crash_s):
-            return "gateway_down"  # The power loss has emptied the modem's queue.
         if self._was_backbone_down(copy):
             return "backbone_down"
         if copy.has_no_replica:

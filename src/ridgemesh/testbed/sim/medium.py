@@ -115,6 +115,7 @@ class Modem:
         self._host = None
         self._power_cycle_count += 1
         self._is_deferring = False
+        self._medium.record_discarded_frames(self.name, list(self._queue)[bool(self._transmission) :])
         self._queue.clear()
         self.configure_access(DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, False)
         for signal in self._signals:
@@ -288,7 +289,7 @@ class Modem:
         return int(level_db * 4) / 4 if level_db < MARGIN_DB_MAX else float(MARGIN_DB_MAX)
 
 
-def _ignore_frame(name: str, frame: bytes, *details: object) -> None:
+def _ignore_frame(name: str, *details: object) -> None:
     pass
 
 
@@ -299,6 +300,7 @@ class Medium:
     just before a host gets one. `record_outcomes(name, frame, start_s, end_s, outcomes)` is called when a
     frame ends, with the outcome at each neighbor, and then `record_signal_reports(name, frame, start_s,
     margins_db)`, with the signal report of each neighbor that decoded it.
+    `record_discarded_frames(name, frames)` gets those that had not started when a modem lost its power.
     With `is_plain_tnc`, modems send their hosts neither READY nor signal reports.
     With `fading`, pairs that include one of `handheld_names` get `handheld_shadowing_db`.
     """
@@ -317,6 +319,7 @@ class Medium:
         handheld_names: Collection[str] = (),
         record_transmission: Callable[[str, bytes], None] = _ignore_frame,
         record_reception: Callable[[str, bytes], None] = _ignore_frame,
+        record_discarded_frames: Callable[[str, list[bytes]], None] = _ignore_frame,
         record_outcomes: Callable[[str, bytes, float, float, dict[str, str]], None] = _ignore_frame,
         record_signal_reports: Callable[[str, bytes, float, dict[str, float]], None] = _ignore_frame,
     ) -> None:
@@ -326,6 +329,7 @@ class Medium:
         self.is_plain_tnc = is_plain_tnc
         self.record_transmission = record_transmission
         self.record_reception = record_reception
+        self.record_discarded_frames = record_discarded_frames
         self.record_outcomes = record_outcomes
         self.record_signal_reports = record_signal_reports
         self.fading = fading
