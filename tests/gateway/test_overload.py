@@ -37,11 +37,12 @@ def test_reply_stays_with_its_sender_if_the_duty_cycle_cannot_drain_the_backlog(
     monkeypatch.setattr("support.gateway_rig.RadioParameters", lambda: RadioParameters(duty_cycle_percent=1))
     rig, gateway, handheld = create_attached_rig()
     packet = Packet(PacketKind.MESSAGE, COORDINATOR, handheld, b"order")
-    gateway.queued_bytes = 800  # 640 s at this duty cycle.
+    gateway.queued_bytes, gateway.is_queue_stalled = 800, True  # 640 s at this duty cycle.
+    gateway.radio_packets += [Packet(PacketKind.FRAGMENT, 0, handheld, bytes([i]) * 124) for i in range(5)]
     rig.coordinator.transport.dispatcher.send_packet(packet, rig.now_s)
     rig.advance_time(60)
     assert rig.coordinator.transport.dispatcher.is_waiting(packet) and not gateway.list_messages()
-    gateway.queued_bytes = 0
+    gateway.queued_bytes, gateway.is_queue_stalled = 0, False
     rig.advance_time(400)
     assert gateway.list_messages() == [b"order"]
 

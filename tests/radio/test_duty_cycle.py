@@ -9,6 +9,9 @@ from support.simulation import create_simulation
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.duty_cycle import WINDOW_S, DutyCycleLimiter
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.simulator import Simulator
 
 
 def compute_peak_percent(frames):
@@ -94,3 +97,16 @@ def test_overloaded_district_keeps_the_limit_across_restarts_and_delivers_an_eme
             (record["at_s"], len(record["frame"]) // 2) for record in records if record["node"] == node.name
         ]
         assert compute_peak_percent(frames) <= 3
+
+
+@pytest.mark.slow
+def test_gateways_admit_only_the_replies_that_a_duty_cycle_of_one_percent_can_transmit():
+    sizes = {"relays": 13, "gateways": 4, "handhelds": 200, "coordinators": 5, "outsiders": 30}
+    options = GeneratorOptions(
+        seed=6001, field=True, modem="meshcore", duty_cycle=1, load=330, duration=1800, drain=130, **sizes
+    )
+    document = generate_scenario(options)
+    document["backbone"]["announces_per_s"] = 0.1
+    simulator = Simulator(parse_scenario(document))
+    assert simulator.run_scenario()["violations"] == []
+    assert simulator.runner.recorder.boundary.count_reply_outcomes()["forwarded"] > 10

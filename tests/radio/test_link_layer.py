@@ -74,6 +74,17 @@ def test_proofs_do_not_starve_a_downward_message(now_s, expected):
     assert list(map(link.queue.read_packet, entries)) == expected
 
 
+@pytest.mark.parametrize(("now_s", "expected_indexes"), [(110, [0]), (200, [2, 0, 1])])
+def test_starved_node_sends_a_reply_first_and_its_probes_in_the_same_frame(now_s, expected_indexes):
+    link = create_link(next_hop=0)
+    packets = [Packet(PacketKind.GATEWAY_CONTROL, 0, MESSAGE.destination + i, b"ab") for i in (1, 2)]
+    packets.append(MESSAGE)
+    for queued_s, packet in enumerate(packets):
+        enqueue_packet(link, packet, queued_s)
+    entries = select_entries(create_context(FIRST_RELAY), link, 200, now_s)
+    assert list(map(link.queue.read_packet, entries)) == [packets[index] for index in expected_indexes]
+
+
 def test_retries_do_not_starve_a_downward_packet_whose_sender_repeats_it():
     link = create_link()
     enqueue_packet(link, PROOF)

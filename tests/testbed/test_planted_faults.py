@@ -10,7 +10,7 @@ from support.traffic import assert_delivered, reboot_nodes
 
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.gateway.boundary import Boundary
-from ridgemesh.gateway.forwarding import backlog, untagged
+from ridgemesh.gateway.forwarding import backlog
 from ridgemesh.gateway.forwarding.backlog import RadioBacklog
 from ridgemesh.gateway.peers import attachments
 from ridgemesh.gateway.peers.messages import Result
@@ -186,8 +186,7 @@ def test_outsiders_replies_under_a_low_duty_cycle(monkeypatch, fault):
     if fault == "drop":
         monkeypatch.setattr(RadioBacklog, "record_refusal", lambda self, body: None)
     elif fault:
-        for module in backlog, untagged:
-            monkeypatch.setattr(module, "DRAIN_TIME_MAX_S", -1)
+        monkeypatch.setattr(backlog, "_DRAIN_TIME_MAX_S", -1)
     for index in range(5):
         simulation.outsiders[0].send_text(simulation.handhelds[0].address, f"The road is open to km {index}")
     simulation.advance_time(900)

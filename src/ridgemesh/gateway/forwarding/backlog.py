@@ -12,8 +12,9 @@ from zlib import crc32
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import Packet, PacketKind
-from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES, DRAIN_TIME_MAX_S, Attachments
+from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES, Attachments
 from ridgemesh.gateway.peers.messages import RETRY_DELAY_MAX_S
+from ridgemesh.radio.link.builder import PROBE_BYTES_MAX
 from ridgemesh.radio.wire.proofs import list_recipients
 
 _MESSAGE_KINDS = (PacketKind.MESSAGE, PacketKind.FRAGMENT)
@@ -21,6 +22,8 @@ _LONG_MESSAGE_BYTES_MIN = 128
 # Neither long texts nor one busy sender can fill the queue ahead of others' messages.
 _CLASS_BACKLOG_BYTES = 400
 _PROOF_BACKLOG_BYTES = 1900  # Proofs wait later than messages, because a late one causes a retry.
+_DRAIN_TIME_MAX_S = 160  # Under a low duty cycle or bit rate, this is reached before the limits in bytes.
+_FRAME_OVERHEAD_BYTES = 40  # With the preamble. A gateway that gets few frames also has many acks for each.
 _REFUSAL_COUNT = 16
 _REFUSAL = struct.Struct(">IH")  # CRC-32 of the backbone packet's body, queued bytes
 
@@ -38,7 +41,7 @@ class RadioBacklog:
         """Return whether the sender should keep `packet` although the queue could hold it."""
         if packet.is_emergency:
             return False
-        if self.compute_retry_delay_s() > DRAIN_TIME_MAX_S:
+        if self.is_drain_time_exceeded():
             return True
         # A gateway has little room for copies, and its packet has already cost the airtime to get there.
         if not is_from_coordinator:
@@ -54,6 +57,13 @@ class RadioBacklog:
         )
         return waiting_bytes >= _CLASS_BACKLOG_BYTES
 
+    def is_drain_time_exceeded(self) -> bool:
+        """Return whether another reply would wait too long. Old probes do not delay it."""
+        packets = self._attachments.radio.list_waiting_packets()
+        sizes = (len(packet.payload) for packet in packets if len(packet.payload) > PROBE_BYTES_MAX)
+        size_bytes = sum(_FRAME_OVERHEAD_BYTES + size for size in sizes)
+        return self._parameters.get_drain_time_s(size_bytes) > _DRAIN_TIME_MAX_S
+
     def compute_retry_delay_s(self) -> int:
         """Return the least time in which the duty cycle lets the radio transmit the backlog."""
         drain_time_s = self._parameters.get_drain_time_s(self._attachments.radio.queued_bytes)
@@ -62,7 +72,7 @@ class RadioBacklog:
     def record_refusal(self, body: bytes) -> None:
         """Record that an outsider's packet with `body` was dropped, if the queue may be the cause."""
         queued_bytes = self._attachments.radio.queued_bytes
-        if queued_bytes > CONGESTED_BACKLOG_BYTES or self.compute_retry_delay_s() > DRAIN_TIME_MAX_S:
+        if queued_bytes > CONGESTED_BACKLOG_BYTES or self.is_drain_time_exceeded():
             offset = self._refusal_count % _REFUSAL_COUNT * _REFUSAL.size
             _REFUSAL.pack_into(self._refusals, offset, crc32(body), queued_bytes)
             self._refusal_count += 1

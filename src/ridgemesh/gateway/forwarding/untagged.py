@@ -19,7 +19,7 @@ from ridgemesh.gateway.forwarding.flood_detector import FloodDetector
 from ridgemesh.gateway.forwarding.limiter import SLOT_BYTES, Limit, RateLimiter
 from ridgemesh.gateway.forwarding.retransmissions import FRAME_OVERHEAD_BYTES, is_link_request
 from ridgemesh.gateway.forwarding.retries import RetryDetector
-from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES, DRAIN_TIME_MAX_S
+from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES
 from ridgemesh.gateway.whitelist.filter import Verdict
 
 # A flood for handhelds without a contact can exhaust only the open pool.
@@ -74,8 +74,6 @@ class UntaggedAirtime:
         may_use_spare = pool is _RESERVED_POOL and not self._flood_detector.record_arrival(
             _compute_flow_id(packet.destination, traffic_class), cost_s, now_s
         )
-        if self._is_drain_time_exceeded(queued_bytes, len(packet.payload)):
-            return Verdict.RADIO_UNAVAILABLE
         if not self._has_guaranteed_share(limit, pool, key, cost_s, now_s):
             pool = _SPARE_POOL
             if queued_bytes > _SPARE_BACKLOG_BYTES_MAX or not (
@@ -102,11 +100,6 @@ class UntaggedAirtime:
         self.retries.observe_outbound_packet(packet)
         for traffic_class in _list_answered_classes(packet):
             self._flood_detector.record_proof(_compute_flow_id(packet.source, traffic_class))
-
-    def _is_drain_time_exceeded(self, queued_bytes: int, payload_bytes: int) -> bool:
-        """Under a low duty cycle, even the guaranteed shares are more than the radio may transmit."""
-        limit_bytes = DRAIN_TIME_MAX_S / self._parameters.get_drain_time_s(1)
-        return queued_bytes > limit_bytes and queued_bytes + payload_bytes > 2 * limit_bytes
 
     def _compute_cost_s(self, packet: Packet) -> float:
         cost_s = self._parameters.get_airtime_s(len(packet.payload) + FRAME_OVERHEAD_BYTES)

@@ -28,7 +28,6 @@ from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
 from ridgemesh.gateway.whitelist.tables import LOCAL_REFRESH_TICKS, Mention, Whitelist
 
 CONGESTED_BACKLOG_BYTES = 1500  # With the next two hops, this occupies the channel for over 36 s.
-DRAIN_TIME_MAX_S = 160  # Under a low duty cycle or bit rate, this is reached before the limits in bytes.
 
 # Observations that are closer than the backbone's latency have no known order. The lower short address wins.
 _TIE_S = 1.0

@@ -72,7 +72,7 @@ class DeliveryRouter:
         entry = self._attachments.get_entry(packet.destination)
         if entry is not None and not entry.is_attached:
             self.dispatcher.send_packet(packet, now_s)
-        elif not self._attachments.radio.send_packet(packet, now_s):
+        elif self._backlog.is_drain_time_exceeded() or not self._attachments.radio.send_packet(packet, now_s):
             return Verdict.RADIO_UNAVAILABLE
         return Verdict.ADMITTED
 

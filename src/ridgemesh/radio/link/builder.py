@@ -11,7 +11,7 @@ from ridgemesh.radio.wire.frame import encode_hop
 _PAYLOAD_BYTES_MAX = 140  # A longer frame saves little, and a hidden node is more likely to break it.
 _OVERDUE_AGE_S = 60.0
 _STARVED_AGE_S = 120.0  # The node gets too few frames, usually because of its duty cycle.
-_PROBE_BYTES_MAX = 2  # A gateway's own requests for an announce or a health report. No reply is that short.
+PROBE_BYTES_MAX = 2  # A gateway's own requests for an announce or a health report. No reply is that short.
 
 
 def _is_starved(context: RadioContext, entry: QueueEntry, now_s: float) -> bool:
@@ -34,7 +34,7 @@ def _rank_with_age(context: RadioContext, entry: QueueEntry, now_s: float) -> tu
     if entry.kind == PacketKind.LINK:
         return rank_entry(entry), -math.inf
     if entry.is_unsent_downward and (age_s := compute_age_s(entry.queued_stamp, now_s)) > age_max_s:
-        is_last = entry.payload_bytes <= _PROBE_BYTES_MAX and _is_starved(context, entry, now_s)
+        is_last = entry.payload_bytes <= PROBE_BYTES_MAX and _is_starved(context, entry, now_s)
         return min(rank_entry(entry), 1), -age_max_s if is_last else -age_s
     return rank_entry(entry), 0.0
 
