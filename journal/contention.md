@@ -141,3 +141,18 @@ In a district that fails, nearly all late messages are in one or two trees, wher
 every hidden sender. Timers do not change that; another uplink does. Elsewhere, outsiders' 4% of the messages are about a third of the late ones.
 
 Not built: one-byte acknowledgements (0.86 in the model, but a false match loses a packet), and a share without its signer id.
+
+## The schedule with smaller frames
+
+The schedule was to stay only if it carried 15% more than contention, with the smaller frames in both. It was never ported to the new headers. Instead, 6eaa6b7 ran with
+`preamble_s` lowered from 0.16 to 0.064, which credits every frame with 12 bytes, and on the default modem, which can time its frames. Both favor the schedule
+over a port on `meshcore`. Contention is dfea372 with the normal preamble. Each run has `--field`, 30 measured minutes, real BLS and one announce a second.
+
+| Percent on time, seed | 7101 | 7102 | 7103 | 7104 | 7105 | 7106 | 7107 | 7108 | 7109 | Median | Median proof |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Contention, 4,600/h | 98.9 | 94.8 | 94.9 | 97.3 | 98.7 | 99.4 | 99.8 | 77.5 | 94.4 | 97.3 | 8 s |
+| Schedule, 4,600/h | 98.9 | 93.8 | 95.4 | 98.3 | 95.1 | 99.6 | 99.2 | 71.2 | 98.6 | 98.3 | 23 s |
+| Schedule, 5,300/h (15% more) | 95.6 | 76.8 | 77.7 | 96.5 | 92.3 | 95.6 | 98.8 | 73.4 | 92.5 | 92.5 | 26 s |
+
+At equal load the two are level: each wins on four seeds. With 15% more load the schedule is worse on every seed, and its proofs take three times as long, so it stays deleted.
+I had expected contention to be clearly ahead. The same districts fail under both, which points at their weak links and not at the access method.
