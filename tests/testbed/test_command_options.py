@@ -41,6 +41,7 @@ def test_dash_selects_standard_output():
     assert not Path("-").exists()
 
 
+@pytest.mark.slow
 def test_capacity_reads_quoted_numbers_and_padded_choices_like_clean_ones():
     district = "--relays 2 --gateways 1 --handhelds 4 --coordinators 1 --outsiders 0"
     text = run_line(f"scenario {district} --faults --warmup 20 --duration 70 --drain 0")
