@@ -134,6 +134,22 @@ def test_sender_reports_no_outcome_until_it_is_saved(network, sender, recipient)
     }
 
 
+def test_expired_message_is_not_sent_while_its_failure_cannot_be_saved(network, sender, recipient):
+    sender.has_route = False
+    expired = sender.send_message(recipient, "expired", expiry_s=20)
+    sender.send_message(recipient, "current")
+    sender.database.execute("PRAGMA query_only=ON")
+    network.advance_time(30)
+    sender.has_route = True
+    network.advance_time(300)
+    assert recipient.list_event_contents("shown") == ["current"]
+    assert sender.messenger.get_pending_reason(expired.message_id) == "storage_failed"
+
+    sender.database.execute("PRAGMA query_only=OFF")
+    network.advance_time(10)
+    assert sender.list_event_contents("failed") == ["expired"]
+
+
 def test_sender_with_rolled_back_database_and_clock_sends_a_new_message(network, sender, recipient):
     network.get_utc_s = lambda: UTC_ORIGIN_S
     for _ in range(3):

@@ -414,7 +414,7 @@ class Outbox:
         except StorageError:
             for message_id in message_ids:
                 heapq.heappush(heap, (now_s + STORAGE_RETRY_S, message_id))
-                self._suspend_entry(self._entries[message_id], PendingReason.QUEUED, now_s)
+                self._suspend_entry(self._entries[message_id], PendingReason.STORAGE_FAILED, now_s)
             return
         for message in messages:
             self.end_message(message, now_s)
