@@ -48,14 +48,12 @@ def dense_power_on():
     return hop_counts, reachable_count, frames_per_hop, idle_share
 
 
-@pytest.mark.xfail(strict=True, reason="not every handheld has a parent at 1,800 s and a path at 3,600 s")
 def test_dense_power_on_costs_frames_in_proportion_to_hops(dense_power_on):
     hop_counts, reachable_count, frames_per_hop, _ = dense_power_on
     assert all(hop_counts) and reachable_count == 600
     assert frames_per_hop <= FRAMES_PER_HOP_MAX
 
 
-@pytest.mark.xfail(strict=True, reason="health reports, acknowledgements and beacons use over 5% airtime")
 def test_dense_district_idles_after_power_on(dense_power_on):
     *_, idle_share = dense_power_on
     assert idle_share <= 0.05

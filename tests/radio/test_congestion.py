@@ -50,3 +50,14 @@ def test_backoff_grows_with_own_attempts_when_the_relay_advertises_nothing():
 def test_emergency_backs_off_too_but_no_longer_than_a_routine_message():
     congested_backoff_s = measure_backoff_s(level=4, is_emergency=True)
     assert 2 * measure_backoff_s(is_emergency=True) < congested_backoff_s <= measure_backoff_s(level=4)
+
+
+@pytest.mark.parametrize(("handheld_count", "is_burst"), [(1, False), (4, False), (20, True)])
+def test_burst_of_emergencies_widens_the_window_until_it_ends(handheld_count, is_burst):
+    control = CongestionControl(create_context(FIRST_HANDHELD), LOADED_ROUTE, 0)
+    for index in range(handheld_count):
+        control.emergencies.record_emergency(FIRST_HANDHELD + index, index)
+    assert (control.get_window_s(20) > 10) if is_burst else (control.get_window_s(20) == 0)
+    assert control.is_expedited(True, 20) == (handheld_count == 1)
+    assert control.get_window_s(200) == 0
+    assert control.is_expedited(True, 200)

@@ -30,7 +30,7 @@ def create_link(next_hop=CHILD, own_address=FIRST_RELAY, ack_timeout_s=ACK_TIMEO
     )
     context = create_context(own_address)
     timing = CongestionControl(context, LOADED_ROUTE, 0)
-    timing.get_ack_timeout_s = lambda is_emergency, next_hop: ack_timeout_s
+    timing.get_ack_timeout_s = lambda is_emergency, next_hop, now_s: ack_timeout_s
     return LinkLayer(context, routes, timing)
 
 
@@ -251,3 +251,13 @@ def test_frame_to_a_cell_has_proofs_first_and_only_one_handheld_that_answers():
         enqueue_packet(link, packet)
     entries = select_entries(create_context(FIRST_RELAY), link, 200, 0)
     assert list(map(link.queue.read_packet, entries)) == [*packets[2:], packets[0]]
+
+
+def test_answers_precede_messages_at_each_priority():
+    link = create_link()
+    emergencies = [packet._replace(payload=b"SOS", is_emergency=True) for packet in (MESSAGE, PROOF)]
+    for packet in MESSAGE, PROOF, *emergencies:
+        enqueue_packet(link, packet)
+    link.is_expedited = lambda is_emergency, now_s: False  # As in a burst.
+    entries = select_entries(create_context(FIRST_RELAY), link, 200, 0)
+    assert list(map(link.queue.read_packet, entries)) == [*reversed(emergencies), PROOF, MESSAGE]

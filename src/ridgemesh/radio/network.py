@@ -112,8 +112,8 @@ class RadioNetwork:
         return isinstance(self._router, HandheldRouter) and self._router.registered_relay != 0
 
     def is_announce_deferred(self, now_s: float) -> bool:
-        """Return whether a handheld's first announce must wait, because the district has just started."""
-        return isinstance(self._router, HandheldRouter) and self._router.is_start_deferred(now_s)
+        """Return whether a handheld's first announce must wait, because of the district's start."""
+        return isinstance(self._router, HandheldRouter) and self._router.is_announce_deferred(now_s)
 
     @property
     def busy_share(self) -> float:
@@ -143,6 +143,8 @@ class RadioNetwork:
             return False
         fragments = fragment_packet(packet, self._payload_bytes_max)
         is_upward = self._is_handheld or packet.destination == UPLINK_ADDRESS
+        if packet.kind is PacketKind.HEALTH and is_upward and isinstance(self._router, RelayRouter):
+            self._router.share_health_frame(now_s)
         return can_encode_packet(fragments[0], is_upward) and self._forwarder.send_packets(
             fragments, is_upward, now_s
         )
@@ -265,7 +267,7 @@ class RadioNetwork:
             return
         if isinstance(router, RelayRouter):
             router.beacons.record_airtime(airtime_s, now_s)
-            if self._congestion.turn_delay_s:
+            if self._congestion.takes_turns:
                 self._congestion.follow_interference(router.neighbors.interference, now_s)
         router.observe_frame(frame, margin_db, now_s)
         if router.parent != self._parent:
@@ -289,7 +291,7 @@ class RadioNetwork:
                 report = parse_relay_report(packet.payload)
             except MalformedPacketError:
                 return True
-            self._router.page_handhelds(report.lost_handhelds)
+            self._router.page_handhelds(report.lost_handhelds, now_s)
             if self._peers and report.lost_handhelds:
                 self._peers.send_heartbeat(self._forwarder.accepts_messages, report.lost_handhelds, now_s)
         return True

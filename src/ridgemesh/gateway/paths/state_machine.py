@@ -49,6 +49,7 @@ _REQUEST_COUNT_MAX = 7
 _DENSE_REQUEST_DELAY_S = 240.0
 _REQUEST_DELAY_PER_HOP_S = 20.0
 _SHORT_ROUTE_HOP_COUNT = 3
+_BUSY_REQUEST_DELAY_S = 1000.0  # Also added, times the square of the channel's busy share.
 _PENDING_WORK_MASK = LocalEntry(peer=0x1FFF, is_path_requested=True, path_state=0b111).encode()
 _PATH_OWNER = struct.Struct(f">{NONCE_BYTES}sHB")  # the probe's nonce, serving gateway, lifetime
 _ANNOUNCE = struct.Struct(">I?64s")  # A `StoredAnnounce`.
@@ -325,6 +326,7 @@ class PathKeeper:
             hop_count = len(radio.list_route(handheld.short_address)) - 1
             self._idle_delay_s = _REQUEST_DELAY_PER_HOP_S * max(hop_count - _SHORT_ROUTE_HOP_COUNT, 0)
             self._idle_delay_s += _DENSE_REQUEST_DELAY_S * radio.is_dense
+            self._idle_delay_s += _BUSY_REQUEST_DELAY_S * radio.busy_share**2
             self.request_count += 1
             self._request_allowed_s = now_s + REQUEST_INTERVAL_S
         # A refused request counts too, so that a handheld without a route does not block the others.

@@ -9,6 +9,7 @@ from typing import Protocol
 
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.access.emergencies import EmergencyMonitor
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import is_link_fragment
 from ridgemesh.radio.link.queue import QueueEntry
@@ -27,6 +28,7 @@ _RELAY_LEVEL_MAX = 4.4  # A relay's backoff stalls its whole subtree.
 _LEVEL_MAX = 5.0
 # A starved relay advertises no level, so a handheld's backoff also doubles with its own attempts.
 _FREE_ATTEMPT_COUNT = 2
+_TURN_FREE_ATTEMPT_COUNT = 4  # The turns already space the attempts.
 _ATTEMPT_WINDOW_S = 1.2
 _ATTEMPT_WINDOW_MAX_S = 30.0
 _CONTROL_WINDOW_S = 12.0
@@ -35,8 +37,6 @@ _FIRST_WINDOW_SHARE = 0.5
 _RETRY_WINDOW_S = 2.0
 _EMERGENCY_SHARE = 0.25  # Of each delay and timeout, on a clear channel.
 _EMERGENCY_LEVEL_MAX = 4.0
-_EMERGENCY_COUNT_MAX = 1.8  # Recent changes between handhelds whose emergencies are heard. More are a burst.
-_EMERGENCY_MEMORY_S = 180.0
 _EMERGENCY_ACK_TIMEOUT_S = 3.5
 _CELL_ACK_DELAY_S = 3.5
 _ACK_DELAY_S = 9.0  # An acknowledgement waits this long for a frame that is sent anyway.
@@ -48,6 +48,7 @@ _QUIET_BUSY_SHARE = 0.08
 _LOADED_BUSY_SHARE = 0.2
 _QUIET_ACK_TIMEOUT_S = 8.0
 _QUIET_HANDHELD_ACK_TIMEOUT_S = 5.0
+_TURN_DELAY_S = 4.0  # Added to each timeout, which then ends in time for the sender's next turn.
 _QUIET_RETRY_TIMEOUT_S = 40.0
 _QUIET_RETRY_TIMEOUT_PER_HOP_S = 12.0
 _FEEDBACK_DELAY_S = 1.1  # A frame waits this long for the channel, and cannot take acknowledgements then.
@@ -80,12 +81,12 @@ class CongestionControl:
         self._router = router
         self._is_handheld = context.role is Role.HANDHELD
         self.last_level, self._updated_s = 0.0, now_s
-        self._emergency_count, self._emergency_handheld, self._emergency_heard_s = 0.0, 0, now_s
+        self.emergencies = EmergencyMonitor(now_s)
         parameters = context.parameters
         self._retry_share_target = (
             _RETRY_SHARE_TARGET if parameters.is_persistence_honored else _FIRMWARE_RETRY_SHARE_TARGET
         )
-        self.turn_delay_s = 0.0  # How long a neighbor may wait for its turn.
+        self.takes_turns = False  # As of the last frame that was due.
         self._access_delay_s = context.access_delay_s
         self.feedback_delay_s = (
             parameters.latency_s + parameters.jitter_s + _FEEDBACK_DELAY_S * context.time_scale
@@ -107,7 +108,7 @@ class CongestionControl:
 
     def _select_hop_timeout_s(self, quiet_s: float, loaded_s: float) -> float:
         """Relays that take turns sense each other, and each has too few frames to share one."""
-        return quiet_s if self.turn_delay_s else self._interpolate_timeout_s(quiet_s, loaded_s)
+        return quiet_s if self.takes_turns else self._interpolate_timeout_s(quiet_s, loaded_s)
 
     def get_level(self, now_s: float) -> float:
         return max(self.last_level - _DECAY_PER_S * (now_s - self._updated_s) / self._context.time_scale, 0.0)
@@ -130,20 +131,18 @@ class CongestionControl:
             self.last_level = max(own_level, level - _OTHER_RELAY_DISCOUNT)
         self._updated_s = now_s
 
-    def record_emergency(self, handheld: int, now_s: float) -> None:
-        """Count an emergency packet from or to `handheld`."""
-        count = self._emergency_count * math.exp((self._emergency_heard_s - now_s) / _EMERGENCY_MEMORY_S)
-        self._emergency_count = min(count + (handheld != self._emergency_handheld), 2 * _EMERGENCY_COUNT_MAX)
-        self._emergency_handheld, self._emergency_heard_s = handheld, now_s
-
-    def is_expedited(self, is_emergency: bool) -> bool:
+    def is_expedited(self, is_emergency: bool, now_s: float) -> bool:
         """Every privilege costs airtime, and so would slow a burst of emergencies."""
-        return is_emergency and self._emergency_count < _EMERGENCY_COUNT_MAX
+        return is_emergency and self.emergencies.is_single(now_s)
 
     def get_window_s(self, now_s: float) -> float:
-        relay_unit_s = _DENSE_RELAY_WINDOW_S if self.turn_delay_s else _RELAY_WINDOW_S
+        relay_unit_s = _DENSE_RELAY_WINDOW_S if self.takes_turns else _RELAY_WINDOW_S
         unit_s = _HANDHELD_WINDOW_S if self._is_handheld else relay_unit_s
-        level = self.get_level(now_s) if self._is_handheld else min(self.get_level(now_s), _RELAY_LEVEL_MAX)
+        level = self.get_level(now_s)
+        if self._is_handheld:
+            level = max(level, min(self.emergencies.estimate_level(now_s), _LEVEL_MAX))
+        else:
+            level = min(level, _RELAY_LEVEL_MAX)
         return (math.exp2(level) - 1) * unit_s * self._context.time_scale
 
     def draw_first_delay_s(self, packet: Packet, now_s: float) -> float:
@@ -151,13 +150,13 @@ class CongestionControl:
 
         So do the packets of a Reticulum link, whose handshake fails if random delays reorder them.
         """
-        if packet.is_emergency:  # This only lets the count decay.
-            self.record_emergency(self._emergency_handheld, now_s)
         if not self._is_handheld:
             return _CONTROL_DELAY_S * self._context.time_scale * (packet.kind in _CONTROL_KINDS)
         if packet.kind in _ANSWER_KINDS or is_link_fragment(packet):
             return 0.0
-        window_s = _FIRST_WINDOW_SHARE * self.get_window_s(now_s) * self._get_share(packet.is_emergency)
+        window_s = (
+            _FIRST_WINDOW_SHARE * self.get_window_s(now_s) * self._get_share(packet.is_emergency, now_s)
+        )
         return self._context.random.uniform(0, window_s)
 
     def draw_backoff_s(self, entry: QueueEntry, now_s: float) -> float:
@@ -166,42 +165,41 @@ class CongestionControl:
             0, _RETRY_WINDOW_S
         )
         window_s = 0.0
+        free_attempt_count = _TURN_FREE_ATTEMPT_COUNT if self.takes_turns else _FREE_ATTEMPT_COUNT
         if (
             entry.kind in (PacketKind.ATTACH, PacketKind.GATEWAY_CONTROL)
             and entry.payload_bytes != _LOOKUP_BYTES
         ):
             window_s = min(_CONTROL_WINDOW_S * 2.0 ** (entry.attempt_count - 1), _CONTROL_WINDOW_MAX_S)
-        elif (exponent := entry.attempt_count - _FREE_ATTEMPT_COUNT) > 0:
+        elif (exponent := entry.attempt_count - free_attempt_count) > 0:
             window_s = min(_ATTEMPT_WINDOW_S * 2.0**exponent, _ATTEMPT_WINDOW_MAX_S)
-        share = self._get_share(entry.is_emergency)
+        share = self._get_share(entry.is_emergency, now_s)
         backoff_s *= share
         window_s *= share**2
         return backoff_s + context.draw_delay_s(window_s / 2, window_s) * self._is_handheld
 
-    def _get_share(self, is_emergency: bool) -> float:
+    def _get_share(self, is_emergency: bool, now_s: float) -> float:
         """Emergencies get priority inside the control: their advantage ends where they congest it."""
-        if not self.is_expedited(is_emergency):
+        if not self.is_expedited(is_emergency, now_s):
             return 1.0
         return min(_EMERGENCY_SHARE + (1 - _EMERGENCY_SHARE) * self.last_level / _EMERGENCY_LEVEL_MAX, 1.0)
 
-    def get_ack_delay_s(self, is_emergency: bool, sender: int) -> float:
+    def get_ack_delay_s(self, is_emergency: bool, sender: int, now_s: float) -> float:
         delay_s = _ACK_DELAY_S if self._context.is_relay(sender) else _CELL_ACK_DELAY_S
         delay_s = self._select_hop_timeout_s(_CELL_ACK_DELAY_S, delay_s)
-        return delay_s * self._get_share(is_emergency) * self._context.time_scale
+        return delay_s * self._get_share(is_emergency, now_s) * self._context.time_scale
 
-    def get_ack_timeout_s(self, is_emergency: bool, next_hop: int) -> float:
+    def get_ack_timeout_s(self, is_emergency: bool, next_hop: int, now_s: float) -> float:
         if self._is_handheld:
-            timeout_s = self._interpolate_timeout_s(_QUIET_HANDHELD_ACK_TIMEOUT_S, _HANDHELD_ACK_TIMEOUT_S)
+            timeout_s = self._select_hop_timeout_s(_QUIET_HANDHELD_ACK_TIMEOUT_S, _HANDHELD_ACK_TIMEOUT_S)
         else:
             loaded_s = _RELAY_ACK_TIMEOUT_S if self._context.is_relay(next_hop) else _CELL_ACK_TIMEOUT_S
             timeout_s = self._select_hop_timeout_s(_QUIET_ACK_TIMEOUT_S, loaded_s)
-        timeout_s = (
-            max(timeout_s * self._get_share(is_emergency), _EMERGENCY_ACK_TIMEOUT_S)
-            * self._context.time_scale
-        )
-        return timeout_s + _ACCESS_TIMEOUT_COUNT * self._access_delay_s + self.turn_delay_s
+        timeout_s = max(timeout_s * self._get_share(is_emergency, now_s), _EMERGENCY_ACK_TIMEOUT_S)
+        timeout_s += _TURN_DELAY_S * self.takes_turns
+        return timeout_s * self._context.time_scale + _ACCESS_TIMEOUT_COUNT * self._access_delay_s
 
     def draw_proof_timeout_s(self, is_emergency: bool, now_s: float) -> float:
         timeout_s = self._context.draw_delay_s(_PROOF_TIMEOUT_S, 1.3 * _PROOF_TIMEOUT_S)
         timeout_s += _PROOF_TIMEOUT_WINDOW_COUNT * self.get_window_s(now_s)
-        return timeout_s * self._get_share(is_emergency)
+        return timeout_s * self._get_share(is_emergency, now_s)

@@ -32,7 +32,6 @@ _SILENCE_MAX_S = 10.0
 # Where all relays hear each other, any relay's frame breaks most handhelds' frames, and neither side can
 # sense the other. The two then start their frames in turns of the mesh time.
 _TURN_PERIOD_S = 12.0
-_TURN_DELAY_S = 4.0  # Added to each timeout, which then ends in time for the sender's next turn.
 _HANDHELD_TURN_SHARE = 0.22
 _HANDHELD_GUARD_S = 0.8
 _RELAY_GUARD_S = 1.5
@@ -70,7 +69,7 @@ class ChannelAccess:
 
     def send_frame(self, is_full: bool, is_dense: bool, now_s: float) -> bytes | None:
         """Send and return the frame that was due at `get_timer()`, unless the duty cycle forbids it."""
-        self._congestion.turn_delay_s = _TURN_DELAY_S * self._context.time_scale * is_dense
+        self._congestion.takes_turns = is_dense
         # A handheld's emergency would only collide outside its turn.
         is_exempt = now_s >= self._link.emergency_due_s and not self._is_handheld
         if is_dense and not is_exempt and not self._take_turn(now_s):
@@ -138,7 +137,7 @@ class ChannelAccess:
             weight = 1 if hops[0].next_hop == context.own_address else _OVERHEARD_ATTEMPT_WEIGHT
             self._congestion.record_attempt(frame.is_retry, weight, now_s)
         if hops and (packet := hops[0].packet).is_emergency:
-            self._congestion.record_emergency(
+            self._congestion.emergencies.record_emergency(
                 packet.source if hops[0].is_upward else packet.destination, now_s
             )
         has_answer = False
@@ -151,15 +150,14 @@ class ChannelAccess:
                 or hop.packet.kind is not PacketKind.PROOF
                 or context.roster.get_role(hop.next_hop) is Role.RELAY
             )
-        if has_answer and not self._congestion.turn_delay_s:
+        if has_answer and not self._congestion.takes_turns:
             self._extend_silence(now_s)
 
     def _follow_backlog(self, is_full: bool, now_s: float) -> None:
         self._is_parent_full = is_full
         pause_s = self._context.draw_delay_s(_FULL_PAUSE_S, 2 * _FULL_PAUSE_S) if is_full else 0.0
         pause_s += self._context.random.uniform(0, self._congestion.get_window_s(now_s))
-        self._link.message_pause_end_s = now_s + pause_s
-        self._link.update_timers(now_s)
+        self._link.pause_messages(pause_s, now_s)
 
     def _extend_silence(self, now_s: float) -> None:
         context = self._context

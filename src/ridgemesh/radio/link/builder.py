@@ -51,7 +51,7 @@ def select_entries(context: RadioContext, link: LinkLayer, room_bytes: int, now_
     entries.sort(key=lambda entry: (entry.due_s > now_s, _rank_with_age(context, entry, now_s)))
     if not entries or entries[0].due_s > now_s:
         return []
-    if link.is_expedited(entries[0].is_emergency):  # A short frame is more likely to arrive.
+    if link.is_expedited(entries[0].is_emergency, now_s):  # A short frame is more likely to arrive.
         entries = [entry for entry in entries if entry.is_emergency]
     selected_entries: list[QueueEntry] = []
     answering_nodes: set[int] = set()

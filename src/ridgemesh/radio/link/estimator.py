@@ -164,7 +164,7 @@ class LinkEstimator:
                 worst = max(self._table, key=lambda neighbor: self._rank_neighbor(neighbor, now_s))
                 self._table.remove_record(worst.address)
             link = now_s, mean_db, _INITIAL_RECEPTION, 0.0, 0, 1
-            has_uplink, route = advertisement.has_uplink, ()
+            has_uplink, route = advertisement.has_uplink, (self._guess_interval_s(),)
         load = advertisement.cost, advertisement.interference
         neighbor = Neighbor(frame.sender, *link, frame.sequence, *load, has_uplink, *route)
         if beacon:
@@ -174,6 +174,11 @@ class LinkEstimator:
         if previous and previous.has_uplink and not has_uplink:
             self._confirm_root_failure(previous.root, now_s)
         return previous
+
+    def _guess_interval_s(self) -> float:
+        """In a dense district, a full table often evicts a neighbor, and its next beacon is far off."""
+        intervals_s = [other.interval_s for other in self._table] if self.is_dense else []
+        return max([_INITIAL_INTERVAL_S, *intervals_s])
 
     def _confirm_root_failure(self, address: int, now_s: float) -> None:
         """Count a root as failed if it is overdue here, and one of its relays has lost the uplink.
@@ -237,6 +242,8 @@ class LinkEstimator:
     def are_all_lost(self, now_s: float) -> bool:
         """The joint silence of many neighbors is evidence sooner than that of each."""
         silence_s = (now_s - max((other.heard_s for other in self), default=now_s)) / self._time_scale
+        if any(other.interval_s > max(silence_s, DENSE_INTERVAL_S) for other in self):
+            return False  # In a dense district, a short interval dates from the relay's boot.
         suspicions = (_compute_miss_suspicion(other) * silence_s / other.interval_s for other in self)
         return silence_s > _JOINT_SILENCE_MIN_S and sum(suspicions) > _LOST_SUSPICION
 

@@ -57,6 +57,7 @@ _RANKS: dict[int, int] = {
     PacketKind.ATTACH: 3,
     PacketKind.HEALTH: 3,
 }
+_EMERGENCY_RANK_OFFSET = max(_RANKS.values())
 _ATTEMPT_COUNT_MAX = 20
 _LAST_HOP_ATTEMPT_COUNT_MAX = 8
 
@@ -84,16 +85,16 @@ class Timing(Protocol):
 
     feedback_delay_s: float  # A frame that starts this long after another has ended can acknowledge it.
 
-    def is_expedited(self, is_emergency: bool) -> bool:
+    def is_expedited(self, is_emergency: bool, now_s: float) -> bool:
         """Return whether a packet may use more airtime than a routine one, to arrive sooner."""
 
     def draw_first_delay_s(self, packet: Packet, now_s: float) -> float: ...
 
     def draw_backoff_s(self, entry: QueueEntry, now_s: float) -> float: ...
 
-    def get_ack_delay_s(self, is_emergency: bool, sender: int) -> float: ...
+    def get_ack_delay_s(self, is_emergency: bool, sender: int, now_s: float) -> float: ...
 
-    def get_ack_timeout_s(self, is_emergency: bool, next_hop: int) -> float: ...
+    def get_ack_timeout_s(self, is_emergency: bool, next_hop: int, now_s: float) -> float: ...
 
     def draw_proof_timeout_s(self, is_emergency: bool, now_s: float) -> float: ...
 
@@ -109,8 +110,8 @@ def is_new_message(packet: Packet) -> bool:
 
 
 def rank_entry(entry: QueueEntry) -> int:
-    """Emergencies go first, then answers, which finish work that has already cost airtime."""
-    return 0 if entry.is_emergency else _RANKS.get(entry.kind, 2)
+    """Emergencies go first. At each priority, answers go first, because they finish work and end retries."""
+    return _RANKS.get(entry.kind, 2) - _EMERGENCY_RANK_OFFSET * entry.is_emergency
 
 
 def needs_ack(entry: QueueEntry) -> bool:
@@ -139,7 +140,7 @@ class LinkLayer:
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
         # The sender, sequence and time of the last proof or indication.
         self._answered_frame = 0, 0, -math.inf
-        self.message_pause_end_s = -math.inf  # No new message goes to a relay before this time.
+        self._message_pause_end_s = -math.inf  # No new message goes to a relay before this time.
         self._updated_s = 0.0
         self.retransmission_count = self.drop_count = 0
 
@@ -195,11 +196,16 @@ class LinkLayer:
             and self._get_pause_end_s(entry, next_hop) <= now_s
         ]
 
+    def pause_messages(self, duration_s: float, now_s: float) -> None:
+        """Send no new message to a relay for `duration_s`. This replaces an earlier pause."""
+        self._message_pause_end_s = now_s + duration_s
+        self.update_timers(now_s)
+
     def _get_pause_end_s(self, entry: QueueEntry, next_hop: int) -> float:
-        if self.message_pause_end_s == -math.inf:  # Spares every timer update a copy of each payload.
+        if self._message_pause_end_s == -math.inf:  # Spares every timer update a copy of each payload.
             return -math.inf
         is_paused = entry.is_upward and is_new_message(self.queue.read_packet(entry))
-        return self.message_pause_end_s if is_paused and self._context.is_relay(next_hop) else -math.inf
+        return self._message_pause_end_s if is_paused and self._context.is_relay(next_hop) else -math.inf
 
     def record_transmission(self, entries: Iterable[QueueEntry], frame_id: bytes, now_s: float) -> None:
         self.feedback.record_frame()
@@ -225,12 +231,12 @@ class LinkLayer:
         for entry in entries:
             state, due_s = (
                 EntryState.SENT,
-                now_s + self._timing.get_ack_timeout_s(is_emergency, entry.next_hop),
+                now_s + self._timing.get_ack_timeout_s(is_emergency, entry.next_hop, now_s),
             )
             if not needs_ack(entry):
                 state, due_s = EntryState.RETAINED, now_s + _RETENTION_S * self._context.time_scale
                 is_first_proof = entry.kind == PacketKind.PROOF and entry.attempt_count == 1
-                if is_first_proof and self.is_expedited(entry.is_emergency):  # It is sent twice.
+                if is_first_proof and self.is_expedited(entry.is_emergency, now_s):  # It is sent twice.
                     state, due_s = EntryState.WAITING, now_s
             self.queue.store_entry(entry._replace(state=state, due_s=due_s, sent_stamp=create_stamp(now_s)))
         self.update_timers(now_s)
@@ -239,7 +245,7 @@ class LinkLayer:
         """Only the next hop owes a frame. A node that merely overheard `frame` waits for one of its own."""
         hops = [hop for hop in frame.hops if hop.next_hop == self._context.own_address]
         is_emergency = any(hop.packet.is_emergency for hop in hops)
-        due_s = now_s + self._timing.get_ack_delay_s(is_emergency, frame.sender) if hops else math.inf
+        due_s = now_s + self._timing.get_ack_delay_s(is_emergency, frame.sender, now_s) if hops else math.inf
         self.feedback.add_ack(frame.sender, frame.frame_id, due_s, now_s)
 
     def receive_feedback(self, frame: Frame, start_s: float, now_s: float) -> None:

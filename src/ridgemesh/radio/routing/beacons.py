@@ -14,7 +14,7 @@ _QUIET_INTERVAL_S = 32.0
 _BUSY_INTERVAL_S = 350.0  # Added, times the share of time in which the channel is in use.
 _INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range under 5% of the channel.
 _INTERVAL_PER_ROOT_S = 30.0  # A few roots can afford more, and their failure matters most.
-_DENSE_INTERVAL_PER_RELAY_S = 20.0
+_DENSE_INTERVAL_PER_RELAY_S = 26.0  # With 40 relays, a health report then usually replaces the beacon.
 _DENSE_PAGING_INTERVAL_S = 500.0  # Each relay repeats a paging request on the one channel.
 _BUSY_MEMORY_S = 300.0
 _SHARED_INTERVAL_COUNT = 1.5  # A relay that sends frames anyway adds a beacon to one after so many intervals.
@@ -25,7 +25,11 @@ _PAGING_COUNT = 4
 _COPY_COUNT = 3
 _ANSWER_INTERVAL_S = 900.0
 _ADDRESSED_ANSWER_INTERVAL_S = 120.0
+_LIMITED_ANSWER_INTERVAL_S = 600.0  # Replaces that after an answer beyond the requester's allowance.
 _ANSWER_BURST_COUNT = 4
+_PAGING_LIFETIME_S = (
+    75.0  # An older request gets no further copy, because its handheld has probably answered.
+)
 _PAGING_INTERVAL_S = 60.0  # Paging requests bring a beacon forward at most this often.
 # On a busier channel they wait for a regular beacon, because collisions cause most of them.
 _PAGING_BUSY_SHARE_MAX = 0.15
@@ -50,6 +54,7 @@ class _Nonce(NamedTuple):
 class _PagingRequest(NamedTuple):
     address: int
     remaining_count: int
+    expiry_s: float
 
 
 _RecordT = TypeVar("_RecordT", _Nonce, _PagingRequest)
@@ -75,7 +80,7 @@ class BeaconSchedule:
         self._requesters = AddressTable(context.arena, "radio_requesters", _REQUESTER_COUNT, "d", _Requester)
         self._nonces = AddressTable(context.arena, "radio_nonces", _NONCE_COUNT, "B4s", _Nonce)
         self._paging_requests = AddressTable(
-            context.arena, "radio_paging_requests", _PAGING_COUNT, "B", _PagingRequest
+            context.arena, "radio_paging_requests", _PAGING_COUNT, "Bd", _PagingRequest
         )
         self._booted_s = self._measured_s = now_s
         self.busy_share = 0.0
@@ -97,8 +102,11 @@ class BeaconSchedule:
         self._interval_s = _BEACON_INTERVAL_MIN_S + self.spread_s
         self._advance_beacon(self.spread_s, now_s)
 
-    def add_nonce(self, sender: int, nonce: bytes) -> None:
-        self._nonces.put_record(_Nonce(sender, _COPY_COUNT, nonce))
+    def add_nonce(self, sender: int, nonce: bytes, now_s: float) -> None:
+        """A `sender` that has used up its allowance gets one copy, which makes no beacon more frequent."""
+        requester = self._requesters.get_record(sender)
+        is_limited = requester is not None and now_s < requester.allowed_s
+        self._nonces.put_record(_Nonce(sender, 1 if is_limited else _COPY_COUNT, nonce))
 
     def remove_nonce(self, sender: int) -> None:
         self._nonces.remove_record(sender)
@@ -110,7 +118,8 @@ class BeaconSchedule:
             requester.allowed_s if requester else -math.inf, now_s - _ANSWER_BURST_COUNT * _ANSWER_INTERVAL_S
         )
         if is_addressed and now_s >= self._addressed_allowed_s:  # The requester cannot join without it.
-            self._addressed_allowed_s = now_s + _ADDRESSED_ANSWER_INTERVAL_S
+            interval_s = _ADDRESSED_ANSWER_INTERVAL_S if now_s >= allowed_s else _LIMITED_ANSWER_INTERVAL_S
+            self._addressed_allowed_s = now_s + interval_s
             self._advance_beacon(0, now_s)
         elif now_s >= allowed_s:
             # A beacon that was nearly due anyway uses little of the allowance.
@@ -124,19 +133,27 @@ class BeaconSchedule:
             self.due_s = max(now_s + self._context.draw_delay_s(0, window_s), self._first_s)
         self.early_s, self._is_steady = min(self.early_s, now_s), False
 
-    def add_paging_request(self, handheld: int) -> None:
+    def add_paging_request(self, handheld: int, now_s: float) -> None:
         if not self._paging_requests.get_record(handheld):
-            self._paging_requests.put_record(_PagingRequest(handheld, _COPY_COUNT))
+            expiry_s = now_s + _PAGING_LIFETIME_S * self._context.time_scale
+            self._paging_requests.put_record(_PagingRequest(handheld, _COPY_COUNT, expiry_s))
 
-    @property
-    def _is_paging_urgent(self) -> bool:
-        return bool(self._paging_requests) and self.busy_share < _PAGING_BUSY_SHARE_MAX
+    def page_near_handheld(self, handheld: int, now_s: float) -> None:
+        """Send one beacon with a paging request at once, however busy the channel is."""
+        self._paging_requests.put_record(_PagingRequest(handheld, 1, now_s))
+        self._advance_beacon(_ANSWER_WINDOW_S, now_s)
 
     def advance_paging_requests(self, now_s: float) -> None:
-        """Bring the beacon forward if it has a new paging request."""
-        is_allowed = now_s >= self._paging_allowed_s and self._is_paging_urgent
-        if is_allowed and any(count == _COPY_COUNT for _, count in self._paging_requests):
-            interval_s = _DENSE_PAGING_INTERVAL_S if self._neighbors.is_dense else _PAGING_INTERVAL_S
+        """Bring the beacon forward if it has a new paging request.
+
+        In a dense district, that is left to the relays near a handheld, which use `page_near_handheld`.
+        """
+        addresses = [address for address, count, _ in self._paging_requests if count == _COPY_COUNT]
+        if not addresses or now_s < self._paging_allowed_s or self.busy_share >= _PAGING_BUSY_SHARE_MAX:
+            return
+        is_dense = self._neighbors.is_dense
+        if not is_dense or any(map(self._context.is_relay, addresses)):
+            interval_s = _DENSE_PAGING_INTERVAL_S if is_dense else _PAGING_INTERVAL_S
             self._paging_allowed_s = now_s + interval_s * self._context.time_scale
             self._advance_beacon(self.spread_s, now_s)
 
@@ -181,9 +198,10 @@ class BeaconSchedule:
             self._interval_s = min(2 * self._interval_s, steady_interval_s)
             _count_copies(self._nonces)
             _count_copies(self._paging_requests)
-            self._is_steady = self._interval_s == steady_interval_s and not (
-                self._nonces or self._is_paging_urgent
-            )
+            for request in self._paging_requests:
+                if now_s >= request.expiry_s:
+                    self._paging_requests.remove_record(request.address)
+            self._is_steady = self._interval_s == steady_interval_s and not self._nonces
             early_count = _SHARED_INTERVAL_COUNT if self._is_steady else 0.5
             self.early_s = now_s + early_count * self._interval_s * self._context.time_scale
         if has_beacon or self._is_steady:

@@ -225,7 +225,7 @@ class Forwarder:
         if packet.kind in _CONTROL_KINDS and router.ends_reports(packet.source):
             return packet.kind is PacketKind.ATTACH or self._deliver_packet(packet, now_s)
         if not router.parent and self._context.is_handheld(packet.destination):
-            router.beacons.add_paging_request(packet.destination)
+            router.beacons.add_paging_request(packet.destination, now_s)
         # Without a parent, the packet waits for one or for the uplink.
         return self._link.enqueue_hops([hop], now_s, frame_id)
 

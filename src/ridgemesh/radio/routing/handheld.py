@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
@@ -28,6 +29,10 @@ _FAILOVER_WINDOW_S = 120.0  # When a relay is silent although this handheld has 
 _PAGING_INTERVAL_S = 150.0  # An earlier paging request is a copy of the last.
 _SEARCH_INTERVAL_S = 300.0, 500.0  # Without a relay. A dense district's beacons are rarer.
 _DENSE_WINDOW_COUNT = 1.8  # For the first updates, with their announces, where all relays share a channel.
+# Hops times handhelds for each gateway. With more, the first announces overload a tree for an hour.
+_ANNOUNCE_LOAD_MAX = 400
+_BOOT_UPTIME_S = 60.0  # A relay that appears so soon after its boot is no sign of a move.
+_PAGING_FAILURE_COUNT = 2
 _ABSENCE_S = 240.0
 _UPLINK_TIMEOUT_S = 45.0  # A relay that has lost its uplink usually finds another within this time.
 _CLEAR_MARGIN_DB = 8.0
@@ -57,6 +62,11 @@ class HandheldRouter(Router):
         self._missing_frame_count = 0  # Until its link counts as clear.
         self.timer_s = now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
         self._start_share = context.random.uniform(0.2, 1)
+        self._booted_s = now_s
+        handheld_count, gateway_count = (
+            len(context.roster.list_short_addresses(role)) for role in (Role.HANDHELD, Role.GATEWAY)
+        )
+        self._tree_size = handheld_count / max(gateway_count, 1)
         self._update_due_s = math.inf
         self._registered_s = self._appearance_s = self._uplink_heard_s = self._paging_allowed_s = -math.inf
 
@@ -124,7 +134,8 @@ class HandheldRouter(Router):
                 self._peers.remove_record(hop.packet.source)
                 self._direct_source *= hop.packet.source != self._direct_source
         known = self.neighbors.get_neighbor(sender)
-        if self._indicates_move(known, margin_db, now_s):
+        has_booted = frame.beacon is not None and frame.beacon.uptime_s < _BOOT_UPTIME_S
+        if not has_booted and self._indicates_move(known, margin_db, now_s):
             self._appearance_s, self._newcomer = now_s, sender
             self._missing_frame_count = _CLEAR_FRAME_COUNT if margin_db is None else 1
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
@@ -142,11 +153,18 @@ class HandheldRouter(Router):
             self.solicitor.stop_soliciting()
         if beacon := frame.beacon:
             if self._context.own_address in beacon.paging_requests and now_s >= self._paging_allowed_s:
-                self._paging_allowed_s = now_s + _PAGING_INTERVAL_S * self._context.time_scale
-                self._schedule_update(_UPDATE_WINDOW_S, now_s)
+                self._answer_paging_request(sender, now_s)
             has_restarted = beacon.uptime_s + UPTIME_STEP_S < min(now_s - self._registered_s, UPTIME_MAX_S)
             if sender == self.registered_relay and has_restarted:
                 self._schedule_update(self._compute_shared_window_s(), now_s)
+
+    def _answer_paging_request(self, relay: int, now_s: float) -> None:
+        """A dense district's beacons are too rare to show that the registered relay is out of range."""
+        self._paging_allowed_s = now_s + _PAGING_INTERVAL_S * self._context.time_scale
+        self._schedule_update(_UPDATE_WINDOW_S, now_s)
+        if relay != self.registered_relay and self.neighbors.is_dense:
+            for _ in range(_PAGING_FAILURE_COUNT):
+                self.neighbors.record_failure(self.registered_relay)
 
     def _indicates_move(self, known: Neighbor | None, margin_db: float | None, now_s: float) -> bool:
         """Return whether a frame comes from a relay that would have been heard lately at the same site."""
@@ -297,6 +315,18 @@ class HandheldRouter(Router):
         return (
             self._context.clock.get_mesh_time_s(now_s)
             < self._start_share * window_s * self._context.time_scale
+        )
+
+    def is_announce_deferred(self, now_s: float) -> bool:
+        """A handheld that starts with its district, deep in a large tree, awaits its gateway's request."""
+        if self.is_start_deferred(now_s):
+            return True
+        parent = self.neighbors.get_neighbor(self.parent)
+        hop_count = 1 + len(parent.path) + (parent.root != parent.address) if parent else 1
+        boot_mesh_time_s = self._context.clock.get_mesh_time_s(now_s) - (now_s - self._booted_s)
+        return (
+            hop_count * self._tree_size > _ANNOUNCE_LOAD_MAX
+            and boot_mesh_time_s < self._compute_shared_window_s() * self._context.time_scale
         )
 
     def _select_update_window_s(self, now_s: float) -> float:

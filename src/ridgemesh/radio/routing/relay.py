@@ -10,6 +10,7 @@ from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.beacons import BeaconSchedule
 from ridgemesh.radio.routing.handheld_routes import HandheldRouteTable, Presence, RelayTree
+from ridgemesh.radio.routing.last_hops import LastHopMonitor
 from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX, Reporter
 from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.wire.addresses import parse_addresses
@@ -26,6 +27,7 @@ from ridgemesh.radio.wire.routing_items import (
 
 _RELAY_HYSTERESIS = 1.4
 _DENSE_HYSTERESIS_COUNT = 3  # Among many parents, the noise of the estimates always favors another.
+_HYSTERESIS_COST_SHARE = 0.25  # The noise also grows with the cost, as on a long path with many collisions.
 _MOVE_MEMORY_S = 200.0
 _HOLD_DOWN_PER_RELAY_S = 15.0
 _HOLD_DOWN_MAX_S = 165.0
@@ -46,7 +48,8 @@ class RelayRouter(Router):
         self.handheld_routes = HandheldRouteTable(context)
         self.tree = RelayTree(context)
         self.beacons = BeaconSchedule(context, self.neighbors, now_s)
-        self.has_own_uplink = False
+        self._last_hops = LastHopMonitor(context)
+        self.has_own_uplink = self._is_dense = False
         self._root_cost = 0.0
         self.path_version = context.random.getrandbits(8)
         self._path_id = self._get_path_id(context.own_address)
@@ -87,13 +90,11 @@ class RelayRouter(Router):
     def _update_parent(self, now_s: float) -> None:
         own_address = self._context.own_address
         move_count = self._move_count * math.exp((self._moved_s - now_s) / _MOVE_MEMORY_S)
-        hysteresis = _RELAY_HYSTERESIS * (
-            1 + move_count**2 + _DENSE_HYSTERESIS_COUNT * self.neighbors.is_dense
-        )
+        self._is_dense = self.neighbors.is_dense
         own_rank = self._rank_root(own_address)
         # A route through a silent neighbor counts only if it was advertised well into that silence.
         silent_neighbors = [other for other in self.neighbors if self.neighbors.is_overdue(other, now_s)]
-        candidates = (
+        candidates = [
             neighbor
             for neighbor in self.neighbors
             if neighbor.root
@@ -110,8 +111,8 @@ class RelayRouter(Router):
                     self._is_stale(neighbor, silent_neighbors, now_s) or self._is_refuted(neighbor, now_s)
                 )
             )
-        )
-        self.parent = 0 if self.has_own_uplink else self._find_best_parent(candidates, hysteresis, now_s)
+        ]
+        self.parent = 0 if self.has_own_uplink else self._select_parent(candidates, move_count, now_s)
         position = self.parent, self.root, self.has_uplink
         if position != self._position:
             if self._position[0] not in (0, self.parent):
@@ -121,6 +122,13 @@ class RelayRouter(Router):
             if self.has_uplink or self.parent != self._position[0]:  # A lost uplink invalidates no route.
                 self._handle_path_change(now_s)
             self._position = position
+
+    def _select_parent(self, candidates: list[Neighbor], move_count: float, now_s: float) -> int:
+        """A move has the whole subtree report, so the hysteresis grows with the recent `move_count`."""
+        cost = min((self.compute_path_cost(candidate, now_s) for candidate in candidates), default=0.0)
+        hysteresis = max(_RELAY_HYSTERESIS, _HYSTERESIS_COST_SHARE * cost) * (1 + move_count**2)
+        hysteresis += _RELAY_HYSTERESIS * _DENSE_HYSTERESIS_COUNT * self._is_dense
+        return self._find_best_parent(candidates, hysteresis, now_s)
 
     def _is_stale(self, neighbor: Neighbor, silent_neighbors: list[Neighbor], now_s: float) -> bool:
         """The more relays are in range, the more outdated paths they could offer each other."""
@@ -160,6 +168,8 @@ class RelayRouter(Router):
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         sender, own_address, beacon = frame.sender, self._context.own_address, frame.beacon
+        for handheld in self._last_hops.observe_frame(frame) if self._is_dense else ():
+            self.beacons.page_near_handheld(handheld, now_s)
         if frame.advertisement is None:
             relay = frame.hops[0].next_hop if frame.hops else 0
             # A gateway learns over the backbone whether the frame arrived.
@@ -192,7 +202,7 @@ class RelayRouter(Router):
 
     def _observe_parent_beacon(self, beacon: Beacon, previous: Neighbor, now_s: float) -> None:
         for handheld in beacon.paging_requests:
-            self.beacons.add_paging_request(handheld)
+            self.beacons.add_paging_request(handheld, now_s)
         is_affected = self.has_uplink or self._context.role is not Role.GATEWAY
         parent = self.neighbors.get_neighbor(self.parent)
         has_restarted = parent is not None and parent.booted_s > previous.booted_s
@@ -228,7 +238,7 @@ class RelayRouter(Router):
     def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
         is_addressed = solicitation.target == self._context.own_address
         if is_addressed or not self._context.is_handheld(sender):
-            self.beacons.add_nonce(sender, solicitation.nonce)
+            self.beacons.add_nonce(sender, solicitation.nonce, now_s)
         if is_addressed or not self._context.is_relay(solicitation.target):
             self.beacons.request_beacon(sender, now_s, is_addressed)
 
@@ -270,15 +280,15 @@ class RelayRouter(Router):
             if record.relay == relay and record.presence == Presence.PRESENT:
                 self._count_failure(record.address)
 
-    def page_handhelds(self, handhelds: Iterable[int]) -> None:
+    def page_handhelds(self, handhelds: Iterable[int], now_s: float) -> None:
         """Ask `handhelds` for an update, because their routes have failed."""
         for handheld in filter(self._context.is_handheld, handhelds):
-            self.beacons.add_paging_request(handheld)
+            self.beacons.add_paging_request(handheld, now_s)
 
-    def page_gateways(self, gateways: Iterable[int]) -> None:
+    def page_gateways(self, gateways: Iterable[int], now_s: float) -> None:
         """Tell the neighbors of `gateways` that those have left the backbone, unless this one has."""
         for gateway in gateways if self.has_own_uplink else ():
-            self.beacons.add_paging_request(gateway)
+            self.beacons.add_paging_request(gateway, now_s)
 
     def has_route(self, handheld: int) -> bool:
         record = self.handheld_routes.get_record(handheld)
@@ -370,6 +380,12 @@ class RelayRouter(Router):
         if self.has_route(handheld):
             self.handheld_routes.set_presence(handheld, Presence.UNREACHABLE)
         self._reporter.add_lost_handheld(handheld, now_s)
+
+    def share_health_frame(self, now_s: float) -> None:
+        """In a dense district, the periodic report joins each health report, which saves two frames."""
+        if self._is_dense:
+            self._reporter.advance_periodic_report(now_s)
+            self.timer_s = now_s
 
     def record_lost_update(self, now_s: float) -> None:
         self._reporter.repeat_list(now_s)

@@ -16,6 +16,7 @@ ATTACH_ADDRESS_COUNT_MAX = 24
 _REPORT_INTERVAL_S = 1800.0
 _REPETITION_DELAY_S = 300.0  # The root does not confirm a list of handhelds, so that is sent twice.
 _CHILD_CHANGE_DELAY_S = 10.0
+_RESTART_COUNT_MAX = 1.5
 _LOSS_INTERVAL_S = 60.0  # Between reports of lost handhelds.
 _HOLD_DOWN_S = 8.0  # For each recent change of the path, because another is likely to follow.
 _HOLD_DOWN_MAX_S = 60.0
@@ -52,6 +53,10 @@ class Reporter:
         self.due_s = now_s + self._context.draw_delay_s(hold_down_s, 2 * hold_down_s + window_s)
         self._list_count, self._attach_cursor = 2, 0
 
+    def advance_periodic_report(self, now_s: float) -> None:
+        if not self._list_count:
+            self.due_s = min(self.due_s, now_s)
+
     def repeat_list(self, now_s: float) -> None:
         self._list_count = max(self._list_count, 1)
         self.schedule_report(self._context.random.uniform(0.3, 1) * _REPETITION_DELAY_S, now_s)
@@ -62,7 +67,13 @@ class Reporter:
             self.schedule_report(_CHILD_CHANGE_DELAY_S + self._get_hold_down_s(now_s), now_s)
 
     def _hash_children(self) -> int:
-        return hash(frozenset(self._tree.list_children(self._context.own_address)))
+        """A child in a boot loop comes and goes with each boot, and reports by itself once it is stable."""
+        unstable_relays = (
+            other.address for other in self._neighbors if other.restart_count > _RESTART_COUNT_MAX
+        )
+        return hash(
+            frozenset(self._tree.list_children(self._context.own_address)).difference(unstable_relays)
+        )
 
     def _get_hold_down_s(self, now_s: float) -> float:
         return self._hold_down_s * math.exp((self._changed_s - now_s) / _CHANGE_MEMORY_S)
