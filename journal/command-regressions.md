@@ -51,5 +51,20 @@ P is real processes, B a browser, C the command line, and S simulated or in one 
 | Received call-outs are not listed. | `received_callout_is_listed` | B | An empty list |
 | A banner is cut with no sign. | `cut_banner_text_can_be_expanded` | B | No control to expand it |
 
-The changelog's three omissions are corrected text and have no test. The unreadable SOS, its lasting alarm and its erasure have no test of
-their own, because that state no longer exists.
+## Second round: on real processes
+
+These tests ran with every node and command on a checkout of 8669a8f, and with that commit's changelog. All are of kind P.
+
+| Fault | Test | Result on 8669a8f |
+| --- | --- | --- |
+| A first SOS is unreadable without its sender. | `first_sos_is_readable_without_its_sender_and_survives_a_restart` | No alert in 60 s |
+| One entry blocks replication. | `entry_that_cannot_be_applied_blocks_no_later_one` | The logs still differ after 120 s. |
+| A late merge reverses two orders. | `late_merge_keeps_the_written_order_of_orders` | "climb to the summit" is the newest. |
+| A lost outbox row is not reported. | `pending_text_on_a_lost_page_is_reported_as_failed` | No failed message |
+| A call-out after a revocation is not shown. | `callout_after_a_revocation_among_600_handhelds_is_shown_within_three_minutes` | Not shown by all ten in 180 s |
+| The changelog omits three changes. | `changelog_names_the_changes_that_programs_and_old_settings_meet` | Fails at the first, `deliveries`. |
+| An SOS dies with its coordinator and its sender. | `next_coordinator_sees_the_sos_of_a_dead_radio` | Not shown in 180 s |
+
+Two faults are still tested only in one process: the packet that stalls a coordinator, and the merge that lets a revoked coordinator read.
+Both are in the key handling and not in the daemon, and need a packet that no node would send to that coordinator.
+The lasting alarm of an unreadable SOS has no test of its own, because that state no longer exists.

@@ -165,3 +165,12 @@ stolen, so its orders now fail at once, and a person can resend them under their
 Four flips in one compressed record each passed the start-up check and then stopped the messenger from starting. A flip that still decodes
 would be sent as an authentic text. The check now compares the record with the row's content. A flip cannot make `delivered`, since the
 statuses differ in length. A valid flip in a received text or in a log entry's body is still undetected: that needs a checksum in each row.
+
+## Row checksums
+
+Schema 5 closes that gap with a CRC-32 of each message's text and position, and of each log entry. The stored message id would have needed no column, but
+it covers fields that the inbox does not keep, and is salted with a key that can be replaced. A log entry's key covers only the message id.
+
+An altered text is kept with a warning, because its sender has a proof and will not repeat it, and most of it is right. An altered position report is
+removed, because a map cannot show the warning. The migration adds checksums only to texts: rewriting every position would need the file's size in free space.
+With 864,000 positions the file grew by 3%, and the start took 5.2 s (one run; 5.6 s in an earlier one).

@@ -118,3 +118,25 @@ made four requests for each key. The cells have the handhelds that showed it aft
 
 The gain is small, and the first minute is worse: 23 to 54 handhelds instead of 71 to 99. The exchanges take over 100 kB of frames in
 each variant of seed 3001. Only a scheme without one grant for each handheld would come near the 30 s.
+
+## Previews: the relay sends the key unrequested
+
+A relay that forwards a broadcast soon after a replacement now sends each handheld in its cell 34 bytes, two handhelds to a frame. An unrequested
+grant could be replayed with an old age, and so reopen a retired key. A preview therefore only decrypts broadcasts, and needs no roster update first.
+
+The cells have the handhelds of 600 that showed the call-out after 1, 2, 3 and 5 minutes. The variants of a seed share one warm-up. Each was simulated once.
+
+| Variant | Seed 6002 | Seed 6003 |
+| --- | --- | --- |
+| no previews | 51, 214, 360, 542 | 46, 206, 390, 533 |
+| previews 10 s after the relay has the key | 264, 354, 441, 546 | 290, 413, 520, 558 |
+| that, and handhelds wait 25 s instead of 12 before they ask | 243, 363, 425, 591 | 246, 465, 517, 568 |
+| that, and first advertisements after 4 s instead of 8 | 268, 395, 458, 583 | 273, 418, 530, 576 |
+| previews after 20 s (chosen) | 222, 343, 476, 587 | 248, 445, 553, 580 |
+| that, and no backoff of relays' requests | 222, 349, 475, 591 | 209, 427, 530, 575 |
+| that, with a response timeout of 3.5 s and twice the responses' airtime | 230, 324, 410, 581 | 251, 465, 538, 583 |
+| no backoff, a wait of 30 s, and advertisements every 20 s | 244, 401, 512, 586 | 204, 405, 538, 568 |
+
+Sending each preview twice gained nothing on seed 6001 (273, 438, 531, 591 against 297, 441, 531, 593), and other messages on time fell from 98% to 92%.
+The guess was that the handhelds' requests were the whole cost. Without them, only 19 to 23 of the 28 relays have the key after 2 minutes, and no
+timer above changed that much. Each hop needs three exchanges without link-layer retries. Carrying them as ordinary packets is the next thing to try.

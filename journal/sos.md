@@ -84,3 +84,30 @@ share of start times that a repetition followed within 180 s. The burst is `benc
 
 The guess was that the interval mattered. Under overload it is the priority. The sixth row is the chosen rule's worst case, roughly: 30
 unacknowledged senders in one tree that have not heard each other. A sustained overload still costs the deadline a quarter of the time.
+
+## Copies at the gateways
+
+Emergency repetitions still lost a quarter of the deadlines under overload, and 30 senders that had not heard each other delayed texts to 387 s.
+Any design that must cross the radio after the coordinator starts has that limit. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| Repeat until proven, or on a roll call in beacons | It still needs a crossing of the overloaded channel, and a live sender. |
+| A gateway keeps each handheld's newest emergency packet for `command` | It cannot tell an SOS from an emergency text, and learns of no closure. A replay would also count as a sign of life. |
+| Copies on flash | They would survive a gateway's restart, but the design limits flash to the whitelist, its replicas and announces. |
+| Coordinators store the encrypted log entry in the gateways' unused whitelist rows | Chosen. It has the original time of reception, and ends with the SOS. |
+
+`benchmarks/sos_shift_change.py`, simulated on seeds 6001 and 6002. The cells have the alerts, of 60, that were shown within 180 s.
+
+| Version | 500 texts an hour | 2,000 | 500, and the only gateway restarts | 2,000, and it restarts |
+| --- | --- | --- | --- | --- |
+| 75 s as an emergency, no copies (before) | 60, 57 | 50, 39 | 55, 58 | 40, 44 |
+| 140 s routine, with copies (chosen) | 60, 60 | 60, 60 | 58, 57 | 17, 13 |
+
+With a copy, every alert took at most 3 s, nearly all of it the wait for peers. One run with copies and the 75 s rule gave the same (seed 6001, 2,000).
+The last column is the price of the routine repetitions. It needs an empty log, no peer, an overload and the restart of all of an alert's gateways
+together, while the delay of texts needed only many casualties. Emergency repetitions after a gateway's restart would serve both, but a handheld has no signal of one.
+The three limits in `test_sos_repeats.py` that were raised for the 75 s rule are back at their first values.
+
+The default district has no SOS, but each coordinator's five requests change the simulator's random draws. On time at 4,000 an hour, for 15 minutes
+with a light backbone load, on seeds 6001 to 6006: 96.3, 83.4, 97.6, 99.4, 77.0 and 98.0% before, and 98.5, 84.5, 98.3, 99.5, 78.5 and 96.9% after. That is noise.
