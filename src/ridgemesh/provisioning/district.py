@@ -246,7 +246,7 @@ class District:
         return self.layout.nodes_directory / name
 
     def _link_roster(self, path: Path) -> bool:
-        """Hard-link the roster if the file system can: copies take 8.5 GB at 6,600 members."""
+        """Hard-link the roster if the file system can: copies take 13 GB at 6,600 members."""
         try:
             path.hardlink_to(self.layout.roster)
         except OSError:

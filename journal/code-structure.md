@@ -1,0 +1,96 @@
+# The layout of the code
+
+## Problem
+
+At 8669a8f the code was compared with aioquic, h11, wireguard-go, TigerBeetle and smoltcp. `messaging/` had 42 files in one
+directory and `gateway/` 28. Nineteen modules ran SQL, SOS was outside `incident/`, and `node/base.py` was in an import cycle.
+Some parts patched others after construction, and nine classes were named `*Exchange`.
+
+A later step counted as safe if one simulation gave the same `--trace`, byte for byte, before and after it. The scenario has
+8,228 trace lines. It is the output of this command, with one call-out added at 900 s:
+
+```sh
+ridgemesh scenario --seed 6001 --load 900 --relays 8 --gateways 3 --handhelds 36 --coordinators 3 --outsiders 6 \
+  --warmup 600 --duration 1500 --drain 300 --faults --field
+```
+
+## Packages
+
+| Decision | Commit | Reason |
+| --- | --- | --- |
+| `messaging/` has `delivery/`, `store/`, `lxmf/` and `text/`, and `gateway/` has subpackages too | 2d60991 | Members' delivery and outsiders' LXMF share only the outbox and the store. Only paths and imports changed, so that the next commit could be read. |
+| SOS, groups, teams and the coordinators' log are in `incident/` | 5ec7a73 | They build on delivery. Messaging knows the log only as `IncidentLogPort`, because a message and its log entry need one transaction. |
+| All SQL of a node's database is in `messaging/store/` | 5ec7a73 | The store also holds the tables of `incident/`, since one file has one schema and one series of migrations. Renaming a damaged file is I/O, and went to `node/recovery.py`. |
+| `Membership` and `NodeContext` have their own modules | 94c42ba | That ended the import cycle. |
+| The power-loss rig and the field cases left the product | 94c42ba, 8e4c4b6 | Only tests and benchmarks use them. |
+| Roster updates share the member channel's codec, but not its admission rules | | See [update-channel.md](update-channel.md). |
+
+`tests/test_layers.py` checks the order of the packages, and the absence of cycles, of I/O modules in the protocol packages and of SQL
+outside the store. Its two exemptions are the console's map tiles and the testbed's disk audits.
+
+## Callbacks or returned events
+
+| Callback | Result |
+| --- | --- |
+| `emit_event`, from the messenger to the driver | Replaced by `Node.take_events`, which a driver calls where it reads the timer. The guess was that this would reorder the trace, because a proof now leaves before its message is recorded as shown. A prototype that only buffered the events in the simulator gave an identical trace, and so did the change. |
+| `send_reply` and `is_pending` of `MemberReceiver` and `Broadcaster` | They return their replies, and the messenger sends them. |
+| `send_reply` of `messaging/lxmf/` | Left. It is a method of `ReplyQueue`, which calls only the network. |
+| The modem, uplink, flash and `PacketNetwork` | Left as ports. The caller needs the result at once, such as a full queue or a failed sync. |
+| `MemberTransport.receive_packet` | Left. A reply that is sent during this call takes the id of the delivery that caused it, so returning the packet would move that state to the owner. |
+| Other functions that are passed to constructors in `gateway/`, `backbone/`, `radio/` and `incident/` | Left, and not tried. They are fixed at construction. |
+
+A scan for assignments to another object's fields found no callback that is replaced in a node. Three values in `radio/` are still
+written from outside: the link layer's pause and the congestion control's turn delay by channel access, and the beacons' uplink flag by the router.
+
+## What a review of the remaining packages found
+
+It covered `gateway/whitelist`, `gateway/peers`, `provisioning/`, `cli/`, `daemon/devices`, `daemon/feeds`, and most of `testbed/`, but not its terrain, site planning, recorder or replayer.
+
+- `sim`, `cluster` and `capacity` truncated `--trace` and `--report` before they read the scenario, even if that was the same file.
+- NaN passed every range of a number option. `capacity --resolution nan` reported a capacity of 0.
+- `capacity` read the scenario's raw JSON, and failed on quoted numbers that `sim` accepts.
+- The fork server's list of preloaded modules predated the moves above. With the list corrected, a forked handheld takes 12.9 MB instead
+  of 14.2, and a coordinator 13.6 instead of 15.0 (Python 3.11).
+- Two functions had over 70 lines, `Boundary.__init__` and `Messenger.send_message`. Both were split.
+
+## Time of `district add`
+
+Adding 600 handhelds to 6,600 members was documented at 4.8 s, and one run took 18 s. That was a regression and not noise. The three
+versions ran alternately on a busy machine:
+
+| Version | Wall time, s | User CPU time, s |
+| --- | --- | --- |
+| 7bb51cb, which was documented | 8.4, 5.4, 4.5 | 5.6, 3.3, 3.0 |
+| With handhelds' proof keys (since 31e985b) | 24.2, 18.5, 17.5 | 18.4, 14.2, 13.2 |
+| With the listed keys copied as bytes | 10.0, 9.3, 9.9 | 7.8, 7.3, 7.3 |
+
+Each new proof key parsed and packed all listed ones, 7.8 million records in all. That is removed, and the rosters are byte-identical.
+Nodes apply an update with the same function.
+
+The rest follows from the format. A handheld now takes two changes instead of one, and each change signs the whole roster, which has grown
+from 1.3 to 2 MB. The 1,200 signatures are half of the profile. One change for a member and its key, or a signature over a tree of hashes, would
+remove that. Neither was built, because every node would need a new format for a command that runs offline and rarely.
+The command also ends with `os.sync`, which waits for other programs' writes, so the benchmark's times are higher on a shared disk.
+
+## Memory of an idle node
+
+The target is 20 MB of PSS. With Python 3.11, a relay takes 19.0 MB, a gateway 21.1 MB and an endpoint 23.1 MB. Of a coordinator's 22.0 MB
+of private memory, 20.5 are there once its modules are imported: 3.1 for the interpreter, 5.5 for ridgemesh and the rest for libraries.
+The largest library module, that of `cryptography`, takes 1.4 MB, and no other takes 0.5. Each role already imports only its own layers.
+
+| Option, by itself | Change of private memory, MB | Result |
+| --- | --- | --- |
+| `MALLOC_ARENA_MAX=1` | -0.7 on endpoints, 0 elsewhere | Set in the systemd unit. The thread that checks the database kept its own arena. The benchmark's PSS falls by 1.0 MB. |
+| Import the API's mailbox only on endpoints | -0.1 on relays and gateways | Not kept: it is too little for the quoted annotations that it needs. |
+| `PYTHONOPTIMIZE=2` | -0.9 | Not kept: it removes assertions, and the docstrings from which commands take their help. |
+| `PYTHONNODEBUGRANGES=1` | -0.1 | Not kept. |
+| `MALLOC_TRIM_THRESHOLD_=131072` | 0 | Not kept. |
+| `PYTHONMALLOC=malloc` | +0.7 | Not kept. |
+
+Even together they would not bring an endpoint to 20 MB, so the target is still missed on gateways and endpoints.
+
+## Still open
+
+- `radio/` has one access mode instead of three, but still about 290 numeric constants.
+- Three layers retry a message, and [the path of a message](../docs/internals/message-path.md#retries) says why each exists.
+- `Link`, `District`, `Driver`, `Delivery` and `MessageRecord` each name two or three classes in different packages. "Report" and "page" still have several meanings.
