@@ -317,13 +317,13 @@ class Boundary:
             return Verdict.MALFORMED
 
     def _receive_own_packet(self, packet: BackbonePacket, now_s: float) -> Verdict:
-        channel = self.channel
-        if self._node.updates and self._node.updates.has_valid_tag(packet.body):
+        channel, updates = self.channel, self._node.updates
+        message = channel.receive_body(packet.body, now_s)
+        if message is Rejection.UNTAGGED and updates and updates.has_valid_tag(packet.body):
             if not channel.acquire_work(packet.body, now_s):
                 return Verdict.RATE_LIMITED
-            self._node.updates.receive_body(packet.body, now_s)
+            updates.receive_body(packet.body, now_s)
             return Verdict.ADMITTED
-        message = channel.receive_body(packet.body, now_s)
         if isinstance(message, Rejection):
             return _VERDICTS[message]
         sender, message_type, content = message
