@@ -25,8 +25,6 @@ class RadioPort(Protocol):
 
     def replace_packet(self, old_packet: Packet, new_packet: Packet, now_s: float) -> bool: ...
 
-    def delay_packet(self, packet: Packet, delay_s: float, now_s: float) -> None: ...
-
     def list_waiting_packets(self) -> list[Packet]:
         """Return the queued downward packets that have never been transmitted."""
 

@@ -186,17 +186,9 @@ class RadioNetwork:
             return False
         old_entries = self._find_entries(old_packet)
         for entry in self._find_entries(new_packet) if old_entries[0].is_unsent_downward else ():
-            self._link.queue.store_entry(
-                entry._replace(queued_stamp=old_entries[0].queued_stamp, due_s=old_entries[0].due_s)
-            )
+            self._link.queue.store_entry(entry._replace(queued_stamp=old_entries[0].queued_stamp))
         self._link.cancel_entries(old_entries)
         return True
-
-    def delay_packet(self, packet: Packet, delay_s: float, now_s: float) -> None:
-        """Start no frame for the queued `packet` within `delay_s`. It can still join another packet's."""
-        for entry in self._find_entries(packet):
-            self._link.queue.store_entry(entry._replace(due_s=now_s + delay_s * self._context.time_scale))
-        self._link.update_timers(now_s)
 
     def stop_retries(self, packet: Packet) -> None:
         self._link.stop_retries(self._find_entries(packet))

@@ -1,4 +1,4 @@
-"""Merges coordinators' proof shares for one cell while they wait for an attempt."""
+"""Merges coordinators' proof shares for one cell while they wait for an attempt. It delays none."""
 
 from hashlib import blake2s
 from typing import NamedTuple
@@ -23,9 +23,6 @@ _KEY_BYTES = 14  # A record then has exactly two table rows.
 _RECORD_BYTES = _KEY_BYTES + SHARE_ID_BYTES
 _RECORD_COUNT = 64  # As many single shares take 25 s of airtime.
 FIRST_ID_BYTES_MAX = _RECORD_COUNT * _RECORD_BYTES
-# On a busy channel, a routine share that must cross a relay waits for others. journal/region.md has the gain.
-_BUSY_SHARE_MIN = 0.2
-_MERGE_DELAY_S = 20.0
 
 
 class FirstIdCache:
@@ -88,13 +85,7 @@ class ProofAggregator:
             if any(self._merge_share(queued, handheld, share, now_s) for queued in aggregates):
                 return True
             self._first_ids.set_first_id(packet.payload, share.id_prefix)
-        is_new = packet not in radio.list_mergeable_packets()
-        if not radio.send_packet(packet, now_s):
-            return False
-        is_relayed = len(radio.list_route(handheld)) > 2
-        if is_new and is_relayed and radio.busy_share > _BUSY_SHARE_MIN and not is_emergency:
-            radio.delay_packet(packet, _MERGE_DELAY_S, now_s)
-        return True
+        return radio.send_packet(packet, now_s)
 
     def _list_aggregates(self, handheld: int, is_emergency: bool) -> list[_QueuedAggregate]:
         """Return the verified aggregates for the cell of `handheld` whose recipients are all attached."""
