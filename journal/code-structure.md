@@ -39,8 +39,8 @@ outside the store. Its two exemptions are the console's map tiles and the testbe
 | `MemberTransport.receive_packet` | Left. A reply that is sent during this call takes the id of the delivery that caused it, so returning the packet would move that state to the owner. |
 | Other functions that are passed to constructors in `gateway/`, `backbone/`, `radio/` and `incident/` | Left, and not tried. They are fixed at construction. |
 
-A scan for assignments to another object's fields found no callback that is replaced in a node. Three values in `radio/` are still
-written from outside: the link layer's pause and the congestion control's turn delay by channel access, and the beacons' uplink flag by the router.
+A scan for assignments to another object's fields found no callback that is replaced in a node. Two flags in `radio/` are still
+written from outside: the congestion control's `takes_turns` by channel access, and the beacons' `has_own_uplink` by the router.
 
 ## What a review of the remaining packages found
 
