@@ -91,6 +91,6 @@ Even together they would not bring an endpoint to 20 MB, so the target is still 
 
 ## Still open
 
-- `radio/` has one access mode instead of three, but still about 290 numeric constants.
+- `radio/` has one access mode instead of three, but still about 300 numeric constants.
 - Three layers retry a message, and [the path of a message](../docs/internals/message-path.md#retries) says why each exists.
 - `Link`, `District`, `Driver`, `Delivery` and `MessageRecord` each name two or three classes in different packages. "Report" and "page" still have several meanings.
