@@ -27,6 +27,7 @@ _RETRY_SHARE_MEMORY_S = 120.0
 _RELAY_SILENCE_S = 0.75
 _HANDHELD_SILENCE_S = 1.25
 _SILENCE_SPREAD_S = 0.7
+_SHORT_ANSWER_S = 0.5  # For an emergency, the silence grows by the airtime beyond this.
 _ACCESS_SILENCE_COUNT = 0.5
 _SILENCE_MAX_S = 10.0
 # Where all relays hear each other, any relay's frame breaks most handhelds' frames, and neither side can
@@ -151,7 +152,7 @@ class ChannelAccess:
                 or context.roster.get_role(hop.next_hop) is Role.RELAY
             )
         if has_answer and not self._congestion.takes_turns:
-            self._extend_silence(now_s)
+            self._extend_silence(frame, now_s)
 
     def _follow_backlog(self, is_full: bool, now_s: float) -> None:
         self._is_parent_full = is_full
@@ -159,7 +160,7 @@ class ChannelAccess:
         pause_s += self._context.random.uniform(0, self._congestion.get_window_s(now_s))
         self._link.pause_messages(pause_s, now_s)
 
-    def _extend_silence(self, now_s: float) -> None:
+    def _extend_silence(self, frame: Frame, now_s: float) -> None:
         context = self._context
         if now_s >= self._silence_end_s:
             self._silence_start_s = now_s
@@ -168,4 +169,8 @@ class ChannelAccess:
             silence_s = (
                 context.draw_delay_s(silence_s, silence_s + _SILENCE_SPREAD_S) + self._access_silence_s
             )
+            if frame.hops[0].packet.is_emergency:  # The answer forwards the packets, and may be as long.
+                payload_bytes = sum(len(hop.packet.payload) for hop in frame.hops)
+                airtime_s = context.parameters.get_airtime_s(payload_bytes)
+                silence_s += max(airtime_s - _SHORT_ANSWER_S * context.time_scale, 0)
             self._silence_end_s = max(self._silence_end_s, now_s + silence_s)

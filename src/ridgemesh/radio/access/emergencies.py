@@ -6,8 +6,8 @@ _SINGLE_COUNT_MAX = 1.8
 _SINGLE_MEMORY_S = 180.0
 # The alerts of an avalanche arrive within a minute, which is sooner than retries can raise a relay's level.
 _BURST_MEMORY_S = 30.0
-_BURST_COUNT_MIN = 6.0
-_BURST_GAIN = 2.5
+_BURST_COUNT_MIN = 11.0
+_BURST_GAIN = 4.0
 
 
 class EmergencyMonitor:
