@@ -14,7 +14,7 @@ Only the chosen options were built. The others were rejected by calculation.
 | --- | --- | --- |
 | Which message does a share prove? | The handheld tries its recent attempts. | A reference costs one byte a share. In the run below, 70 wrong guesses occurred for 654 proofs. |
 | How does a handheld learn the other ids? | XOR differences, so that one id is free | Whole prefixes cost 16 bytes more for each aggregate. |
-| What if its roster lacks a key? | Only the first copy of a message gets a share, and a retry gets Ed25519. | A roster number in each message costs airtime forever, and says nothing about the cosigners' keys. |
+| What if its roster lacks a key? | Only the first copy of a message gets a share, and a retry gets Ed25519. [Later](region.md#start-up-work-and-repeated-proofs), a prompt retry had to ask for that. | A roster number in each message costs airtime forever, and says nothing about the cosigners' keys. |
 | Where is the public key? | In a list after the roster's index, with a change type of its own (163 bytes). The same change upgrades an older district. | An addition with the key has up to 323 bytes, but update chunks have one-byte offsets and a buffer of 227. |
 | Where does the gateway keep each aggregate's first id? | In unused rows of the remote table, for 64 aggregates | The arena had no 150 bytes to spare. |
 | What if the radio refuses the merged packet? | It is queued before the old one is cancelled. | After cancelling first, the old packet might be refused too. |

@@ -88,6 +88,55 @@ The area is overloaded by itself, and the second announces seem to cost it about
 them, which is not explained, so both were dropped. Suspending all publication under load was rejected, because outsiders behind
 other hubs need the announces of those who write to them.
 
+## Start-up work and repeated proofs
+
+Seed 6001 had 94.8% of 2,542 messages on time at 30,000/h (68ec197). The worst five neighborhoods, at 25 to 44%, were in one area. Its busiest relay
+was in range of frames that add up to 146% of the time, and decoded a quarter of its gateway's frames. In seed 4001's worst area, that sum was 175%.
+The late messages were late on the radio, throughout the run. Three kinds of frames were avoidable:
+
+- The gateway spent 16% of its time on proofs for that relay, which passed them on in 4%. Only unsent aggregates took further shares, so 62 single proofs took 229 transmissions on the two worst links.
+- A quarter of those links' proof transmissions were Ed25519 answers to duplicates, which cannot be merged.
+- About 100 announces were requested in 900 s, at five frames each, beside 1,000 messages. Most were deferred publications, and all gateways asked in the same seconds.
+
+Both areas were cut out with a radius of 19 km, under the region's roster, without backbone load or the incident log. Each run continued one state at 700 s
+with other draws of the medium, and counts the late messages from 700 to 1,700 s. The variants were prototypes. The areas are chaotic, so only a factor of two means much.
+
+| Variant | Seed 6001, late of 1,257: mean (range; runs) | Seed 4001, late of 1,834 |
+| --- | --- | --- |
+| Before | 130 (100-161; 2) | 260 (258-263; 2) |
+| A: no publication, and no request that no outsider awaits (a bound) | 50 (44-57; 2) | 187 (171-203; 2) |
+| A, and a share joins an aggregate that awaits its retry | 36 (34-39; 2) | |
+| A, and that, and duplicates get the same BLS proof | 22 (21-23; 2) | 177 (155-206; 3) |
+| The same, but no share joins an aggregate whose acknowledgement may still come | 27 (26-28; 2) | |
+| **B: both changes to proofs, with all announces** | 64 (44-84; 4) | 233 (218-248; 2) |
+| B, and no such announces while the channel is over 25% busy | 67 (58-74; 3) | 268 (1) |
+| B, and 240 s between requests while it is over 15% busy and five paths are missing | 64 (44-84; 2) | 230 (229-230; 2) |
+| C: the same, and such a gateway publishes only handhelds that wrote to an outsider | 64 (31-104; 9) | 207 (181-233; 2) |
+| C, and a relayed share waits 8 s for others while the channel is over 20% busy | 72 (69-74; 2) | |
+| The same with 20 s | 43 (25-71; 9) | |
+| 20 s, only while a frame for that relay is unacknowledged | 56 (25-80; 6) | |
+| 20 s, only if that relay advertises 35% interference | 58 (32-82; 6) | |
+
+B was adopted. So was C's rule for publication, with one turn in 14 for the other handhelds, and with a phase for each gateway. It cut control airtime by about 15%, but its gain in
+late messages is within the noise. The gap between C and the bound is not explained. What C keeps are the announces of handhelds that wrote to an outsider, and those at quieter gateways nearby.
+Publishing only for outsiders behind another hub would remove the former, and was not built.
+
+Without any unasked announce at the start, seed 4001's area had 158 late messages, against 212 (one run each, from 0 s). With none while a handheld's channel is over 25% busy, it had 181.
+So the start is not the main cause there. Two cells are late throughout: one is three relays from its gateway, and the other two, across relays that decode half of their frames or fewer.
+
+The default district, with `--field` and 1,500 measured seconds, had these shares of late messages (one run each, no backbone load, no violation):
+
+| Seed | 6101 | 6102 | 6103 | 6104 | 6105 | 6106 | 6107 | 6108 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4,500/h, before | 17.2% | 0.5% | 9.4% | 19.1% | 0.8% | 9.9% | 1.2% | 7.0% |
+| With B, and 240 s between requests on a busy channel | 13.9% | 0.4% | 3.2% | 11.0% | 0.8% | 15.1% | 1.3% | 4.0% |
+| 4,200/h, at a later commit with B | 9.6% | 0.1% | 0.8% | 10.1% | 0.2% | 5.0% | 0.8% | 4.5% |
+| With the wait of 20 s (5a4712a) | 5.4% | 0.4% | 1.5% | 13.4% | 0.2% | 2.2% | 1.3% | 2.3% |
+
+The wait helps most overloaded districts, but it made more messages late in all four that were above 99%, and added 0.4 to 3.5 s to the median time to proof. It was reverted.
+
+My first version of B let the sender request the repeated BLS proof with the variant bit. An abbreviation cannot carry that bit, so payload airtime rose by up to 35%. The bit now requests Ed25519.
+
 ## Several machines
 
 | Option | Result |

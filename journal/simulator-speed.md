@@ -105,3 +105,18 @@ The last row extrapolates to 53 minutes for an hour. Repeated log entries, searc
 cache (1%) were removed afterwards, and not timed apart. Garbage collection takes 0.8%. A second under load has about 2,100 members'
 packets: half announce log entries, and a quarter report attachments to all 320 gateways and coordinators. Two thirds of the reports to
 gateways are challenged, because a gateway has 33 replay windows.
+
+## Sixth pass: memory pages and broadcasts
+
+Under load, the region's profile is flat. Coordinators' receptions take 25% of the samples, SQLite's 9% included, and gateways' 14%. Frames take 15%, timers 23% and the checker 7%.
+Attachment reports are 58% of the bytes that gateways write. Sending fewer would change the protocol, and was not tried.
+
+| Change | Gain |
+| --- | --- |
+| `MADV_COLLAPSE` on the heap of 3 GB, every 100 simulated seconds | 8.0, 5.7 and 15.1 s against 9.1, 6.7 and 18.4 s: 12 to 18%. Two forks of one region ran side by side on one core, over three intervals of its joining. |
+| `PYTHONMALLOC=malloc` with glibc's huge page tunable | None: 70 s against 58 s, on different cores |
+| Backbone arrivals with equal times share one event, and a node's consecutive writes one call of the hub | Not timed alone. The event heap and the delivery queues had 6% of the samples. The trace of a district with 110 gateways and 200 coordinators was identical. |
+| Coordinators share parsed announcements and entries, and search their newest cursor first | Not timed alone; 3% of the samples |
+| A gateway tries the member channel's tag before that of updates | Not timed alone; it saves one of two decodings of each packet |
+
+The second pass had dismissed huge pages, from single runs of one district. That result did not carry over to a heap ten times as large.
