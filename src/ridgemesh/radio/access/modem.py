@@ -10,6 +10,7 @@ import math
 from collections.abc import Sequence
 
 from ridgemesh.core.ports import CSMA_AIRTIME_WINDOW_S, ModemPort
+from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.duty_cycle import DutyCycleLimiter
 from ridgemesh.radio.wire.frame import get_frame_id
@@ -21,7 +22,11 @@ _UNCONFIRMED_COUNT_MAX = 8  # A TNC drops what exceeds its queue of 8 frames.
 _UNCONFIRMED_FREE_COUNT = 2  # Acknowledgements are delayed, and some frames get none.
 # The queue cannot overflow unless a frame waits longer. Without answers, a node sends 8 frames in this time.
 _CONFIRMATION_TIMEOUT_S = 90.0
-_REQUEST_LEAD_COUNT = 2  # A node asks for confirmation this many frames before the window would delay it.
+# Under congestion, relays and handhelds yield for longer, so that their gateway's modem finds the channel clear.
+_CONGESTED_TIMEOUT_S = 300.0
+_UNCONGESTED_LEVEL = 1.0
+_CONGESTED_LEVEL = 4.0
+_REQUEST_LEAD_COUNT = 1  # A node asks for confirmation this many frames before the window would delay it.
 
 
 class Modem:
@@ -36,6 +41,7 @@ class Modem:
         self._airtime_share, self._sent_s = 0.0, -math.inf
         self._unconfirmed_frames: tuple[tuple[bytes, float], ...] = ()  # Ids and times, the newest first.
         self._estimated_end_s = math.inf
+        self._congested_timeout_s = 0.0
         self.timeout_s = math.inf  # Finite while a frame is in the modem.
         self.airtime_s = 0.0
 
@@ -47,7 +53,7 @@ class Modem:
         """Return whether the next frame should ask the handhelds in range to acknowledge it."""
         return now_s < self._compute_window_end_s(_REQUEST_LEAD_COUNT)
 
-    def transmit_frame(self, frame: bytes, persistence: int, now_s: float) -> None:
+    def transmit_frame(self, frame: bytes, persistence: int, congestion_level: float, now_s: float) -> None:
         parameters = self._context.parameters
         if persistence != self._persistence:
             self._persistence = persistence
@@ -67,6 +73,9 @@ class Modem:
         if not self._reports_ready:
             frames = (get_frame_id(frame), now_s), *self._unconfirmed_frames
             self._unconfirmed_frames = frames[:_UNCONFIRMED_COUNT_MAX]
+        share = (congestion_level - _UNCONGESTED_LEVEL) / (_CONGESTED_LEVEL - _UNCONGESTED_LEVEL)
+        timeout_s = _CONFIRMATION_TIMEOUT_S if self._context.role is Role.GATEWAY else _CONGESTED_TIMEOUT_S
+        self._congested_timeout_s = timeout_s * min(max(share, 0.0), 1.0) ** 2
         self._update_timeout()
         self._port.transmit_frame(frame)
 
@@ -92,13 +101,15 @@ class Modem:
     def _compute_window_end_s(self, extra_count: int) -> float:
         """Return when the window admits another frame, if `extra_count` more were unconfirmed.
 
-        The time that the newest frames must span grows with the square of their count. A short burst
+        The time that the newest frames must span grows with a power of their count. A short burst
         therefore passes, and the wait for a full window is spread over its frames.
         """
-        end_s, timeout_s = -math.inf, _CONFIRMATION_TIMEOUT_S * self._context.time_scale
+        end_s = -math.inf
         for count, (_, sent_s) in enumerate(self._unconfirmed_frames, 1 + extra_count):
             share = (count - _UNCONFIRMED_FREE_COUNT) / (_UNCONFIRMED_COUNT_MAX - _UNCONFIRMED_FREE_COUNT)
-            end_s = max(end_s, sent_s + timeout_s * min(max(share, 0), 1) ** 2)
+            share = min(max(share, 0), 1)
+            span_s = max(_CONFIRMATION_TIMEOUT_S * share**4, self._congested_timeout_s * share**2)
+            end_s = max(end_s, sent_s + span_s * self._context.time_scale)
         return end_s
 
     def finish_frame(self, is_reported: bool) -> None:
