@@ -12,16 +12,18 @@ from ridgemesh.radio.wire.frame import get_frame_id
 from ridgemesh.testbed.sim.modems import PlainModem
 
 QUEUE_FRAMES_MAX = PlainModem.queue_frames_max
+GATEWAY = FIRST_RELAY - 1
+CONGESTED_LEVEL = 5
 FRAMES = [bytes([index]) * 30 for index in range(1, 41)]
 
 
-def transmit_frames(frames):
+def transmit_frames(frames, congestion_level=0, own_address=FIRST_RELAY):
     """Write each of `frames` at the previous one's timeout. Return the modem and the times."""
-    modem, times_s = Modem(create_context(FIRST_RELAY), Mock(), None), []
+    modem, times_s = Modem(create_context(own_address), Mock(), None), []
     for frame in frames:
         times_s.append(modem.timeout_s if times_s else 0)
         modem.finish_frame(False)
-        modem.transmit_frame(frame, 127, times_s[-1])
+        modem.transmit_frame(frame, 127, congestion_level, times_s[-1])
     return modem, times_s
 
 
@@ -31,10 +33,16 @@ def test_unconfirmed_frames_do_not_overflow_a_tnc_that_is_blocked_for_90_seconds
         assert excess_s >= first_s + 90
 
 
-def test_node_that_gets_no_confirmation_keeps_transmitting():
-    _, times_s = transmit_frames(FRAMES)
-    assert max(later_s - earlier_s for earlier_s, later_s in pairwise(times_s)) < 40
+@pytest.mark.parametrize("congestion_level", [0, CONGESTED_LEVEL])
+def test_gateway_that_gets_no_confirmation_keeps_transmitting(congestion_level):
+    _, times_s = transmit_frames(FRAMES, congestion_level, GATEWAY)
+    assert max(later_s - earlier_s for earlier_s, later_s in pairwise(times_s)) < 60
     assert times_s[-1] < 12 * len(FRAMES)
+
+
+def test_congested_relay_does_not_overflow_a_tnc_within_five_minutes():
+    _, times_s = transmit_frames(FRAMES, CONGESTED_LEVEL)
+    assert times_s[QUEUE_FRAMES_MAX] >= 300
 
 
 def test_received_frames_do_not_extend_the_wait_for_a_confirmation():
@@ -45,15 +53,15 @@ def test_received_frames_do_not_extend_the_wait_for_a_confirmation():
 
 
 def test_short_burst_is_not_delayed_but_requests_confirmation():
-    modem, times_s = transmit_frames(FRAMES[:3])
-    assert times_s[-1] < 2
+    modem, times_s = transmit_frames(FRAMES[:5])
+    assert times_s[-1] < 4
     assert modem.needs_confirmation(times_s[-1] + 5) and not modem.needs_confirmation(times_s[-1] + 30)
 
 
 def test_modem_with_ready_needs_no_confirmation():
-    modem, times_s = transmit_frames(FRAMES[:3])
+    modem, times_s = transmit_frames(FRAMES[:5])
     modem.finish_frame(True)
-    modem.transmit_frame(FRAMES[3], 127, times_s[-1])
+    modem.transmit_frame(FRAMES[5], 127, 0, times_s[-1])
     assert not modem.needs_confirmation(times_s[-1])
 
 

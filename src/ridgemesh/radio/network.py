@@ -99,7 +99,7 @@ class RadioNetwork:
 
     @property
     def congestion_level(self) -> float:
-        """From 0 to 5, as of the last frame. Each step doubles the backoff."""
+        """From 0 to 5 (6.5 on an RNode), as of the last frame. Each step doubles the backoff."""
         return self._congestion.last_level
 
     @property

@@ -26,6 +26,7 @@ _DENSE_INTERFERENCE_TARGET = 0.25
 _DENSE_LEVEL_GAIN = 14.0
 _RELAY_LEVEL_MAX = 4.4  # A relay's backoff stalls its whole subtree.
 _LEVEL_MAX = 5.0
+_FIRMWARE_LEVEL_MAX = 6.5  # Such a relay needs seconds of idle channel, which a large cell must leave it.
 # A starved relay advertises no level, so a handheld's backoff also doubles with its own attempts.
 _FREE_ATTEMPT_COUNT = 2
 _TURN_FREE_ATTEMPT_COUNT = 4  # The turns already space the attempts.
@@ -87,6 +88,7 @@ class CongestionControl:
             _RETRY_SHARE_TARGET if parameters.is_persistence_honored else _FIRMWARE_RETRY_SHARE_TARGET
         )
         self.takes_turns = False  # As of the last frame that was due.
+        self._level_max = _LEVEL_MAX if parameters.is_persistence_honored else _FIRMWARE_LEVEL_MAX
         self._access_delay_s = context.access_delay_s
         self.feedback_delay_s = (
             parameters.latency_s + parameters.jitter_s + _FEEDBACK_DELAY_S * context.time_scale
@@ -115,16 +117,16 @@ class CongestionControl:
 
     def record_attempt(self, is_retry: bool, weight: float, now_s: float) -> None:
         level = self.get_level(now_s) + weight * _GAIN * (is_retry - self._retry_share_target)
-        self.last_level, self._updated_s = min(max(level, 0.0), _LEVEL_MAX), now_s
+        self.last_level, self._updated_s = min(max(level, 0.0), self._level_max), now_s
 
     def follow_interference(self, interference: float, now_s: float) -> None:
         """Where relays share one channel, each has too few attempts of its own, but hears all collisions."""
-        level = min(_DENSE_LEVEL_GAIN * (interference - _DENSE_INTERFERENCE_TARGET), _LEVEL_MAX)
+        level = min(_DENSE_LEVEL_GAIN * (interference - _DENSE_INTERFERENCE_TARGET), self._level_max)
         self.last_level, self._updated_s = max(level, 0.0), now_s
 
     def follow_level(self, level: float, is_own_relay: bool, now_s: float) -> None:
         """Apply a relay's advertised `level` to this handheld."""
-        own_level, level = self.get_level(now_s), min(level, _LEVEL_MAX)
+        own_level, level = self.get_level(now_s), min(level, self._level_max)
         if is_own_relay:
             self.last_level = max(level, (own_level + level) / 2)
         else:
@@ -135,12 +137,13 @@ class CongestionControl:
         """Every privilege costs airtime, and so would slow a burst of emergencies."""
         return is_emergency and self.emergencies.is_single(now_s)
 
-    def get_window_s(self, now_s: float) -> float:
+    def get_window_s(self, now_s: float, is_emergency: bool = False) -> float:
         relay_unit_s = _DENSE_RELAY_WINDOW_S if self.takes_turns else _RELAY_WINDOW_S
         unit_s = _HANDHELD_WINDOW_S if self._is_handheld else relay_unit_s
         level = self.get_level(now_s)
         if self._is_handheld:
             level = max(level, min(self.emergencies.estimate_level(now_s), _LEVEL_MAX))
+            level = min(level, _LEVEL_MAX) if is_emergency else level
         else:
             level = min(level, _RELAY_LEVEL_MAX)
         return (math.exp2(level) - 1) * unit_s * self._context.time_scale
@@ -154,16 +157,13 @@ class CongestionControl:
             return _CONTROL_DELAY_S * self._context.time_scale * (packet.kind in _CONTROL_KINDS)
         if packet.kind in _ANSWER_KINDS or is_link_fragment(packet):
             return 0.0
-        window_s = (
-            _FIRST_WINDOW_SHARE * self.get_window_s(now_s) * self._get_share(packet.is_emergency, now_s)
-        )
-        return self._context.random.uniform(0, window_s)
+        window_s = _FIRST_WINDOW_SHARE * self.get_window_s(now_s, packet.is_emergency)
+        return self._context.random.uniform(0, window_s * self._get_share(packet.is_emergency, now_s))
 
     def draw_backoff_s(self, entry: QueueEntry, now_s: float) -> float:
         context = self._context
-        backoff_s = context.random.uniform(0, self.get_window_s(now_s)) + context.draw_delay_s(
-            0, _RETRY_WINDOW_S
-        )
+        backoff_s = context.random.uniform(0, self.get_window_s(now_s, entry.is_emergency))
+        backoff_s += context.draw_delay_s(0, _RETRY_WINDOW_S)
         window_s = 0.0
         free_attempt_count = _TURN_FREE_ATTEMPT_COUNT if self.takes_turns else _FREE_ATTEMPT_COUNT
         if (
@@ -201,5 +201,5 @@ class CongestionControl:
 
     def draw_proof_timeout_s(self, is_emergency: bool, now_s: float) -> float:
         timeout_s = self._context.draw_delay_s(_PROOF_TIMEOUT_S, 1.3 * _PROOF_TIMEOUT_S)
-        timeout_s += _PROOF_TIMEOUT_WINDOW_COUNT * self.get_window_s(now_s)
+        timeout_s += _PROOF_TIMEOUT_WINDOW_COUNT * self.get_window_s(now_s, is_emergency)
         return timeout_s * self._get_share(is_emergency, now_s)

@@ -88,7 +88,9 @@ class ChannelAccess:
                 self._has_sent_packets = True
                 self._record_own_attempt(frame, now_s)
         persistence = _DENSE_PERSISTENCE if is_dense and not self._is_handheld else _PERSISTENCE
-        self._modem.transmit_frame(data, round(256 * persistence) - 1, self._congestion.get_level(now_s), now_s)
+        self._modem.transmit_frame(
+            data, round(256 * persistence) - 1, self._congestion.get_level(now_s), now_s
+        )
         return data
 
     def _take_turn(self, now_s: float) -> bool:

@@ -22,7 +22,7 @@ _UNCONFIRMED_COUNT_MAX = 8  # A TNC drops what exceeds its queue of 8 frames.
 _UNCONFIRMED_FREE_COUNT = 2  # Acknowledgements are delayed, and some frames get none.
 # The queue cannot overflow unless a frame waits longer. Without answers, a node sends 8 frames in this time.
 _CONFIRMATION_TIMEOUT_S = 90.0
-# Under congestion, relays and handhelds yield for longer, so that their gateway's modem finds the channel clear.
+# Under congestion, relays and handhelds yield for longer, so that their gateway finds the channel clear.
 _CONGESTED_TIMEOUT_S = 300.0
 _UNCONGESTED_LEVEL = 1.0
 _CONGESTED_LEVEL = 4.0

@@ -9,6 +9,7 @@ from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
 from ridgemesh.radio.wire.frame import encode_hop
 
 _PAYLOAD_BYTES_MAX = 140  # A longer frame saves little, and a hidden node is more likely to break it.
+_FIRMWARE_PAYLOAD_BYTES_MAX = 210  # With a firmware's own CSMA, each frame also costs a long wait.
 _OVERDUE_AGE_S = 60.0
 _STARVED_AGE_S = 120.0  # The node gets too few frames, usually because of its duty cycle.
 PROBE_BYTES_MAX = 2  # A gateway's own requests for an announce or a health report. No reply is that short.
@@ -57,11 +58,14 @@ def select_entries(context: RadioContext, link: LinkLayer, room_bytes: int, now_
     answering_nodes: set[int] = set()
     group, is_handheld = _get_group(context, entries[0]), context.is_handheld(context.own_address)
     used_bytes = 0
+    bytes_max = (
+        _PAYLOAD_BYTES_MAX if context.parameters.is_persistence_honored else _FIRMWARE_PAYLOAD_BYTES_MAX
+    )
     for entry in entries:
         if _get_group(context, entry) != group:
             continue
         size_bytes = len(encode_hop(link.queue.read_hop(entry), context.own_address, is_handheld, True))
-        limit_bytes = min(room_bytes, _PAYLOAD_BYTES_MAX) if selected_entries else room_bytes
+        limit_bytes = min(room_bytes, bytes_max) if selected_entries else room_bytes
         nodes = answering_nodes | {entry.next_hop} if needs_ack(entry) else answering_nodes
         # Two answers may collide, but a starved node cannot afford a frame for each.
         may_join = len(nodes) <= 1 or (entry.is_unsent_downward and _is_starved(context, entries[0], now_s))
