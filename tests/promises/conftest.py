@@ -6,7 +6,6 @@ _SLOW_EMERGENCIES = "a burst of emergencies is proven later than the same burst 
 KNOWN_FAILURES = {
     "test_case[sos-12-None]": _SLOW_EMERGENCIES,
     "test_case[sos-30-None]": _SLOW_EMERGENCIES,
-    "test_case[sos-12-plain]": _SLOW_EMERGENCIES,
 }
 
 
