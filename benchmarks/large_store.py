@@ -30,6 +30,7 @@ from ridgemesh.node.config import NodeConfig, TcpAddress
 from ridgemesh.node.directory import DistrictCredentials, provision_node
 from ridgemesh.node.layout import NodeLayout
 
+START_TIMEOUT_S = 900  # The node checks every row before it serves requests.
 REPEAT_COUNT = 5
 MESSAGE_INTERVAL_S = 0.9  # 4,000 messages an hour.
 TEXT = "Segment 14 searched to the tree line, no sign. Moving to the upper basin."
@@ -190,7 +191,9 @@ def measure_group_message(client):
 
 def measure_node(layout, process, peer):
     client = NodeClient(layout.directory)
-    wait_until(client.is_running)
+    start_s = time.monotonic()
+    wait_until(client.is_running, timeout_s=START_TIMEOUT_S)
+    print(f"| node's start, one run | {1000 * (time.monotonic() - start_s):.0f} |")
     print_memory("before the first request", process)
     measure_console(client.list_console_urls()[0], peer.address.hex())
     print_memory("after the console", process)
