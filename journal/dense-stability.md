@@ -40,6 +40,8 @@ A relay now needs two dense neighbors before it takes turns.
 
 ## Open
 
+The first three were [solved later](bursts-and-large-trees.md#dense-districts).
+
 - Plain TNCs miss 99%. With the full backbone load and later radio changes, seeds 2101-2103 had 98.4%, while the default modem passed.
 - With those changes, not every handheld has a parent 1,800 s after power-on. That was not traced.
 - An idle district uses 6.5% of the channel, against a limit of 5%: health reports, their acknowledgements and beacons, about a third each.
