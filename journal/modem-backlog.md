@@ -41,8 +41,93 @@ handhelds, 43 were proven on `rnode` and 83 on `plain`, against all without flow
 acknowledgement gave 117 and 120, but overflowed a TNC in a cell of 150. That limit now doubles with each unconfirmed frame that requests
 one, and all are proven. With 8 or 10 s in place of 4, the cell of 150 overflowed again: the mechanism makes an overflow rarer, not impossible.
 
+The next sections replace this mechanism. It left seed 842 on `rnode` at 2,500/h with 8 reports, and a TNC overflowed in a cell of 150.
+
+## A sliding window
+
+Traces of single gateways showed that the doubling wait failed in both directions:
+
+- **Seed 842.** The gateway's recipients were out of reach, so nothing was confirmed. It waited 40 s after each frame, plus the airtime of
+  everything that it heard meanwhile. Every other frame was a roster update, so 133 s passed between two packets while its modem was empty.
+- **The cell of 150.** The wait depended on the congestion level, which comes from decoded frames. When all handhelds were released at
+  once, the gateway decoded almost nothing, its level stayed at 0, and it wrote to a modem that was blocked for 42 s.
+
+A node cannot tell a blocked modem from a silent neighborhood, so no rule both bounds the backlog on every channel and keeps transmitting.
+The window bounds it on every channel that blocks a frame for less than 90 s. To keep a cell of proofs from reaching that limit, a relay
+asks its handhelds for an acknowledgement. The request is the frame id 0, which older nodes ignore.
+
+Late messages on `plain` at 3,000/h, out of about 1,450, and the cell of 150 at 4,000/h:
+
+| Span that n unconfirmed frames need | 6001 | 6003 | 6004 | 6006 | Frames that the cell's TNC dropped |
+| --- | --- | --- | --- | --- | --- |
+| The doubling wait | 13 | 19 | 18 | 6 | 9, 8 and 0 on three seeds |
+| No limit | 16 | 10 | 18 | 10 | |
+| Grows with the square of n | 19 | 29 | 23 | 7 | none on three |
+| With the fourth power, and a later request | 14 | 23 | 16 | 7 | none on six |
+| That, and the square under congestion, up to 300 s except at a gateway (adopted, with less control traffic) | 11 | 16 | 16 | | none on eight |
+
+The square cost capacity, because it delayed frames that had long left. The fourth power alone was too lenient for RNodes, as the next table shows.
+
+## A gateway that its neighbors starve
+
+Seed 842 on `rnode` at 2,500/h. From the fourth row on, other changes had reduced the control traffic.
+
+| Design | Late | P5 reports | Longest wait in a gateway's modem |
+| --- | --- | --- | --- |
+| The doubling wait | 32% | 8 | 51 s |
+| Square window | 36% | 0 | 84 s |
+| Fourth power | 45% | 4 | 194 s |
+| Fourth power, and the square under congestion | 26% | 0 | 28 s |
+| That, and 300 s for relays and handhelds | 20% | 0 | 30 s |
+| 90 s for all, and levels up to 6.5 | 14% | 0 | 25 s |
+| 300 s and 6.5 | 13% | 0 | 25 s |
+| Those, frames of 210 bytes, and emergencies at most at level 5 (adopted) | 15% | 0 | 26 s |
+| The same with the full backbone load, which only changes random draws | 36% | 0 | 134 s |
+
+The last row shows how chaotic this district is, so the gain of the higher level is less certain than the table suggests.
+
+Options for the median district at 2,000/h, each alone on the square window. The figures are geometric means of the messages later than
+120 s and 60 s, out of about 1,000, on the seeds 6001, 6003, 6004, 6006 and 6007.
+
+| Option | 120 s | 60 s | Decision |
+| --- | --- | --- | --- |
+| None | 10.4 | 57 | |
+| A retry share of 0.36, not 0.24 | 8.5 | 49 | Rejected: with shorter silences, seed 6003 collapsed in three of five variants. |
+| Silences 1.3 s longer | 20.7 | 107 | Rejected. |
+| Silences 1.1 s shorter | 8.3 | 51 | Rejected: with shorter silences and longer frames, seed 6003 collapsed. |
+| Gaps of 1 and 3 s, not 2.9 and 6 s | 10.7 | 62 | No gain. |
+| Frames of 210 bytes, not 140 | 6.3 | 50 | Adopted. On the final design it gave 17, 8, 5 and 13 late messages against 37, 18, 4 and 20. |
+
+On top of the first and third option, shorter acknowledgement timers, a proof timeout of 40 s, a longer feedback delay and longer gaps gained nothing.
+A collapse began at power-on: 170 handhelds offered over 100% of the airtime at one gateway, whose modem then waited up to 490 s.
+Handheld backoffs of up to 300 s, with 480 s for solicitations, did not end it (37% late, against 48%).
+
+## A duty cycle of 1%
+
+A gateway then has 31 s of airtime an hour, or one frame in 100 to 230 s. The district is dead either way, with 95% late. But the reports
+came from the product, which admitted replies that it could not send. Seed 864 on `meshcore` at 1,000/h:
+
+| Change, each on top of the previous ones | P5 reports |
+| --- | --- |
+| None | 26 |
+| A packet that has waited 120 s delays roster updates, and shares a frame with others that need an answer. | 15 |
+| Other gateways' packets are deferred too, outsiders' data is refused, upward admission shrinks with the duty cycle, and probes go last. | 1 |
+| One limit for all replies, path responses too, which counts frame overhead but no probes | 0 |
+
+Seed 7001 then had 4 reports from another cause. Acknowledgements and a beacon left no room for a proof of 106 bytes, and spent the credit
+that a longer frame needed. They now yield to a starved packet.
+
+The checker's `congested` needed 1,500 queued bytes, which take 20 minutes at 1%. It now also accepts what the duty cycle allows in 120 s.
+That some refusal is unavoidable is physical: one outsider's retries offered 1.4 bytes/s against a limit of 1.1. The threshold is a policy, because
+a reply could wait longer. It still needs the logged refusal of that very packet, and two planted faults test it.
+
+## The excuse for a power loss
+
+`gateway_down` held for any reply that had left the node's queue before a crash, until the channel had been idle for 15 s or the gateway had
+sent 8 frames. On a busy channel that is minutes, and it covered replies that had never reached the modem. The medium now reports
+the frames that a power loss discards, and only their contents are excused.
+
 ## Not solved
 
-- Seed 842 on `rnode` at 2,500/h has 8 reports. The four examined replies were still queued in a gateway that had transmitted no packet for
-  120 s, and whose modem was empty. The cause is not isolated.
-- Under a 1% duty cycle at 1,000/h on `meshcore` (seed 864), 96% of the messages were late, with 25 reports. The examined replies had waited 600 s.
+Neighbors can still keep an RNode gateway from transmitting for over 120 s. Seed 7002 at 4,000/h had 3 reports, with waits of up to 284 s in the modem.
+The gateway cannot tell its handhelds to back off while it cannot transmit.
