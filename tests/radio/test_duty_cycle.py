@@ -4,11 +4,13 @@ import math
 from random import Random
 
 import pytest
+from support.radio_mesh import create_settled_mesh
 from support.simulation import create_simulation
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.duty_cycle import WINDOW_S, DutyCycleLimiter
+from ridgemesh.radio.wire.frame import ITEM_PAYLOAD_BYTES_MAX
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 from ridgemesh.testbed.scenario.model import parse_scenario
 from ridgemesh.testbed.sim.simulator import Simulator
@@ -110,3 +112,16 @@ def test_gateways_admit_only_the_replies_that_a_duty_cycle_of_one_percent_can_tr
     simulator = Simulator(parse_scenario(document))
     assert simulator.run_scenario()["violations"] == []
     assert simulator.runner.recorder.boundary.count_reply_outcomes()["forwarded"] > 10
+
+
+def test_acks_and_beacons_do_not_keep_a_long_packet_out_of_every_frame():
+    """They are always due, so the credit never exceeds the shortest frame that the limiter allows."""
+    chains = " ".join(f"g0-h{index}" for index in range(1, 7))
+    mesh = create_settled_mesh(chains, 3600, parameters=RadioParameters(duty_cycle_percent=1), loss=0)
+    payload = mesh.random.randbytes(ITEM_PAYLOAD_BYTES_MAX)
+    for step_index in range(20):
+        mesh[f"h{step_index % 6 + 1}"].send_payload(0, mesh.random.randbytes(10))
+        if step_index == 10:
+            assert mesh["g0"].send_payload(mesh["h1"].short_address, payload)
+        mesh.advance_time(45)
+    assert any(payload in frame for name, frame in mesh.frames if name == "g0")

@@ -7,7 +7,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.builder import has_starved_entry, select_entries
+from ridgemesh.radio.link.builder import measure_starved_bytes, select_entries
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.relay import RelayRouter
@@ -85,7 +85,7 @@ class Transceiver:
     def take_standalone_frame(self, now_s: float) -> bytes | None:
         if self._updates and self._updates.due_s <= now_s:
             is_recent = now_s < self._update_sent_s + _UPDATE_INTERVAL_MAX_S * self._context.time_scale
-            is_deferred = is_recent and has_starved_entry(self._context, self._link, now_s)
+            is_deferred = is_recent and measure_starved_bytes(self._context, self._link, now_s) > 0
             if not is_deferred and (frame := self._updates.take_frame(now_s)):
                 self._update_sent_s = now_s
                 return frame
@@ -118,8 +118,7 @@ class Transceiver:
                 sequence=self.sent_count % SEQUENCE_MODULUS,
                 beacon=router.create_beacon(now_s) if is_due else None,
             )
-        while len(encode_frame(frame)) + TAG_BYTES > limit_bytes:  # Only on a radio with a small MTU.
-            frame = frame._replace(acks=frame.acks[:-1], indications=frame.indications[:-1])
+        frame = self._trim_frame(frame, limit_bytes, now_s)
         room_bytes = limit_bytes - len(encode_frame(frame)) - _RESERVED_BYTES - TAG_BYTES
         entries = select_entries(self._context, link, room_bytes, now_s)
         frame = frame._replace(
@@ -134,6 +133,16 @@ class Transceiver:
             router.budget.charge_item(FRAME_OVERHEAD_BYTES + len(encode_beacon(frame.beacon)), now_s)
         self.sent_count += 1
         return data, frame
+
+    def _trim_frame(self, frame: Frame, limit_bytes: int, now_s: float) -> Frame:
+        """Fit `frame` to a small MTU or airtime credit. Feedback and the beacon yield to a starved packet."""
+        if starved_bytes := measure_starved_bytes(self._context, self._link, now_s):
+            limit_bytes -= starved_bytes + _RESERVED_BYTES
+            if len(encode_frame(frame._replace(acks=(), indications=b""))) + TAG_BYTES > limit_bytes:
+                frame = frame._replace(beacon=None)
+        while (frame.acks or frame.indications) and len(encode_frame(frame)) + TAG_BYTES > limit_bytes:
+            frame = frame._replace(acks=frame.acks[:-1], indications=frame.indications[:-1])
+        return frame
 
     def _list_acks(self, needs_confirmation: bool, now_s: float) -> list[bytes]:
         acks = self._link.feedback.list_acks(now_s)

@@ -20,9 +20,16 @@ def _is_starved(context: RadioContext, entry: QueueEntry, now_s: float) -> bool:
     return entry.is_unsent_downward and compute_age_s(entry.queued_stamp, now_s) > age_max_s
 
 
-def has_starved_entry(context: RadioContext, link: LinkLayer, now_s: float) -> bool:
-    """Return whether a downward packet has waited so long that the next frame must be used for it."""
-    return any(_is_starved(context, entry, now_s) for entry in link.list_sendable_entries(now_s))
+def measure_starved_bytes(context: RadioContext, link: LinkLayer, now_s: float) -> int:
+    """Return the room that the next frame must have for the first of the starved packets, or 0."""
+    entries = [entry for entry in link.list_sendable_entries(now_s) if _is_starved(context, entry, now_s)]
+    first = min(entries, key=lambda entry: _rank_with_age(context, entry, now_s), default=None)
+    return _measure_entry_bytes(context, link, first) if first else 0
+
+
+def _measure_entry_bytes(context: RadioContext, link: LinkLayer, entry: QueueEntry) -> int:
+    is_handheld = context.is_handheld(context.own_address)
+    return len(encode_hop(link.queue.read_hop(entry), context.own_address, is_handheld, True))
 
 
 def _rank_with_age(context: RadioContext, entry: QueueEntry, now_s: float) -> tuple[int, float]:
@@ -56,7 +63,7 @@ def select_entries(context: RadioContext, link: LinkLayer, room_bytes: int, now_
         entries = [entry for entry in entries if entry.is_emergency]
     selected_entries: list[QueueEntry] = []
     answering_nodes: set[int] = set()
-    group, is_handheld = _get_group(context, entries[0]), context.is_handheld(context.own_address)
+    group = _get_group(context, entries[0])
     used_bytes = 0
     bytes_max = (
         _PAYLOAD_BYTES_MAX if context.parameters.is_persistence_honored else _FIRMWARE_PAYLOAD_BYTES_MAX
@@ -64,7 +71,7 @@ def select_entries(context: RadioContext, link: LinkLayer, room_bytes: int, now_
     for entry in entries:
         if _get_group(context, entry) != group:
             continue
-        size_bytes = len(encode_hop(link.queue.read_hop(entry), context.own_address, is_handheld, True))
+        size_bytes = _measure_entry_bytes(context, link, entry)
         limit_bytes = min(room_bytes, bytes_max) if selected_entries else room_bytes
         nodes = answering_nodes | {entry.next_hop} if needs_ack(entry) else answering_nodes
         # Two answers may collide, but a starved node cannot afford a frame for each.
