@@ -131,3 +131,9 @@ the frames that a power loss discards, and only their contents are excused.
 
 Neighbors can still keep an RNode gateway from transmitting for over 120 s. Seed 7002 at 4,000/h had 3 reports, with waits of up to 284 s in the modem.
 The gateway cannot tell its handhelds to back off while it cannot transmit.
+
+## Roster updates in the window
+
+The window first counted the frames of a roster update, which nothing acknowledges. Two real processes on plain TNCs then exchanged 8 frames in 90 s, and a revoked handheld
+did not learn of five changes within 120 s in 17 of 17 runs of `test_changes_spread_between_real_processes`. An update message for a node now confirms its oldest update frame.
+Confirming the newest would be wrong after a repeated request, and exempting these frames would let a blocked TNC overflow.

@@ -8,7 +8,7 @@ from support.busy_district import create_district, create_links, run_traffic, wa
 from support.radio_context import FIRST_RELAY, create_context
 
 from ridgemesh.radio.access.modem import Modem
-from ridgemesh.radio.wire.frame import get_frame_id
+from ridgemesh.radio.wire.frame import StandaloneType, encode_standalone_frame, get_frame_id
 from ridgemesh.testbed.sim.modems import PlainModem
 
 QUEUE_FRAMES_MAX = PlainModem.queue_frames_max
@@ -50,6 +50,16 @@ def test_received_frames_do_not_extend_the_wait_for_a_confirmation():
     timeout_s = modem.timeout_s
     modem.record_reception(10)
     assert modem.timeout_s == timeout_s
+
+
+def test_answer_to_an_update_frame_confirms_only_the_oldest():
+    update_frames = [encode_standalone_frame(StandaloneType.UPDATE, FIRST_RELAY, frame) for frame in FRAMES]
+    modem, times_s = transmit_frames(update_frames[:QUEUE_FRAMES_MAX])
+    timeouts_s = [modem.timeout_s]
+    for _ in range(QUEUE_FRAMES_MAX):
+        modem.confirm_update_frame(times_s[-1])
+        timeouts_s.append(modem.timeout_s)
+    assert timeouts_s[0] > timeouts_s[1] > timeouts_s[-1] == times_s[-1]
 
 
 def test_short_burst_is_not_delayed_but_requests_confirmation():

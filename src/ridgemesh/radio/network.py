@@ -262,6 +262,9 @@ class RadioNetwork:
         frame = self._transceiver.receive_frame(data, margin_db, now_s)
         if frame is None:
             return
+        if frame.update is not None:
+            self._modem.confirm_update_frame(now_s)
+            return
         if frame.is_for_nearby:  # It teaches nothing. Its packets are signed, and are shown once.
             self._forwarder.receive_hops(frame, data, now_s)
             return

@@ -39,7 +39,8 @@ class UpdateDistributor(Protocol):
     def take_frame(self, now_s: float) -> bytes | None:
         """Return the whole frame, of at most 96 bytes, that was due at `due_s`."""
 
-    def receive_frame(self, frame: Frame, data: bytes, margin_db: float | None, now_s: float) -> None: ...
+    def receive_frame(self, frame: Frame, data: bytes, margin_db: float | None, now_s: float) -> bool:
+        """Return whether `frame` is authentic and addressed to this node."""
 
     def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
         """Handle unauthenticated evidence that `sender` lacks an update."""
@@ -192,9 +193,8 @@ class Transceiver:
             self.rejected_count += 1
             return None
         if frame.update is not None:
-            if self._updates:
-                self._updates.receive_frame(frame, data, margin_db, now_s)
-            return None
+            is_answer = self._updates and self._updates.receive_frame(frame, data, margin_db, now_s)
+            return frame if is_answer else None
         context, beacon, solicitation = self._context, frame.beacon, frame.solicitation
         role = context.roster.get_role(frame.sender)
         if role is None or not (solicitation or (role is Role.HANDHELD) == (frame.advertisement is None)):

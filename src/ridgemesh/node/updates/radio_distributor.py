@@ -105,14 +105,14 @@ class RadioDistributor:
         self._update_due_time()
         return message and self._encode_frame(target, message)
 
-    def receive_frame(self, frame: Frame, data: bytes, margin_db: float | None, now_s: float) -> None:
+    def receive_frame(self, frame: Frame, data: bytes, margin_db: float | None, now_s: float) -> bool:
         updater, body = self._updater, frame.update or b""
         if not hmac.compare_digest(data, self._append_tag(data[:-TAG_BYTES])):
-            return
+            return False
         try:
             message = parse_message(body[_ADDRESS_BYTES:])
         except MalformedPacketError:
-            return
+            return False
         is_addressed = int.from_bytes(body[:_ADDRESS_BYTES]) == self._membership.short_address
         if message.message_type == MessageType.REPORTS:
             self._receive_reports(frame.sender, message.payload, now_s)
@@ -132,6 +132,7 @@ class RadioDistributor:
         if self._is_handheld:
             self._yield_to_routers(frame.sender, int.from_bytes(body[:_ADDRESS_BYTES]), message, now_s)
         self._update_due_time()
+        return is_addressed
 
     def _yield_to_routers(self, sender: int, target: int, message: UpdateMessage, now_s: float) -> None:
         """Delay expedited requests while relays fetch a version for their subtrees, or send previews."""

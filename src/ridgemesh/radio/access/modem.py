@@ -13,7 +13,7 @@ from ridgemesh.core.ports import CSMA_AIRTIME_WINDOW_S, ModemPort
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.duty_cycle import DutyCycleLimiter
-from ridgemesh.radio.wire.frame import get_frame_id
+from ridgemesh.radio.wire.frame import get_frame_id, is_update_frame
 
 _SENSE_SLOT_MARGIN_S = 0.01
 _READY_TIMEOUT_S = 15.0
@@ -26,6 +26,7 @@ _CONFIRMATION_TIMEOUT_S = 90.0
 _CONGESTED_TIMEOUT_S = 300.0
 _UNCONGESTED_LEVEL = 1.0
 _CONGESTED_LEVEL = 4.0
+_UPDATE_FRAME_ID = b""  # No acknowledgement names an UPDATE frame.
 _REQUEST_LEAD_COUNT = 1  # A node asks for confirmation this many frames before the window would delay it.
 
 
@@ -71,7 +72,8 @@ class Modem:
         self._airtime_share, self._sent_s = self._airtime_share + airtime_s / CSMA_AIRTIME_WINDOW_S, now_s
         self._estimated_end_s = min(now_s + delay_s, self._estimated_end_s) + airtime_s
         if not self._reports_ready:
-            frames = (get_frame_id(frame), now_s), *self._unconfirmed_frames
+            frame_id = _UPDATE_FRAME_ID if is_update_frame(frame) else get_frame_id(frame)
+            frames = (frame_id, now_s), *self._unconfirmed_frames
             self._unconfirmed_frames = frames[:_UNCONFIRMED_COUNT_MAX]
         share = (congestion_level - _UNCONGESTED_LEVEL) / (_CONGESTED_LEVEL - _UNCONGESTED_LEVEL)
         timeout_s = _CONFIRMATION_TIMEOUT_S if self._context.role is Role.GATEWAY else _CONGESTED_TIMEOUT_S
@@ -89,11 +91,20 @@ class Modem:
         """Note that this node's frames with ids in `acks`, and all earlier ones, have left the modem."""
         for index, (frame_id, _) in enumerate(self._unconfirmed_frames):
             if frame_id in acks:
-                self._unconfirmed_frames = self._unconfirmed_frames[:index]
-                if index == 0 and self.timeout_s < math.inf:
-                    self._estimated_end_s = now_s
-                self._update_timeout()
+                self._remove_frames(index, now_s)
                 return
+
+    def confirm_update_frame(self, now_s: float) -> None:
+        """Note that a neighbor has answered an UPDATE frame. It names none, so assume the oldest."""
+        frames = self._unconfirmed_frames
+        if indexes := [index for index, (frame_id, _) in enumerate(frames) if frame_id == _UPDATE_FRAME_ID]:
+            self._remove_frames(indexes[-1], now_s)
+
+    def _remove_frames(self, newest_index: int, now_s: float) -> None:
+        self._unconfirmed_frames = self._unconfirmed_frames[:newest_index]
+        if newest_index == 0 and self.timeout_s < math.inf:
+            self._estimated_end_s = now_s
+        self._update_timeout()
 
     def _update_timeout(self) -> None:
         self.timeout_s = max(self._estimated_end_s, self._compute_window_end_s(0))

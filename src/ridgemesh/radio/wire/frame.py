@@ -106,6 +106,11 @@ def get_frame_id(data: bytes) -> bytes:
     return data[-ACK_BYTES:]
 
 
+def is_update_frame(data: bytes) -> bool:
+    """Return whether this node's own frame `data` is an UPDATE."""
+    return data[0] & (_HANDHELD_FRAME | _RELAY_FRAME | StandaloneType.UPDATE) == StandaloneType.UPDATE
+
+
 def encode_standalone_frame(frame_type: StandaloneType, sender: int, body: bytes) -> bytes:
     """Return the frame without its tag."""
     return (frame_type << 8 | sender).to_bytes(2) + body
