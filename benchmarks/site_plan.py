@@ -33,7 +33,7 @@ def write_sites(path, site_count, random):
     offsets = 0.5 + random.uniform(-0.125, 0.125, (site_count, 2)) * (site_count / 40) ** 0.5
     rows = (
         f"site{index},{'gateway' if index < GATEWAY_SHARE * site_count else 'relay'},{lat:.5f},{lon:.5f}\n"
-        for index, (lat, lon) in enumerate((*offsets, SOUTH, WEST))
+        for index, (lat, lon) in enumerate(offsets + np.array([SOUTH, WEST]))
     )
     path.write_text("name,role,lat,lon\n" + "".join(rows))
 
