@@ -137,6 +137,9 @@ The wait helps most overloaded districts, but it made more messages late in all 
 
 My first version of B let the sender request the repeated BLS proof with the variant bit. An abbreviation cannot carry that bit, so payload airtime rose by up to 35%. The bit now requests Ed25519.
 
+With these changes and others to the radio (fd1440f), the whole region of seed 4001 had 94.4% on time, against 93.8% before: one run each, and within the noise. Its late messages stayed in the same cells.
+At 637c492, the untuned seeds 7001 and 7002 had 97.4% and 99.7%, and 7001 had 90.4% at 40,000/h. They were not run before the changes.
+
 ## Several machines
 
 | Option | Result |

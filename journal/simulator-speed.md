@@ -120,3 +120,6 @@ Attachment reports are 58% of the bytes that gateways write. Sending fewer would
 | A gateway tries the member channel's tag before that of updates | Not timed alone; it saves one of two decodings of each packet |
 
 The second pass had dismissed huge pages, from single runs of one district. That result did not carry over to a heap ten times as large.
+
+Afterwards, a simulated hour at 30,000 messages/h extrapolated to 49, 50 and 51 CPU minutes on three seeds, at load averages of 34 to 64 on 32 cores. Before, seed 6001 took 54 while writing a trace,
+at a lower load. The runs are not comparable, the target of 45 was missed, and no run had a quiet machine.
