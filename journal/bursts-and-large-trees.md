@@ -60,6 +60,8 @@ Paging by near relays took 3% more airtime for a gain within the noise, so it st
 **Cost.** An earlier [longer window](announce-airtime.md) only moved the jam. Now the announces trickle, so an idle handheld in such a tree may have no hub path for hours.
 That time is estimated from the pacing, and was not measured.
 
+On the new seeds 7001-7015, plain TNCs had 95.2% on time, with 75% and 80% on seeds 7009 and 7014. Those two were not traced.
+
 ## Dense districts
 
 Eight of 18 late messages were for a handheld that had walked out of its relay's range. Its first page came after 60-370 s, and rarely from a relay that it could hear.
@@ -90,6 +92,7 @@ The longer interval makes an idle handheld notice a failed relay 30% later.
 | A page expires after 75 s instead | 1.01 | 1.17 |
 
 **Bottleneck.** A page for one handheld appears in 150-180 beacons, in all adjacent trees. A looping relay on a route causes a few more pages, and those decide the ratio.
+On the new seeds 7001-7008, the median is 1.14, so the limit of 1.1 is still missed.
 
 ## Cost in the default district
 
