@@ -60,7 +60,7 @@ class Script:
         packet = self._tag_packet(gateway, reply, delivery_id=delivery_id)
         self._checker.record_uplink_packet(gateway, packet, is_outbound=False)
 
-    def receive_command_reply(self, at_s, content, alternative_id):
+    def receive_command_reply(self, at_s, content, alternative_id, delivery_id=None):
         self._scheduler.run_until(at_s)
         request = Packet(
             PacketKind.MESSAGE, self._addresses["handheld0"], payloads.COMMAND_ADDRESS, b"request"
@@ -68,7 +68,7 @@ class Script:
         self._checker.record_uplink_packet("gateway0", self._tag_packet("coordinator0", request), True)
         reply = self._create_packet("coordinator0", "handheld0", content)
         self._checker.record_uplink_packet(
-            "gateway0", self._tag_packet("gateway0", reply, alternative_id), False
+            "gateway0", self._tag_packet("gateway0", reply, alternative_id, delivery_id=delivery_id), False
         )
 
     def receive_outsider_reply(self, at_s):
@@ -223,6 +223,16 @@ def test_one_reply_from_command_covers_only_its_alternatives(script, at_s, alter
     script.transmit_reply(1)
     script.receive_command_reply(at_s, OTHER_REPLY, alternative_id)
     assert script.count_outcomes() == {"forwarded": 1, expected_outcome: 1}
+
+
+def test_retry_with_the_same_bytes_does_not_change_the_alternatives_of_an_earlier_reply(script):
+    script.receive_command_reply(0, REPLY, 7, delivery_id=1)
+    script.transmit_reply(1)
+    script.receive_command_reply(2, OTHER_REPLY, 7, delivery_id=2)
+    script.report_status(20)
+    script.receive_command_reply(60, OTHER_REPLY, 8, delivery_id=3)
+    script.transmit_reply(61, OTHER_REPLY)
+    assert script.count_outcomes() == {"forwarded": 2, "duplicate": 1}
 
 
 @pytest.mark.parametrize(("second_id", "expected_outcomes"), [(7, {}), (8, {"dropped": 1})])

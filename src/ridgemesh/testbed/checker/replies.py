@@ -90,9 +90,6 @@ class ReplyChecker:
 
     def record_inbound_packet(self, gateway: str, packet: BackbonePacket, decoded: ChannelPacket) -> None:
         now_s = self._context.scheduler.now_s
-        if decoded.member_packet and decoded.alternative_id is not None:
-            alternative_id = decoded.member_packet.destination, decoded.alternative_id
-            self._alternative_ids[decoded.member_packet.payload] = alternative_id
         reply = self.contacts.find_reply(gateway, packet, decoded)
         content = self._find_content(decoded.plaintext)
         copies = self._pending.get(content)
@@ -100,6 +97,10 @@ class ReplyChecker:
         is_retry = copies and all(copy.delivery_id not in (None, decoded.delivery_id) for copy in copies)
         if is_retry and all(copy.retry_at_s is None for copy in copies or ()):
             self._judge_reply(content)
+        # An earlier copy with the same bytes had to be judged by its own alternative id.
+        if decoded.member_packet and decoded.alternative_id is not None:
+            alternative_id = decoded.member_packet.destination, decoded.alternative_id
+            self._alternative_ids[decoded.member_packet.payload] = alternative_id
         if copies := self._pending.get(content):
             reply = copies[0].reply
             if any(c.retry_at_s and (c.gateway == gateway or c.retry_at_s <= now_s) for c in copies):
