@@ -137,3 +137,7 @@ The gateway cannot tell its handhelds to back off while it cannot transmit.
 The window first counted the frames of a roster update, which nothing acknowledges. Two real processes on plain TNCs then exchanged 8 frames in 90 s, and a revoked handheld
 did not learn of five changes within 120 s in 17 of 17 runs of `test_changes_spread_between_real_processes`. An update message for a node now confirms its oldest update frame.
 Confirming the newest would be wrong after a repeated request, and exempting these frames would let a blocked TNC overflow.
+At 2,000/h, that district has 42% late, against 39% before the window, in one run each.
+
+On the untuned seeds 7001-7015, the median district has 99.06% on time on `rnode` at 2,000/h, and 98.9% on `plain` at 3,000/h. The earlier code had 98.9% and
+99.04% on the seeds 4001-4015. Both differences are within the noise of a set of seeds, and the earlier code was not run on this set.
