@@ -67,7 +67,8 @@ class RemoteDriver:
     def create_modem_connection(self, name: str, server: ModemServer) -> asyncio.BaseProtocol:
         self.scheduler.advance_clock()
         self.boot_counts[name] += 1
-        self.runner.recorder.record_fault(name, "crash", is_active=False)
+        for is_active in True, False:  # The start of the outage is unknown, so it has no duration.
+            self.runner.recorder.record_fault(name, "crash", is_active=is_active)
         server.modem.power_off()
         server.power_on()
         return server.create_connection()
