@@ -18,6 +18,13 @@ from ridgemesh.daemon.service import serve_nodes
 from ridgemesh.node.directory import load_node
 
 
+def remove_cancelled_timers():
+    """asyncio keeps up to 100 of them, which varies the heap by 20 KB."""
+    loop = asyncio.get_running_loop()
+    loop._scheduled[:] = sorted(timer for timer in loop._scheduled if not timer.cancelled())
+    loop._timer_cancelled_count = 0
+
+
 def execute_command():
     if not sys.stdin.buffer.peek():
         os._exit(0)
@@ -32,6 +39,7 @@ def execute_command():
     ]
     # Each class pattern of a `match` leaves a string in the interpreter's fixed-size attribute cache.
     sys._clear_type_cache()
+    remove_cancelled_timers()
     gc.collect()
     pickle.dump((tracemalloc.get_traced_memory()[0], key_digests), sys.stdout.buffer)
     sys.stdout.flush()
