@@ -1,0 +1,265 @@
+"""Checks the record of `record.py` against the promises. It imports nothing from the product.
+
+Prints a JSON summary, and exits with 1 after a violation. `notes` lists events that no promise forbids.
+"""
+
+import json
+import sys
+from collections import Counter, defaultdict
+from hashlib import sha256
+from pathlib import Path
+from statistics import median
+
+from signatures import verify_proof
+
+LOAD_MARKER = sha256(b"ridgemesh load marker").hexdigest()[:16]
+SOS_LIMIT_S = 180
+EXPIRY_MARGIN_S = 5
+PROVEN_STATUSES = ("delivered", "received")
+
+
+def get_content(row):
+    return row["text"] if "text" in row else [round(row["location"][key], 5) for key in ("lat", "lon")]
+
+
+class Checker:
+    def __init__(self, entries):
+        self.header = entries[0]
+        self.roles = self.header["roles"]
+        self.names = {address: name for name, address in self.header["addresses"].items()}
+        self.signers = {key: name for name, keys in self.header["public_keys"].items() for key in keys}
+        self.coordinators = [name for name, role in self.roles.items() if role == "coordinator"]
+        self.entries = defaultdict(list)
+        for entry in entries:
+            self.entries[entry["kind"]].append(entry)
+        self.violations, self.notes, self.summary = {}, {}, {}
+        self.tables = defaultdict(dict)  # The latest rows, by node name, disk number and table.
+        self.last_disks = {entry["node"]: entry["disk"] for entry in entries}
+        self.sends = {
+            entry["response"]["message_id"]: entry
+            for entry in self.entries["response"]
+            if entry["path"] == "/outbox" and entry["code"] == 200
+        }
+
+    def get_time_s(self, at_s):
+        return round(at_s - self.header["at_s"], 1)
+
+    def add_violation(self, promise, name, subject, detail, at_s=None):
+        time = "" if at_s is None else f" at {self.get_time_s(at_s)} s"
+        self.violations.setdefault((promise, name, subject), f"{promise} {name} {subject[:12]}{time}: {detail}")
+
+    def get_last_rows(self, name, table):
+        rows = self.tables[name, self.last_disks[name], table]
+        return rows if table == "sos" else {row["message_id"]: row for row in rows.values()}
+
+    def check_samples(self):
+        """Replay each disk's rows: none may vanish, change its content or outcome, or stay pending too long."""
+        overdue_since_s = {}  # By process id and message id: the first sample after the expiry.
+        for sample in self.entries["sample"]:
+            name, at_s = sample["node"], sample["at_s"]
+            for table, changes in sample["changes"].items():
+                rows = self.tables[name, sample["disk"], table]
+                for key, row in changes.items():
+                    if row is None:
+                        self.add_violation("P1/P2", name, key, f"{table} lost {rows.pop(key)}", at_s)
+                        continue
+                    if table != "sos":
+                        self.check_row_change(name, rows.get(key, row), row, at_s)
+                    rows[key] = row
+            if (sample["incident_log"] or {}).get("state") == "catching_up":
+                continue
+            for row in self.tables[name, sample["disk"], "outbox"].values():
+                if row["status"] == "pending" and sample["started_at_s"] > row["expires_at_s"]:
+                    key = sample["daemon"]["process_id"], row["message_id"]
+                    if sample["started_at_s"] - overdue_since_s.setdefault(key, at_s) > EXPIRY_MARGIN_S:
+                        detail = f"{row['pending_reason']} {at_s - row['expires_at_s']:.0f} s after expiry"
+                        self.add_violation("P2", name, row["message_id"], detail, at_s)
+
+    def check_row_change(self, name, previous, row, at_s):
+        message_id, status = row["message_id"], row.get("status")
+        if (previous["message_id"], get_content(previous)) != (message_id, get_content(row)):
+            self.add_violation("P1", name, message_id, "a row changed its content", at_s)
+        is_replaced_failure = row.get("is_shared") and (previous["status"], status) == ("failed", "delivered")
+        if previous.get("status") not in (status, "pending") and not is_replaced_failure:
+            self.add_violation("P2", name, message_id, f"{previous['status']} became {status}", at_s)
+        if status == "failed" and at_s < row["expires_at_s"] - 0.5:
+            self.add_violation("P2", name, message_id, "failed before its expiry", at_s)
+
+    def list_rows(self, expected_table):
+        tables = [(name, disk, rows) for (name, disk, table), rows in self.tables.items() if table == expected_table]
+        return [(name, disk, row) for name, disk, rows in tables for row in rows.values()]
+
+    def check_proofs(self):
+        holders = {(name, row["message_id"]) for name, _, row in self.list_rows("inbox")}
+        holders |= {(e["node"], key) for e in self.entries["stored_inbox"] for key in e["message_ids"]}
+        subjects, counts = {}, Counter()
+        for name, _, row in self.list_rows("outbox"):
+            message_id, proof = row["message_id"], row["proof"]
+            if not proof:
+                if row["status"] in PROVEN_STATUSES:
+                    self.add_violation("P1", name, message_id, "delivered without a proof")
+                continue
+            recipient, signer = self.names.get(row["recipient"]), self.signers.get(proof["public_key"])
+            is_lxmf = "outsider" in (self.roles[name], self.roles.get(recipient))
+            prefix = b"ridgemesh proof share 1" if "scheme" in proof else b"ridgemesh proof 1"
+            expected_bytes = prefix.hex() + message_id[: 32 if "scheme" in proof else None]
+            conditions = {
+                "invalid signature": verify_proof(proof),
+                "wrong signer": signer in ([recipient] if recipient else self.coordinators),
+                "proof is not bound to the id": is_lxmf or proof["signed_bytes"] == expected_bytes,
+                "proof serves two messages": subjects.setdefault((signer, proof["signed_bytes"]), message_id) == message_id,
+                "signer never stored it": (signer, message_id) in holders,
+                "outsider's proof counted as delivered": (self.roles.get(recipient), row["status"]) != ("outsider", "delivered"),
+            }
+            for detail in (detail for detail, is_met in conditions.items() if not is_met):
+                self.add_violation("P1", name, message_id, detail)
+            counts["aggregate" if proof.get("cosigned") else proof.get("scheme", "ed25519")] += 1
+        self.summary["proofs"] = counts
+
+    def check_inboxes(self):
+        counts = Counter((name, disk, row["message_id"]) for name, disk, row in self.list_rows("inbox"))
+        events = Counter(
+            (e["node"], e["disk"], e["event"]["message"]["message_id"], e["event"]["kind"]) for e in self.entries["event"]
+        )
+        for (name, _, message_id, *kind), count in (counts + events).items():
+            if count > 1:
+                self.add_violation("P1", name, message_id, f"{kind or 'stored'} {count} times")
+        for name, _, row in self.list_rows("inbox"):
+            if (send := self.sends.get(row["message_id"])) is None:
+                if not row.get("notice"):
+                    self.add_violation("P1", name, row["message_id"], "shown but never sent")
+                continue
+            recipients = self.coordinators if send["body"]["to"] == "command" else [self.names[send["body"]["to"]]]
+            if name not in recipients:
+                self.add_violation("privacy", name, row["message_id"], f"addressed to {recipients}")
+            if get_content(row) != get_content(send["body"]) or self.names.get(row["author"] or row["sender"]) != send["node"]:
+                self.add_violation("P1", name, row["message_id"], "content or sender differs")
+        for name, _, row in self.list_rows("outbox"):
+            send = self.sends.get(row["message_id"])
+            if send and send["node"] != name and send["body"].get("is_private") is not False:
+                self.add_violation("privacy", name, row["message_id"], "holds another node's private message")
+
+    def check_sends(self):
+        outcomes, delays_s = Counter(), []
+        responses = [entry for entry in self.entries["response"] if entry["path"] == "/outbox"]
+        if len(responses) != len(self.sends):
+            self.add_violation("P1", "", "ids", f"{len(responses)} sends have {len(self.sends)} ids")
+        for message_id, send in self.sends.items():
+            name, body = send["node"], send["body"]
+            if send["disk"] != self.last_disks[name]:
+                outcomes["disk replaced"] += 1
+                continue
+            row = self.get_last_rows(name, "outbox").get(message_id, {"status": "missing"})
+            outcomes[row["status"]] += 1
+            if row["status"] in ("missing", "pending"):
+                self.add_violation("P2", name, message_id, f"{row['status']} at the end")
+            elif row["status"] != "failed":
+                delays_s.append(row["proof"]["proven_at_s"] - send["at_s"] if row["proof"] else 0)
+            elif body["expiry_s"] > 200:
+                route = f"{name} to {self.names.get(body['to'], 'command')}"
+                self.notes[message_id] = f"{route} at {self.get_time_s(send['at_s'])} s failed after {body['expiry_s']} s"
+        self.summary |= {"sends": outcomes, "time_to_proof_s": [round(f(delays_s or [0]), 1) for f in (median, max)]}
+
+    def check_replication(self):
+        """Whatever one coordinator shares at the end, all hold, and each order has one outcome."""
+        inboxes, outboxes = ([self.get_last_rows(n, table) for n in self.coordinators] for table in ("inbox", "outbox"))
+        for message_id in {key for rows in inboxes for key, row in rows.items() if row["is_to_command"]}:
+            if not all(message_id in rows for rows in inboxes):
+                self.add_violation("log", "", message_id, "a message to command is missing at a coordinator")
+        replica_names = defaultdict(set)
+        for name, _, row in self.list_rows("outbox"):
+            if name in self.coordinators and row["is_shared"]:
+                replica_names[row["message_id"]].add(name)
+        outcomes = Counter()
+        for message_id, names in replica_names.items():
+            statuses = {rows.get(message_id, {"status": "missing"})["status"] for rows in outboxes}
+            if statuses == {"missing"} and len(names) == 1:
+                statuses = {"lost with its only disk"}
+            elif statuses not in ({"delivered"}, {"failed"}):
+                self.add_violation("order", "", message_id, f"the coordinators report {statuses}")
+            outcomes["/".join(sorted(statuses))] += 1
+        self.summary["orders"] = outcomes
+        logs = {sample["node"]: sample["incident_log"] for sample in self.entries["sample"]}
+        if len({logs[name]["digest"] for name in self.coordinators}) > 1:
+            self.add_violation("log", "", "digest", "the coordinators' logs differ at the end")
+
+    def list_duty_periods(self, name):
+        """Return the start and end of each run of the coordinator's process."""
+        starts_s, ends_s = (
+            [e["at_s"] for e in self.entries[kind] if (e["node"], e["type"]) == (name, "crash")]
+            for kind in ("fault_ended", "fault_started")
+        )
+        return list(zip([self.header["at_s"], *starts_s], [*ends_s, self.entries["end"][0]["at_s"]], strict=False))
+
+    def check_alerts(self):
+        delays_s = []
+        for send in (entry for entry in self.entries["response"] if entry["path"] == "/sos"):
+            notice_id = send["response"]["notice_id"]
+            answers_s = [e["at_s"] for e in self.entries["request"] if e["path"].startswith(f"/sos/{notice_id}/")]
+            for name in self.coordinators:
+                samples = [s for s in self.entries["sample"] if s["node"] == name and s["changes"]["sos"].get(notice_id)]
+                last_disk = None
+                for start_s, _ in self.list_duty_periods(name):
+                    disk = sum(e["node"] == name and e["at_s"] < start_s for e in self.entries["disk_replaced"])
+                    shown_s = min((s["at_s"] for s in samples if s["disk"] == disk), default=float("inf"))
+                    if start_s < send["at_s"] or shown_s < start_s or answers_s or disk == last_disk:
+                        continue
+                    last_disk = disk  # The limit counts from the first start, through later faults.
+                    delays_s.append(round(shown_s - start_s, 1))
+                    if shown_s - start_s > SOS_LIMIT_S:
+                        detail = f"alert of {send['node']} shown after {shown_s - start_s:.0f} s"
+                        self.add_violation("SOS", name, f"{notice_id} {disk}", detail, start_s)
+            states = {n: self.get_last_rows(n, "sos").get(notice_id, {}).get("state") for n in [send["node"], *self.coordinators]}
+            if len(set(states.values())) > 1:
+                self.add_violation("SOS", send["node"], notice_id, f"final {states=}")
+        self.summary["sos_delays_s"] = sorted(delays_s)
+
+    def check_gateways(self, frames):
+        states = [s for s in self.entries["sample"] if self.roles[s["node"]] in ("relay", "gateway")]
+        for sample in states:
+            if (size_bytes := sample["state"]["allocated_bytes"]) > 65536:
+                self.add_violation("P3", sample["node"], "arena", f"{size_bytes=}", sample["at_s"])
+        self.summary["buffer_bytes_max"] = max(sample["state"]["buffer_bytes"] for sample in states)
+        for frame in frames:
+            if LOAD_MARKER in frame["frame"]:
+                self.add_violation("P4", frame["node"], "marker", "a frame contains backbone load")
+        for entry in self.entries["admissions"] + self.entries["final_admissions"]:
+            if entry["after"][self.header["silent_name"]]["is_admitted"]:
+                self.add_violation("P4", entry["node"], "admission", "admits an unmentioned handheld", entry["at_s"])
+        counts = Counter()
+        for entry in self.entries["admissions"]:
+            counts[entry["content"]] += 1
+            counts["addresses"] += sum(admission["is_admitted"] for admission in entry["before"].values())
+            if names := entry["missing_names"]:
+                detail = f"{names} not admitted {entry['delay_s']:.0f} s after a restart with disk {entry['content']!r}"
+                self.add_violation("P5", entry["node"], str(entry["at_s"]), detail, entry["at_s"])
+        self.summary |= {"frame_count": len(frames), "gateway_restarts": counts}
+        self.summary["admission_delay_s_max"] = round(max((e["delay_s"] for e in self.entries["admissions"]), default=0), 1)
+
+    def check_record(self, frames):
+        self.check_samples()
+        self.check_proofs()
+        self.check_inboxes()
+        self.check_sends()
+        self.check_replication()
+        self.check_alerts()
+        self.check_gateways(frames)
+        for entry in self.entries["http_error"]:
+            self.add_violation("API", entry["node"], entry["path"], entry["response"], entry["at_s"])
+        self.summary["fault_count"] = len(self.entries["fault_started"])
+        return self.summary | {"violations": list(self.violations.values()), "notes": list(self.notes.values())}
+
+
+def read_run(directory):
+    """Return the record's entries and the trace's transmissions."""
+    entries, trace = (
+        [json.loads(line) for line in (directory / f"{name}.jsonl").read_text().splitlines()] for name in ("record", "trace")
+    )
+    return entries, [event for event in trace if event["event"] == "transmitted"]
+
+
+if __name__ == "__main__":
+    entries, frames = read_run(Path(sys.argv[1]))
+    result = Checker(entries).check_record(frames)
+    print(json.dumps(result, indent=1))
+    sys.exit(bool(result["violations"]))
