@@ -4,6 +4,7 @@ Prints a JSON summary, and exits with 1 after a violation. `notes` lists events 
 """
 
 import json
+import math
 import sys
 from collections import Counter, defaultdict
 from hashlib import sha256
@@ -46,14 +47,16 @@ class Checker:
 
     def add_violation(self, promise, name, subject, detail, at_s=None):
         time = "" if at_s is None else f" at {self.get_time_s(at_s)} s"
-        self.violations.setdefault((promise, name, subject), f"{promise} {name} {subject[:12]}{time}: {detail}")
+        self.violations.setdefault(
+            (promise, name, subject), f"{promise} {name} {subject[:12]}{time}: {detail}"
+        )
 
     def get_last_rows(self, name, table):
         rows = self.tables[name, self.last_disks[name], table]
         return rows if table == "sos" else {row["message_id"]: row for row in rows.values()}
 
     def check_samples(self):
-        """Replay each disk's rows: none may vanish, change its content or outcome, or stay pending too long."""
+        """Replay each disk's rows. None may vanish, change its content or outcome, or outlive its expiry."""
         overdue_since_s = {}  # By process id and message id: the first sample after the expiry.
         for sample in self.entries["sample"]:
             name, at_s = sample["node"], sample["at_s"]
@@ -86,7 +89,9 @@ class Checker:
             self.add_violation("P2", name, message_id, "failed before its expiry", at_s)
 
     def list_rows(self, expected_table):
-        tables = [(name, disk, rows) for (name, disk, table), rows in self.tables.items() if table == expected_table]
+        tables = [
+            (name, disk, rows) for (name, disk, table), rows in self.tables.items() if table == expected_table
+        ]
         return [(name, disk, row) for name, disk, rows in tables for row in rows.values()]
 
     def check_proofs(self):
@@ -107,9 +112,11 @@ class Checker:
                 "invalid signature": verify_proof(proof),
                 "wrong signer": signer in ([recipient] if recipient else self.coordinators),
                 "proof is not bound to the id": is_lxmf or proof["signed_bytes"] == expected_bytes,
-                "proof serves two messages": subjects.setdefault((signer, proof["signed_bytes"]), message_id) == message_id,
+                "proof serves two messages": subjects.setdefault((signer, proof["signed_bytes"]), message_id)
+                == message_id,
                 "signer never stored it": (signer, message_id) in holders,
-                "outsider's proof counted as delivered": (self.roles.get(recipient), row["status"]) != ("outsider", "delivered"),
+                "outsider's proof counted as delivered": (self.roles.get(recipient), row["status"])
+                != ("outsider", "delivered"),
             }
             for detail in (detail for detail, is_met in conditions.items() if not is_met):
                 self.add_violation("P1", name, message_id, detail)
@@ -119,9 +126,15 @@ class Checker:
     def check_inboxes(self):
         counts = Counter((name, disk, row["message_id"]) for name, disk, row in self.list_rows("inbox"))
         events = Counter(
-            (e["node"], e["disk"], e["event"]["message"]["message_id"], e["event"]["kind"]) for e in self.entries["event"]
+            (e["node"], e["disk"], e["event"]["message"]["message_id"], e["event"]["kind"])
+            for e in self.entries["event"]
         )
-        for (name, _, message_id, *kind), count in (counts + events).items():
+        notices = Counter(
+            (name, disk, row["notice"]["notice_id"], row["notice"]["kind"], row["sender"])
+            for name, disk, row in self.list_rows("inbox")
+            if row.get("notice")
+        )
+        for (name, _, message_id, *kind), count in (counts + events + notices).items():
             if count > 1:
                 self.add_violation("P1", name, message_id, f"{kind or 'stored'} {count} times")
         for name, _, row in self.list_rows("inbox"):
@@ -129,10 +142,15 @@ class Checker:
                 if not row.get("notice"):
                     self.add_violation("P1", name, row["message_id"], "shown but never sent")
                 continue
-            recipients = self.coordinators if send["body"]["to"] == "command" else [self.names[send["body"]["to"]]]
+            recipients = (
+                self.coordinators if send["body"]["to"] == "command" else [self.names[send["body"]["to"]]]
+            )
             if name not in recipients:
                 self.add_violation("privacy", name, row["message_id"], f"addressed to {recipients}")
-            if get_content(row) != get_content(send["body"]) or self.names.get(row["author"] or row["sender"]) != send["node"]:
+            if (
+                get_content(row) != get_content(send["body"])
+                or self.names.get(row["author"] or row["sender"]) != send["node"]
+            ):
                 self.add_violation("P1", name, row["message_id"], "content or sender differs")
         for name, _, row in self.list_rows("outbox"):
             send = self.sends.get(row["message_id"])
@@ -157,12 +175,19 @@ class Checker:
                 delays_s.append(row["proof"]["proven_at_s"] - send["at_s"] if row["proof"] else 0)
             elif body["expiry_s"] > 200:
                 route = f"{name} to {self.names.get(body['to'], 'command')}"
-                self.notes[message_id] = f"{route} at {self.get_time_s(send['at_s'])} s failed after {body['expiry_s']} s"
-        self.summary |= {"sends": outcomes, "time_to_proof_s": [round(f(delays_s or [0]), 1) for f in (median, max)]}
+                self.notes[message_id] = (
+                    f"{route} at {self.get_time_s(send['at_s'])} s failed after {body['expiry_s']} s"
+                )
+        self.summary |= {
+            "sends": outcomes,
+            "time_to_proof_s": [round(f(delays_s or [0]), 1) for f in (median, max)],
+        }
 
     def check_replication(self):
         """Whatever one coordinator shares at the end, all hold, and each order has one outcome."""
-        inboxes, outboxes = ([self.get_last_rows(n, table) for n in self.coordinators] for table in ("inbox", "outbox"))
+        inboxes, outboxes = (
+            [self.get_last_rows(n, table) for n in self.coordinators] for table in ("inbox", "outbox")
+        )
         for message_id in {key for rows in inboxes for key, row in rows.items() if row["is_to_command"]}:
             if not all(message_id in rows for rows in inboxes):
                 self.add_violation("log", "", message_id, "a message to command is missing at a coordinator")
@@ -183,33 +208,45 @@ class Checker:
         if len({logs[name]["digest"] for name in self.coordinators}) > 1:
             self.add_violation("log", "", "digest", "the coordinators' logs differ at the end")
 
-    def list_duty_periods(self, name):
-        """Return the start and end of each run of the coordinator's process."""
-        starts_s, ends_s = (
-            [e["at_s"] for e in self.entries[kind] if (e["node"], e["type"]) == (name, "crash")]
-            for kind in ("fault_ended", "fault_started")
-        )
-        return list(zip([self.header["at_s"], *starts_s], [*ends_s, self.entries["end"][0]["at_s"]], strict=False))
+    def list_times_s(self, kind, name):
+        entries = (entry for entry in self.entries[kind] if entry.get("type", "crash") == "crash")
+        return [entry["at_s"] for entry in entries if entry["node"] == name]
+
+    def measure_alert_delays(self, name, notice_id, sent_at_s):
+        """Yield each start of the coordinator without the alert, and the time until it showed the alert.
+
+        Later faults count toward that time. A shift that ends within the limit yields nothing.
+        """
+        samples = [
+            s for s in self.entries["sample"] if s["node"] == name and s["changes"]["sos"].get(notice_id)
+        ]
+        measured_disks = set()
+        for start_s in self.list_times_s("fault_ended", name):
+            disk = sum(at_s < start_s for at_s in self.list_times_s("disk_replaced", name))
+            shown_s = min((sample["at_s"] for sample in samples if sample["disk"] == disk), default=math.inf)
+            end_s = min(
+                (at_s for at_s in self.list_times_s("duty_ended", name) if at_s > start_s), default=math.inf
+            )
+            is_measurable = end_s > min(shown_s, start_s + SOS_LIMIT_S)
+            if sent_at_s < start_s < shown_s and is_measurable and disk not in measured_disks:
+                measured_disks.add(disk)
+                yield start_s, shown_s - start_s
 
     def check_alerts(self):
         delays_s = []
         for send in (entry for entry in self.entries["response"] if entry["path"] == "/sos"):
             notice_id = send["response"]["notice_id"]
-            answers_s = [e["at_s"] for e in self.entries["request"] if e["path"].startswith(f"/sos/{notice_id}/")]
-            for name in self.coordinators:
-                samples = [s for s in self.entries["sample"] if s["node"] == name and s["changes"]["sos"].get(notice_id)]
-                last_disk = None
-                for start_s, _ in self.list_duty_periods(name):
-                    disk = sum(e["node"] == name and e["at_s"] < start_s for e in self.entries["disk_replaced"])
-                    shown_s = min((s["at_s"] for s in samples if s["disk"] == disk), default=float("inf"))
-                    if start_s < send["at_s"] or shown_s < start_s or answers_s or disk == last_disk:
-                        continue
-                    last_disk = disk  # The limit counts from the first start, through later faults.
-                    delays_s.append(round(shown_s - start_s, 1))
-                    if shown_s - start_s > SOS_LIMIT_S:
-                        detail = f"alert of {send['node']} shown after {shown_s - start_s:.0f} s"
-                        self.add_violation("SOS", name, f"{notice_id} {disk}", detail, start_s)
-            states = {n: self.get_last_rows(n, "sos").get(notice_id, {}).get("state") for n in [send["node"], *self.coordinators]}
+            is_open = not any(
+                entry["path"].startswith(f"/sos/{notice_id}/") for entry in self.entries["request"]
+            )
+            for name in self.coordinators if is_open else ():
+                for start_s, delay_s in self.measure_alert_delays(name, notice_id, send["at_s"]):
+                    delays_s.append(round(delay_s, 1))
+                    if delay_s > SOS_LIMIT_S:
+                        detail = f"alert of {send['node']} shown after {delay_s:.0f} s"
+                        self.add_violation("SOS", name, f"{notice_id} {start_s}", detail, start_s)
+            names = send["node"], *self.coordinators
+            states = {name: self.get_last_rows(name, "sos").get(notice_id, {}).get("state") for name in names}
             if len(set(states.values())) > 1:
                 self.add_violation("SOS", send["node"], notice_id, f"final {states=}")
         self.summary["sos_delays_s"] = sorted(delays_s)
@@ -225,16 +262,20 @@ class Checker:
                 self.add_violation("P4", frame["node"], "marker", "a frame contains backbone load")
         for entry in self.entries["admissions"] + self.entries["final_admissions"]:
             if entry["after"][self.header["silent_name"]]["is_admitted"]:
-                self.add_violation("P4", entry["node"], "admission", "admits an unmentioned handheld", entry["at_s"])
+                self.add_violation(
+                    "P4", entry["node"], "admission", "admits an unmentioned handheld", entry["at_s"]
+                )
         counts = Counter()
         for entry in self.entries["admissions"]:
             counts[entry["content"]] += 1
             counts["addresses"] += sum(admission["is_admitted"] for admission in entry["before"].values())
             if names := entry["missing_names"]:
-                detail = f"{names} not admitted {entry['delay_s']:.0f} s after a restart with disk {entry['content']!r}"
+                detail = f"{names} not admitted after {entry['delay_s']:.0f} s, disk {entry['content']!r}"
                 self.add_violation("P5", entry["node"], str(entry["at_s"]), detail, entry["at_s"])
         self.summary |= {"frame_count": len(frames), "gateway_restarts": counts}
-        self.summary["admission_delay_s_max"] = round(max((e["delay_s"] for e in self.entries["admissions"]), default=0), 1)
+        self.summary["admission_delay_s_max"] = round(
+            max((e["delay_s"] for e in self.entries["admissions"]), default=0), 1
+        )
 
     def check_record(self, frames):
         self.check_samples()
@@ -247,13 +288,17 @@ class Checker:
         for entry in self.entries["http_error"]:
             self.add_violation("API", entry["node"], entry["path"], entry["response"], entry["at_s"])
         self.summary["fault_count"] = len(self.entries["fault_started"])
-        return self.summary | {"violations": list(self.violations.values()), "notes": list(self.notes.values())}
+        return self.summary | {
+            "violations": list(self.violations.values()),
+            "notes": list(self.notes.values()),
+        }
 
 
 def read_run(directory):
     """Return the record's entries and the trace's transmissions."""
     entries, trace = (
-        [json.loads(line) for line in (directory / f"{name}.jsonl").read_text().splitlines()] for name in ("record", "trace")
+        [json.loads(line) for line in (directory / f"{name}.jsonl").read_text().splitlines()]
+        for name in ("record", "trace")
     )
     return entries, [event for event in trace if event["event"] == "transmitted"]
 

@@ -61,8 +61,9 @@ class Workload:
         self.random = Random(f"{options.seed}/workload")
         self.origin_s = time.time()
         self.load_end_s = WARMUP_S + SHIFT_COUNT * options.shift_s
-        self.faulty_names, self.sos_senders, self.snapshot_names, self.background_tasks = set(), set(), set(), []
-        self.off_duty_names = set()
+        self.faulty_names, self.off_duty_names = set(), set()
+        self.sos_senders, self.snapshot_names = set(), set()
+        self.background_tasks = []
         self.request_count = 0
         self.silent_name = self.list_names("handheld")[-1]  # It never runs, so the radio never mentions it.
 
@@ -70,7 +71,9 @@ class Workload:
         return [name for name, role in self.roles.items() if role in roles]
 
     def list_running_names(self, *roles):
-        return [name for name in self.list_names(*roles) if name not in self.faulty_names | self.off_duty_names]
+        return [
+            name for name in self.list_names(*roles) if name not in self.faulty_names | self.off_duty_names
+        ]
 
     def get_time_s(self):
         return time.time() - self.origin_s
@@ -106,7 +109,10 @@ class Workload:
         with tempfile.TemporaryDirectory() as directory:
             for path in (self.cluster.directories[name] / "state").glob("messages.sqlite*"):
                 shutil.copy(path, directory)
-            with closing(sqlite3.connect(f"{directory}/messages.sqlite")) as database, suppress(sqlite3.Error):
+            with (
+                closing(sqlite3.connect(f"{directory}/messages.sqlite")) as database,
+                suppress(sqlite3.Error),
+            ):
                 rows = database.execute("SELECT lower(hex(message_id)) FROM inbox").fetchall()
                 self.clients.write_entry("stored_inbox", name, message_ids=[row[0] for row in rows])
         if disk == "stale" and name not in self.snapshot_names:
@@ -123,7 +129,9 @@ class Workload:
         return disk
 
     async def read_admissions(self, gateway):
-        paths = {n: f"/admission?address={self.get_address(n)}" for n in self.list_names("handheld", "outsider")}
+        paths = {
+            n: f"/admission?address={self.get_address(n)}" for n in self.list_names("handheld", "outsider")
+        }
         while True:
             with suppress(*REQUEST_ERRORS):
                 return {name: await self.clients.get_object(gateway, path) for name, path in paths.items()}
@@ -134,14 +142,21 @@ class Workload:
         disk = await self.kill_node(name, disk)
         await asyncio.sleep(duration_s)
         self.end_fault("crash", name)
-        started_at_s, missing_names = time.time(), {key for key, value in before.items() if value["is_admitted"]}
+        started_at_s, missing_names = (
+            time.time(),
+            {key for key, value in before.items() if value["is_admitted"]},
+        )
         while True:
             after = await self.read_admissions(name)
             missing_names = {key for key in missing_names if not after[key]["is_admitted"]}
             if not missing_names or disk == "keep" or time.time() - started_at_s > 60:
                 break
             await asyncio.sleep(0.5)
-        fields = {"content": disk, "delay_s": time.time() - started_at_s, "missing_names": sorted(missing_names)}
+        fields = {
+            "content": disk,
+            "delay_s": time.time() - started_at_s,
+            "missing_names": sorted(missing_names),
+        }
         self.clients.write_entry("admissions", name, before=before, after=after, **fields)
 
     async def inject_fault(self, name, fault_type, duration_s, disk="keep"):
@@ -149,7 +164,9 @@ class Workload:
         if fault_type == "crash" and self.roles[name] == "gateway":
             await self.restart_gateway(name, duration_s, disk)
         else:
-            await (self.kill_node(name, disk) if fault_type == "crash" else self.start_fault(fault_type, name))
+            await (
+                self.kill_node(name, disk) if fault_type == "crash" else self.start_fault(fault_type, name)
+            )
             await asyncio.sleep(duration_s)
             self.end_fault(fault_type, name)
         self.faulty_names.remove(name)
@@ -159,7 +176,9 @@ class Workload:
         await self.sleep_until(WARMUP_S)
         while self.get_time_s() < self.load_end_s - 30:
             role = random.choice(["gateway", "gateway", "relay", "handheld", "coordinator", "outsider"])
-            types = ["crash", "crash", "crash", "pause"] + ["uplink_outage"] * (role not in ("relay", "handheld"))
+            types = ["crash", "crash", "crash", "pause"] + ["uplink_outage"] * (
+                role not in ("relay", "handheld")
+            )
             if names := self.list_running_names(role):
                 name = random.choice(names)
                 can_lose_disk = role != "coordinator" and name not in self.sos_senders
@@ -206,13 +225,20 @@ class Workload:
             handheld, other = random.sample(self.list_running_names("handheld"), 2)
             coordinator = random.choice(self.list_running_names("coordinator") or [None])
             text, draw = random.choice(texts), random.random()
-            fields = {"expiry_s": 25 if random.random() < 0.08 else 900, "is_emergency": random.random() < 0.04}
+            fields = {
+                "expiry_s": 25 if random.random() < 0.08 else 900,
+                "is_emergency": random.random() < 0.04,
+            }
             if draw < 0.08:
-                request = self.converse_with_outsider(handheld, random.choice(self.list_names("outsider")), text)
+                request = self.converse_with_outsider(
+                    handheld, random.choice(self.list_names("outsider")), text
+                )
             elif draw < 0.2:
                 request = self.send_message(handheld, other, text=text, **fields)
             elif draw < 0.4 and coordinator:
-                request = self.send_message(coordinator, handheld, text=text, is_private=draw < 0.25, **fields)
+                request = self.send_message(
+                    coordinator, handheld, text=text, is_private=draw < 0.25, **fields
+                )
             elif draw < 0.45 and coordinator:
                 request = self.send_message(handheld, coordinator, text=text, **fields)
             elif draw < 0.7:
@@ -227,6 +253,7 @@ class Workload:
         self.off_duty_names.add(name)
         while name in self.faulty_names:
             await asyncio.sleep(0.1)
+        self.clients.write_entry("duty_ended", name)
         await self.kill_node(name, disk)
 
     def start_duty(self, name):
@@ -237,18 +264,26 @@ class Workload:
         """Raise alerts, and leave orders pending for a handheld that returns in the next shift."""
         start_s, shift_s = WARMUP_S + index * self.options.shift_s, self.options.shift_s
         alerts = []
-        for share in sorted(self.random.uniform(0.1, 0.85) for _ in range(self.options.sos_count * (index < 3))):
+        for share in sorted(
+            self.random.uniform(0.1, 0.85) for _ in range(self.options.sos_count * (index < 3))
+        ):
             await self.sleep_until(start_s + share * shift_s)
-            name = self.random.choice([n for n in self.list_running_names("handheld") if n not in self.sos_senders])
+            name = self.random.choice(
+                [n for n in self.list_running_names("handheld") if n not in self.sos_senders]
+            )
             self.sos_senders.add(name)
-            request = self.clients.post_request(name, "/sos", text=f"Injury {name}", idempotency_key=self.create_key())
+            request = self.clients.post_request(
+                name, "/sos", text=f"Injury {name}", idempotency_key=self.create_key()
+            )
             alerts.append((name, f"/sos/{(await request)['notice_id']}"))
         if index == 1:
             self.start_task(self.clients.post_request(author, f"{alerts[0][1]}/acknowledge"))
         if index == 2:
             self.start_task(self.clients.post_request(alerts[0][0], f"{alerts[0][1]}/cancel"))
         await self.sleep_until(start_s + shift_s - 25)
-        absent = self.random.choice([n for n in self.list_running_names("handheld") if n not in self.sos_senders])
+        absent = self.random.choice(
+            [n for n in self.list_running_names("handheld") if n not in self.sos_senders]
+        )
         self.start_task(self.inject_fault(absent, "crash", 70))
         await asyncio.sleep(1)
         for recipient, expiry_s in (absent, 40), (absent, 900), (absent, 900), (self.silent_name, 100):
@@ -256,7 +291,9 @@ class Workload:
             self.start_task(self.send_message(author, recipient, expiry_s, text=text, is_private=False))
         if index == 0:
             callout = {"text": "Muster", "is_to_everyone": True, "is_callout": True, "expiry_s": 4 * shift_s}
-            self.start_task(self.clients.post_request(author, "/groups", idempotency_key="callout", **callout))
+            self.start_task(
+                self.clients.post_request(author, "/groups", idempotency_key="callout", **callout)
+            )
         await self.sleep_until(start_s + shift_s)
 
     async def run_shifts(self):
@@ -316,15 +353,18 @@ class Workload:
 def generate_scenario(options):
     """Return a scenario with moves, fading and floods but no sends, and the generator's texts."""
     duration_s = SHIFT_COUNT * options.shift_s
-    arguments = f"""--seed={options.seed} --relays=7 --gateways=3 --handhelds=30 --coordinators=4 --outsiders=3
-        --field --warmup={WARMUP_S} --duration={duration_s} --drain={DRAIN_S + 60} --modem={options.modem}"""
+    arguments = f"""--seed={options.seed} --relays=7 --gateways=3 --handhelds=30 --coordinators=4
+        --outsiders=3 --field --warmup={WARMUP_S} --duration={duration_s} --drain={DRAIN_S + 60}
+        --modem={options.modem}"""
     document = json.loads(subprocess.check_output([*RIDGEMESH, "scenario", *arguments.split()]))
     texts = [event["text"] for event in document["events"] if "text" in event]
     events = [event for event in document["events"] if event["type"] == "set_links"]
     for index, kind in enumerate(["data", "path_request", "link_request", "proof"]):
         at_s = WARMUP_S + (index + 0.2) * options.shift_s
         events.append({"type": "announce_burst", "at_s": at_s, "count": 5000, "duration_s": 1})
-        events.append({"type": "backbone_flood", "at_s": at_s, "kind": kind, "rate_per_s": 200, "duration_s": 60})
+        events.append(
+            {"type": "backbone_flood", "at_s": at_s, "kind": kind, "rate_per_s": 200, "duration_s": 60}
+        )
     return document | {"events": sorted(events, key=lambda event: event["at_s"])}, texts
 
 

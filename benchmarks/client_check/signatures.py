@@ -20,7 +20,9 @@ G2_GENERATOR = BlstP2Element.uncompress(
 
 def derive_public_keys(private_key):
     """Return the Ed25519 and BLS public keys of the 64-byte `private_key`, in hexadecimal."""
-    scalar = 1 + int.from_bytes(hmac.digest(private_key, b"ridgemesh bls key 1", "sha512")) % (GROUP_ORDER - 1)
+    scalar = 1 + int.from_bytes(hmac.digest(private_key, b"ridgemesh bls key 1", "sha512")) % (
+        GROUP_ORDER - 1
+    )
     ed25519_key = Ed25519PrivateKey.from_private_bytes(private_key[32:]).public_key().public_bytes_raw()
     return [ed25519_key.hex(), G2_GENERATOR.scalar_mul(scalar).compress().hex()]
 
@@ -36,10 +38,14 @@ def verify_signature(signature, statements, is_bls):
     try:
         if is_bls:
             factors = [
-                miller_loop(BlstP1Element.hash_to_group(key + data, CIPHERSUITE), BlstP2Element.uncompress(key))
+                miller_loop(
+                    BlstP1Element.hash_to_group(key + data, CIPHERSUITE), BlstP2Element.uncompress(key)
+                )
                 for key, data in statements
             ]
-            return final_verify(miller_loop(BlstP1Element.uncompress(signature), G2_GENERATOR), reduce(mul, factors))
+            return final_verify(
+                miller_loop(BlstP1Element.uncompress(signature), G2_GENERATOR), reduce(mul, factors)
+            )
         ((key, data),) = statements
         Ed25519PublicKey.from_public_bytes(key).verify(signature, data)
     except (InvalidSignature, ValueError):
