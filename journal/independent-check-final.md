@@ -2,7 +2,7 @@
 
 A model that had written none of the product ran districts of real processes, recorded their clients, and checked that record against the promises.
 Round 1 ran while the code was changing. Round 2 ran on new seeds after behaviour was frozen, at 5b68c33, and at 085740a after two more fixes.
-From there to 5287687, `src` changed only in the promise checker.
+From there to 302a54c, `src` changed only in the promise checker.
 
 ```sh
 python benchmarks/client_check/record.py run --seed 6911 --shift-s 190    # 19 minutes
@@ -110,7 +110,7 @@ It also timed an SOS at a coordinator whose shift ended seconds after a restart,
 
 ## Second reading of changed tests
 
-This covers the changes to existing tests, expected failures and the promise checker from 68ec197 to 5287687. Those not listed follow a renamed interface, or are stricter.
+This covers the changes to existing tests, expected failures and the promise checker from 68ec197 to 302a54c. Those not listed follow a renamed interface, or are stricter.
 
 | Change | Looser than physical? |
 | --- | --- |
@@ -119,7 +119,10 @@ This covers the changes to existing tests, expected failures and the promise che
 | An earlier copy is judged by its own alternative id. | No. |
 | A plain TNC may not overflow in 90 s of a blocked channel at any congestion level, instead of 120 s under congestion. A new limit on the gap between a gateway's frames rose from 40 to 60 s. | These figures describe the mechanism, and none is physical. The end-to-end overload test lost its expected failure with its limits unchanged. |
 | The test of an SOS after one lost repetition was deleted with the 75 s interval. | Its replacement is stricter while a gateway has a copy. Without one, a lost repetition now misses the 3 minutes, as the manual says. |
-| One passing SOS burst case was marked as an expected failure. | It hid a regression for a while. That mark and all others are gone, and the cases' limits are unchanged. |
+| One passing SOS burst case was marked as an expected failure. | It hid a regression for a while. That mark, the other SOS marks and both dense power-on marks are gone, with unchanged limits. |
+| The capacity test of seed 303 at 4,000 messages an hour had no mark at 68ec197. It is now a strict expected failure, at 98.8% on time. | The limit of 99% is unchanged, so this is a declared miss. One seed cannot show whether it is a regression or noise. |
+| The gateway heap test removes asyncio's cancelled timers before it measures. | No. asyncio bounds their number, and live timers still count. |
+| The power-loss rig records each boot as a crash without duration. | No. It excuses only what the gateway held when it booted again. |
 | The power-loss rig reads a new uplink only after 1 s. | No. One TCP retransmission takes as long, and it counts toward the 60 s limit. But no reply reaches a gateway in that second, so the rig would miss a whitelist that is restored up to 1 s late. |
 
 ## Not covered
