@@ -8,7 +8,7 @@ from collections import Counter
 from ridgemesh.core.result_cache import enable_result_caches
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_revocation
-from ridgemesh.node.updates.messages import MessageType
+from ridgemesh.node.updates.messages import UpdateType
 from ridgemesh.radio.wire.frame import parse_frame
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 from ridgemesh.testbed.scenario.model import parse_scenario
@@ -40,7 +40,7 @@ def run_benchmark(seed: int, load: int, is_baseline: bool) -> None:
     for line in map(json.loads, trace_file.getvalue().splitlines()):
         frame = bytes.fromhex(line.get("frame", ""))
         if frame and (body := parse_frame(frame).update):
-            airtimes_s[MessageType(body[2]).name] += scenario.radio.get_airtime_s(len(frame))
+            airtimes_s[UpdateType(body[2]).name] += scenario.radio.get_airtime_s(len(frame))
     print("update airtime, s:", {name: round(airtime_s) for name, airtime_s in airtimes_s.items()})
     print({key: report[key] for key in ("messages", "on_time_share", "time_to_proof_s", "violations")})
 

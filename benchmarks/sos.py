@@ -82,8 +82,8 @@ def measure_load(simulation, sender):
 
 def measure_alerts(seed, alert_count):
     simulation, random = create_district(seed, alert_count + 1), Random(seed)
-    (base,), (*casualties, bystander) = simulation.coordinators, simulation.handhelds
-    result = {"idle": measure_load(simulation, bystander)}
+    (base,), (*casualties, idle_handheld) = simulation.coordinators, simulation.handhelds
+    result = {"idle": measure_load(simulation, idle_handheld)}
     start_s, sent = simulation.scheduler.now_s, []
     for node, delay_s in zip(casualties, sorted(random.uniform(0, 60) for _ in casualties), strict=True):
         simulation.scheduler.run_until(start_s + delay_s)
@@ -94,7 +94,7 @@ def measure_alerts(seed, alert_count):
         simulation, lambda: all(node.get_status(m.message_id) == "delivered" for node, m in sent), start_s
     )
     simulation.scheduler.run_until(start_s + 1200)
-    result["open"] = measure_load(simulation, bystander)
+    result["open"] = measure_load(simulation, idle_handheld)
     simulation.crash_node(base)
     base.host.database = open_database(":memory:")
     simulation.restart_node(base)
@@ -107,7 +107,7 @@ def measure_alerts(seed, alert_count):
         )
         simulation.advance_time(15)
     simulation.advance_time(600)
-    return result | {"acknowledged": measure_load(simulation, bystander)}
+    return result | {"acknowledged": measure_load(simulation, idle_handheld)}
 
 
 if __name__ == "__main__":

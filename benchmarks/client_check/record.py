@@ -207,7 +207,7 @@ class Workload:
         fields |= {"to": address, "expiry_s": expiry_s, "idempotency_key": self.create_key()}
         return await self.clients.post_request(sender, "/outbox", **fields)
 
-    async def converse_with_outsider(self, handheld, outsider, text):
+    async def exchange_outsider_messages(self, handheld, outsider, text):
         """The outsider replies when the handheld's message has its proof."""
         message = await self.send_message(handheld, outsider, text=text)
         while message and self.get_time_s() < self.load_end_s + 30:
@@ -230,7 +230,7 @@ class Workload:
                 "is_emergency": random.random() < 0.04,
             }
             if draw < 0.08:
-                request = self.converse_with_outsider(
+                request = self.exchange_outsider_messages(
                     handheld, random.choice(self.list_names("outsider")), text
                 )
             elif draw < 0.2:

@@ -59,7 +59,7 @@ def _list_comparison_figures(difference_min: float, load: int) -> list[Figure]:
     return [_ON_TIME, _REFERENCE, difference, _MEDIAN, _CONTROL_SHARE]
 
 
-def _list_death_figures(load: int) -> list[Figure]:
+def _list_failure_figures(load: int) -> list[Figure]:
     result = []
     for prefix, labels in ("", ["early", "later"]), ("early_", ["early"]):
         measure = partial(measure_share, labels=labels)
@@ -185,12 +185,12 @@ def _create_contention_case(loads: tuple[int, ...], variant: Variant, difference
     return Case(loads, variants, partial(_list_comparison_figures, difference_min))
 
 
-def _create_death_case(role: Role) -> Case:
+def _create_failure_case(role: Role) -> Case:
     variants = (
-        Variant(districts.build_router_death, (role,)),
+        Variant(districts.build_router_failure, (role,)),
         Variant(districts.build_router_absence, (role,)),
     )
-    return Case((4000,), variants, _list_death_figures)
+    return Case((4000,), variants, _list_failure_figures)
 
 
 def _create_callout_case(load: int, is_plain_tnc: bool) -> Case:
@@ -223,8 +223,8 @@ CASES = {
     "load": Case(_SWEEP_LOADS, (_DISTRICT,), _list_load_figures),
     "contention": _create_contention_case(_SWEEP_LOADS, _DISTRICT, -0.01),
     "faults": Case((4000,), (Variant(districts.build_faults),), _list_fault_figures),
-    "gateway-death": _create_death_case(Role.GATEWAY),
-    "relay-death": _create_death_case(Role.RELAY),
+    "gateway-death": _create_failure_case(Role.GATEWAY),
+    "relay-death": _create_failure_case(Role.RELAY),
     "uplink-loss": Case((250, 500), (Variant(districts.build_uplink_loss),), _list_uplink_figures),
     "double-fading": _create_contention_case((1000, 4000), Variant(districts.build_double_fading), -0.1),
     "slow-modem": _create_contention_case((1000,), Variant(districts.build_slow_modem_district), -0.1),

@@ -75,14 +75,14 @@ def build_faults(options: GeneratorOptions) -> JsonObject:
     return generate_scenario(replace(options, faults=True))
 
 
-def build_router_death(options: GeneratorOptions, role: Role) -> JsonObject:
+def build_router_failure(options: GeneratorOptions, role: Role) -> JsonObject:
     """Stop the busiest router of `role` permanently at the end of the warm-up."""
     document, router = _create_labeled_district(options, role)
     return add_events(document, [create_fault("crash", options.warmup, router)])
 
 
 def build_router_absence(options: GeneratorOptions, role: Role) -> JsonObject:
-    """Omit the router that `build_router_death` stops, and keep the same messages and labels."""
+    """Omit the router that `build_router_failure` stops, and keep the same messages and labels."""
     document, router = _create_labeled_district(options, role)
     _exclude_from_moves(document, {router})
     nodes = [node for node in document["nodes"] if node["name"] != router]

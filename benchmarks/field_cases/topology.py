@@ -7,7 +7,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.testbed.checker.topology import USABLE_LINK_LOSS_MAX
 from ridgemesh.testbed.scenario.model import Scenario, SetLinksEvent
-from ridgemesh.testbed.sim.medium import Link, index_links
+from ridgemesh.testbed.sim.medium import RadioLink, index_links
 
 
 class Topology:
@@ -53,7 +53,7 @@ class Topology:
         }
         return max(dependents.items(), key=lambda item: len(item[1]))
 
-    def _add_links(self, links: list[Link]) -> None:
+    def _add_links(self, links: list[RadioLink]) -> None:
         directions = index_links(links)
         for (a, b), link in directions.items():
             reverse_loss = directions[b, a].loss

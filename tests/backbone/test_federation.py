@@ -5,7 +5,7 @@ from support.hubs import EMISSION_TIME_S, RawPeer, VirtualHarness
 
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.hub.federation import PEER_TIMEOUT_S, PeerState
-from ridgemesh.backbone.link import LinkData, accept_link, open_link
+from ridgemesh.backbone.link import LinkPlaintext, accept_link, open_link
 from ridgemesh.backbone.packet import (
     FEDERATION_ADDRESS,
     BackbonePacket,
@@ -80,7 +80,9 @@ def test_link_crosses_peers_with_the_hop_counts_of_one_hub(hubs, links):
     link.receive_packet(proof, 0)
     packet_hash = link.send_data(b"text")
     data = responder.wait_for_packet(destination=link.link_id, context=Context.NONE)
-    assert proof.hop_count == 1 and accepted_link.receive_packet(data, 0) == LinkData(b"text", packet_hash)
+    assert proof.hop_count == 1 and accepted_link.receive_packet(data, 0) == LinkPlaintext(
+        b"text", packet_hash
+    )
 
 
 def test_newer_announce_moves_a_path_and_a_closed_connection_withdraws_it(hubs, links):

@@ -3,7 +3,7 @@ from random import Random
 
 import pytest
 
-from ridgemesh.backbone.link import LinkData, LinkSignal, LinkState, accept_link, open_link
+from ridgemesh.backbone.link import LinkPlaintext, LinkSignal, LinkState, accept_link, open_link
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.identity import generate_identity, verify_signature
 from ridgemesh.crypto.token import TokenMode
@@ -34,7 +34,7 @@ def test_data_is_proved_only_on_request(mode):
     for sender, recipient in (initiator, responder), (responder, initiator):
         packet_hash = sender.send_data(bytes(431))
         assert len(packets[0].encode()) == 499
-        assert recipient.receive_packet(packets.pop(), 1) == LinkData(bytes(431), packet_hash)
+        assert recipient.receive_packet(packets.pop(), 1) == LinkPlaintext(bytes(431), packet_hash)
         assert packets == []
         recipient.prove_packet(packet_hash)
         assert recipient.receive_packet(packets[0], 2) is None

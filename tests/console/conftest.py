@@ -108,7 +108,7 @@ def start_node(tmp_path):
         yield start_process
 
 
-class District:
+class ScenarioDistrict:
     """A running hub, radio channel and gateway. A handheld's console is opened at its `console.listen`."""
 
     def __init__(self, start_node, resources, hub_port):
@@ -136,7 +136,7 @@ class District:
 @pytest.fixture
 def district(start_node, hub_port):
     with ExitStack() as resources:
-        yield District(start_node, resources, hub_port)
+        yield ScenarioDistrict(start_node, resources, hub_port)
 
 
 @pytest.fixture(scope="session")

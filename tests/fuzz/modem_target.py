@@ -17,7 +17,7 @@ from ridgemesh.node.config import parse_modem_address
 READ_SEPARATOR = b"\xfe\xfd"
 LORA_OPTIONS = "frequency_hz=869525000&bandwidth_hz=125000&power_dbm=14&spreading_factor=10&coding_rate=5"
 # By URL: the hexadecimal command and data of the answers to each step of the set-up, and of later reports.
-DIALOGUES = {
+MODEM_SCRIPTS = {
     "kiss+serial:///tty": ([], ["24f6", "0f01"]),
     "kiss+serial:///tty?min_frame_bytes=15": ([], ["24f6", "0f01"]),
     "kiss+serial:///tty?ax25_source=N0CALL": ([], ["24f6", "0f01"]),
@@ -71,12 +71,12 @@ class ModemTarget:
         self.accepted_count = 0
         self.seeds = [
             bytes([index]) + READ_SEPARATOR.join(map(encode_frames, [*steps, [frame, *reports], reports]))
-            for index, (steps, reports) in enumerate(DIALOGUES.values())
+            for index, (steps, reports) in enumerate(MODEM_SCRIPTS.values())
             for frame in ("00" + "5a" * size_bytes for size_bytes in (0, 1, 20, 255, 500, 501, 1100))
         ]
 
     def run_case(self, data):
-        url = list(DIALOGUES)[int.from_bytes(data[:1]) % len(DIALOGUES)]
+        url = list(MODEM_SCRIPTS)[int.from_bytes(data[:1]) % len(MODEM_SCRIPTS)]
         with patch.object(lora_modem, "BOOT_DELAY_S", 0):
             asyncio.run(self._serve_port(url, ScriptedPort(data[1:].split(READ_SEPARATOR))))
 

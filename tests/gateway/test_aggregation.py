@@ -10,7 +10,7 @@ from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.bls import BlsKey, Statement, verify_aggregate
 from ridgemesh.crypto.proof import SignedShare, get_share_signed_bytes
 from ridgemesh.gateway.forwarding.aggregation import FirstIdCache
-from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
+from ridgemesh.gateway.whitelist.handheld_cache import HandheldAttribute, HandheldCache
 from ridgemesh.gateway.whitelist.hash_table import HashTable
 from ridgemesh.radio.wire.proofs import list_recipients, parse_aggregate_proof, xor_ids
 
@@ -107,9 +107,9 @@ def test_share_does_not_join_that_of_a_handheld_that_has_left(rig):
 
 def test_id_cache_yields_its_rows_to_addresses_and_overwrites_no_fact():
     random, table = Random(1), HashTable(Arena(20_000), "remote", 700, 4)
-    cache, facts, addresses, first_ids = FirstIdCache(table), HandheldCache(table), [], {}
+    cache, attributes, addresses, first_ids = FirstIdCache(table), HandheldCache(table), [], {}
     for handheld in range(1, 1501):
-        facts.set_value(Fact.SERVING_GATEWAY, handheld, 7)
+        attributes.set_value(HandheldAttribute.SERVING_GATEWAY, handheld, 7)
     for _ in range(200):
         addresses.append(random.randbytes(16))
         table.set_value(addresses[-1], 1)
@@ -120,4 +120,4 @@ def test_id_cache_yields_its_rows_to_addresses_and_overwrites_no_fact():
         assert table.get_value(address) == 1
         table.remove_key(address)
         assert all(cache.get_first_id(key) in (None, value) for key, value in first_ids.items())
-    assert facts.get_value(Fact.SERVING_GATEWAY, 1) == 7
+    assert attributes.get_value(HandheldAttribute.SERVING_GATEWAY, 1) == 7

@@ -17,7 +17,7 @@ from ridgemesh.gateway.paths.announce_store import AnnounceStore, StoredAnnounce
 from ridgemesh.gateway.peers.channel import ADJACENT_COUNT_MAX, ORIGIN_COUNT_MAX
 from ridgemesh.gateway.peers.routing import ACCEPTED_ID_COUNT
 from ridgemesh.gateway.whitelist.entries import EntryKind, Record
-from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
+from ridgemesh.gateway.whitelist.handheld_cache import HandheldAttribute, HandheldCache
 from ridgemesh.gateway.whitelist.hash_table import HashTable
 from ridgemesh.gateway.whitelist.journal import Journal
 from ridgemesh.testbed.sim.flash import SimulatedFlash
@@ -50,16 +50,17 @@ def test_whitelist_takes_its_rows_back_without_corrupting_the_handheld_cache():
         while len(keys) != key_count:
             for handheld in random.sample(range(1, 100), 10):
                 values[handheld] = random.randrange(8000)
-                cache.set_value(Fact.SERVING_GATEWAY, handheld, values[handheld])
+                cache.set_value(HandheldAttribute.SERVING_GATEWAY, handheld, values[handheld])
             if len(keys) < key_count:
-                keys.append(bytes([len(keys)]) + b"\x20\x01\xff\xff\xff" * 3)  # It looks like three facts.
+                keys.append(bytes([len(keys)]) + b"\x20\x01\xff\xff\xff" * 3)  # Resembles three attributes.
                 table.set_value(keys[-1], 1)
             else:
                 table.remove_key(keys.pop())
             assert [key for key, _ in table.iterate_items()] == keys
-            assert cache.get_value(Fact.SERVING_GATEWAY, handheld) == values[handheld]
+            assert cache.get_value(HandheldAttribute.SERVING_GATEWAY, handheld) == values[handheld]
             assert all(
-                cache.get_value(Fact.SERVING_GATEWAY, key) in (None, value) for key, value in values.items()
+                cache.get_value(HandheldAttribute.SERVING_GATEWAY, key) in (None, value)
+                for key, value in values.items()
             )
 
 

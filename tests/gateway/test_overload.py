@@ -12,7 +12,7 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.gateway.whitelist.handheld_cache import FACT_BYTES_MAX, Fact, HandheldCache
+from ridgemesh.gateway.whitelist.handheld_cache import ATTRIBUTE_BYTES_MAX, HandheldAttribute, HandheldCache
 from ridgemesh.gateway.whitelist.hash_table import LendingHashTable
 
 
@@ -95,9 +95,9 @@ def test_busy_sender_leaves_room_for_a_short_message_of_another(payload_bytes, e
 def test_table_queue_and_cache_share_rows_without_corrupting_each_other():
     random = Random(1)
     table = LendingHashTable(
-        Arena(30_000), "table", 1500, 4, 21, own_row_count=20, cache_bytes=FACT_BYTES_MAX
+        Arena(30_000), "table", 1500, 4, 21, own_row_count=20, cache_bytes=ATTRIBUTE_BYTES_MAX
     )
-    region, cache, entries, facts, queued_data, limits_bytes = (
+    region, cache, entries, attributes, queued_data, limits_bytes = (
         table.region,
         HandheldCache(table),
         {},
@@ -116,9 +116,12 @@ def test_table_queue_and_cache_share_rows_without_corrupting_each_other():
             else:
                 table.remove_key(entries.popitem()[0])
             handheld = random.randrange(1, 2000)
-            assert cache.get_value(Fact.SERVING_GATEWAY, handheld) in (None, facts.get(handheld))
-            facts[handheld] = random.randrange(8000)
-            cache.set_value(Fact.SERVING_GATEWAY, handheld, facts[handheld])
+            assert cache.get_value(HandheldAttribute.SERVING_GATEWAY, handheld) in (
+                None,
+                attributes.get(handheld),
+            )
+            attributes[handheld] = random.randrange(8000)
+            cache.set_value(HandheldAttribute.SERVING_GATEWAY, handheld, attributes[handheld])
             assert region.buffer.startswith(queued_data)
             limits_bytes.add(region.limit_bytes)
         assert dict(table.iterate_items()) == entries

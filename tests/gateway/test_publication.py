@@ -51,8 +51,10 @@ def test_each_handheld_is_published_later_for_one_more_announce():
             rig.assert_reachable_by_outsider(handheld)
     assert list_rebroadcast_handhelds(rig) == present
     request = payloads.create_inbound_packet(0, payloads.AnnounceRequest(0)).payload
-    asked = [packet.destination for packet in rig.gateways[0].radio_packets if packet.payload == request]
-    assert sorted(handheld for handheld in asked if handheld != absent) == present
+    queried_handhelds = [
+        packet.destination for packet in rig.gateways[0].radio_packets if packet.payload == request
+    ]
+    assert sorted(handheld for handheld in queried_handhelds if handheld != absent) == present
 
 
 def test_busy_channel_slows_publication_but_does_not_stop_it():

@@ -116,27 +116,30 @@ def test_logs_converge_through_random_kills_pauses_partitions_and_disk_losses(tm
     for coordinator in coordinators:
         coordinator.start_node()
     for fault in random.sample(["kill", "pause", "partition", "empty", "old"] * 2, k=10):
-        victim, backup_directory = random.choice(coordinators[1:]), tmp_path / f"backup{len(texts)}"
-        others = [coordinator for coordinator in coordinators if coordinator is not victim]
-        back_up_node(victim.layout.directory, backup_directory)
+        faulty_coordinator, backup_directory = (
+            random.choice(coordinators[1:]),
+            tmp_path / f"backup{len(texts)}",
+        )
+        others = [coordinator for coordinator in coordinators if coordinator is not faulty_coordinator]
+        back_up_node(faulty_coordinator.layout.directory, backup_directory)
         if fault == "partition":
             set_sides(random.sample([0, 0, 1, 1], k=4))
         write_texts(coordinators)
         if fault == "pause":
-            victim.process.send_signal(signal.SIGSTOP)
+            faulty_coordinator.process.send_signal(signal.SIGSTOP)
             write_texts(others)
-            victim.process.send_signal(signal.SIGCONT)
+            faulty_coordinator.process.send_signal(signal.SIGCONT)
             continue
         if fault in ("empty", "old"):
             set_sides([0] * 4)
-            wait_for_equal_logs([coordinators[0], victim])
-        victim.kill_node()
+            wait_for_equal_logs([coordinators[0], faulty_coordinator])
+        faulty_coordinator.kill_node()
         write_texts(others)
         if fault == "empty":
-            shutil.rmtree(victim.layout.state_directory)
+            shutil.rmtree(faulty_coordinator.layout.state_directory)
         elif fault == "old":
-            restore_node(backup_directory, victim.layout.directory)
-        victim.start_node()
+            restore_node(backup_directory, faulty_coordinator.layout.directory)
+        faulty_coordinator.start_node()
     set_sides([0] * 4)
     wait_for_equal_logs(coordinators)
     assert [list_shared_texts(coordinator) for coordinator in coordinators] == [Counter(texts)] * 4

@@ -94,13 +94,13 @@ def test_orders_of_two_authors_are_shown_in_written_order_and_resent_once():
     simulation = create_district()
     (first, second, third), handheld = simulation.coordinators, simulation.handhelds[0]
     simulation.crash_node(handheld)
-    climb = send_order(first, handheld, "Climb", expiry_s=60)
+    first_order = send_order(first, handheld, "Climb", expiry_s=60)
     simulation.advance_time(900)  # The gateway has then dropped its copy too.
     simulation.crash_node(first)
     simulation.restart_node(handheld)
     send_order(second, handheld, "Do NOT climb")
     simulation.wait_until(handheld.store.list_inbox, 300)
-    failure = second.store.get_outbox_message(climb.message_id)
+    failure = second.store.get_outbox_message(first_order.message_id)
     copies = [call_node(node, resend_message, node.node.messenger, failure) for node in (second, third)]
     simulation.wait_until(lambda: {third.store.has_outbox_message(c.message_id) for c in copies} == {True})
     simulation.wait_until(lambda: {third.get_status(c.message_id) for c in copies} == {"delivered"})

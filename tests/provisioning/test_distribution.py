@@ -24,7 +24,7 @@ from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_addition, ge
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.config import ModemAddress, NodeConfig
 from ridgemesh.node.directory import load_node, provision_node
-from ridgemesh.node.updates.messages import MessageType
+from ridgemesh.node.updates.messages import UpdateType
 from ridgemesh.node.updates.radio_distributor import RadioDistributor
 from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S
 from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
@@ -242,7 +242,7 @@ def test_update_or_key_that_the_authority_did_not_issue_is_refused():
             forger.identity, updater.identity.public_key, KeyGrant(granted_key, 1), granted_nonce
         )
         updater.receive_response(
-            forger.membership.short_address, forger.create_message(MessageType.KEY_GRANT, payload), 0
+            forger.membership.short_address, forger.create_message(UpdateType.KEY_GRANT, payload), 0
         )
         assert updater.version == (2, expected_epoch)
 
@@ -255,7 +255,7 @@ def test_malformed_update_frames_do_not_block_a_later_update():
             [
                 0,
                 random.randrange(9),
-                random.randrange(len(MessageType) + 1),
+                random.randrange(len(UpdateType) + 1),
                 0,
                 random.randrange(4),
                 0,

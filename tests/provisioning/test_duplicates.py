@@ -10,10 +10,10 @@ from support.membership import boot_as, create_district, list_alerts, revoke_nod
 from support.processes import assert_text_is_delivered, reserve_port, start_command, wait_until
 from support.simulation import create_simulation
 
-from ridgemesh.node.updates.alerts import REPORT_COUNT_MAX, RESTART_COUNT_MAX
+from ridgemesh.node.updates.alerts import ENTRY_COUNT_MAX, RESTART_COUNT_MAX
 from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S
 
-REPORT_BYTES = 7
+ENTRY_BYTES = 7
 
 
 def start_clone(simulation, original, computer):
@@ -70,16 +70,16 @@ def test_handheld_does_not_answer_the_report_of_its_own_restart():
     handheld, gateway_alerts = simulation.handhelds[0], simulation.gateways[0].node.updater.alerts
     simulation.crash_node(handheld)
     simulation.restart_node(handheld)
-    simulation.wait_until(gateway_alerts.has_radio_reports, timeout_s=300)
-    simulation.wait_until(lambda: not gateway_alerts.has_radio_reports())
-    assert not handheld.node.updater.alerts.has_radio_reports()
+    simulation.wait_until(gateway_alerts.has_radio_entries, timeout_s=300)
+    simulation.wait_until(lambda: not gateway_alerts.has_radio_entries())
+    assert not handheld.node.updater.alerts.has_radio_entries()
 
 
 @pytest.mark.slow
 def test_alert_of_a_relay_reaches_coordinators_and_expires():
     simulation = create_district()
     relay, (base,) = simulation.relays[1], simulation.coordinators
-    relay.node.updater.alerts.report_duplicate(relay.host.now_s)
+    relay.node.updater.alerts.record_duplicate_device(relay.host.now_s)
     relay.host.schedule_timer()
     simulation.wait_until(lambda: list_alerts(base) == [("duplicate_device", "relay1")])
     simulation.advance_time(6 * 3600 + 10)
@@ -94,27 +94,25 @@ def test_device_with_a_retired_key_cannot_raise_an_alert():
     revoke_node(simulation, lost)
     simulation.advance_time(KEY_RETIREMENT_AGE_S + 60)
     boot_as(lost, simulation.district.identities[lost.name], absent.host.membership)
-    lost.node.updater.alerts.report_duplicate(lost.host.now_s)
+    lost.node.updater.alerts.record_duplicate_device(lost.host.now_s)
     lost.host.schedule_timer()
     simulation.advance_time(600)
-    assert not lost.node.updater.alerts.has_radio_reports()
+    assert not lost.node.updater.alerts.has_radio_entries()
     assert list_alerts(simulation.relays[1]) == []
 
 
 def test_full_table_prefers_alerts_to_restarts_and_fits_the_smallest_frame():
-    simulation = create_simulation(
-        handheld_count=REPORT_COUNT_MAX + 2, relay_count=1, radio={"mtu_bytes": 96}
-    )
+    simulation = create_simulation(handheld_count=ENTRY_COUNT_MAX + 2, relay_count=1, radio={"mtu_bytes": 96})
     (gateway,), (base,) = simulation.gateways, simulation.coordinators
     alerts, now_s = gateway.node.updater.alerts, gateway.host.now_s
     for handheld in simulation.handhelds:
-        alerts.report_restart(handheld.host.membership.short_address, 1, now_s)
-    assert len(alerts.take_radio_reports(now_s)) == RESTART_COUNT_MAX * REPORT_BYTES
+        alerts.record_restart(handheld.host.membership.short_address, 1, now_s)
+    assert len(alerts.take_radio_entries(now_s)) == RESTART_COUNT_MAX * ENTRY_BYTES
     for handheld in simulation.handhelds:
-        handheld.node.updater.alerts.report_duplicate(handheld.host.now_s)
+        handheld.node.updater.alerts.record_duplicate_device(handheld.host.now_s)
         handheld.host.schedule_timer()
     simulation.advance_time(400)
-    assert len(list_alerts(base)) == len(list_alerts(gateway)) == REPORT_COUNT_MAX
+    assert len(list_alerts(base)) == len(list_alerts(gateway)) == ENTRY_COUNT_MAX
     simulation.assert_promises_kept()
 
 

@@ -6,7 +6,7 @@ from support.simulation import call_node, create_simulation
 
 from ridgemesh.crypto.key_chain import mask_key
 from ridgemesh.incident.groups import GroupService
-from ridgemesh.node.updates.messages import PREVIEW, MessageType, parse_message
+from ridgemesh.node.updates.messages import PREVIEW, UpdateType, parse_message
 from ridgemesh.node.updates.updater import KEY_SWITCH_AGE_S
 from ridgemesh.radio.wire.frame import parse_frame
 
@@ -27,7 +27,7 @@ def simulation():
 def list_preview_recipients(simulation):
     bodies = filter(None, (parse_frame(frame).update for frame in list_frames(simulation)))
     messages = (parse_message(body[2:]) for body in bodies)
-    payloads = (message.payload for message in messages if message.message_type == MessageType.KEY_PREVIEW)
+    payloads = (message.payload for message in messages if message.message_type == UpdateType.KEY_PREVIEW)
     return [address for address, _ in PREVIEW.iter_unpack(b"".join(payloads))]
 
 

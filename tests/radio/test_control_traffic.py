@@ -45,7 +45,7 @@ def test_handheld_that_answers_is_not_paged():
 @pytest.mark.parametrize(("interval_s", "expected_count"), [(30, 3), (100, 2), (300, 2)])
 def test_old_paging_request_gets_no_further_copy(interval_s, expected_count):
     router, copy_count = RelayRouter(create_context(GATEWAY), 0), 0
-    router.page_handhelds([FIRST_HANDHELD], 0)
+    router.request_handheld_paging([FIRST_HANDHELD], 0)
     for now_s in range(0, 5 * interval_s, interval_s):
         copy_count += len(router.create_beacon(now_s).paging_requests)
         router.beacons.record_frame(True, now_s)

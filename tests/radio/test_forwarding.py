@@ -9,7 +9,7 @@ from support.traffic import assert_delivered, list_transmissions
 
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.wire.frame import get_frame_id, parse_frame
-from ridgemesh.testbed.sim.medium import Link
+from ridgemesh.testbed.sim.medium import RadioLink
 
 
 def list_frames(mesh, sender, payload=b""):
@@ -83,7 +83,7 @@ def test_gateway_with_a_backlog_refuses_new_messages_but_no_emergency():
 )
 def test_node_further_along_takes_a_packet_that_its_next_hop_misses(sender, recipient, next_hop, listener):
     mesh = create_settled_mesh("g0-r1-r2-h3", 600, loss=0)
-    mesh.medium.set_links(sender, [Link(sender, listener, 15, 0)])
+    mesh.medium.set_links(sender, [RadioLink(sender, listener, 15, 0)])
     mesh.frames.clear()
     assert mesh.transfer_payload(sender, recipient, timeout_s=30)
     payload = mesh[recipient].list_payloads()[-1]

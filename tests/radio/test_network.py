@@ -4,7 +4,7 @@ from support.radio_mesh import RadioMesh, create_settled_mesh
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.wire.frame import extract_packets
-from ridgemesh.testbed.sim.medium import Link
+from ridgemesh.testbed.sim.medium import RadioLink
 
 
 def list_message_senders(mesh):
@@ -85,7 +85,7 @@ def test_routes_return_after_a_restart(chains, name, seed):
 @pytest.mark.parametrize("seed", range(5))
 def test_handheld_moves_to_a_valley_with_another_timebase(seed):
     mesh = create_settled_mesh("g0-h1 g2-r3", seed=seed)
-    mesh.medium.set_links("h1", [Link("h1", "r3", 15, 0.05)])
+    mesh.medium.set_links("h1", [RadioLink("h1", "r3", 15, 0.05)])
     assert mesh.transfer_payload("h1", "g2")
     assert mesh.transfer_payload("g2", "h1")
 
@@ -165,7 +165,7 @@ def test_packet_that_merges_with_an_exhausted_copy_is_transmitted():
         assert mesh["g0"].radio.queued_bytes
         mesh.advance_time(1)
     mesh.advance_time(2)
-    mesh.medium.set_links("h1", [Link("h1", "g0", 20, 0)])
+    mesh.medium.set_links("h1", [RadioLink("h1", "g0", 20, 0)])
     mesh["g0"].send_payload(mesh["h1"].short_address, b"reply")
     assert [packet.payload for packet in mesh["g0"].radio.list_waiting_packets()] == [b"reply"]
     mesh.advance_time(120)

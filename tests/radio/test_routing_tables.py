@@ -98,7 +98,7 @@ def test_full_peer_table_forgets_the_handheld_heard_least_recently():
 def test_beacon_has_the_newest_four_pages_and_nonces():
     router = RelayRouter(create_context(GATEWAY), 0)
     handhelds = range(FIRST_HANDHELD, FIRST_HANDHELD + 5)
-    router.page_handhelds(handhelds, 0)
+    router.request_handheld_paging(handhelds, 0)
     for handheld in handhelds:
         router.receive_solicitation(Solicitation(GATEWAY, handheld.to_bytes(4)), handheld, 0)
     beacon = router.create_beacon(1)

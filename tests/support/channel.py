@@ -3,7 +3,7 @@
 from random import Random
 
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.testbed.sim.medium import Link, Medium
+from ridgemesh.testbed.sim.medium import Medium, RadioLink
 from ridgemesh.testbed.sim.modems import describe_modem, get_modem_class
 from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
@@ -34,7 +34,7 @@ class Channel:
         self.medium = Medium(
             describe_modem(modem, RadioParameters(**parameters)),
             names,
-            [Link(*link) for link in links],
+            [RadioLink(*link) for link in links],
             self.scheduler,
             Random(1),
             modem_class=get_modem_class(modem),

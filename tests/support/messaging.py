@@ -78,7 +78,7 @@ class Endpoint:
         self.database = open_database(":memory:")
         self.profile = RADIO_PROFILE
         self.events = []
-        self.has_route = self.has_queue_room = self.is_online = True
+        self.has_route = self.has_queue_capacity = self.is_online = True
         self.clock_error_s = self.boot_count = self.booted_at_s = 0
         self.free_bytes = math.inf
         self.is_queue_stalled = False
@@ -142,9 +142,9 @@ class Endpoint:
     def send_packet(self, packet, now_s):
         if self.is_queue_stalled:
             self.queued_packets.append(packet)
-        elif self.has_queue_room:
+        elif self.has_queue_capacity:
             self.network.transmit_packet(packet)
-        return self.has_queue_room
+        return self.has_queue_capacity
 
     def is_queued(self, packet):
         return packet in self.queued_packets

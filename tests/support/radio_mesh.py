@@ -10,7 +10,7 @@ from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, Roster, create_member
 from ridgemesh.crypto.roster_changes import sign_roster
 from ridgemesh.radio.network import RadioNetwork
-from ridgemesh.testbed.sim.medium import Link, Medium
+from ridgemesh.testbed.sim.medium import Medium, RadioLink
 from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 ROLES = {"g": Role.GATEWAY, "r": Role.RELAY, "h": Role.HANDHELD}
@@ -105,7 +105,9 @@ class RadioMesh:
         paths = [chain.split("-") for chain in chains.split()]
         names = sorted({name for path in paths for name in path})
         links = [
-            Link(path[index], path[index + 1], 15, loss) for path in paths for index in range(len(path) - 1)
+            RadioLink(path[index], path[index + 1], 15, loss)
+            for path in paths
+            for index in range(len(path) - 1)
         ]
         self.medium = Medium(
             parameters or RadioParameters(),

@@ -214,8 +214,8 @@ def test_p5_unrelated_load_does_not_exempt_a_dropped_reply(cause):
             "backbone_flood", kind="data", rate_per_s=1, target=target, duration_s=duration_s
         )
     simulation.advance_time(300)
-    forgotten_address = handheld.address
-    intercept_uplink(simulation.gateways[0], lambda packet: packet.destination == forgotten_address)
+    dropped_address = handheld.address
+    intercept_uplink(simulation.gateways[0], lambda packet: packet.destination == dropped_address)
     outsider.send_text(handheld.address, "Copy", expiry_s=40)
     for _ in range(30):
         if cause == "other_traffic":
@@ -271,13 +271,13 @@ def test_stalled_node_is_reset_by_watchdog():
 def test_p5_disk_loss_is_exempt_only_without_a_peer(gateway_count, is_attached_again, expected_outcome):
     simulation = create_simulation(gateway_count=gateway_count)
     send_texts(simulation)
-    gateway, forgotten_address = simulation.gateways[0], simulation.handhelds[0].address
+    gateway, dropped_address = simulation.gateways[0], simulation.handhelds[0].address
     if not is_attached_again:
         simulation.handhelds[0].node.receive_radio_frame = lambda frame, margin_db, now_s: None
     simulation.crash_node(gateway, disk="empty")
     simulation.restart_node(gateway)
-    drop_packets_for(simulation, gateway, forgotten_address)
+    drop_packets_for(simulation, gateway, dropped_address)
     simulation.advance_time(40)
-    simulation.coordinators[0].send_text(forgotten_address, "Copy", expiry_s=60)
+    simulation.coordinators[0].send_text(dropped_address, "Copy", expiry_s=60)
     simulation.advance_time(200)
     assert simulation.create_report()["replies"].keys() == {"forwarded", expected_outcome}

@@ -16,7 +16,7 @@ from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.member_channel import ChannelPacket, MemberChannelDecoder
 from ridgemesh.testbed.scenario.district import create_district
 from ridgemesh.testbed.scenario.model import parse_event, parse_scenario
-from ridgemesh.testbed.sim.medium import Link
+from ridgemesh.testbed.sim.medium import RadioLink
 from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 REPLY, OTHER_REPLY = b"first reply", b"second answer"
@@ -84,7 +84,7 @@ class Script:
         packet = BackbonePacket(PacketType.DATA, self._district.identities["coordinator0"].address, b"result")
         self._checker.record_uplink_packet("gateway0", packet, is_outbound=True)
 
-    def hand_on_reply(self, sender, recipient):
+    def forward_reply(self, sender, recipient):
         packet = self._tag_packet(recipient, self._create_packet("coordinator0", "handheld0", REPLY))
         self._checker.record_uplink_packet(sender, packet, is_outbound=True)
 
@@ -146,7 +146,7 @@ class Script:
 
     def move_handheld(self, at_s, neighbor, loss=0):
         self._scheduler.run_until(at_s)
-        self._context.record_link_change("handheld0", [Link("handheld0", neighbor, 20, loss)])
+        self._context.record_link_change("handheld0", [RadioLink("handheld0", neighbor, 20, loss)])
 
     def count_outcomes(self, at_s=1000):
         self._scheduler.run_until(at_s)
@@ -248,7 +248,7 @@ def test_wait_in_a_moving_queue_leaves_the_next_gateway_its_time(script, is_tran
     script.receive_reply(100)
     script.transmit_reply(200, OTHER_REPLY)
     script.report_status(230, is_waiting=True)
-    script.hand_on_reply("gateway0", "gateway1")
+    script.forward_reply("gateway0", "gateway1")
     script.receive_reply(231, gateway="gateway1")
     script.report_status(232)
     if is_transmitted:
@@ -262,7 +262,7 @@ def test_hand_overs_do_not_extend_the_time_of_a_reply(script):
     for index in range(1, 13):
         sender, recipient = f"gateway{1 - index % 2}", f"gateway{index % 2}"
         script.transmit_reply(50 * index, OTHER_REPLY, sender)
-        script.hand_on_reply(sender, recipient)
+        script.forward_reply(sender, recipient)
         script.receive_reply(50 * index, gateway=recipient)
     assert script.count_outcomes(601) == {"dropped": 1}
 
@@ -351,7 +351,7 @@ def test_reply_must_follow_a_handheld_to_its_new_gateway(script, step_count, exp
     script.send_request(2010, "gateway1")
     script.receive_reply(2020)
     if step_count >= 1:
-        script.hand_on_reply("gateway0", "gateway1")
+        script.forward_reply("gateway0", "gateway1")
     if step_count >= 2:
         script.receive_reply(2021, gateway="gateway1")
     if step_count >= 3:
@@ -413,7 +413,7 @@ def test_crash_excuses_a_dequeued_reply_only_if_the_modem_held_it(script, conten
 def test_reply_that_is_returned_to_its_sender_must_come_back(script, start_s, end_s, expected_outcome):
     script.inject_fault("coordinator0", "uplink_outage", start_s, end_s)
     script.receive_reply(100)
-    script.hand_on_reply("gateway0", "coordinator0")
+    script.forward_reply("gateway0", "coordinator0")
     assert script.count_outcomes() == {expected_outcome: 1}
 
 

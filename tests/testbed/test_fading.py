@@ -8,7 +8,7 @@ from support.simulation import create_simulation
 
 from ridgemesh.node.factory import create_node
 from ridgemesh.testbed.sim.fading import FIELD_FADING, FadingParameters, Shadowing
-from ridgemesh.testbed.sim.medium import Link
+from ridgemesh.testbed.sim.medium import RadioLink
 
 NO_VARIATION = FadingParameters(0, 0, 120, 0, 0)
 SAMPLE_COUNT = 3000
@@ -57,7 +57,7 @@ def test_slow_offset_applies_to_both_directions_and_survives_set_links():
         ("a", "b", 20, 0), ("b", "a", 15, 0), relay_shadowing_db=3, shadowing_period_s=1e9
     )
     channel.scheduler.call_at(20, channel.medium.set_links, "b", [])
-    channel.scheduler.call_at(24, channel.medium.set_links, "b", [Link("b", "a", 15, 0)])
+    channel.scheduler.call_at(24, channel.medium.set_links, "b", [RadioLink("b", "a", 15, 0)])
     channel.transmit_frames(*((2 * index, "ab"[index % 2], FRAME) for index in range(24)))
     (offset_db,) = {margin_db - 15 for margin_db in channel.hosts["a"].margins_db}
     assert offset_db != 0
@@ -110,7 +110,9 @@ def test_signal_report_is_at_least_zero():
 def test_capture_uses_the_level_of_each_frame_even_if_links_are_replaced():
     channel = create_channel(("a", "b", 26, 0), ("c", "b", 20, 0), frame_fading_db=2)
     for index in range(SAMPLE_COUNT):
-        channel.scheduler.call_at(250 * index + 0.5, channel.medium.set_links, "c", [Link("c", "b", 20, 0)])
+        channel.scheduler.call_at(
+            250 * index + 0.5, channel.medium.set_links, "c", [RadioLink("c", "b", 20, 0)]
+        )
     transmit_samples(channel, "ac")
     assert len(channel.hosts["b"].frames) / SAMPLE_COUNT == pytest.approx(0.5 * 0.97, abs=0.03)
 

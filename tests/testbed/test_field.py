@@ -49,14 +49,14 @@ def test_busiest_router_counts_only_handhelds_with_another_path_at_the_given_tim
 
 @pytest.mark.parametrize("role", [Role.GATEWAY, Role.RELAY])
 def test_reference_of_a_death_lacks_the_router_and_has_the_same_messages(role):
-    death, absence = (
-        districts.build_router_death(OPTIONS, role),
+    router_failure, absence = (
+        districts.build_router_failure(OPTIONS, role),
         districts.build_router_absence(OPTIONS, role),
     )
-    (crash,) = list_events(death, "crash")
+    (crash,) = list_events(router_failure, "crash")
     assert crash["node"].startswith(role.name.lower()) and crash["node"] not in json.dumps(absence)
-    assert list_events(death, "send") == list_events(absence, "send")
-    assert min(event["at_s"] for event in death["events"] if "label" in event) >= crash["at_s"] + 60
+    assert list_events(router_failure, "send") == list_events(absence, "send")
+    assert min(event["at_s"] for event in router_failure["events"] if "label" in event) >= crash["at_s"] + 60
 
 
 def test_ten_uplinks_fail_and_then_the_other_two():

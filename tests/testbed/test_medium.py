@@ -1,7 +1,7 @@
 import pytest
 from support.channel import FRAME, OTHER_FRAME, Channel
 
-from ridgemesh.testbed.sim.medium import Link
+from ridgemesh.testbed.sim.medium import RadioLink
 
 
 def test_rule_1_airtime_and_mtu():
@@ -107,7 +107,7 @@ def test_plain_tnc_sends_neither_ready_nor_signal_report():
 
 def test_set_links_applies_to_frame_on_air_and_later_frames():
     channel = Channel(("a", "b", 20, 0))
-    channel.scheduler.call_at(0.5, channel.medium.set_links, "a", [Link("c", "a", 20, 0)])
+    channel.scheduler.call_at(0.5, channel.medium.set_links, "a", [RadioLink("c", "a", 20, 0)])
     channel.transmit_frames((0, "a", FRAME), (0.6, "c", FRAME), (5, "a", OTHER_FRAME))
     assert channel.start_times_s["c"] == [pytest.approx(1)]
     assert (channel.hosts["b"].frames, channel.hosts["c"].frames) == ([], [OTHER_FRAME])

@@ -7,11 +7,11 @@ from ridgemesh.cli.main import main
 
 
 def render_report(directory, scenario_text):
-    scenario_path, page_path = directory / "scenario.json", directory / "page.html"
+    scenario_path, html_path = directory / "scenario.json", directory / "page.html"
     scenario_path.write_text(scenario_text)
-    result = CliRunner().invoke(main, ["sim", str(scenario_path), "--report", str(page_path)])
+    result = CliRunner().invoke(main, ["sim", str(scenario_path), "--report", str(html_path)])
     assert result.exit_code == 0, result.output
-    return page_path.read_text()
+    return html_path.read_text()
 
 
 def test_map_marks_late_handheld_and_escapes_names(tmp_path):

@@ -31,7 +31,7 @@ def list_details(report):
     return [violation["detail"] for violation in report["violations"] if violation["promise"] == "P5"]
 
 
-def plant_member_drops(monkeypatch, is_dropped, verdict=Verdict.ADMITTED):
+def inject_member_drops(monkeypatch, is_dropped, verdict=Verdict.ADMITTED):
     """Confirm a member's packet without queuing it if `is_dropped()`. Return the list of such packets."""
     accept_delivery, dropped_packets = DeliveryRouter._accept_delivery, []
 
@@ -56,7 +56,7 @@ def simulate_document(document):
 def test_rare_drops_in_a_busy_district(monkeypatch, verdict):
     """The load on each gateway is that of the default district at 4,000 messages/h."""
     random = Random(7)
-    dropped_packets = plant_member_drops(monkeypatch, lambda: random.random() < 0.05, verdict)
+    dropped_packets = inject_member_drops(monkeypatch, lambda: random.random() < 0.05, verdict)
     options = GeneratorOptions(
         seed=3, field=True, relays=10, gateways=3, handhelds=150, load=1000, warmup=900, duration=2400
     )
@@ -97,7 +97,7 @@ def create_contacted_simulation():
 def test_drops_in_the_first_minute_after_a_restart(monkeypatch):
     simulation = create_contacted_simulation()
     scheduler, end_s = simulation.scheduler, simulation.scheduler.now_s + 65
-    plant_member_drops(monkeypatch, lambda: scheduler.now_s < end_s)
+    inject_member_drops(monkeypatch, lambda: scheduler.now_s < end_s)
     assert "dropped a reply" in exchange_after_restart(simulation)[0]
 
 
@@ -131,7 +131,7 @@ def test_catch_up_that_takes_90_seconds(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("forgotten", "expected_detail"),
+    ("expiring_kind", "expected_detail"),
     [
         (None, None),
         (EntryKind.LOCAL, "dropped a reply"),
@@ -140,19 +140,19 @@ def test_catch_up_that_takes_90_seconds(monkeypatch):
         ("contact", "dropped a reply"),
     ],
 )
-def test_entries_that_expire_after_ten_minutes(monkeypatch, forgotten, expected_detail):
+def test_entries_that_expire_after_ten_minutes(monkeypatch, expiring_kind, expected_detail):
     advance_tick = Whitelist.advance_tick
 
-    def advance_and_forget(self, now_s):
+    def advance_and_expire(self, now_s):
         advance_tick(self, now_s)
-        table, lifetime_max = self.tables[forgotten], LAYOUTS[forgotten].lifetime_max
+        table, lifetime_max = self.tables[expiring_kind], LAYOUTS[expiring_kind].lifetime_max
         for key, value in table.iterate_items():
             if value & lifetime_max <= lifetime_max - 2:
                 table.remove_key(key)
 
-    if isinstance(forgotten, EntryKind):
-        monkeypatch.setattr(Whitelist, "advance_tick", advance_and_forget)
-    elif forgotten:
+    if isinstance(expiring_kind, EntryKind):
+        monkeypatch.setattr(Whitelist, "advance_tick", advance_and_expire)
+    elif expiring_kind:
         monkeypatch.setattr(attachments, "_CONTACT_LIFETIME_S", 600)
     simulation = create_contacted_simulation()
     simulation.advance_time(25 * 60)
@@ -161,7 +161,7 @@ def test_entries_that_expire_after_ten_minutes(monkeypatch, forgotten, expected_
         simulation.advance_time(15)
     simulation.advance_time(180)
     details = list_details(simulation.create_report())
-    assert any(expected_detail in detail for detail in details) if forgotten is not None else not details
+    assert any(expected_detail in detail for detail in details) if expiring_kind is not None else not details
 
 
 def create_duty_limited_simulation():

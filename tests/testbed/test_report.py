@@ -4,7 +4,7 @@ from support.simulation import create_scenario_document, create_simulation
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.radio.wire.frame import TAG_BYTES, Frame, Hop, encode_frame
 from ridgemesh.testbed.report.airtime import TIME_CLASSES, RadioTimeCounter
-from ridgemesh.testbed.report.run_page import render_run_page
+from ridgemesh.testbed.report.run_html import render_run_html
 from ridgemesh.testbed.scenario.model import parse_scenario
 
 
@@ -67,4 +67,4 @@ def test_handhelds_without_a_link_are_the_worst_neighborhood():
     report = simulation.create_report()
     shares = {name: group["on_time_share"] for name, group in report["neighborhoods"].items()}
     assert (report["worst_neighborhood"], shares) == ("(no link)", {"(no link)": 0, "gateway0": 1})
-    assert "(no link)" in render_run_page(simulation.scenario, report)
+    assert "(no link)" in render_run_html(simulation.scenario, report)

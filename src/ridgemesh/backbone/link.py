@@ -60,7 +60,7 @@ class LinkSignal(StrEnum):
     CLOSED = "closed"
 
 
-class LinkData(NamedTuple):
+class LinkPlaintext(NamedTuple):
     """A decrypted packet. Pass `packet_hash` to `Link.prove_packet` once `plaintext` is stored."""
 
     plaintext: bytes
@@ -79,7 +79,7 @@ class LinkReceipt(NamedTuple):
     public_key: bytes
 
 
-LinkEvent = LinkSignal | LinkData | LinkReceipt
+LinkEvent = LinkSignal | LinkPlaintext | LinkReceipt
 PacketSender = Callable[[BackbonePacket], object]
 
 
@@ -204,7 +204,7 @@ class Link:
         plaintext = decrypt_token(self._token_key, packet.body)
         match packet.context:
             case Context.NONE:
-                return LinkData(plaintext, packet.compute_hash())
+                return LinkPlaintext(plaintext, packet.compute_hash())
             case Context.LINK_IDENTIFY if self.peer_public_key is None:
                 public_key, signature = plaintext[:PUBLIC_KEY_BYTES], plaintext[PUBLIC_KEY_BYTES:]
                 if verify_signature(public_key, signature, self.link_id + public_key):

@@ -14,7 +14,7 @@ from click.core import ParameterSource
 
 from ridgemesh.cli.number_range import NumberRange
 from ridgemesh.cli.output_files import check_output_paths, open_output
-from ridgemesh.cli.scenario_options import add_generator_options, page_option
+from ridgemesh.cli.scenario_options import add_generator_options, html_option
 from ridgemesh.core.errors import InputError
 from ridgemesh.testbed.report.capacity import (
     Trial,
@@ -23,7 +23,7 @@ from ridgemesh.testbed.report.capacity import (
     find_next_uplink,
     run_trial,
 )
-from ridgemesh.testbed.report.capacity_page import format_next_uplink, render_capacity_page
+from ridgemesh.testbed.report.capacity_html import format_next_uplink, render_capacity_html
 from ridgemesh.testbed.report.summary import format_times
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, JsonObject
 from ridgemesh.testbed.scenario.model import load_document
@@ -119,7 +119,7 @@ def _list_trials(result: dict[str, Any]) -> list[dict[str, Any]]:
     "--jobs", "job_count", type=click.IntRange(min=1), help="Processes. Default: one per seed or core."
 )
 @click.option("--json", "as_json", is_flag=True, help="Print the result, with every trial's report, as JSON.")
-@page_option
+@html_option
 @add_generator_options("seed", "load")
 def command(
     scenario_path: Path | None,
@@ -129,7 +129,7 @@ def command(
     candidate_count: int,
     job_count: int | None,
     as_json: bool,
-    page_path: Path | None,
+    html_path: Path | None,
     **options: Any,
 ) -> None:
     """Find the highest load with 99% on time, and the relay whose uplink would gain most, by simulation.
@@ -139,8 +139,8 @@ def command(
     """
     district = _load_district(scenario_path, options) if scenario_path else None
     searches = [GeneratorOptions(seed=seed, load=start_load, **options) for seed in _parse_seeds(seeds)]
-    check_output_paths([scenario_path], [page_path])
-    page_file = open_output(page_path)
+    check_output_paths([scenario_path], [html_path])
+    html_file = open_output(html_path)
     with Pool(min(job_count or os.cpu_count() or 1, len(searches))) as pool:
         results = pool.map(
             partial(_search_seed, district=district, resolution=resolution, candidate_count=candidate_count),
@@ -150,9 +150,9 @@ def command(
     capacities = [result["capacity"] for result in results]
     median, worst = statistics.median(capacities), min(capacities)
     summary = f"capacity: median {median:g}, worst {worst} messages/h"
-    if page_file:
+    if html_file:
         description = _describe_district(scenario_path, options)
-        page_file.write(render_capacity_page(f"Simulated {summary}. District: {description}.", results))
+        html_file.write(render_capacity_html(f"Simulated {summary}. District: {description}.", results))
     if as_json:
         click.echo(json.dumps({"median": median, "worst": worst, "seeds": results}, indent=2))
     else:

@@ -7,7 +7,7 @@ import click
 
 from ridgemesh.node.files import read_text_file
 from ridgemesh.provisioning.cards import CARD_PREFIX, parse_card
-from ridgemesh.provisioning.district import Applicant, District, open_district
+from ridgemesh.provisioning.district import District, PendingMember, open_district
 from ridgemesh.provisioning.installation import (
     back_up_district,
     index_node_directories,
@@ -66,13 +66,13 @@ def add_members(directory: Path, spreadsheet: Path | None, cards: list[str]) -> 
     """Add the new members of a roster, or the owners of contact cards."""
     if spreadsheet is None and not cards:
         raise click.UsageError("expected ROSTER.csv or --card")
-    applicants = list(map(Applicant, read_spreadsheet(spreadsheet))) if spreadsheet else []
+    pending_members = list(map(PendingMember, read_spreadsheet(spreadsheet))) if spreadsheet else []
     for card in cards:
         text = card if re.search(rf"{CARD_PREFIX}\d+:", card.upper()) else read_text_file(Path(card))
-        applicants.append(parse_card(text))
+        pending_members.append(parse_card(text))
     with open_district(directory) as district:
         proof_key_count = district.roster.proof_key_count
-        added = district.add_members(applicants)
+        added = district.add_members(pending_members)
     for member, node_directory in added:
         origin = node_directory or f"address {member.address.hex()}"
         click.echo(f"Added {member.role.name.lower()} {member.call_sign}: {origin}")

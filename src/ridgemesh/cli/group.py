@@ -26,13 +26,14 @@ from ridgemesh.node.names import match_team
 def _format_summary(group: GroupSummaryRecord) -> str:
     kind = "call-out" if group["is_callout"] else "group message"
     author = f"by {escape_text(group['sent_by'])} " if group["sent_by"] else ""
-    tally = (
+    answer_counts = (
         f", {group['coming_count']} coming, {group['unavailable_count']} not available" * group["is_callout"]
     )
     return (
         f"{format_time(group['created_at_s'])}  {kind} {group['notice_id']} {author}"
         f"to {escape_text(group['team'] or 'everyone')}  "
-        f"{group['proven_count']} of {group['member_count']} proven{tally}\n  {escape_text(group['text'])}"
+        f"{group['proven_count']} of {group['member_count']} proven{answer_counts}\n"
+        f"  {escape_text(group['text'])}"
     )
 
 

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import click
 
 from ridgemesh.daemon.incident_schema import DeliveryRecord, PeerRecord
-from ridgemesh.daemon.schema import InboxRecord, MessageRecord, OutboxRecord
+from ridgemesh.daemon.schema import InboxRecord, MailboxRecord, OutboxRecord
 from ridgemesh.messaging.model import Location
 
 # Control characters, line separators and bidirectional overrides could forge or hide terminal output.
@@ -63,7 +63,7 @@ def format_location(location: dict[str, float]) -> str:
     return f"location {Location(**location).format_text()}"
 
 
-def format_content(message: MessageRecord) -> str:
+def format_content(message: MailboxRecord) -> str:
     parts = []
     if notice := message.get("notice"):
         team = notice["team"] or ("ended" if notice["kind"] == "team" else "everyone")
@@ -98,7 +98,7 @@ def _format_status(message: DeliveryRecord | OutboxRecord) -> str:
     return f"{message['status']} ({reason.replace('_', ' ')})" if reason else message["status"]
 
 
-def _format_message(message: MessageRecord, preposition: str, address: str, detail: str) -> str:
+def _format_message(message: MailboxRecord, preposition: str, address: str, detail: str) -> str:
     peer = escape_text(message["call_sign"] or address)
     if display_name := message.get("display_name"):
         peer += f" (outsider {escape_text(display_name)})"

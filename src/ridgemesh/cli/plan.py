@@ -23,7 +23,7 @@ _INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 @click.argument("sites_path", metavar="SITES", type=_INPUT_FILE)
 @click.argument("elevation_paths", metavar="ELEVATION...", nargs=-1, required=True, type=_INPUT_FILE)
 @click.option("-o", "--output", "scenario_path", type=OUTPUT_FILE, default="plan.json", help="The scenario.")
-@click.option("--report", "page_path", type=OUTPUT_FILE, default="plan.html", help="The coverage page.")
+@click.option("--report", "html_path", type=OUTPUT_FILE, default="plan.html", help="The coverage page.")
 @click.option("--frequency-mhz", type=NumberRange(30, 3000), default=869.5, help="The radio frequency.")
 @click.option(
     "--link-budget-db",
@@ -51,7 +51,7 @@ def command(
     sites_path: Path,
     elevation_paths: tuple[Path, ...],
     scenario_path: Path,
-    page_path: Path,
+    html_path: Path,
     frequency_mhz: float,
     link_budget_db: float,
     handheld_loss_db: float,
@@ -70,11 +70,11 @@ def command(
         )
     from ridgemesh.testbed.scenario.plan.analysis import DistrictPlan
     from ridgemesh.testbed.scenario.plan.elevation import ElevationGrid
-    from ridgemesh.testbed.scenario.plan.page import PlanReport
+    from ridgemesh.testbed.scenario.plan.plan_html import PlanAnalysis
     from ridgemesh.testbed.scenario.plan.propagation import LinkBudget, PropagationModel
 
     budget = LinkBudget(frequency_mhz, link_budget_db, handheld_loss_db)
-    check_output_paths([sites_path, *elevation_paths], [scenario_path, page_path])
+    check_output_paths([sites_path, *elevation_paths], [scenario_path, html_path])
     sites = read_sites(sites_path)
     if handheld_count and any(site.role is Role.HANDHELD for site in sites):
         raise InputError(f"--handhelds does not apply, because {sites_path} lists handhelds")
@@ -83,11 +83,11 @@ def command(
     grid = ElevationGrid(elevation_paths, [site for site in sites if site.role in RADIO_ROLES])
     options = GeneratorOptions(seed=seed, load=load, handhelds=handheld_count, fading=True)
     plan = DistrictPlan(sites, PropagationModel(grid, budget), options)
-    report = PlanReport(plan, budget)
+    report = PlanAnalysis(plan, budget)
     save_document(scenario_path, plan.document)
-    with convert_storage_errors(f"write {page_path}"):
-        page_path.write_text(report.render_page(), encoding="utf-8")
+    with convert_storage_errors(f"write {html_path}"):
+        html_path.write_text(report.render_html(), encoding="utf-8")
     click.echo(report.format_summary())
     if not any(site.role is Role.GATEWAY for site in sites):
         click.echo(f"Warning: no site in {sites_path} has the role gateway, so nothing is covered.", err=True)
-    click.echo(f"Wrote {page_path} and {scenario_path}")
+    click.echo(f"Wrote {html_path} and {scenario_path}")

@@ -34,8 +34,8 @@ def add_generator_options(*excluded_names: str) -> Callable[[_Callback], _Callba
 scenario_argument = click.argument(
     "scenario_path", metavar="SCENARIO", type=click.Path(dir_okay=False, path_type=Path)
 )
-page_option = click.option(
-    "--report", "page_path", type=OUTPUT_FILE, help="Write a self-contained HTML page."
+html_option = click.option(
+    "--report", "html_path", type=OUTPUT_FILE, help="Write a self-contained HTML page."
 )
 _REPLAY_PARAMETERS = (
     scenario_argument,

@@ -10,11 +10,11 @@ import click
 from ridgemesh.cli.number_range import NumberRange
 from ridgemesh.cli.output_files import check_output_paths, open_output
 from ridgemesh.cli.report_output import print_report
-from ridgemesh.cli.scenario_options import add_replay_options, page_option
+from ridgemesh.cli.scenario_options import add_replay_options, html_option
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import RADIO_ROLES
 from ridgemesh.testbed.report.battery import Battery
-from ridgemesh.testbed.report.run_page import render_run_page
+from ridgemesh.testbed.report.run_html import render_run_html
 from ridgemesh.testbed.scenario.model import load_scenario
 
 
@@ -27,7 +27,7 @@ def _parse_batteries(values: Sequence[tuple[str, float, float, float]]) -> dict[
 
 @click.command("sim")
 @add_replay_options
-@page_option
+@html_option
 @click.option(
     "--duty-cycle",
     type=NumberRange(0.1, 100),
@@ -53,7 +53,7 @@ def command(
     trace_path: Path | None,
     is_plain_tnc: bool,
     modem: str | None,
-    page_path: Path | None,
+    html_path: Path | None,
     duty_cycle: float | None,
     batteries: dict[Role, Battery],
 ) -> None:
@@ -66,9 +66,9 @@ def command(
     scenario = replace(load_scenario(scenario_path, modem), batteries=batteries)
     if duty_cycle is not None:
         scenario = replace(scenario, radio=replace(scenario.radio, duty_cycle_percent=duty_cycle))
-    check_output_paths([scenario_path], [trace_path, page_path])
-    trace_file, page_file = open_output(trace_path), open_output(page_path)
+    check_output_paths([scenario_path], [trace_path, html_path])
+    trace_file, html_file = open_output(trace_path), open_output(html_path)
     report = Simulator(scenario, trace_file, is_plain_tnc).run_scenario()
-    if page_file:
-        page_file.write(render_run_page(scenario, report))
+    if html_file:
+        html_file.write(render_run_html(scenario, report))
     print_report(report, as_json)

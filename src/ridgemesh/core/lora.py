@@ -58,7 +58,7 @@ class LoraSettings(NamedTuple):
             snr_db = max(snr_db, rssi_dbm - self.noise_floor_dbm)
         return min(max(snr_db - self.snr_min_db, 0.0), MARGIN_DB_MAX)
 
-    def compute_report(self, margin_db: float) -> tuple[float, int]:
+    def compute_signal_levels(self, margin_db: float) -> tuple[float, int]:
         """Return the SNR, in steps of 0.25 dB, and the RSSI that a receiver reports at `margin_db`."""
         snr_db = margin_db + self.snr_min_db
         return min(math.floor(snr_db * 4) / 4, SNR_DB_MAX), math.floor(snr_db + self.noise_floor_dbm)

@@ -37,7 +37,7 @@ class AnswerFields(TypedDict):
     arrives_at_s: float | None
 
 
-class MessageRecord(TypedDict):
+class MailboxRecord(TypedDict):
     row_id: int
     message_id: str
     call_sign: str | None
@@ -53,7 +53,7 @@ class MessageRecord(TypedDict):
     is_private: bool  # It is between a member and one named coordinator.
 
 
-class InboxRecord(MessageRecord):
+class InboxRecord(MailboxRecord):
     sender: str
     received_at_s: float
     is_late: bool
@@ -67,7 +67,7 @@ class ProofRecord(ProofFields):
     call_sign: str | None  # Of the member that signed.
 
 
-class OutboxRecord(MessageRecord):
+class OutboxRecord(MailboxRecord):
     recipient: str
     expires_at_s: float
     status: str

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from ridgemesh.backbone.member_channel import MemberChannel, MessageType
 from ridgemesh.core.sizes import NOTICE_ID_BYTES
 from ridgemesh.gateway.forwarding.aggregation import FIRST_ID_BYTES_MAX
-from ridgemesh.gateway.whitelist.handheld_cache import FACT_BYTES_MAX
+from ridgemesh.gateway.whitelist.handheld_cache import ATTRIBUTE_BYTES_MAX
 from ridgemesh.gateway.whitelist.hash_table import HashTable
 
 ALERT_BYTES_MAX = 6000  # About 45 alerts with a position and no text.
@@ -64,5 +64,5 @@ class AlertCache:
 
     def _get_bounds(self) -> tuple[int, int]:
         used_bytes = self._table.end_offset
-        end = max(used_bytes, len(self._table.rows) - FACT_BYTES_MAX - FIRST_ID_BYTES_MAX)
+        end = max(used_bytes, len(self._table.rows) - ATTRIBUTE_BYTES_MAX - FIRST_ID_BYTES_MAX)
         return max(used_bytes, end - ALERT_BYTES_MAX), end

@@ -25,18 +25,18 @@ from ridgemesh.gateway.forwarding.backlog import RadioBacklog
 from ridgemesh.gateway.forwarding.inbound import InboundForwarder
 from ridgemesh.gateway.forwarding.outbound import OutboundForwarder
 from ridgemesh.gateway.paths.announce_store import AnnounceStore
-from ridgemesh.gateway.paths.state_machine import PathKeeper
+from ridgemesh.gateway.paths.state_machine import PathStateMachine
 from ridgemesh.gateway.peers.attachments import Attachments
 from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.hold_queue import HoldQueue
-from ridgemesh.gateway.peers.messages import MEMBER_KINDS, Result, parse_delivery, parse_report
+from ridgemesh.gateway.peers.messages import MEMBER_KINDS, Result, parse_attachment_batch, parse_delivery
 from ridgemesh.gateway.peers.replication import Replicator
 from ridgemesh.gateway.peers.routing import DeliveryRouter
 from ridgemesh.gateway.ports import NodePort
 from ridgemesh.gateway.whitelist.boot_counter import BootCounter
 from ridgemesh.gateway.whitelist.entries import EntryKind, PathState, Record
 from ridgemesh.gateway.whitelist.filter import BoundaryFilter, Verdict
-from ridgemesh.gateway.whitelist.handheld_cache import FACT_BYTES_MAX, HandheldCache
+from ridgemesh.gateway.whitelist.handheld_cache import ATTRIBUTE_BYTES_MAX, HandheldCache
 from ridgemesh.gateway.whitelist.journal import Journal
 from ridgemesh.gateway.whitelist.tables import Whitelist
 
@@ -44,7 +44,7 @@ RADIO_STATE_BYTES_MIN = 11_100
 
 # Handhelds' paths have their own tunnel, so that the gateway can reach its peers before it restores them.
 _HANDHELD_TUNNEL_HASH = sha256(b"ridgemesh handhelds").digest()
-_SURVEY_DURATION_S = 0.7  # Two round trips through the hub, since the report may be challenged.
+_PEER_QUERY_DURATION_S = 0.7  # Two round trips through the hub, since the batch may be challenged.
 _VERDICTS = {
     Rejection.UNTAGGED: Verdict.UNAUTHENTICATED,
     Rejection.UNAUTHENTICATED: Verdict.UNAUTHENTICATED,
@@ -83,7 +83,7 @@ class Boundary:
         radio_bytes = RADIO_STATE_BYTES_MIN - arena.allocated_bytes  # `node` has allocated the rest.
         self._identity = identity
         self._random = random
-        self._survey_time_s = math.inf
+        self._peer_query_end_s = math.inf
         self._journal = Journal(flash, short_address, identity.private_key)
         self._announces = AnnounceStore(flash)
         self._boots = BootCounter(flash, now_s)
@@ -111,7 +111,7 @@ class Boundary:
         whitelist = self.whitelist = Whitelist(
             arena,
             reserved_bytes,
-            FACT_BYTES_MAX + FIRST_ID_BYTES_MAX,
+            ATTRIBUTE_BYTES_MAX + FIRST_ID_BYTES_MAX,
             self._journal,
             self.channel.own_short_address,
             self._replicate_records,
@@ -134,8 +134,8 @@ class Boundary:
         router = self._router = DeliveryRouter(
             arena, channel, attachments, backlog, cache, hold_queue, aggregator, random
         )
-        paths = self._paths = PathKeeper(
-            whitelist, channel, attachments, self._announces, self._pacer, cache, self._report_restart, now_s
+        paths = self._paths = PathStateMachine(
+            whitelist, channel, attachments, self._announces, self._pacer, cache, self._record_restart, now_s
         )
         self._outbound = OutboundForwarder(
             hold_queue,
@@ -184,7 +184,7 @@ class Boundary:
             self._outbound.hold_queue.get_timer(),
             self._attachments.timer_s,
             self._router.dispatcher.timer_s,
-            self._survey_time_s,
+            self._peer_query_end_s,
             self._boots.timer_s,
             self.whitelist.next_tick_s,
         )
@@ -251,19 +251,19 @@ class Boundary:
         self._replicator.handle_uplink_ready(now_s)
         self._advance_phase(now_s)
 
-    def _report_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None:
+    def _record_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None:
         if self._node.updates:
-            self._node.updates.report_restart(handheld, emission_time_s, now_s)
+            self._node.updates.record_restart(handheld, emission_time_s, now_s)
 
     def _advance_phase(self, now_s: float) -> None:
         if self.phase is not Phase.OFFLINE and not self._session.is_ready:
             self._set_online(False, now_s)
         if self.phase is Phase.CATCHING_UP and self._replicator.is_caught_up:
             self.phase = Phase.SURVEYING
-            self._attachments.report_all_handhelds(False, now_s)
+            self._attachments.send_all_observations(False, now_s)
             needs_answers = len(self.whitelist.tables[EntryKind.LOCAL]) and self.channel.list_peers()
-            self._survey_time_s = now_s + (_SURVEY_DURATION_S if needs_answers else 0)
-        if now_s >= self._survey_time_s:
+            self._peer_query_end_s = now_s + (_PEER_QUERY_DURATION_S if needs_answers else 0)
+        if now_s >= self._peer_query_end_s:
             self._tunnel_hash = self._tunnel_hash or self._select_tunnel_hash()
             self._session.send_packet(
                 create_tunnel_synthesis(self._identity, self._random, self._tunnel_hash)
@@ -283,10 +283,10 @@ class Boundary:
 
     def _set_online(self, is_online: bool, now_s: float) -> None:
         self.phase = Phase.ONLINE if is_online else Phase.OFFLINE
-        self._survey_time_s = math.inf
+        self._peer_query_end_s = math.inf
         self._radio.set_uplink_available(is_online, now_s)
         if is_online:
-            self._attachments.report_all_handhelds(True, now_s)
+            self._attachments.send_all_observations(True, now_s)
             self._router.dispatcher.repeat_packets(None, now_s)
             if self._session.connection_count > 1:  # A restart erases which proofs have arrived.
                 self._outbound.report_lost_connection(now_s)
@@ -368,13 +368,13 @@ class Boundary:
         elif message_type == MessageType.RADIO:
             self._radio.receive_peer_message(peer, content, now_s)
         elif message_type == MessageType.OBSERVATIONS:
-            report = parse_report(content)
-            for packet in self._attachments.receive_report(peer, report, self._is_online(), now_s):
+            batch = parse_attachment_batch(content)
+            for packet in self._attachments.receive_batch(peer, batch, self._is_online(), now_s):
                 # A queued proof has lost its source, but a peer admits only a member's proof.
                 source = packet.source or self.channel.own_short_address * (packet.kind is PacketKind.PROOF)
                 self._router.dispatcher.send_packet(packet._replace(source=source), now_s)
-            self._router.dispatcher.repeat_packets(report.list_reachable_handhelds(), now_s)
-            if report.has_come_online:
+            self._router.dispatcher.repeat_packets(batch.list_reachable_handhelds(), now_s)
+            if batch.has_come_online:
                 self._paths.handle_peer_restart(now_s)
         else:
             self._receive_handheld_message(peer, message_type, content, now_s)

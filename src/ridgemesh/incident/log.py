@@ -241,8 +241,8 @@ class IncidentLog:
             0, message_id, entry.author, *fields, is_to_command=True, clock_offset_s=clock_offset_s
         )
         # A prompt message counts as its sender's newest, so history must not be taken for one.
-        is_overtaken = has_later_reception(store, entry.author, entry.saved_at_s - clock_offset_s)
-        is_prompt = entry.is_prompt and not is_overtaken
+        is_out_of_order = has_later_reception(store, entry.author, entry.saved_at_s - clock_offset_s)
+        is_prompt = entry.is_prompt and not is_out_of_order
         order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), is_prompt)
         if is_duplicate(store, message, order):
             return []

@@ -33,7 +33,7 @@ class StoredMarker(NamedTuple):
     message: InboxMessage | OutboxMessage
 
 
-def _create_report(message: InboxMessage | OutboxMessage, own_address: bytes) -> StoredMarker:
+def _create_stored_marker(message: InboxMessage | OutboxMessage, own_address: bytes) -> StoredMarker:
     marker = message.content
     assert isinstance(marker, Marker)
     if isinstance(message, InboxMessage):
@@ -55,25 +55,31 @@ def _create_report(message: InboxMessage | OutboxMessage, own_address: bytes) ->
 def list_markers(store: MessageStore, own_address: bytes, since_s: float) -> list[StoredMarker]:
     """Return the markers that were saved from Unix time `since_s` on and not removed, newest first."""
     messages = list_marker_messages(store, since_s)
-    reports = (_create_report(message, own_address) for message in messages)
+    stored_markers = (_create_stored_marker(message, own_address) for message in messages)
     removed_ids = read_removed_marker_ids(store)
-    unique_reports = {r.marker_id: r for r in reports if r.marker_id not in removed_ids}.values()
-    return sorted(unique_reports, key=lambda report: (report.created_at_s, report.marker_id), reverse=True)
+    unique_markers = {r.marker_id: r for r in stored_markers if r.marker_id not in removed_ids}.values()
+    return sorted(
+        unique_markers,
+        key=lambda stored_marker: (stored_marker.created_at_s, stored_marker.marker_id),
+        reverse=True,
+    )
 
 
 def remove_marker(messenger: Messenger, marker_id: bytes, now_s: float) -> OutboxMessage:
     """Remove a marker here, and send the removal in the conversation that has the marker."""
     context = messenger.context
-    reports = list_markers(context.store, context.identity.address, 0)
-    report = next((report for report in reports if report.marker_id == marker_id), None)
-    if report is None:
+    stored_markers = list_markers(context.store, context.identity.address, 0)
+    stored_marker = next(
+        (stored_marker for stored_marker in stored_markers if stored_marker.marker_id == marker_id), None
+    )
+    if stored_marker is None:
         raise NotFoundError(f"no marker has the id {marker_id.hex():.80}, or it was removed")
-    message = report.message
+    message = stored_marker.message
     peer = message.sender if isinstance(message, InboxMessage) else message.recipient
     member = context.find_member(peer)
     if message.is_shared and not (member and member.role is Role.HANDHELD):
         peer = COMMAND_RECIPIENT
-    notice = Notice(NoticeKind.MARKER_REMOVAL, marker_id, report.marker.kind.value)
+    notice = Notice(NoticeKind.MARKER_REMOVAL, marker_id, stored_marker.marker.kind.value)
     return messenger.send_message(
         peer, notice, now_s, expiry_s=REMOVAL_EXPIRY_S, is_private=not message.is_shared
     )

@@ -20,7 +20,7 @@ from ridgemesh.messaging.model import (
 from ridgemesh.messaging.notices import clamp_fix_age_s, submit_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.notices import (
-    Delivery,
+    NoticeCopy,
     list_deliveries,
     list_received_copies,
     list_sent_copies,
@@ -39,11 +39,11 @@ class SosAlert(NamedTuple):
     """`message` is an `OutboxMessage` if this node raised the alert. Only then are there `deliveries`."""
 
     message: _Message
-    deliveries: list[Delivery]
+    deliveries: list[NoticeCopy]
     acknowledgements: list[_Message]  # At a coordinator, one by `command` is an `OutboxMessage`.
     cancellation: _Message | None
     closure: _Message | None
-    update_deliveries: Sequence[Delivery]  # Of the cancellation or the acknowledgement, the sender's first.
+    update_deliveries: Sequence[NoticeCopy]  # Of the cancellation or the acknowledgement, the sender's first.
     heard_at_s: float | None  # When its sender was last heard, unless that is this node.
     is_acknowledgement_delivered: bool | None  # None if there is none, or this node cannot know.
 
@@ -58,7 +58,7 @@ class SosAlert(NamedTuple):
         return self.cancellation or self.closure
 
 
-def _is_undelivered(message: _Message | Delivery) -> bool:
+def _is_undelivered(message: _Message | NoticeCopy) -> bool:
     return (
         not isinstance(message, InboxMessage)
         and message.status == MessageStatus.FAILED

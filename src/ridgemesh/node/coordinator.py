@@ -66,7 +66,7 @@ class CoordinatorNode(BackboneEndpointNode):
         self._updates.handle_membership_change(now_s)
 
     def handle_alert_change(self, now_s: float) -> None:
-        self._updates.send_reports(now_s)
+        self._updates.send_alerts(now_s)
 
     def get_timer(self) -> float:
         return min(

@@ -68,10 +68,10 @@ def stage_directory(directory: Path, is_durable: bool = True, verb: str = "provi
             sync_directory(directory.parent)
 
 
-def check_private_mode(path: Path, remedy: str = "run chmod 600 on it") -> None:
+def check_private_mode(path: Path, error_hint: str = "run chmod 600 on it") -> None:
     """Raise `InputError` if users other than the owner can access the secret in `path`."""
     if (mode := path.stat().st_mode & 0o777) & 0o077:
-        raise InputError(f"{path} has mode {mode:o}, which lets other users access it; {remedy}")
+        raise InputError(f"{path} has mode {mode:o}, which lets other users access it; {error_hint}")
 
 
 def read_text_file(path: Path) -> str:

@@ -75,7 +75,7 @@ class GatewayNode(RouterNode):
 
     def handle_alert_change(self, now_s: float) -> None:
         super().handle_alert_change(now_s)
-        self.updates.send_reports(now_s)
+        self.updates.send_alerts(now_s)
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self.boundary.handle_uplink_connected(now_s)

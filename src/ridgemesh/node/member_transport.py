@@ -13,13 +13,13 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.peers.dispatch import CoordinatorDeliveryState, Dispatcher, PendingDelivery
 from ridgemesh.gateway.peers.messages import (
     MEMBER_KINDS,
-    AttachmentReport,
+    AttachmentBatch,
     Delivery,
     DeliveryFlag,
     DeliveryResult,
     Result,
+    parse_attachment_batch,
     parse_delivery,
-    parse_report,
 )
 
 # A gateway transmits the first reply to a message for command. The delay gives each retry another winner.
@@ -27,7 +27,7 @@ _COMMAND_REPLY_DELAY_MAX_S = 0.5
 # An older reply would repeat, on the radio, that of the coordinator from which this one has caught up.
 _HELD_REPLY_AGE_S_MAX = 5.0
 _HELD_REPLY_COUNT_MAX = 256
-_CROSSING_TIME_S = 2.0  # A younger message has crossed the report, and is in that gateway's radio queue.
+_CROSSING_TIME_S = 2.0  # A younger message has crossed the batch, and is in that gateway's radio queue.
 _DELIVERY_ID_COUNT_MAX = 4096
 
 
@@ -83,7 +83,7 @@ class MemberTransport:
         elif message_type == MessageType.DELIVERY_RESULT:
             self.dispatcher.receive_result(sender.short_address, content, now_s)
         elif message_type == MessageType.OBSERVATIONS and sender.role is Role.GATEWAY:
-            self._receive_report(sender.short_address, parse_report(content), now_s)
+            self._receive_attachment_batch(sender.short_address, parse_attachment_batch(content), now_s)
 
     def _receive_delivery(self, sender: int, delivery: Delivery, now_s: float) -> None:
         channel, packet = self._channel, delivery.packet
@@ -104,8 +104,8 @@ class MemberTransport:
         finally:
             self._command_delivery = None
 
-    def _receive_report(self, gateway: int, report: AttachmentReport, now_s: float) -> None:
-        handhelds = report.list_reachable_handhelds()
+    def _receive_attachment_batch(self, gateway: int, batch: AttachmentBatch, now_s: float) -> None:
+        handhelds = batch.list_reachable_handhelds()
         repeated_handhelds = set(self.dispatcher.list_message_destinations())
         self.dispatcher.repeat_packets(handhelds, now_s)
         for handheld in filter(None, map(self._channel.roster.get_member, handhelds)):

@@ -68,7 +68,7 @@ class RadioNode(Node):
         self.radio.set_district_keys(self.updater.list_district_keys())
 
     def handle_alert_change(self, now_s: float) -> None:
-        self._radio_updates.schedule_reports(now_s)
+        self._radio_updates.schedule_alerts(now_s)
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
         self.radio.receive_frame(frame, margin_db, now_s)

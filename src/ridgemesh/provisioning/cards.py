@@ -12,7 +12,7 @@ from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES, BlsKey, is_valid_public_k
 from ridgemesh.crypto.identity import Identity, verify_signature
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, create_member
 from ridgemesh.crypto.roster_changes import encode_addition, parse_addition
-from ridgemesh.provisioning.district import Applicant
+from ridgemesh.provisioning.district import PendingMember
 from ridgemesh.provisioning.spreadsheet import RosterRow, create_row
 
 # Upper case and base32 fit a QR code's alphanumeric mode. The final period delimits a card inside other text.
@@ -31,7 +31,7 @@ def create_card(identity: Identity, row: RosterRow) -> str:
     return f"{header}{encoded.rstrip('=')}."
 
 
-def parse_card(text: str) -> Applicant:
+def parse_card(text: str) -> PendingMember:
     """Return the owner of the one card in `text`, which may be wrapped or quoted as in mail."""
     cards = set(_CARD_PATTERN.findall(re.sub(r"[\s>]", "", text).upper()))
     if len(cards) != 1:
@@ -50,6 +50,6 @@ def parse_card(text: str) -> Applicant:
             raise InputError("its BLS public key is invalid")
     except ValueError as error:
         raise InputError(f"contact card is incomplete or was altered: {error}") from error
-    return Applicant(
+    return PendingMember(
         create_row(member.call_sign, member.role.name, member.team), member.public_key, proof_key
     )

@@ -67,7 +67,7 @@ class DistrictLayout:
         self.nodes_directory = directory / "nodes"
 
 
-class Applicant(NamedTuple):
+class PendingMember(NamedTuple):
     """A future member. Without a `public_key`, it gets a new key and a node directory."""
 
     row: RosterRow
@@ -76,10 +76,14 @@ class Applicant(NamedTuple):
 
 
 def _collect_proof_keys(
-    members: Sequence[Member], applicants: Sequence[Applicant], identities: dict[Member, Identity]
+    members: Sequence[Member], pending_members: Sequence[PendingMember], identities: dict[Member, Identity]
 ) -> list[ProofKey]:
     """Return the proof keys of the endpoints in `members` that have a card or a new identity."""
-    keys = {applicant.public_key: applicant.proof_key for applicant in applicants if applicant.proof_key}
+    keys = {
+        pending_member.public_key: pending_member.proof_key
+        for pending_member in pending_members
+        if pending_member.proof_key
+    }
     endpoints = [member for member in members if member.role in MEMBER_ENDPOINT_ROLES]
     keys |= {m.public_key: BlsKey(identities[m]).public_key for m in endpoints if m in identities}
     return [ProofKey(m.short_address, keys[m.public_key]) for m in endpoints if m.public_key in keys]
@@ -107,13 +111,13 @@ class District:
         self.roster = roster
         self._authority = authority
 
-    def add_members(self, applicants: Sequence[Applicant]) -> list[tuple[Member, Path | None]]:
+    def add_members(self, pending_members: Sequence[PendingMember]) -> list[tuple[Member, Path | None]]:
         """Add those of `applicants` that are not yet members. Return them with their node directories.
 
         An applicant's proof key is listed even if it is already a member.
         """
-        members, identities = self._create_members(applicants)
-        proof_keys = _collect_proof_keys([*self.roster, *members], applicants, identities)
+        members, identities = self._create_members(pending_members)
+        proof_keys = _collect_proof_keys([*self.roster, *members], pending_members, identities)
         if len(self.roster):
             roster = self._sign_changes(list(map(encode_addition, members)), proof_keys)
         else:
@@ -154,14 +158,16 @@ class District:
             raise InputError(f"address {name} is not in the roster")
         return member
 
-    def _create_members(self, applicants: Sequence[Applicant]) -> tuple[list[Member], dict[Member, Identity]]:
+    def _create_members(
+        self, pending_members: Sequence[PendingMember]
+    ) -> tuple[list[Member], dict[Member, Identity]]:
         active = {normalize_name(m.call_sign): m for m in self.roster if not m.is_revoked}
         teams = {normalize_name(member.team): member.team for member in active.values()}
         public_keys = {member.public_key for member in self.roster}
         members: list[Member] = []
         identities = {}
         for row, card_key, _ in sorted(
-            applicants, key=lambda applicant: get_address_rank(applicant.row.role)
+            pending_members, key=lambda pending_member: get_address_rank(pending_member.row.role)
         ):
             team = teams.setdefault(normalize_name(row.team), row.team)
             if existing := active.get(normalize_name(row.call_sign)):
@@ -264,7 +270,7 @@ def create_district(directory: Path, rows: Sequence[RosterRow], settings: str) -
         for path in layout.service_units:
             path.write_bytes(files(__package__).joinpath(path.name).read_bytes())
         district = District(layout, authority, Roster(sign_roster(authority, 0, []), authority.public_key))
-        district.add_members(list(map(Applicant, rows)))
+        district.add_members(list(map(PendingMember, rows)))
     return district.roster
 
 

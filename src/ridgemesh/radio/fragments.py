@@ -88,7 +88,7 @@ class Reassembler:
                 return whole
             self.discard_transfer(packet)
         elif not is_stored:
-            while not self._fragments.has_room([packet]):
+            while not self._fragments.has_capacity([packet]):
                 self._fragments.remove_entries(self._fragments.list_entries()[:1])
             self._fragments.append_hop(Hop(packet, 0, False), now_s=0)
         return None

@@ -294,7 +294,7 @@ class RadioNetwork:
                 report = parse_relay_report(packet.payload)
             except MalformedPacketError:
                 return True
-            self._router.page_handhelds(report.lost_handhelds, now_s)
+            self._router.request_handheld_paging(report.lost_handhelds, now_s)
             if self._peers and report.lost_handhelds:
                 self._peers.send_heartbeat(self._forwarder.accepts_messages, report.lost_handhelds, now_s)
         return True

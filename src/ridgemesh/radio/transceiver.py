@@ -120,8 +120,8 @@ class Transceiver:
                 beacon=router.create_beacon(now_s) if is_due else None,
             )
         frame = self._trim_frame(frame, limit_bytes, now_s)
-        room_bytes = limit_bytes - len(encode_frame(frame)) - _RESERVED_BYTES - TAG_BYTES
-        entries = select_entries(self._context, link, room_bytes, now_s)
+        free_bytes = limit_bytes - len(encode_frame(frame)) - _RESERVED_BYTES - TAG_BYTES
+        entries = select_entries(self._context, link, free_bytes, now_s)
         frame = frame._replace(
             hops=list(map(link.queue.read_hop, entries)),
             is_retry=any(entry.attempt_count for entry in entries),

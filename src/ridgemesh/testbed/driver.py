@@ -8,7 +8,7 @@ from ridgemesh.testbed.sim.medium import ModemHost
 
 
 class ModemControl(Protocol):
-    """The host's side of a `Modem`, which may be on another machine."""
+    """The host's side of a `SimulatedModem`, which may be on another machine."""
 
     persistence: int
     slot_s: float
@@ -23,7 +23,7 @@ class ModemControl(Protocol):
     def transmit_frame(self, frame: bytes) -> None: ...
 
 
-class Driver(Protocol):
+class ScenarioDriver(Protocol):
     """Hosts the nodes of a scenario, by name. No method blocks.
 
     The runner resolves overlapping faults, so it never starts a running node, pauses a stopped one or

@@ -7,7 +7,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import RADIO_ROLES
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.report.summary import create_report
-from ridgemesh.testbed.scenario.district import District, create_random
+from ridgemesh.testbed.scenario.district import ScenarioDistrict, create_random
 from ridgemesh.testbed.scenario.model import Event, FloodEvent, Scenario, SetLinksEvent
 from ridgemesh.testbed.sim.medium import Medium
 from ridgemesh.testbed.sim.modems import get_modem_class
@@ -20,7 +20,7 @@ class RunMonitor:
     def __init__(
         self,
         scenario: Scenario,
-        district: District,
+        district: ScenarioDistrict,
         scheduler: Scheduler,
         trace_file: TextIO | None,
         is_plain_tnc: bool,

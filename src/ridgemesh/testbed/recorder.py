@@ -18,10 +18,10 @@ from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.messages import MessageChecker, is_same_content
 from ridgemesh.testbed.checker.state import StateChecker
 from ridgemesh.testbed.report.airtime import RadioTimeCounter
-from ridgemesh.testbed.scenario.district import District
+from ridgemesh.testbed.scenario.district import ScenarioDistrict
 from ridgemesh.testbed.scenario.model import CalloutEvent, Scenario, SendEvent
 from ridgemesh.testbed.scenario.schema import Disk, FaultType
-from ridgemesh.testbed.sim.medium import Link
+from ridgemesh.testbed.sim.medium import RadioLink
 from ridgemesh.testbed.sim.scheduler import SIMULATED_UTC_ORIGIN_S, Scheduler
 
 
@@ -32,7 +32,7 @@ class Recorder:
     """
 
     def __init__(
-        self, scenario: Scenario, district: District, scheduler: Scheduler, trace_file: TextIO | None
+        self, scenario: Scenario, district: ScenarioDistrict, scheduler: Scheduler, trace_file: TextIO | None
     ) -> None:
         self.utc_origin_s = SIMULATED_UTC_ORIGIN_S
         self._context = CheckContext(scenario, district, scheduler, self.record_violation)
@@ -165,7 +165,7 @@ class Recorder:
         self._context.record_disk_loss(name)
         self._write_trace(name, "disk_replaced", disk=disk)
 
-    def record_link_change(self, name: str, links: list[Link]) -> None:
+    def record_link_change(self, name: str, links: list[RadioLink]) -> None:
         self._context.record_link_change(name, links)
         self._write_trace(name, "links_replaced")
 

@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import cycle, islice
 
 from ridgemesh.node.config import ROUTER_ROLES
-from ridgemesh.testbed.driver import Driver, ModemControl
+from ridgemesh.testbed.driver import ModemControl, ScenarioDriver
 from ridgemesh.testbed.recorder import Recorder
-from ridgemesh.testbed.scenario.district import District, create_random
+from ridgemesh.testbed.scenario.district import ScenarioDistrict, create_random
 from ridgemesh.testbed.scenario.model import (
     BurstEvent,
     CalloutEvent,
@@ -35,9 +35,9 @@ class EventReplayer:
     def __init__(
         self,
         scenario: Scenario,
-        district: District,
+        district: ScenarioDistrict,
         scheduler: Scheduler,
-        driver: Driver,
+        driver: ScenarioDriver,
         names: Sequence[str],
         recorder: Recorder,
         modems: Mapping[str, ModemControl],

@@ -5,10 +5,10 @@ from functools import partial
 from typing import TextIO
 
 from ridgemesh.backbone.hub.transport import Hub
-from ridgemesh.testbed.driver import Driver
+from ridgemesh.testbed.driver import ScenarioDriver
 from ridgemesh.testbed.monitor import RunMonitor
 from ridgemesh.testbed.replayer import EventReplayer
-from ridgemesh.testbed.scenario.district import District, create_random
+from ridgemesh.testbed.scenario.district import ScenarioDistrict, create_random
 from ridgemesh.testbed.scenario.model import Event, Scenario
 from ridgemesh.testbed.sim.backbone_network import BackboneNetwork, HubFactory
 from ridgemesh.testbed.sim.load import HUB_TRANSPORT_ID
@@ -21,9 +21,9 @@ class ScenarioRunner(EventReplayer):
     def __init__(
         self,
         scenario: Scenario,
-        district: District,
+        district: ScenarioDistrict,
         scheduler: Scheduler,
-        driver: Driver,
+        driver: ScenarioDriver,
         trace_file: TextIO | None = None,
         is_plain_tnc: bool = False,
         hub_factories: Sequence[HubFactory] = (),

@@ -47,7 +47,7 @@ def test_timeout_does_not_run_while_the_packet_is_queued(network, sender, recipi
 @pytest.mark.parametrize(
     ("condition", "expected_reason", "outage_s", "is_emergency", "timeout_s"),
     [
-        ("has_queue_room", "queued", 1000, False, 30),
+        ("has_queue_capacity", "queued", 1000, False, 30),
         ("has_route", "no_route", 1000, True, 30),
         ("has_route", "no_route", 100, False, 30),
         ("has_route", "no_route", 1000, False, 30 + 150),  # The drain is spread over 15% of an outage.
@@ -106,10 +106,10 @@ def test_resend_pending_repeats_an_attempt_without_a_timeout(network, sender, re
 
 
 def test_proof_waits_for_queue_room(network, sender, recipient):
-    recipient.has_queue_room = False
+    recipient.has_queue_capacity = False
     message = sender.send_message(recipient, "text")
     network.advance_time(10)
-    recipient.has_queue_room = True
+    recipient.has_queue_capacity = True
     network.advance_time(5)
     assert sender.get_message_status(message) == "delivered"
 

@@ -89,7 +89,7 @@ class PathTable:
                 self._tunnel_path_count -= 1
         return list(tunnel)
 
-    def cull_paths(self, connection_ids: Container[int], now_s: float) -> list[bytes]:
+    def remove_stale_paths(self, connection_ids: Container[int], now_s: float) -> list[bytes]:
         """Remove expired paths everywhere, and current ones of closed connections. Return those removed."""
         addresses = [
             address

@@ -118,14 +118,14 @@ class Hub:
         self._path_request_tags = DuplicateFilter(32_000)
         self._reverse_entries: OrderedDict[bytes, _ReverseEntry] = OrderedDict()
         self._links: OrderedDict[bytes, _LinkEntry] = OrderedDict()
-        self._tick_at_s = self._sweep_at_s = self._cull_at_s = math.inf
+        self._tick_at_s = self._sweep_at_s = self._cleanup_at_s = math.inf
 
     def add_connection(self, connection_id: int, now_s: float) -> None:
         self._connections[connection_id] = _Connection(
             FrameSplitter(INTERFACE_MTU_BYTES), IngressLimiter(now_s)
         )
         if self._tick_at_s == math.inf:
-            self._tick_at_s = self._sweep_at_s = self._cull_at_s = now_s + TICK_INTERVAL_S
+            self._tick_at_s = self._sweep_at_s = self._cleanup_at_s = now_s + TICK_INTERVAL_S
 
     def add_peer_connection(self, connection_id: int, now_s: float) -> None:
         self.add_connection(connection_id, now_s)
@@ -134,7 +134,7 @@ class Hub:
     def remove_connection(self, connection_id: int, now_s: float) -> None:
         """Forget the connection. Its paths remain, and drop their traffic, until the next sweep."""
         if self._connections.pop(connection_id, None) is not None:
-            self._cull_at_s = now_s
+            self._cleanup_at_s = now_s
             self.federation.remove_connection(connection_id)
 
     def receive_bytes(self, connection_id: int, data: bytes, now_s: float) -> None:
@@ -382,9 +382,9 @@ class Hub:
             link = self._links.pop(link_id)
             if not link.is_validated:
                 self._rediscover_path(link, now_s)
-        if now_s >= self._cull_at_s:
-            self._cull_at_s = now_s + EXPIRY_CHECK_INTERVAL_S
-            for address in self._table.cull_paths(self._connections, now_s):
+        if now_s >= self._cleanup_at_s:
+            self._cleanup_at_s = now_s + EXPIRY_CHECK_INTERVAL_S
+            for address in self._table.remove_stale_paths(self._connections, now_s):
                 self.federation.export_path(address)
         for connection_id, connection in self._connections.items():
             if packet := connection.limiter.release_announce(now_s):

@@ -42,7 +42,7 @@ from ridgemesh.incident.sos_repeats import is_nearby_alerted
 from ridgemesh.messaging.model import Location, NoticeKind, OutboxMessage, get_notice
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store import conversations, positions
-from ridgemesh.messaging.store.notices import Delivery, list_deliveries
+from ridgemesh.messaging.store.notices import NoticeCopy, list_deliveries
 from ridgemesh.messaging.store.positions import Position
 from ridgemesh.node.names import match_team, resolve_address
 
@@ -244,7 +244,7 @@ class IncidentApi:
             for address, location, fixed_at_s in track
         ]
 
-    def _format_delivery(self, delivery: Delivery) -> DeliveryRecord:
+    def _format_delivery(self, delivery: NoticeCopy) -> DeliveryRecord:
         peer = signer = self._format_peer(delivery.recipient)
         if delivery.signer and delivery.signer != delivery.recipient:
             signer = self._format_peer(delivery.signer)

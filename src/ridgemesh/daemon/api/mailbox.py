@@ -15,7 +15,7 @@ from ridgemesh.daemon.schema import (
     AnswerFields,
     EventRecord,
     InboxRecord,
-    MessageRecord,
+    MailboxRecord,
     NoticeRecord,
     OutboxRecord,
     ProofRecord,
@@ -65,8 +65,8 @@ def _format_proof(message: OutboxMessage, call_sign: str | None) -> ProofRecord 
     return {"proven_at_s": message.proven_at_s, **proof.format_fields(), "call_sign": call_sign}
 
 
-def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None) -> MessageRecord:
-    record = MessageRecord(
+def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None) -> MailboxRecord:
+    record = MailboxRecord(
         row_id=message.row_id,
         message_id=message.message_id.hex(),
         call_sign=call_sign,

@@ -73,13 +73,15 @@ class MeshCoreModem(LoraModem):
         return payload[0] - RESPONSE_FLAG, payload[1:]
 
     async def _configure_radio(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        advice = f"install the MeshCore KISS modem firmware with protocol version {PROTOCOL_VERSION} or later"
+        error_hint = (
+            f"install the MeshCore KISS modem firmware with protocol version {PROTOCOL_VERSION} or later"
+        )
         try:
             responses = await self._exchange_commands(reader, writer, {Subcommand.GET_VERSION: b""})
         except TimeoutError as error:
-            raise TimeoutError(f"{error}; {advice}") from None
+            raise TimeoutError(f"{error}; {error_hint}") from None
         if (version := int.from_bytes(responses[Subcommand.GET_VERSION][:1])) < PROTOCOL_VERSION:
-            raise OSError(f"MeshCore protocol version is {version}; {advice}")
+            raise OSError(f"MeshCore protocol version is {version}; {error_hint}")
 
         writer.write(
             encode_hardware_frame(Subcommand.SET_RADIO, encode_radio_settings(self._lora))
@@ -126,9 +128,9 @@ class MeshCoreModem(LoraModem):
             timer = asyncio.get_running_loop().call_later(SIGNAL_REPORT_TIMEOUT_S, self._release_frame, None)
             self._held_frame = payload, timer
         elif command == KissCommand.HARDWARE and payload:
-            self._handle_report(payload[0], payload[1:])
+            self._handle_hardware_frame(payload[0], payload[1:])
 
-    def _handle_report(self, subcommand: int, data: bytes) -> None:
+    def _handle_hardware_frame(self, subcommand: int, data: bytes) -> None:
         if subcommand == Subcommand.SIGNAL_REPORT and len(data) == 2:
             self._release_frame(self._compute_margin_db(data[:1], int.from_bytes(data[1:], signed=True)))
         elif subcommand == Subcommand.FRAME_SENT:

@@ -54,7 +54,7 @@ def encode_rnode_settings(lora: LoraSettings) -> dict[IntEnum, bytes]:
     }
 
 
-def _check_error_report(command: int, payload: bytes) -> None:
+def _check_error_frame(command: int, payload: bytes) -> None:
     if command == RNodeCommand.ERROR:
         raise OSError(f"RNode reports error 0x{payload.hex()}: {_ERROR_NAMES.get(payload, 'unknown')}")
 
@@ -70,7 +70,7 @@ class RNodeModem(LoraModem):
         return encode_kiss_frame(command, data)
 
     def _parse_response(self, command: int, payload: bytes) -> tuple[int, bytes]:
-        _check_error_report(command, payload)
+        _check_error_frame(command, payload)
         return command, payload
 
     async def _configure_radio(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -95,7 +95,7 @@ class RNodeModem(LoraModem):
                 raise OSError(f"RNode reports {command.name.lower()}={actual}, expected {expected}")
 
     def _handle_frame(self, command: int, payload: bytes) -> None:
-        _check_error_report(command, payload)
+        _check_error_frame(command, payload)
         if command == RNodeCommand.RESET or (command, payload) == (RNodeCommand.RADIO_STATE, RADIO_OFF):
             raise ConnectionResetError("RNode restarted or switched its radio off")
         if command == RNodeCommand.RSSI and len(payload) == 1:

@@ -8,7 +8,7 @@ from ridgemesh.crypto.bls import Statement, add_signatures, verify_aggregate
 from ridgemesh.crypto.proof import SHARE_ID_BYTES, SignedShare, get_share_signed_bytes
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.gateway.peers.attachments import Attachments
-from ridgemesh.gateway.whitelist.handheld_cache import FACT_BYTES_MAX
+from ridgemesh.gateway.whitelist.handheld_cache import ATTRIBUTE_BYTES_MAX
 from ridgemesh.gateway.whitelist.hash_table import HashTable
 from ridgemesh.radio.wire.proofs import (
     SHARE_COUNT_MAX,
@@ -46,7 +46,7 @@ class FirstIdCache:
 
     def _get_bounds(self) -> tuple[int, int]:
         used_bytes = self._table.end_offset
-        end = max(used_bytes, len(self._table.rows) - FACT_BYTES_MAX)
+        end = max(used_bytes, len(self._table.rows) - ATTRIBUTE_BYTES_MAX)
         return max(used_bytes, end - FIRST_ID_BYTES_MAX), end
 
 

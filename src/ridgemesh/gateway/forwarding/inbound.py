@@ -22,7 +22,7 @@ from ridgemesh.gateway.forwarding.limiter import Limit
 from ridgemesh.gateway.forwarding.outbound import list_requester_keys
 from ridgemesh.gateway.forwarding.retries import TOKEN_BODY_SIZES
 from ridgemesh.gateway.forwarding.untagged import TrafficClass, UntaggedAirtime
-from ridgemesh.gateway.paths.state_machine import ANNOUNCE_HOP_COUNT, PathKeeper
+from ridgemesh.gateway.paths.state_machine import ANNOUNCE_HOP_COUNT, PathStateMachine
 from ridgemesh.gateway.peers.attachments import Attachments
 from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.routing import DeliveryRouter
@@ -56,7 +56,7 @@ class InboundForwarder:
         channel: PeerChannel,
         attachments: Attachments,
         router: DeliveryRouter,
-        paths: PathKeeper,
+        paths: PathStateMachine,
         radio_parameters: RadioParameters,
     ) -> None:
         self._whitelist = whitelist

@@ -18,7 +18,7 @@ from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.crypto.token import restore_iv
-from ridgemesh.gateway.paths.state_machine import ANNOUNCE_HOP_COUNT, PathKeeper
+from ridgemesh.gateway.paths.state_machine import ANNOUNCE_HOP_COUNT, PathStateMachine
 from ridgemesh.gateway.peers.attachments import Attachments
 from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.hold_queue import HoldQueue
@@ -55,7 +55,7 @@ class OutboundForwarder:
         replicator: Replicator,
         attachments: Attachments,
         router: DeliveryRouter,
-        paths: PathKeeper,
+        paths: PathStateMachine,
         random: Random,
         is_online: Callable[[], bool],
     ) -> None:

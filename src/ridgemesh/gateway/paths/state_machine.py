@@ -27,7 +27,7 @@ from ridgemesh.gateway.peers.attachments import Attachments
 from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.messages import MEMBER_KINDS
 from ridgemesh.gateway.whitelist.entries import EntryKind, LocalEntry, PathState
-from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
+from ridgemesh.gateway.whitelist.handheld_cache import HandheldAttribute, HandheldCache
 from ridgemesh.gateway.whitelist.tables import LOCAL_REFRESH_TICKS, Whitelist
 
 # A stock client waits 18 + 6 * hops seconds for a proof, so this gives the radio 120 s.
@@ -61,7 +61,7 @@ def _is_urgent(entry: LocalEntry) -> bool:
     return bool(entry.needs_path or entry.has_outsider_contact)
 
 
-class PathKeeper:
+class PathStateMachine:
     def __init__(
         self,
         whitelist: Whitelist,
@@ -70,7 +70,7 @@ class PathKeeper:
         store: AnnounceStore,
         pacer: AnnouncePacer,
         cache: HandheldCache,
-        report_restart: Callable[[int, int, float], None],
+        record_restart: Callable[[int, int, float], None],
         now_s: float,
     ) -> None:
         self.announce_count = 0
@@ -82,7 +82,7 @@ class PathKeeper:
         self._pacer = pacer
         self._publication = DeferredPublication(whitelist, channel.roster, attachments, store)
         self._cache = cache
-        self._report_restart = report_restart
+        self._record_restart = record_restart
         self._is_running = False
         self._is_full_check_due = False
         self._sweep_count = 0
@@ -130,7 +130,7 @@ class PathKeeper:
         if not is_claim and packet.kind in MEMBER_KINDS:
             return
         if previous_entry is None:
-            self._cache.set_time(Fact.ANNOUNCE_REQUEST, handheld.short_address, now_s)
+            self._cache.set_time(HandheldAttribute.ANNOUNCE_REQUEST, handheld.short_address, now_s)
         if (
             packet.kind != PacketKind.GATEWAY_CONTROL
         ):  # A hub may ignore every announce, so that backoff continues.
@@ -293,8 +293,8 @@ class PathKeeper:
         if state == PathState.REPROBE_DUE:
             return PathState.REPROBE_SENT
         # The answer to a request may have reached another gateway.
-        has_asked_peers = entry.path_state == PathState.REQUEST_DUE and not is_full_check
-        if entry.request_count or not (has_asked_peers or self._store.load_announce(handheld)):
+        has_queried_peers = entry.path_state == PathState.REQUEST_DUE and not is_full_check
+        if entry.request_count or not (has_queried_peers or self._store.load_announce(handheld)):
             peers = {
                 *self._channel.list_home_gateways(handheld.address),
                 *self._channel.list_adjacent_gateways(),
@@ -312,7 +312,9 @@ class PathKeeper:
     def _is_request_due(self, handheld: Member, entry: LocalEntry, now_s: float) -> bool:
         if self._is_waiting(entry, now_s):
             return False
-        age_s = self._cache.get_age_s(Fact.ANNOUNCE_REQUEST, handheld.short_address, now_s, math.inf)
+        age_s = self._cache.get_age_s(
+            HandheldAttribute.ANNOUNCE_REQUEST, handheld.short_address, now_s, math.inf
+        )
         if entry.request_count and age_s < _REQUEST_BACKOFF_S * 2 ** (entry.request_count - 1):
             return False
         return _is_urgent(entry) or not (age_s < self._holdoff_s or self._attachments.is_radio_congested())
@@ -331,7 +333,7 @@ class PathKeeper:
             self._request_allowed_s = now_s + REQUEST_INTERVAL_S
         # A refused request counts too, so that a handheld without a route does not block the others.
         entry.request_count = min(entry.request_count + 1, _REQUEST_COUNT_MAX)
-        self._cache.set_time(Fact.ANNOUNCE_REQUEST, handheld.short_address, now_s)
+        self._cache.set_time(HandheldAttribute.ANNOUNCE_REQUEST, handheld.short_address, now_s)
         self._whitelist.update_entry(EntryKind.LOCAL, handheld.address, entry, now_s)
 
     def _send_next_announce(self, now_s: float) -> None:
@@ -393,15 +395,15 @@ class PathKeeper:
     def _check_boot_announce(self, handheld: Member, announce: StoredAnnounce, now_s: float) -> None:
         stored = self._store.load_announce(handheld)
         if stored and stored.emission_time_s != announce.emission_time_s:
-            self._report_restart(handheld.short_address, announce.emission_time_s, now_s)
+            self._record_restart(handheld.short_address, announce.emission_time_s, now_s)
 
     def _replicate_announce(
         self, handheld: Member, announce: StoredAnnounce, now_s: float, is_boot: bool = False
     ) -> None:
         self._store.save_announce(handheld, announce)
-        homes = self._channel.list_home_gateways(handheld.address)
+        home_gateways = self._channel.list_home_gateways(handheld.address)
         content = _ANNOUNCE.pack(*announce) + (_BOOT_FLAG if is_boot else b"")
-        self._send_message(homes, MessageType.ANNOUNCE, handheld, content, now_s)
+        self._send_message(home_gateways, MessageType.ANNOUNCE, handheld, content, now_s)
 
     def _send_message(
         self, peers: list[int], message_type: MessageType, handheld: Member, content: bytes, now_s: float

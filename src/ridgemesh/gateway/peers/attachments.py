@@ -1,8 +1,8 @@
 """Which gateway serves each handheld: the one that heard it last. A change costs no airtime.
 
 A gateway that hears a handheld which it does not serve attaches it, and tells the adjacent gateways. The
-former server concedes and keeps a pointer to the new one. If such a report is lost, two gateways serve the
-handheld until one of them reports the age of its observation: when it comes online, or gets a retry.
+former server concedes and keeps a pointer to the new one. If such a batch is lost, two gateways serve the
+handheld until one of them sends the age of its observation: when it comes online, or gets a retry.
 
 A relay that joins a tree lists its handhelds, some of which may have left unheard. Such a claim fails if the
 server reaches the handheld through another relay.
@@ -15,7 +15,7 @@ from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.gateway.peers.channel import PeerChannel
-from ridgemesh.gateway.peers.messages import RECENT_OBSERVATION_S, AttachmentReport, Observation
+from ridgemesh.gateway.peers.messages import RECENT_OBSERVATION_S, AttachmentBatch, Observation
 from ridgemesh.gateway.ports import RadioPort
 from ridgemesh.gateway.whitelist.entries import (
     LOCAL_LIFETIME_TICKS,
@@ -24,7 +24,7 @@ from ridgemesh.gateway.whitelist.entries import (
     EntryKind,
     LocalEntry,
 )
-from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
+from ridgemesh.gateway.whitelist.handheld_cache import HandheldAttribute, HandheldCache
 from ridgemesh.gateway.whitelist.tables import LOCAL_REFRESH_TICKS, Mention, Whitelist
 
 CONGESTED_BACKLOG_BYTES = 1500  # With the next two hops, this occupies the channel for over 36 s.
@@ -32,10 +32,10 @@ CONGESTED_BACKLOG_BYTES = 1500  # With the next two hops, this occupies the chan
 # Observations that are closer than the backbone's latency have no known order. The lower short address wins.
 _TIE_S = 1.0
 _LISTED_AGE_S = 5.0  # Lets the server answer a listing with a newer observation.
-_REPORT_INTERVAL_PER_RECIPIENT_S = 0.05
+_BATCH_INTERVAL_PER_RECIPIENT_S = 0.05
 _RETRY_DELAY_MIN_S = 10.0  # An earlier message belongs to the same burst.
 _CONTACT_LIFETIME_S = (REPLY_LIFETIME_TICKS - 1) * TICK_S
-_REPORT_MASK = LocalEntry(is_report_due=True).encode()
+_OBSERVATION_DUE_MASK = LocalEntry(is_observation_due=True).encode()
 
 
 class Attachments:
@@ -47,7 +47,7 @@ class Attachments:
         self._whitelist = whitelist
         self._channel = channel
         self._cache = cache
-        self._report_allowed_s = -math.inf
+        self._batch_allowed_s = -math.inf
 
     def get_entry(self, short_address: int) -> LocalEntry | None:
         member = self._channel.roster.get_member(short_address)
@@ -65,47 +65,47 @@ class Attachments:
         entry = self._whitelist.get_local(handheld.address) or LocalEntry()
         is_claim = not entry.is_attached
         listing_relay = packet.source if packet.source != short_address else 0
-        unanswered_s = cache.get_age_s(Fact.UNANSWERED_MESSAGE, short_address, now_s, 0)
+        unanswered_s = cache.get_age_s(HandheldAttribute.UNANSWERED_MESSAGE, short_address, now_s, 0)
         if listing_relay and not (is_claim or unanswered_s) and entry.is_heard:
             return entry
-        # Senders repeat their packets after a report, so a mere alternation between gateways causes none.
+        # Senders repeat their packets after a batch, so a mere alternation between gateways causes none.
         if (
             packet.kind == PacketKind.ATTACH
             or (is_claim and self._get_age_s(short_address, entry, now_s) > TICK_S)
             or unanswered_s > RECENT_OBSERVATION_S
         ):
-            self._schedule_report(entry, now_s)
+            self._schedule_observation(entry, now_s)
         if is_claim or entry.lifetime_ticks <= LOCAL_LIFETIME_TICKS - LOCAL_REFRESH_TICKS:
             entry.lifetime_ticks = LOCAL_LIFETIME_TICKS
         entry.is_attached = entry.is_heard = True
         mention = Mention(EntryKind.LOCAL, handheld.address, entry)
         self._whitelist.record_mentions([mention], None, packet.is_emergency, now_s)
-        cache.remove_fact(Fact.UNANSWERED_MESSAGE, short_address)
+        cache.remove_attribute(HandheldAttribute.UNANSWERED_MESSAGE, short_address)
         age_s = _LISTED_AGE_S if listing_relay else 0
-        cache.set_time(Fact.OBSERVATION, short_address, now_s - age_s)
+        cache.set_time(HandheldAttribute.OBSERVATION, short_address, now_s - age_s)
         if is_claim or packet.kind == PacketKind.ATTACH:
-            cache.remove_fact(Fact.SERVING_GATEWAY, short_address)
-            claim = AttachmentReport([Observation(short_address, age_s)], listing_relay=listing_relay)
-            self._send_report(self._channel.list_adjacent_gateways(), claim, now_s)
+            cache.remove_attribute(HandheldAttribute.SERVING_GATEWAY, short_address)
+            claim = AttachmentBatch([Observation(short_address, age_s)], listing_relay=listing_relay)
+            self._send_batch(self._channel.list_adjacent_gateways(), claim, now_s)
         return entry
 
     def record_transmitted_message(self, handheld: int, entry: LocalEntry, now_s: float) -> None:
         """If the message is a retry, have any gateway that has heard `handheld` since correct this one."""
-        unanswered_s = self._cache.get_age_s(Fact.UNANSWERED_MESSAGE, handheld, now_s, -1)
+        unanswered_s = self._cache.get_age_s(HandheldAttribute.UNANSWERED_MESSAGE, handheld, now_s, -1)
         if unanswered_s < 0:
-            self._cache.set_time(Fact.UNANSWERED_MESSAGE, handheld, now_s)
+            self._cache.set_time(HandheldAttribute.UNANSWERED_MESSAGE, handheld, now_s)
         elif (
             unanswered_s > _RETRY_DELAY_MIN_S
             and self._get_age_s(handheld, entry, now_s) >= RECENT_OBSERVATION_S
         ):
-            self._schedule_report(entry, now_s)
+            self._schedule_observation(entry, now_s)
             self._update_entry(handheld, entry, now_s)
 
     def record_server(self, handheld: int, entry: LocalEntry, server: int, now_s: float) -> None:
         entry.is_attached = server == self._channel.own_short_address
         if not entry.is_attached:
             entry.peer = server
-            self._cache.set_value(Fact.SERVING_GATEWAY, handheld, server)
+            self._cache.set_value(HandheldAttribute.SERVING_GATEWAY, handheld, server)
         self._update_entry(handheld, entry, now_s)
 
     def record_outsider_contact(self, handheld: Member, entry: LocalEntry, now_s: float) -> None:
@@ -114,16 +114,18 @@ class Attachments:
         self._send_outsider_contact(self._channel.list_adjacent_gateways(), handheld.short_address, now_s)
 
     def store_outsider_contact(self, handheld: Member, entry: LocalEntry, age_s: int, now_s: float) -> None:
-        if age_s <= self._cache.get_age_s(Fact.OUTSIDER_CONTACT, handheld.short_address, now_s, math.inf):
-            self._cache.set_time(Fact.OUTSIDER_CONTACT, handheld.short_address, now_s - age_s)
+        if age_s <= self._cache.get_age_s(
+            HandheldAttribute.OUTSIDER_CONTACT, handheld.short_address, now_s, math.inf
+        ):
+            self._cache.set_time(HandheldAttribute.OUTSIDER_CONTACT, handheld.short_address, now_s - age_s)
             entry.has_outsider_contact = True
             self._update_entry(handheld.short_address, entry, now_s)
 
     def expire_outsider_contacts(self, now_s: float) -> None:
         """A contact of unknown age, as after a restart, counts as made at `now_s`."""
         for handheld, entry in self._iterate_handhelds(LocalEntry(has_outsider_contact=True).encode()):
-            age_s = self._cache.get_age_s(Fact.OUTSIDER_CONTACT, handheld, now_s, 0)
-            self._cache.set_time(Fact.OUTSIDER_CONTACT, handheld, now_s - age_s)
+            age_s = self._cache.get_age_s(HandheldAttribute.OUTSIDER_CONTACT, handheld, now_s, 0)
+            self._cache.set_time(HandheldAttribute.OUTSIDER_CONTACT, handheld, now_s - age_s)
             entry.has_outsider_contact = age_s <= _CONTACT_LIFETIME_S
             self._update_entry(handheld, entry, now_s)
 
@@ -134,25 +136,23 @@ class Attachments:
         """
         observation = Observation(handheld, self._get_age_s(handheld, entry, now_s))
         peers = sorted({owner, server} - {0, self._channel.own_short_address})
-        self._send_report(peers, AttachmentReport([observation], lease_ticks=entry.lifetime_ticks), now_s)
+        self._send_batch(peers, AttachmentBatch([observation], lease_ticks=entry.lifetime_ticks), now_s)
 
-    def report_all_handhelds(self, has_come_online: bool, now_s: float) -> None:
+    def send_all_observations(self, has_come_online: bool, now_s: float) -> None:
         """Tell the other gateways, which answer with newer observations, and once online coordinators too."""
         recipients = self._list_all_members() if has_come_online else self._channel.list_peers()
         if (observations := self._take_observations(-1, now_s)) or has_come_online:
-            self._send_report(recipients, AttachmentReport(observations, has_come_online), now_s)
+            self._send_batch(recipients, AttachmentBatch(observations, has_come_online), now_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self.timer_s:
             self.timer_s = math.inf
-            if observations := self._take_observations(_REPORT_MASK, now_s):
+            if observations := self._take_observations(_OBSERVATION_DUE_MASK, now_s):
                 recipients = self._list_all_members()
-                self._report_allowed_s = now_s + len(recipients) * _REPORT_INTERVAL_PER_RECIPIENT_S
-                self._send_report(recipients, AttachmentReport(observations), now_s)
+                self._batch_allowed_s = now_s + len(recipients) * _BATCH_INTERVAL_PER_RECIPIENT_S
+                self._send_batch(recipients, AttachmentBatch(observations), now_s)
 
-    def receive_report(
-        self, peer: int, report: AttachmentReport, is_online: bool, now_s: float
-    ) -> list[Packet]:
+    def receive_batch(self, peer: int, batch: AttachmentBatch, is_online: bool, now_s: float) -> list[Packet]:
         """Concede the handhelds that `peer` has heard later, and answer with the observations of the others.
 
         An empty answer tells `peer` that the two gateways are adjacent. Routes stay unless `is_online`,
@@ -163,38 +163,36 @@ class Attachments:
         shares_handheld = False
         newer_observations = []
         packets = []
-        for observation in report.observations:
+        for observation in batch.observations:
             handheld, entry = observation.handheld, self.get_entry(observation.handheld)
             shares_handheld |= entry is not None
-            if entry and entry.is_attached and is_online and self._has_other_relay(handheld, report):
-                self._cache.set_time(Fact.OBSERVATION, handheld, now_s)
+            if entry and entry.is_attached and is_online and self._has_other_relay(handheld, batch):
+                self._cache.set_time(HandheldAttribute.OBSERVATION, handheld, now_s)
             if entry is None:
                 if (
                     is_online
                     and observation.is_recent
                     and self._channel.roster.get_role(handheld) is Role.HANDHELD
                 ):
-                    self._cache.remove_fact(Fact.SERVING_GATEWAY, handheld)
+                    self._cache.remove_attribute(HandheldAttribute.SERVING_GATEWAY, handheld)
                     packets += self.radio.remove_route(handheld, now_s)  # A route can outlast the lease.
             elif entry.is_attached and not self._is_superseded(entry, peer, observation, now_s):
                 newer_observations.append(Observation(handheld, self._get_age_s(handheld, entry, now_s)))
-            elif entry.is_attached or observation.is_recent or report.lease_ticks:
+            elif entry.is_attached or observation.is_recent or batch.lease_ticks:
                 if entry.is_attached and entry.has_outsider_contact:
                     self._send_outsider_contact([peer], handheld, now_s)
-                entry.lifetime_ticks = max(
-                    entry.lifetime_ticks, min(report.lease_ticks, LOCAL_LIFETIME_TICKS)
-                )
+                entry.lifetime_ticks = max(entry.lifetime_ticks, min(batch.lease_ticks, LOCAL_LIFETIME_TICKS))
                 self.record_server(handheld, entry, peer, now_s)
                 if is_online:
                     packets += self.radio.remove_route(handheld, now_s)
-        if shares_handheld or report == AttachmentReport():
+        if shares_handheld or batch == AttachmentBatch():
             self._channel.add_adjacent_gateway(peer)
-        if newer_observations or (report.has_come_online if was_adjacent else shares_handheld):
-            self._send_report([peer], AttachmentReport(newer_observations), now_s)
+        if newer_observations or (batch.has_come_online if was_adjacent else shares_handheld):
+            self._send_batch([peer], AttachmentBatch(newer_observations), now_s)
         return packets
 
-    def _has_other_relay(self, handheld: int, report: AttachmentReport) -> bool:
-        relay = report.listing_relay
+    def _has_other_relay(self, handheld: int, batch: AttachmentBatch) -> bool:
+        relay = batch.listing_relay
         return relay != 0 and self.radio.get_working_relay(handheld) not in (0, relay)
 
     def _is_superseded(self, entry: LocalEntry, peer: int, observation: Observation, now_s: float) -> bool:
@@ -205,18 +203,18 @@ class Attachments:
         """Fall back on the lease. It stopped while the gateway was off, so a restored one is oldest."""
         age_ticks = LOCAL_LIFETIME_TICKS * (1 if entry.is_heard else 2) - entry.lifetime_ticks
         return self._cache.get_age_s(
-            Fact.OBSERVATION, handheld, now_s, RECENT_OBSERVATION_S + age_ticks * TICK_S
+            HandheldAttribute.OBSERVATION, handheld, now_s, RECENT_OBSERVATION_S + age_ticks * TICK_S
         )
 
-    def _schedule_report(self, entry: LocalEntry, now_s: float) -> None:
-        entry.is_report_due = True
-        self.timer_s = max(now_s, self._report_allowed_s)
+    def _schedule_observation(self, entry: LocalEntry, now_s: float) -> None:
+        entry.is_observation_due = True
+        self.timer_s = max(now_s, self._batch_allowed_s)
 
     def _take_observations(self, mask: int, now_s: float) -> list[Observation]:
         observations = []
         for handheld, entry in self._iterate_handhelds(mask):
-            if entry.is_report_due:
-                entry.is_report_due = False
+            if entry.is_observation_due:
+                entry.is_observation_due = False
                 self._update_entry(handheld, entry, now_s)
             if entry.is_attached:
                 observations.append(Observation(handheld, self._get_age_s(handheld, entry, now_s)))
@@ -234,11 +232,13 @@ class Attachments:
         address = self._channel.roster.read_record(handheld).address
         self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
 
-    def _send_report(self, recipients: list[int], report: AttachmentReport, now_s: float) -> None:
-        for content in report.encode_messages():
+    def _send_batch(self, recipients: list[int], batch: AttachmentBatch, now_s: float) -> None:
+        for content in batch.encode_messages():
             self._channel.send_to_members(recipients, MessageType.OBSERVATIONS, content, now_s)
 
     def _send_outsider_contact(self, peers: list[int], handheld: int, now_s: float) -> None:
-        age_s = min(self._cache.get_age_s(Fact.OUTSIDER_CONTACT, handheld, now_s, 0), _CONTACT_LIFETIME_S)
+        age_s = min(
+            self._cache.get_age_s(HandheldAttribute.OUTSIDER_CONTACT, handheld, now_s, 0), _CONTACT_LIFETIME_S
+        )
         content = handheld.to_bytes(2) + int(age_s).to_bytes(2)
         self._channel.send_to_members(peers, MessageType.OUTSIDER_CONTACT, content, now_s)

@@ -16,7 +16,7 @@ _RADIO_PACKET_HEADER = struct.Struct(">BHH?")  # kind, source, destination, is_e
 RADIO_PACKET_BYTES_MAX = _RADIO_PACKET_HEADER.size + PAYLOAD_BYTES_MAX
 _DELIVERY_HEADER = struct.Struct(">HIBB")  # The fields of `Delivery` before its packet.
 _DELIVERY_RESULT = struct.Struct(">IHBB")
-_REPORT_HEADER = struct.Struct(">?BH")  # The fields of `AttachmentReport` after its observations.
+_BATCH_HEADER = struct.Struct(">?BH")  # The fields of `AttachmentBatch` after its observations.
 _OBSERVATION = struct.Struct(">Hf")
 _OBSERVATIONS_PER_MESSAGE = 64  # Keeps a message within the backbone's MTU.
 
@@ -67,7 +67,7 @@ class Observation(NamedTuple):
         return self.age_s < RECENT_OBSERVATION_S
 
 
-class AttachmentReport(NamedTuple):
+class AttachmentBatch(NamedTuple):
     observations: Sequence[Observation] = ()
     has_come_online: bool = False
     lease_ticks: int = 0  # For the owner of the hub path, whose entry must last as long as the sender's.
@@ -84,15 +84,15 @@ class AttachmentReport(NamedTuple):
     def encode_messages(self) -> list[bytes]:
         records = [_OBSERVATION.pack(*observation) for observation in self.observations] or [b""]
         return [
-            _REPORT_HEADER.pack(*self[1:]) + b"".join(records[start : start + _OBSERVATIONS_PER_MESSAGE])
+            _BATCH_HEADER.pack(*self[1:]) + b"".join(records[start : start + _OBSERVATIONS_PER_MESSAGE])
             for start in range(0, len(records), _OBSERVATIONS_PER_MESSAGE)
         ]
 
 
-def parse_report(content: bytes) -> AttachmentReport:
+def parse_attachment_batch(content: bytes) -> AttachmentBatch:
     """May raise `struct.error`, as `parse_delivery` does."""
-    observations = tuple(map(Observation._make, _OBSERVATION.iter_unpack(content[_REPORT_HEADER.size :])))
-    return AttachmentReport(observations, *_REPORT_HEADER.unpack_from(content))
+    observations = tuple(map(Observation._make, _OBSERVATION.iter_unpack(content[_BATCH_HEADER.size :])))
+    return AttachmentBatch(observations, *_BATCH_HEADER.unpack_from(content))
 
 
 def parse_result(content: bytes) -> DeliveryResult:

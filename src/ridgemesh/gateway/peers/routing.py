@@ -13,10 +13,16 @@ from ridgemesh.gateway.peers.attachments import Attachments
 from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.dispatch import Dispatcher, PendingDelivery
 from ridgemesh.gateway.peers.hold_queue import HoldQueue
-from ridgemesh.gateway.peers.messages import MEMBER_KINDS, Delivery, DeliveryFlag, DeliveryResult, Result
+from ridgemesh.gateway.peers.messages import (
+    MEMBER_KINDS,
+    Delivery,
+    DeliveryFlag,
+    DeliveryResult,
+    Result,
+)
 from ridgemesh.gateway.whitelist.entries import LocalEntry
 from ridgemesh.gateway.whitelist.filter import Verdict
-from ridgemesh.gateway.whitelist.handheld_cache import Fact, HandheldCache
+from ridgemesh.gateway.whitelist.handheld_cache import HandheldAttribute, HandheldCache
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 ACCEPTED_ID_COUNT = 16  # The copies of a delivery arrive within 2 s, in which the radio sends 4 packets.
@@ -58,14 +64,14 @@ class DeliveryRouter:
             self.set_serving_gateway(pending.packet.destination, 0)
 
     def get_serving_gateway(self, handheld: int) -> int:
-        gateway = self._cache.get_value(Fact.SERVING_GATEWAY, handheld)
+        gateway = self._cache.get_value(HandheldAttribute.SERVING_GATEWAY, handheld)
         if gateway is None and (entry := self._attachments.get_entry(handheld)) and not entry.is_attached:
             return entry.peer
         return gateway or 0
 
     def set_serving_gateway(self, handheld: int, gateway: int) -> None:
         if gateway != self._channel.own_short_address:
-            self._cache.set_value(Fact.SERVING_GATEWAY, handheld, gateway)
+            self._cache.set_value(HandheldAttribute.SERVING_GATEWAY, handheld, gateway)
 
     def send_to_handheld(self, packet: Packet, now_s: float) -> Verdict:
         """Queue an outsider's packet or a refusal on the radio, or send it to the serving gateway."""

@@ -101,7 +101,7 @@ class LocalEntry(_BitFields):
     has_outsider_contact: bool = False
     # The remaining fields are volatile.
     is_heard: bool = False  # Since this boot.
-    is_report_due: bool = False
+    is_observation_due: bool = False
     needs_path: bool = False  # It has requested an outsider's path since its own was last confirmed.
     has_reverse_path: bool = False  # The hub sent the latest outsider's packet for it to this connection.
     is_path_requested: bool = False

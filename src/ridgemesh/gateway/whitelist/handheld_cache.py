@@ -1,4 +1,4 @@
-"""Volatile facts about handhelds, kept in the rows of the remote table that no address uses."""
+"""Volatile attributes about handhelds, kept in the rows of the remote table that no address uses."""
 
 from enum import IntEnum
 
@@ -7,14 +7,14 @@ from ridgemesh.gateway.whitelist.hash_table import HashTable
 
 _VALUE_BYTES = 3  # A table row then holds exactly three records.
 _VALUE_RANGE = 1 << 8 * _VALUE_BYTES
-# An observation and a serving gateway for each of 600 handhelds, and 300 other facts.
+# An observation and a serving gateway for each of 600 handhelds, and 300 other attributes.
 _RECORD_COUNT_MAX = 1500
-FACT_BYTES_MAX = _RECORD_COUNT_MAX * (KEY_BYTES + _VALUE_BYTES)
+ATTRIBUTE_BYTES_MAX = _RECORD_COUNT_MAX * (KEY_BYTES + _VALUE_BYTES)
 _TICKS_PER_S = 8  # Times wrap after 24 days.
 _SHORT_ADDRESS_BITS = 13
 
 
-class Fact(IntEnum):
+class HandheldAttribute(IntEnum):
     SERVING_GATEWAY = 1  # The other gateway that last had the handheld. All others are times.
     OBSERVATION = 2
     UNANSWERED_MESSAGE = 3  # The first one that was transmitted since the observation.
@@ -23,34 +23,34 @@ class Fact(IntEnum):
 
 
 class HandheldCache:
-    """A new whitelist entry overwrites the oldest facts, so every reader has a default for a missing one."""
+    """A new whitelist entry overwrites the oldest attributes, so every reader has a default."""
 
     def __init__(self, table: HashTable) -> None:
-        offset_min = len(table.rows) - FACT_BYTES_MAX
+        offset_min = len(table.rows) - ATTRIBUTE_BYTES_MAX
         self._records = RecordCache(table.rows, _VALUE_BYTES, lambda: max(offset_min, table.end_offset))
 
-    def get_value(self, fact: Fact, handheld: int) -> int | None:
-        value = self._records.get_value(_create_key(fact, handheld))
+    def get_value(self, attribute: HandheldAttribute, handheld: int) -> int | None:
+        value = self._records.get_value(_create_key(attribute, handheld))
         return None if value is None else int.from_bytes(value)
 
-    def set_value(self, fact: Fact, handheld: int, value: int) -> None:
-        self._records.set_value(_create_key(fact, handheld), value.to_bytes(_VALUE_BYTES))
+    def set_value(self, attribute: HandheldAttribute, handheld: int, value: int) -> None:
+        self._records.set_value(_create_key(attribute, handheld), value.to_bytes(_VALUE_BYTES))
 
-    def remove_fact(self, fact: Fact, handheld: int) -> None:
-        self._records.remove_key(_create_key(fact, handheld))
+    def remove_attribute(self, attribute: HandheldAttribute, handheld: int) -> None:
+        self._records.remove_key(_create_key(attribute, handheld))
 
-    def get_age_s(self, fact: Fact, handheld: int, now_s: float, default_s: float) -> float:
-        ticks = self.get_value(fact, handheld)
+    def get_age_s(self, attribute: HandheldAttribute, handheld: int, now_s: float, default_s: float) -> float:
+        ticks = self.get_value(attribute, handheld)
         return (
             default_s if ticks is None else (_convert_to_ticks(now_s) - ticks) % _VALUE_RANGE / _TICKS_PER_S
         )
 
-    def set_time(self, fact: Fact, handheld: int, time_s: float) -> None:
-        self.set_value(fact, handheld, _convert_to_ticks(time_s))
+    def set_time(self, attribute: HandheldAttribute, handheld: int, time_s: float) -> None:
+        self.set_value(attribute, handheld, _convert_to_ticks(time_s))
 
 
-def _create_key(fact: Fact, handheld: int) -> int:
-    return fact << _SHORT_ADDRESS_BITS | handheld % (1 << _SHORT_ADDRESS_BITS)
+def _create_key(attribute: HandheldAttribute, handheld: int) -> int:
+    return attribute << _SHORT_ADDRESS_BITS | handheld % (1 << _SHORT_ADDRESS_BITS)
 
 
 def _convert_to_ticks(time_s: float) -> int:

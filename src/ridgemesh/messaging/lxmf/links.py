@@ -4,7 +4,15 @@ import math
 from collections import deque
 from contextlib import suppress
 
-from ridgemesh.backbone.link import Link, LinkData, LinkEvent, LinkSignal, LinkState, accept_link, open_link
+from ridgemesh.backbone.link import (
+    Link,
+    LinkEvent,
+    LinkPlaintext,
+    LinkSignal,
+    LinkState,
+    accept_link,
+    open_link,
+)
 from ridgemesh.backbone.packet import BackbonePacket, Context, PacketType, compute_link_id
 from ridgemesh.core import payloads
 from ridgemesh.core.errors import MalformedPacketError
@@ -69,7 +77,7 @@ class LinkTable:
         if link is None:
             return None
         event = link.receive_packet(create_link_packet(payload, link.link_id, 0), now_s)
-        if isinstance(event, LinkData) and link.peer_public_key is None:
+        if isinstance(event, LinkPlaintext) and link.peer_public_key is None:
             self._delivery_prefixes.add(payload.link_prefix)
         if event is LinkSignal.CLOSED and self._context.profile.is_radio:
             # The gateway cannot authenticate the peer's close, so an empty one releases its entry.

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from ridgemesh.backbone.announce import Announce
-from ridgemesh.backbone.link import Link, LinkData, LinkSignal, LinkState
+from ridgemesh.backbone.link import Link, LinkPlaintext, LinkSignal, LinkState
 from ridgemesh.backbone.lxmf import LxmfMessage, parse_message
 from ridgemesh.backbone.packet import HASH_BYTES, BackbonePacket, Context, PacketType
 from ridgemesh.core import payloads
@@ -154,7 +154,7 @@ class LxmfEndpoint:
 
     def _receive_link_payload(self, payload: payloads.LinkData | payloads.LinkProof, now_s: float) -> None:
         match self._links.receive_payload(payload, now_s):
-            case link, LinkData(plaintext, packet_hash):
+            case link, LinkPlaintext(plaintext, packet_hash):
                 self._receive_message(
                     _Reception(parse_message(plaintext), packet_hash, now_s, link=link), now_s
                 )

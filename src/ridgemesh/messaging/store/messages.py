@@ -412,8 +412,8 @@ class MessageStore:
         except (sqlite3.IntegrityError, OverflowError) as error:
             raise ConstraintError(f"message database failed: {error}") from error
         except sqlite3.Error as error:
-            remedy = "; restart the node to recover it" if is_corruption(error) else ""
-            raise StorageError(f"message database failed: {error}{remedy}") from error
+            error_hint = "; restart the node to recover it" if is_corruption(error) else ""
+            raise StorageError(f"message database failed: {error}{error_hint}") from error
 
 
 def format_placeholders(values: Sized) -> str:

@@ -8,7 +8,7 @@ from ridgemesh.messaging.store.messages import MessageStore
 _COPIES = "WHERE notice_kind = ? AND notice_id = ? ORDER BY +row_id"
 
 
-class Delivery(NamedTuple):
+class NoticeCopy(NamedTuple):
     """The fields in which the outbox entries of one notice differ."""
 
     recipient: bytes
@@ -18,7 +18,7 @@ class Delivery(NamedTuple):
     signer: bytes | None
 
 
-def list_deliveries(store: MessageStore, notice: Notice) -> list[Delivery]:
+def list_deliveries(store: MessageStore, notice: Notice) -> list[NoticeCopy]:
     """Return one outbox entry per recipient: a proven one, else a pending one, else the newest."""
     rows = store.execute_statement(
         "SELECT recipient, message_id, status, proven_at_s, signer FROM outbox"
@@ -26,7 +26,7 @@ def list_deliveries(store: MessageStore, notice: Notice) -> list[Delivery]:
         notice.kind,
         notice.notice_id,
     )
-    return list({row[0]: Delivery(*row) for row in rows}.values())
+    return list({row[0]: NoticeCopy(*row) for row in rows}.values())
 
 
 def list_sent_copies(store: MessageStore, kind: NoticeKind, notice_id: bytes) -> list[OutboxMessage]:

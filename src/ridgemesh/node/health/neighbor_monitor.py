@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.node.health.report import LinkReport
+from ridgemesh.node.health.report import LinkMargin
 from ridgemesh.node.health.table import RELAY_SILENCE_TIMEOUT_S
 
 OBSERVATION_INTERVAL_S = 15.0  # Between two calls of `observe_neighbors`.
@@ -86,7 +86,7 @@ class NeighborMonitor:
         entries = list(self._read_entries())
         self._write_entries([entry._replace(is_reported_lost=entry.is_lost) for entry in entries])
         return b"".join(
-            LinkReport(entry.address, round(now_s - entry.heard_at_s), is_lost=entry.is_lost).encode()
+            LinkMargin(entry.address, round(now_s - entry.heard_at_s), is_lost=entry.is_lost).encode()
             for entry in entries
             if entry.is_lost or entry.is_reported_lost
         )

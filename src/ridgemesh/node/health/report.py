@@ -45,7 +45,7 @@ class HealthReport(NamedTuple):
         }
 
 
-class LinkReport(NamedTuple):
+class LinkMargin(NamedTuple):
     address: int
     silent_s: int
     margin_db: int = NO_MARGIN
@@ -68,7 +68,7 @@ def _encode_battery(modem: ModemPort) -> int:
 def encode_links(neighbors: Iterable[dict[str, Any]]) -> bytes:
     """`neighbors` are as in the radio status. The margin of one that has long been silent is omitted."""
     return b"".join(
-        LinkReport(
+        LinkMargin(
             neighbor["short_address"],
             neighbor["silent_s"],
             _encode_margin(neighbor["margin_db"] if neighbor["silent_s"] < _LINK_SILENCE_MAX_S else None),
@@ -77,12 +77,12 @@ def encode_links(neighbors: Iterable[dict[str, Any]]) -> bytes:
     )
 
 
-def parse_report(data: bytes) -> tuple[HealthReport, list[LinkReport]]:
+def parse_report(data: bytes) -> tuple[HealthReport, list[LinkMargin]]:
     try:
         report, links = HealthReport._make(REPORT.unpack_from(data)), _LINK.iter_unpack(data[REPORT.size :])
     except struct.error as error:
         raise MalformedPacketError(f"health report cannot have {len(data)} bytes") from error
-    return report, [LinkReport(field % _FLAG, silent_s, db, field >= _FLAG) for field, silent_s, db in links]
+    return report, [LinkMargin(field % _FLAG, silent_s, db, field >= _FLAG) for field, silent_s, db in links]
 
 
 def split_requester(payload: bytes) -> tuple[int, bytes]:

@@ -43,4 +43,4 @@ class AddressProbe:
                 self._other_instance_id, self._other_first_seen_s = instance_id, now_s
         # After a restart, a stalled connection can deliver the previous instance's probes, but only at once.
         elif now_s > self._other_first_seen_s + _INTERVAL_S / 2:
-            self._alerts.report_duplicate(now_s)
+            self._alerts.record_duplicate_device(now_s)

@@ -1,10 +1,10 @@
-"""Reports of a forked roster or a duplicated device, in a fixed table that the distributors replicate.
+"""Alerts about a forked roster or a duplicated device, in a fixed table that the distributors replicate.
 
 Two handhelds with one key need not hear each other. They are found in three steps, without a wall clock:
 
-1. A gateway reports the RESTART of a handheld that has run before, and names the announce of that boot.
-2. A running handheld with that address that did not sign the announce reports its INSTANCE id.
-3. An instance with another id that had already booted at that time reports a DUPLICATE_DEVICE.
+1. A gateway records the RESTART of a handheld that has run before, and names the announce of that boot.
+2. A running handheld with that address that did not sign the announce records its INSTANCE id.
+3. An instance with another id that had already booted at that time records a DUPLICATE_DEVICE.
 
 An ordinary restart ends at step 1. No step adds a byte to a message.
 """
@@ -22,17 +22,17 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.membership import Membership
 
-REPORT_COUNT_MAX = 10  # They fit one frame of the smallest MTU.
+ENTRY_COUNT_MAX = 10  # They fit one frame of the smallest MTU.
 RESTART_COUNT_MAX = 6
 
-_WIRE_REPORT = struct.Struct(">BHHH")  # kind, subject, value, age
-_STORED_REPORT = struct.Struct(">BHHdB?")  # An `AlertReport`.
+_WIRE_ENTRY = struct.Struct(">BHHH")  # kind, subject, value, age
+_STORED_ENTRY = struct.Struct(">BHHdB?")  # An `AlertEntry`.
 _VALUE_RANGE = 1 << 16
 _OWN_ANNOUNCE_COUNT_MAX = 8
 _RENEWAL_AGE_S = 1500
 
 
-class ReportKind(IntEnum):
+class AlertEntryKind(IntEnum):
     """A full table keeps the lower kinds."""
 
     FORKED_ROSTER = 0  # The subject detected it. The value is the subject's roster number.
@@ -48,20 +48,20 @@ class _Policy(NamedTuple):
 
 
 _POLICIES: dict[int, _Policy] = {
-    ReportKind.FORKED_ROSTER: _Policy(
+    AlertEntryKind.FORKED_ROSTER: _Policy(
         3600,
         4,
         "{call_sign} found two conflicting rosters in the district, so a revoked device may still be "
         "accepted. Run `ridgemesh district merge` at the authority, and publish the result.",
     ),
-    ReportKind.DUPLICATE_DEVICE: _Policy(
+    AlertEntryKind.DUPLICATE_DEVICE: _Policy(
         6 * 3600,
         4,
         "Two devices have run as {call_sign} at once, so a delivered message may have reached the wrong "
         "one. Revoke {call_sign}, and add each device as a member of its own.",
     ),
-    ReportKind.INSTANCE: _Policy(600, 4),
-    ReportKind.RESTART: _Policy(600, 2),
+    AlertEntryKind.INSTANCE: _Policy(600, 4),
+    AlertEntryKind.RESTART: _Policy(600, 2),
 }
 _ABANDONED_TEXT = (
     "This device was added in a roster that the authority has abandoned. Stop it, and run "
@@ -69,7 +69,7 @@ _ABANDONED_TEXT = (
 )
 
 
-class AlertReport(NamedTuple):
+class AlertEntry(NamedTuple):
     kind: int
     subject: int  # A short address.
     value: int
@@ -80,7 +80,7 @@ class AlertReport(NamedTuple):
     @property
     def key(self) -> tuple[int, ...]:
         """Many nodes detect the same fork, and share one entry."""
-        return self[:1] if self.kind == ReportKind.FORKED_ROSTER else self[:3]
+        return self[:1] if self.kind == AlertEntryKind.FORKED_ROSTER else self[:3]
 
     @property
     def expiry_s(self) -> float:
@@ -93,18 +93,18 @@ class Alert(TypedDict):
     text: str
 
 
-def _encode_reports(reports: Iterable[AlertReport], now_s: float) -> bytes:
+def _encode_entries(entries: Iterable[AlertEntry], now_s: float) -> bytes:
     return b"".join(
-        _WIRE_REPORT.pack(*report[:3], math.ceil(now_s - report.created_s))
-        for report in reports
-        if now_s < report.expiry_s
+        _WIRE_ENTRY.pack(*entry[:3], math.ceil(now_s - entry.created_s))
+        for entry in entries
+        if now_s < entry.expiry_s
     )
 
 
 class AlertTable:
-    """Calls `handle_change(now_s)` after it has added or removed a report."""
+    """Calls `handle_change(now_s)` after it has added or removed an entry."""
 
-    STATE_BYTES = REPORT_COUNT_MAX * _STORED_REPORT.size
+    STATE_BYTES = ENTRY_COUNT_MAX * _STORED_ENTRY.size
 
     def __init__(
         self,
@@ -115,14 +115,14 @@ class AlertTable:
         now_s: float,
     ) -> None:
         self._handle_change = handle_change
-        self.expiry_s = math.inf  # When `remove_obsolete_reports` is next due.
+        self.expiry_s = math.inf  # When `remove_obsolete_entries` is next due.
         self.is_abandoned = False
         self._membership = membership
         self._is_handheld = membership.roster.get_role(membership.short_address) is Role.HANDHELD
         self._random = random
         self._booted_s = now_s
         self._buffer = arena.allocate_buffer("membership_alerts", self.STATE_BYTES)
-        self._report_count = 0
+        self._entry_count = 0
         self._own_announces: deque[int] = deque(maxlen=_OWN_ANNOUNCE_COUNT_MAX)
 
     @cached_property
@@ -133,56 +133,56 @@ class AlertTable:
     def record_own_announce(self, emission_time_s: int) -> None:
         self._own_announces.append(emission_time_s % _VALUE_RANGE)
 
-    def report_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None:
-        self._add_report(
-            AlertReport(ReportKind.RESTART, handheld, emission_time_s % _VALUE_RANGE, now_s), now_s
+    def record_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None:
+        self._add_entry(
+            AlertEntry(AlertEntryKind.RESTART, handheld, emission_time_s % _VALUE_RANGE, now_s), now_s
         )
 
-    def report_fork(self, now_s: float) -> None:
-        self._add_own_report(ReportKind.FORKED_ROSTER, self._membership.roster.number, now_s)
+    def record_fork(self, now_s: float) -> None:
+        self._add_own_entry(AlertEntryKind.FORKED_ROSTER, self._membership.roster.number, now_s)
 
-    def report_duplicate(self, now_s: float) -> None:
-        self._add_own_report(ReportKind.DUPLICATE_DEVICE, 0, now_s)
+    def record_duplicate_device(self, now_s: float) -> None:
+        self._add_own_entry(AlertEntryKind.DUPLICATE_DEVICE, 0, now_s)
 
-    def report_abandonment(self, now_s: float) -> None:
+    def record_abandonment(self, now_s: float) -> None:
         """Raise an alert that stays local, because this node's short address means nothing to others."""
         self.is_abandoned = True
         self._handle_change(now_s)
 
-    def receive_reports(self, data: bytes, delay_max_s: float, now_s: float, *, is_from_radio: bool) -> None:
+    def receive_entries(self, data: bytes, delay_max_s: float, now_s: float, *, is_from_radio: bool) -> None:
         """Merge the authenticated `data`, which a peer encoded at most `delay_max_s` ago."""
-        if len(data) % _WIRE_REPORT.size:
+        if len(data) % _WIRE_ENTRY.size:
             return
-        for kind, subject, value, age_s in _WIRE_REPORT.iter_unpack(data):
+        for kind, subject, value, age_s in _WIRE_ENTRY.iter_unpack(data):
             if kind not in _POLICIES:
                 continue
-            report = AlertReport(
+            entry = AlertEntry(
                 kind, subject, value, now_s - age_s - delay_max_s, is_backbone_due=is_from_radio
             )
             if _POLICIES[kind].alert_text or not self._is_handheld:
-                self._add_report(report, now_s, is_sent_by_radio=not self._is_handheld)
+                self._add_entry(entry, now_s, is_sent_by_radio=not self._is_handheld)
             elif subject == self._membership.short_address:
-                self._check_own_instance(report, now_s)
+                self._check_own_instance(entry, now_s)
 
-    def has_radio_reports(self) -> bool:
-        return any(report.radio_send_count for report in self._read_reports())
+    def has_radio_entries(self) -> bool:
+        return any(entry.radio_send_count for entry in self._read_entries())
 
-    def take_radio_reports(self, now_s: float) -> bytes:
-        reports = self._read_reports()
-        self._store_reports([r._replace(radio_send_count=max(r.radio_send_count - 1, 0)) for r in reports])
-        return _encode_reports((report for report in reports if report.radio_send_count), now_s)
+    def take_radio_entries(self, now_s: float) -> bytes:
+        entries = self._read_entries()
+        self._store_entries([r._replace(radio_send_count=max(r.radio_send_count - 1, 0)) for r in entries])
+        return _encode_entries((entry for entry in entries if entry.radio_send_count), now_s)
 
-    def take_backbone_reports(self, now_s: float) -> bytes:
-        reports = self._read_reports()
-        self._store_reports([report._replace(is_backbone_due=False) for report in reports])
-        return _encode_reports((report for report in reports if report.is_backbone_due), now_s)
+    def take_backbone_entries(self, now_s: float) -> bytes:
+        entries = self._read_entries()
+        self._store_entries([entry._replace(is_backbone_due=False) for entry in entries])
+        return _encode_entries((entry for entry in entries if entry.is_backbone_due), now_s)
 
     def encode_alerts(self, now_s: float) -> bytes:
-        return _encode_reports(self._read_alerts(), now_s)
+        return _encode_entries(self._read_alerts(), now_s)
 
     def is_duplicated(self) -> bool:
-        key = ReportKind.DUPLICATE_DEVICE, self._membership.short_address
-        return any(report[:2] == key for report in self._read_reports())
+        key = AlertEntryKind.DUPLICATE_DEVICE, self._membership.short_address
+        return any(entry[:2] == key for entry in self._read_entries())
 
     def list_alerts(self) -> list[Alert]:
         alerts = []
@@ -190,60 +190,60 @@ class AlertTable:
             alerts.append(
                 Alert(kind="abandoned_roster", call_sign=self._membership.call_sign, text=_ABANDONED_TEXT)
             )
-        for report in self._read_alerts():
-            call_sign = self._membership.roster.get_call_sign(report.subject)
-            text = _POLICIES[report.kind].alert_text.format(call_sign=call_sign or "A device")
-            alerts.append(Alert(kind=ReportKind(report.kind).name.lower(), call_sign=call_sign, text=text))
+        for entry in self._read_alerts():
+            call_sign = self._membership.roster.get_call_sign(entry.subject)
+            text = _POLICIES[entry.kind].alert_text.format(call_sign=call_sign or "A device")
+            alerts.append(Alert(kind=AlertEntryKind(entry.kind).name.lower(), call_sign=call_sign, text=text))
         return alerts
 
-    def remove_obsolete_reports(self, now_s: float) -> None:
-        reports = [report for report in self._read_reports() if self._is_current(report, now_s)]
-        if len(reports) < self._report_count:
-            self._store_reports(reports)
+    def remove_obsolete_entries(self, now_s: float) -> None:
+        entries = [entry for entry in self._read_entries() if self._is_current(entry, now_s)]
+        if len(entries) < self._entry_count:
+            self._store_entries(entries)
             self._handle_change(now_s)
 
-    def _check_own_instance(self, report: AlertReport, now_s: float) -> None:
-        if report.kind == ReportKind.RESTART:
-            if report.value not in self._own_announces:
-                self._add_own_report(ReportKind.INSTANCE, self.instance_id, now_s)
-        elif report.value != self.instance_id and report.created_s > self._booted_s:
-            self.report_duplicate(now_s)
+    def _check_own_instance(self, entry: AlertEntry, now_s: float) -> None:
+        if entry.kind == AlertEntryKind.RESTART:
+            if entry.value not in self._own_announces:
+                self._add_own_entry(AlertEntryKind.INSTANCE, self.instance_id, now_s)
+        elif entry.value != self.instance_id and entry.created_s > self._booted_s:
+            self.record_duplicate_device(now_s)
 
-    def _is_current(self, report: AlertReport, now_s: float) -> bool:
-        """A merge ends the report of a fork, and a revocation ends those about the revoked device."""
+    def _is_current(self, entry: AlertEntry, now_s: float) -> bool:
+        """A merge ends the entry about a fork, and a revocation ends those about the revoked device."""
         roster = self._membership.roster
-        if report.kind == ReportKind.FORKED_ROSTER:
-            return now_s < report.expiry_s and report.value >= roster.get_last_merge_number()
-        return now_s < report.expiry_s and roster.get_role(report.subject) is not None
+        if entry.kind == AlertEntryKind.FORKED_ROSTER:
+            return now_s < entry.expiry_s and entry.value >= roster.get_last_merge_number()
+        return now_s < entry.expiry_s and roster.get_role(entry.subject) is not None
 
-    def _add_own_report(self, kind: ReportKind, value: int, now_s: float) -> None:
-        self._add_report(AlertReport(kind, self._membership.short_address, value, now_s), now_s)
+    def _add_own_entry(self, kind: AlertEntryKind, value: int, now_s: float) -> None:
+        self._add_entry(AlertEntry(kind, self._membership.short_address, value, now_s), now_s)
 
-    def _add_report(self, report: AlertReport, now_s: float, is_sent_by_radio: bool = True) -> None:
-        if not self._is_current(report, now_s):
+    def _add_entry(self, entry: AlertEntry, now_s: float, is_sent_by_radio: bool = True) -> None:
+        if not self._is_current(entry, now_s):
             return
-        reports = {stored.key: stored for stored in self._read_reports()}
-        if stored := reports.get(report.key):
-            if report.value <= stored.value and report.created_s < stored.created_s + _RENEWAL_AGE_S:
+        entries = {stored.key: stored for stored in self._read_entries()}
+        if stored := entries.get(entry.key):
+            if entry.value <= stored.value and entry.created_s < stored.created_s + _RENEWAL_AGE_S:
                 return
-        elif report.kind == ReportKind.RESTART and (
-            sum(other.kind == report.kind for other in reports.values()) >= RESTART_COUNT_MAX
+        elif entry.kind == AlertEntryKind.RESTART and (
+            sum(other.kind == entry.kind for other in entries.values()) >= RESTART_COUNT_MAX
         ):
             return
-        send_count = _POLICIES[report.kind].radio_send_count if is_sent_by_radio else 0
-        reports[report.key] = report._replace(radio_send_count=send_count)
-        self._store_reports(sorted(reports.values(), key=lambda other: other.kind)[:REPORT_COUNT_MAX])
+        send_count = _POLICIES[entry.kind].radio_send_count if is_sent_by_radio else 0
+        entries[entry.key] = entry._replace(radio_send_count=send_count)
+        self._store_entries(sorted(entries.values(), key=lambda other: other.kind)[:ENTRY_COUNT_MAX])
         self._handle_change(now_s)
 
-    def _read_alerts(self) -> list[AlertReport]:
-        return [report for report in self._read_reports() if _POLICIES[report.kind].alert_text]
+    def _read_alerts(self) -> list[AlertEntry]:
+        return [entry for entry in self._read_entries() if _POLICIES[entry.kind].alert_text]
 
-    def _read_reports(self) -> list[AlertReport]:
-        data = self._buffer[: self._report_count * _STORED_REPORT.size]
-        return list(map(AlertReport._make, _STORED_REPORT.iter_unpack(data)))
+    def _read_entries(self) -> list[AlertEntry]:
+        data = self._buffer[: self._entry_count * _STORED_ENTRY.size]
+        return list(map(AlertEntry._make, _STORED_ENTRY.iter_unpack(data)))
 
-    def _store_reports(self, reports: list[AlertReport]) -> None:
-        for index, report in enumerate(reports):
-            _STORED_REPORT.pack_into(self._buffer, index * _STORED_REPORT.size, *report)
-        self._report_count = len(reports)
-        self.expiry_s = min((report.expiry_s for report in reports), default=math.inf)
+    def _store_entries(self, entries: list[AlertEntry]) -> None:
+        for index, entry in enumerate(entries):
+            _STORED_ENTRY.pack_into(self._buffer, index * _STORED_ENTRY.size, *entry)
+        self._entry_count = len(entries)
+        self.expiry_s = min((entry.expiry_s for entry in entries), default=math.inf)

@@ -25,7 +25,7 @@ from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.crypto.roster_changes import UPDATE_BYTES_MAX, encode_revocation, get_update
 from ridgemesh.crypto.roster_format import ChangeType
 from ridgemesh.node.updates.address_probe import AddressProbe
-from ridgemesh.node.updates.messages import MessageType, UpdateMessage, parse_message
+from ridgemesh.node.updates.messages import UpdateMessage, UpdateType, parse_message
 from ridgemesh.node.updates.updater import MembershipUpdater
 
 _POLL_INTERVAL_S = 60.0
@@ -60,7 +60,7 @@ class BackboneDistributor:
             self._contact_next_peers(Role.COORDINATOR)
         self._schedule_poll(now_s)
         self.handle_membership_change(now_s)
-        self.send_reports(now_s)
+        self.send_alerts(now_s)
         self._probe.start_probing(now_s)
 
     def handle_timer(self, now_s: float) -> None:
@@ -78,9 +78,9 @@ class BackboneDistributor:
             self._poll_count = (self._poll_count + 1) % len(peers)
             self._send_message(peers[-self._poll_count], self._updater.create_request())
 
-    def report_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None:
+    def record_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None:
         """Have the district check that no earlier instance of `handheld` is still running."""
-        self._updater.alerts.report_restart(handheld, emission_time_s, now_s)
+        self._updater.alerts.record_restart(handheld, emission_time_s, now_s)
 
     def has_valid_tag(self, body: bytes) -> bool:
         """Return whether `body` belongs to this exchange, without a public-key operation."""
@@ -104,7 +104,7 @@ class BackboneDistributor:
 
     def _inform_revoked_peer(self, peer: Member, request: UpdateMessage, now_s: float) -> None:
         """Serve the updates up to the revocation of `peer`, so that it stops accepting messages."""
-        if request.message_type != MessageType.REQUEST or self._updater.is_forked(request):
+        if request.message_type != UpdateType.REQUEST or self._updater.is_forked(request):
             return
         revocation = encode_revocation(peer.short_address)
         updates = map(
@@ -118,13 +118,13 @@ class BackboneDistributor:
     def _receive_message(self, peer: int, message: UpdateMessage, now_s: float) -> None:
         updater, has_progressed = self._updater, False
         match message.message_type:
-            case MessageType.PROBE if peer == self._own_short_address:
+            case UpdateType.PROBE if peer == self._own_short_address:
                 self._probe.receive_probe(message.payload, now_s)
-            case MessageType.REPORTS:
-                updater.alerts.receive_reports(message.payload, _DELAY_MAX_S, now_s, is_from_radio=False)
-            case MessageType.REQUEST:
+            case UpdateType.ALERTS:
+                updater.alerts.receive_entries(message.payload, _DELAY_MAX_S, now_s, is_from_radio=False)
+            case UpdateType.REQUEST:
                 self._receive_request(peer, message, now_s)
-            case MessageType.CONFLICT:
+            case UpdateType.CONFLICT:
                 has_progressed = updater.receive_conflict(message, now_s)
             case _:
                 has_progressed = updater.receive_response(peer, message, now_s)
@@ -140,20 +140,20 @@ class BackboneDistributor:
         elif response := updater.create_response(peer, request, UPDATE_BYTES_MAX, now_s):
             self._send_message(peer, response)
         if alerts := updater.alerts.encode_alerts(now_s):  # The peer may have been offline.
-            self._send_message(peer, updater.create_message(MessageType.REPORTS, alerts))
+            self._send_message(peer, updater.create_message(UpdateType.ALERTS, alerts))
 
-    def send_reports(self, now_s: float) -> None:
-        if self._session.is_ready and (reports := self._updater.alerts.take_backbone_reports(now_s)):
+    def send_alerts(self, now_s: float) -> None:
+        if self._session.is_ready and (entries := self._updater.alerts.take_backbone_entries(now_s)):
             peers = self._list_peers(Role.GATEWAY)
             if self._updater.alerts.list_alerts():
                 peers += self._list_peers(Role.COORDINATOR)
             for peer in peers:
-                self._send_message(peer, self._updater.create_message(MessageType.REPORTS, reports))
+                self._send_message(peer, self._updater.create_message(UpdateType.ALERTS, entries))
 
     def _send_probe(self, now_s: float) -> None:
         if self._probe.is_path_lost:
             self._session.announce_self(now_s, is_path_response=True)
-        message = self._updater.create_message(MessageType.PROBE, self._probe.take_probe(now_s))
+        message = self._updater.create_message(UpdateType.PROBE, self._probe.take_probe(now_s))
         self._send_message(self._own_short_address, message)
 
     def handle_membership_change(self, now_s: float) -> None:

@@ -18,13 +18,13 @@ CONFLICT_HEADER = struct.Struct(f">H{FINGERPRINT_BYTES}s")
 _HEADER = struct.Struct(f">BHH{FINGERPRINT_BYTES}s")
 
 
-class MessageType(IntEnum):
+class UpdateType(IntEnum):
     ADVERTISEMENT = 0
     REQUEST = 1
     UPDATE_CHUNK = 2
     KEY_GRANT = 3
     CONFLICT = 4
-    REPORTS = 5
+    ALERTS = 5
     PROBE = 6
     KEY_PREVIEW = 7
 
@@ -45,9 +45,9 @@ def parse_message(data: bytes) -> UpdateMessage:
     payload_bytes = len(data) - _HEADER.size
     if (
         payload_bytes < 0
-        or (data[0] == MessageType.REQUEST and payload_bytes != REQUEST.size)
-        or (data[0] == MessageType.KEY_PREVIEW and payload_bytes % PREVIEW.size)
-        or (data[0] == MessageType.CONFLICT and payload_bytes < CONFLICT_HEADER.size)
+        or (data[0] == UpdateType.REQUEST and payload_bytes != REQUEST.size)
+        or (data[0] == UpdateType.KEY_PREVIEW and payload_bytes % PREVIEW.size)
+        or (data[0] == UpdateType.CONFLICT and payload_bytes < CONFLICT_HEADER.size)
     ):
         raise MalformedPacketError(f"update message has an invalid size of {len(data)} bytes")
     message_type, roster_number, key_epoch, fingerprint = _HEADER.unpack_from(data)

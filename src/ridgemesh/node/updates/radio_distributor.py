@@ -12,7 +12,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.updates.key_preview import KeyPreviewer
-from ridgemesh.node.updates.messages import MessageType, UpdateMessage, parse_message
+from ridgemesh.node.updates.messages import UpdateMessage, UpdateType, parse_message
 from ridgemesh.node.updates.updater import KEY_SWITCH_AGE_S, MembershipUpdater
 from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.wire.frame import TAG_BYTES, Frame, StandaloneType, encode_standalone_frame
@@ -36,23 +36,23 @@ _BACKOFF_EXPONENT_MAX = 3
 _RESPONSE_TIMEOUT_S = 6.0
 _FAILURE_PENALTY_DB = 3.0
 _REQUESTS_PER_SERVER = 6
-_REPORT_DELAY_MIN_S = 5.0
-_REPORT_DELAY_MAX_S = 15.0
-_HANDHELD_REPORT_DELAY_MAX_S = 30.0  # Reports get no acknowledgement, and handhelds rarely hear each other.
-_REPORT_GAP_S = 45.0  # With the delay, it limits frames of reports to 1.5% of a node's time.
-_REPORT_TAG_BYTES = 4
+_ALERT_DELAY_MIN_S = 5.0
+_ALERT_DELAY_MAX_S = 15.0
+_HANDHELD_ALERT_DELAY_MAX_S = 30.0  # Alerts get no acknowledgement, and handhelds rarely hear each other.
+_ALERT_GAP_S = 45.0  # With the delay, it limits frames of alerts to 1.5% of a node's time.
+_ALERT_TAG_BYTES = 4
 _HOP_DELAY_MAX_S = 3.0
 _BACKOFF_UNIT_S = 2.0
 _BACKOFF_MAX_S = 60.0  # A revocation must spread during an overload too.
 
 
-def _append_report_tag(district_key: bytes, reports: bytes) -> bytes:
-    """Reports are not signed, so unlike other messages they need a key that revoked members lack."""
-    return reports + hmac.digest(district_key, b"ridgemesh reports 1" + reports, "sha256")[:_REPORT_TAG_BYTES]
+def _append_alert_tag(district_key: bytes, entries: bytes) -> bytes:
+    """Alerts are not signed, so unlike other messages they need a key that revoked members lack."""
+    return entries + hmac.digest(district_key, b"ridgemesh reports 1" + entries, "sha256")[:_ALERT_TAG_BYTES]
 
 
 class RadioDistributor:
-    """Implements `UpdateDistributor` in a fixed number of scalars. It is silent until an update or report."""
+    """Implements `UpdateDistributor` in a fixed number of scalars. It is silent until an update or alert."""
 
     def __init__(
         self,
@@ -74,8 +74,8 @@ class RadioDistributor:
         self._advertised_version = (1, 0)
         self._advertisement_interval_s = _ADVERTISEMENT_INTERVAL_MAX_S
         self._advertisement_due_s = self._request_due_s = self._response_due_s = math.inf
-        self._reports_due_s = math.inf
-        self._trigger_allowed_s = self._response_allowed_s = self._reports_allowed_s = now_s
+        self._alerts_due_s = math.inf
+        self._trigger_allowed_s = self._response_allowed_s = self._alerts_allowed_s = now_s
         self._newest_version = self._advertised_version
         self._router_priority_end_s = -math.inf
         self._server = _NO_ADDRESS
@@ -98,8 +98,8 @@ class RadioDistributor:
             target, message = self._server, self._take_request(now_s)
         elif self._previewer.due_s <= now_s < self._advertisement_due_s:
             target, message = _NO_ADDRESS, self._previewer.take_message(now_s)
-        elif self._reports_due_s <= now_s:
-            target, message = _NO_ADDRESS, self._take_reports(now_s)
+        elif self._alerts_due_s <= now_s:
+            target, message = _NO_ADDRESS, self._take_alerts(now_s)
         else:
             target, message = _NO_ADDRESS, self._take_advertisement(now_s)
         self._update_due_time()
@@ -114,9 +114,9 @@ class RadioDistributor:
         except MalformedPacketError:
             return False
         is_addressed = int.from_bytes(body[:_ADDRESS_BYTES]) == self._membership.short_address
-        if message.message_type == MessageType.REPORTS:
-            self._receive_reports(frame.sender, message.payload, now_s)
-        elif message.message_type == MessageType.CONFLICT:
+        if message.message_type == UpdateType.ALERTS:
+            self._receive_alerts(frame.sender, message.payload, now_s)
+        elif message.message_type == UpdateType.CONFLICT:
             self._receive_conflict(frame.sender, message, is_addressed, margin_db or 0.0, now_s)
         elif updater.is_forked(message):
             self._receive_forked_message(frame.sender, message, is_addressed, now_s)
@@ -125,9 +125,9 @@ class RadioDistributor:
         elif message.version == updater.version:
             if self._is_handheld:  # Another node in range serves this version.
                 self._advertisement_due_s = math.inf
-        elif message.message_type == MessageType.ADVERTISEMENT:
+        elif message.message_type == UpdateType.ADVERTISEMENT:
             self.handle_stale_neighbor(frame.sender, now_s)
-        elif message.message_type == MessageType.REQUEST and is_addressed:
+        elif message.message_type == UpdateType.REQUEST and is_addressed:
             self._schedule_response(frame.sender, message, now_s)
         if self._is_handheld:
             self._yield_to_routers(frame.sender, int.from_bytes(body[:_ADDRESS_BYTES]), message, now_s)
@@ -137,7 +137,7 @@ class RadioDistributor:
     def _yield_to_routers(self, sender: int, target: int, message: UpdateMessage, now_s: float) -> None:
         """Delay expedited requests while relays fetch a version for their subtrees, or send previews."""
         roles = map(self._membership.roster.get_role, (sender, target))
-        is_preview = message.message_type == MessageType.KEY_PREVIEW
+        is_preview = message.message_type == UpdateType.KEY_PREVIEW
         if (
             is_preview
             or message.version > self._newest_version
@@ -164,7 +164,7 @@ class RadioDistributor:
 
     def handle_own_address_frame(self, now_s: float) -> None:
         """Handle a fresh, authenticated frame that has this node's address but came from another radio."""
-        self._updater.alerts.report_duplicate(now_s)
+        self._updater.alerts.record_duplicate_device(now_s)
 
     def _schedule_response(self, requester: int, request: UpdateMessage, earliest_s: float) -> None:
         """A relay's request replaces a handheld's, because a whole subtree waits for the answer."""
@@ -179,7 +179,7 @@ class RadioDistributor:
         self._updater.handle_forked_peer(sender, message, now_s)
         if is_addressed:
             self._schedule_response(sender, message, now_s)
-        elif message.message_type == MessageType.ADVERTISEMENT and message.version < self._updater.version:
+        elif message.message_type == UpdateType.ADVERTISEMENT and message.version < self._updater.version:
             self.handle_stale_neighbor(sender, now_s)
 
     def _receive_conflict(
@@ -191,29 +191,29 @@ class RadioDistributor:
         if is_undone:
             self._receive_newer_message(sender, message, is_addressed, margin_db, now_s)
 
-    def _receive_reports(self, sender: int, payload: bytes, now_s: float) -> None:
-        reports = payload[:-_REPORT_TAG_BYTES]
+    def _receive_alerts(self, sender: int, payload: bytes, now_s: float) -> None:
+        entries = payload[:-_ALERT_TAG_BYTES]
         if self._membership.roster.get_role(sender) and any(
-            hmac.compare_digest(payload, _append_report_tag(key, reports))
+            hmac.compare_digest(payload, _append_alert_tag(key, entries))
             for key in self._updater.list_district_keys()
         ):
             delay_s = _HOP_DELAY_MAX_S * self._time_scale
-            self._updater.alerts.receive_reports(reports, delay_s, now_s, is_from_radio=True)
+            self._updater.alerts.receive_entries(entries, delay_s, now_s, is_from_radio=True)
 
-    def schedule_reports(self, now_s: float) -> None:
-        if self._reports_due_s == math.inf and self._updater.alerts.has_radio_reports():
-            delay_max_s = _HANDHELD_REPORT_DELAY_MAX_S if self._is_handheld else _REPORT_DELAY_MAX_S
-            delay_s = self._draw_delay_s(_REPORT_DELAY_MIN_S, delay_max_s)
-            self._reports_due_s = max(now_s, self._reports_allowed_s) + delay_s + self._draw_backoff_s()
+    def schedule_alerts(self, now_s: float) -> None:
+        if self._alerts_due_s == math.inf and self._updater.alerts.has_radio_entries():
+            delay_max_s = _HANDHELD_ALERT_DELAY_MAX_S if self._is_handheld else _ALERT_DELAY_MAX_S
+            delay_s = self._draw_delay_s(_ALERT_DELAY_MIN_S, delay_max_s)
+            self._alerts_due_s = max(now_s, self._alerts_allowed_s) + delay_s + self._draw_backoff_s()
             self._update_due_time()
 
-    def _take_reports(self, now_s: float) -> UpdateMessage | None:
+    def _take_alerts(self, now_s: float) -> UpdateMessage | None:
         updater = self._updater
-        reports = updater.alerts.take_radio_reports(now_s)
-        self._reports_due_s, self._reports_allowed_s = math.inf, now_s + _REPORT_GAP_S * self._time_scale
-        self.schedule_reports(now_s)
-        payload = _append_report_tag(updater.list_district_keys()[0], reports)
-        return updater.create_message(MessageType.REPORTS, payload) if reports else None
+        entries = updater.alerts.take_radio_entries(now_s)
+        self._alerts_due_s, self._alerts_allowed_s = math.inf, now_s + _ALERT_GAP_S * self._time_scale
+        self.schedule_alerts(now_s)
+        payload = _append_alert_tag(updater.list_district_keys()[0], entries)
+        return updater.create_message(UpdateType.ALERTS, payload) if entries else None
 
     def _receive_newer_message(
         self, sender: int, message: UpdateMessage, is_addressed: bool, margin_db: float, now_s: float
@@ -222,17 +222,15 @@ class RadioDistributor:
         if not self._server or margin_db > self._server_margin_db:
             self._server, self._server_margin_db = sender, margin_db
         # Every node in range uses a chunk, whichever of them asked for it.
-        is_usable = is_addressed or message.message_type == MessageType.UPDATE_CHUNK
+        is_usable = is_addressed or message.message_type == UpdateType.UPDATE_CHUNK
         if is_usable and updater.receive_response(sender, message, now_s):
             self._request_count, self._request_due_s = 0, math.inf
-        if message.message_type == MessageType.KEY_PREVIEW and updater.receive_preview(
-            sender, message, now_s
-        ):
+        if message.message_type == UpdateType.KEY_PREVIEW and updater.receive_preview(sender, message, now_s):
             self._request_count, self._request_due_s = 0, math.inf
         if not updater.is_behind(message):
             self._server, self._request_due_s, self._is_key_obsolete = _NO_ADDRESS, math.inf, False
             return
-        is_advertisement = message.message_type == MessageType.ADVERTISEMENT
+        is_advertisement = message.message_type == UpdateType.ADVERTISEMENT
         if (
             is_advertisement
             and not self._is_key_obsolete
@@ -266,7 +264,7 @@ class RadioDistributor:
         )
         self._trigger_allowed_s = now_s + _TRIGGER_INTERVAL_S * self._time_scale + backoff_s
         payload = self._updater.send_epoch.to_bytes(2)
-        return self._updater.create_message(MessageType.ADVERTISEMENT, payload)
+        return self._updater.create_message(UpdateType.ADVERTISEMENT, payload)
 
     def handle_membership_change(self, now_s: float) -> None:
         self._previewer.schedule_previews(now_s)
@@ -311,7 +309,7 @@ class RadioDistributor:
             self._advertisement_due_s,
             self._request_due_s,
             self._response_due_s,
-            self._reports_due_s,
+            self._alerts_due_s,
             self._previewer.due_s,
         )
 

@@ -24,8 +24,8 @@ from ridgemesh.node.updates.messages import (
     NONCE_BYTES,
     PREVIEW,
     REQUEST,
-    MessageType,
     UpdateMessage,
+    UpdateType,
 )
 
 # Counted from the publication of a key. Nodes send with the old key while the new one spreads, and then
@@ -118,14 +118,14 @@ class MembershipUpdater:
         """Return whether the sender's roster is not newer than this node's, and is not in its history."""
         return self._differs_from_history(message.version[0], message.fingerprint)
 
-    def create_message(self, message_type: MessageType, payload: bytes) -> UpdateMessage:
+    def create_message(self, message_type: UpdateType, payload: bytes) -> UpdateMessage:
         return UpdateMessage(message_type, self.version, payload, self.membership.roster.get_fingerprint())
 
     def create_request(self) -> UpdateMessage:
         """Ask for the rest of the next update or, if there is none, for the newest key."""
         self._nonce = self._nonce or self.random.randbytes(NONCE_BYTES)
         payload = REQUEST.pack(self._received_bytes, self._nonce)
-        return self.create_message(MessageType.REQUEST, payload)
+        return self.create_message(UpdateType.REQUEST, payload)
 
     def create_response(
         self, requester: int, request: UpdateMessage, chunk_bytes: int, now_s: float
@@ -134,19 +134,19 @@ class MembershipUpdater:
         membership, number = self.membership, request.version[0] + 1
         if self.is_forked(request):
             return self._create_conflict(request.version[0])
-        if request.message_type != MessageType.REQUEST:
+        if request.message_type != UpdateType.REQUEST:
             return None
         offset, nonce = REQUEST.unpack(request.payload)
         if update := get_update(membership.roster, number):
             payload = CHUNK_HEADER.pack(number, offset, len(update)) + update[offset : offset + chunk_bytes]
-            return self.create_message(MessageType.UPDATE_CHUNK, payload)
+            return self.create_message(UpdateType.UPDATE_CHUNK, payload)
         member = membership.roster.get_member(requester)
         if member is None or request.version >= self.version:
             return None
         age_s = min(round(self.get_key_age_s(now_s)), KEY_RETIREMENT_AGE_S)
         grant = KeyGrant(membership.district_key, membership.key_epoch, membership.base_epoch, age_s)
         payload = wrap_grant(self.identity, member.public_key, grant, nonce)
-        return self.create_message(MessageType.KEY_GRANT, payload)
+        return self.create_message(UpdateType.KEY_GRANT, payload)
 
     def create_preview(self, handhelds: Iterable[int]) -> UpdateMessage:
         """Return the newest key, masked for each of `handhelds` that is not revoked."""
@@ -155,7 +155,7 @@ class MembershipUpdater:
         items = (
             PREVIEW.pack(m.short_address, mask_key(key, epoch, self.identity, m.public_key)) for m in members
         )
-        return self.create_message(MessageType.KEY_PREVIEW, b"".join(items))
+        return self.create_message(UpdateType.KEY_PREVIEW, b"".join(items))
 
     def receive_preview(self, sender: int, message: UpdateMessage, now_s: float) -> bool:
         """Return whether `message` has a new key for this node.
@@ -179,7 +179,7 @@ class MembershipUpdater:
         roster = self.membership.roster
         is_peer_revoked = peer <= len(roster) and roster.get_role(peer) is None
         if not (is_peer_revoked or self.is_excluded or roster.list_abandonments(message.version[0])):
-            self.alerts.report_fork(now_s)
+            self.alerts.record_fork(now_s)
 
     def receive_conflict(self, message: UpdateMessage, now_s: float) -> bool:
         """Handle a CONFLICT, whichever node it answers. Return whether it undid this node's roster."""
@@ -190,7 +190,7 @@ class MembershipUpdater:
         try:
             return self.apply_abandonment(message.payload[CONFLICT_HEADER.size :], now_s)
         except MalformedPacketError:
-            self.alerts.report_fork(now_s)
+            self.alerts.record_fork(now_s)
         except StorageError as error:
             self._last_error = str(error)
         return False
@@ -198,10 +198,10 @@ class MembershipUpdater:
     def receive_response(self, sender: int, message: UpdateMessage, now_s: float) -> bool:
         """Handle a chunk, or a key grant addressed to this node. Return whether it was of use."""
         try:
-            if message.message_type == MessageType.UPDATE_CHUNK:
+            if message.message_type == UpdateType.UPDATE_CHUNK:
                 return self._receive_chunk(message.payload, now_s)
             member = self.membership.roster.get_member(sender)
-            if message.message_type == MessageType.KEY_GRANT and member and self._nonce:
+            if message.message_type == UpdateType.KEY_GRANT and member and self._nonce:
                 grant = unwrap_grant(self.identity, member.public_key, message.payload, self._nonce)
                 return self._apply_grant(grant, now_s)
         except (MalformedPacketError, StorageError, struct.error) as error:
@@ -228,7 +228,7 @@ class MembershipUpdater:
         membership = self.membership
         common_roster = undo_changes(membership.roster, abandonment)
         if len(common_roster) < membership.short_address:
-            self.alerts.report_abandonment(now_s)
+            self.alerts.record_abandonment(now_s)
             return False
         self._undone_signature = membership.roster.get_signature(common_roster.number + 1)
         self._replace_roster(bytes(common_roster))
@@ -250,7 +250,7 @@ class MembershipUpdater:
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
-        self.alerts.remove_obsolete_reports(now_s)
+        self.alerts.remove_obsolete_entries(now_s)
         if now_s < self._key_timer_s:
             return
         membership = self.membership
@@ -286,7 +286,7 @@ class MembershipUpdater:
         # Several abandoned histories can have a roster `number`. The peer's retries try the others.
         abandonment = self.random.choice(roster.list_abandonments(number) or [b""])
         header = CONFLICT_HEADER.pack(number, roster.get_fingerprint(number))
-        return self.create_message(MessageType.CONFLICT, header + abandonment)
+        return self.create_message(UpdateType.CONFLICT, header + abandonment)
 
     def _replace_roster(self, data: bytes) -> None:
         membership = self.membership
@@ -340,6 +340,6 @@ class MembershipUpdater:
             self._log_alerts({alert["text"] for alert in self.alerts.list_alerts()})
 
     def _handle_change(self, now_s: float) -> None:
-        self.alerts.remove_obsolete_reports(now_s)
+        self.alerts.remove_obsolete_entries(now_s)
         self._update_timer()
         self._observer.handle_membership_change(now_s)

@@ -53,7 +53,7 @@ def _get_group(context: RadioContext, entry: QueueEntry) -> tuple[int, bool]:
     return 0 if is_for_cell else entry.next_hop, entry.is_upward
 
 
-def select_entries(context: RadioContext, link: LinkLayer, room_bytes: int, now_s: float) -> list[QueueEntry]:
+def select_entries(context: RadioContext, link: LinkLayer, free_bytes: int, now_s: float) -> list[QueueEntry]:
     """Return the first due entry, and those that may share its frame, with their next hops."""
     entries = link.list_sendable_entries(now_s)
     entries.sort(key=lambda entry: (entry.due_s > now_s, _rank_with_age(context, entry, now_s)))
@@ -72,7 +72,7 @@ def select_entries(context: RadioContext, link: LinkLayer, room_bytes: int, now_
         if _get_group(context, entry) != group:
             continue
         size_bytes = _measure_entry_bytes(context, link, entry)
-        limit_bytes = min(room_bytes, bytes_max) if selected_entries else room_bytes
+        limit_bytes = min(free_bytes, bytes_max) if selected_entries else free_bytes
         nodes = answering_nodes | {entry.next_hop} if needs_ack(entry) else answering_nodes
         # Two answers may collide, but a starved node cannot afford a frame for each.
         may_join = len(nodes) <= 1 or (entry.is_unsent_downward and _is_starved(context, entries[0], now_s))

@@ -209,8 +209,8 @@ class LinkEstimator:
 
     def _rank_neighbor(self, neighbor: Neighbor, now_s: float) -> tuple[bool, float]:
         """A full table evicts the neighbor with the highest rank."""
-        is_useless = not neighbor.has_uplink or self.is_lost(neighbor, now_s)
-        return is_useless, self.compute_link_cost(neighbor, now_s)
+        is_unusable = not neighbor.has_uplink or self.is_lost(neighbor, now_s)
+        return is_unusable, self.compute_link_cost(neighbor, now_s)
 
     def record_ack(self, address: int) -> None:
         if (neighbor := self._table.get_record(address)) and neighbor.failure_count:

@@ -164,21 +164,21 @@ class LinkLayer:
             else:
                 self.queue.remove_entries([entry] if entry else [])
                 new_hops.append(hop)
-        if has_room := not new_hops or self._make_room(new_hops):
+        if has_capacity := not new_hops or self._free_queue_space(new_hops):
             for hop in new_hops:
                 self.queue.append_hop(
                     hop, now_s, self._timing.draw_first_delay_s(hop.packet, now_s), frame_id
                 )
         self.update_timers(now_s)
-        return has_room
+        return has_capacity
 
-    def _make_room(self, hops: list[Hop]) -> bool:
+    def _free_queue_space(self, hops: list[Hop]) -> bool:
         share = _UPWARD_SHARE if hops[0].is_upward else _DOWNWARD_SHARE
         if hops[0].packet.is_emergency:
             share = 1.0
         elif hops[0].packet.kind in (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF, PacketKind.ROUTING):
             share = _PROOF_SHARE
-        while not self.queue.has_room((hop.packet for hop in hops), share):
+        while not self.queue.has_capacity((hop.packet for hop in hops), share):
             if not (retained_entries := self.list_entries(EntryState.RETAINED)):
                 return False
             self.queue.remove_entries(retained_entries[:1])
@@ -409,8 +409,8 @@ class LinkLayer:
             return _ATTEMPT_COUNT_MAX
         if is_broadcast:  # Others in the cell have heard it.
             return 1
-        is_hopeless = self._routes.is_unreachable(entry.next_hop) and not entry.is_emergency
-        return 2 if is_hopeless else _LAST_HOP_ATTEMPT_COUNT_MAX
+        is_unreachable = self._routes.is_unreachable(entry.next_hop) and not entry.is_emergency
+        return 2 if is_unreachable else _LAST_HOP_ATTEMPT_COUNT_MAX
 
     def _release_entry(self, entry: QueueEntry, due_s: float) -> None:
         self.queue.store_entry(entry._replace(state=EntryState.WAITING, due_s=due_s))

@@ -102,7 +102,7 @@ class PacketQueue:
     def capacity_bytes(self) -> int:
         return max(self._region.limit_bytes, self.used_bytes)
 
-    def has_room(self, packets: Iterable[Packet], capacity_share: float = 1.0) -> bool:
+    def has_capacity(self, packets: Iterable[Packet], capacity_share: float = 1.0) -> bool:
         size_bytes = sum(_HEADER.size + len(packet.payload) for packet in packets)
         return self.used_bytes + size_bytes <= self._region.limit_bytes * capacity_share
 

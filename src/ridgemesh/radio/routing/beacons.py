@@ -138,7 +138,7 @@ class BeaconSchedule:
             expiry_s = now_s + _PAGING_LIFETIME_S * self._context.time_scale
             self._paging_requests.put_record(_PagingRequest(handheld, _COPY_COUNT, expiry_s))
 
-    def page_near_handheld(self, handheld: int, now_s: float) -> None:
+    def request_immediate_paging(self, handheld: int, now_s: float) -> None:
         """Send one beacon with a paging request at once, however busy the channel is."""
         self._paging_requests.put_record(_PagingRequest(handheld, 1, now_s))
         self._advance_beacon(_ANSWER_WINDOW_S, now_s)
@@ -146,7 +146,7 @@ class BeaconSchedule:
     def advance_paging_requests(self, now_s: float) -> None:
         """Bring the beacon forward if it has a new paging request.
 
-        In a dense district, that is left to the relays near a handheld, which use `page_near_handheld`.
+        In a dense district, that is left to the relays near a handheld, which use `request_immediate_paging`.
         """
         addresses = [address for address, count, _ in self._paging_requests if count == _COPY_COUNT]
         if not addresses or now_s < self._paging_allowed_s or self.busy_share >= _PAGING_BUSY_SHARE_MAX:

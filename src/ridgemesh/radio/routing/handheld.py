@@ -58,7 +58,7 @@ class HandheldRouter(Router):
         self._direct_source = 0  # The handheld that last sent this one a packet without a relay.
         self.registered_relay = 0  # Where the network expects this handheld.
         self._has_new_route = False
-        self._newcomer = 0  # The relay that appeared last.
+        self._newest_relay = 0  # The relay that appeared last.
         self._missing_frame_count = 0  # Until its link counts as clear.
         self.timer_s = now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
         self._start_share = context.random.uniform(0.2, 1)
@@ -136,11 +136,11 @@ class HandheldRouter(Router):
         known = self.neighbors.get_neighbor(sender)
         has_booted = frame.beacon is not None and frame.beacon.uptime_s < _BOOT_UPTIME_S
         if not has_booted and self._indicates_move(known, margin_db, now_s):
-            self._appearance_s, self._newcomer = now_s, sender
+            self._appearance_s, self._newest_relay = now_s, sender
             self._missing_frame_count = _CLEAR_FRAME_COUNT if margin_db is None else 1
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
-        if sender == self._newcomer:
-            self._observe_newcomer(now_s)
+        if sender == self._newest_relay:
+            self._observe_new_relay(now_s)
         absence_s = now_s - previous.heard_s if previous else math.inf
         if not self.parent:
             if absence_s > _ABSENCE_S * self._context.time_scale:
@@ -180,7 +180,7 @@ class HandheldRouter(Router):
             for other in neighbors
         )
 
-    def _observe_newcomer(self, now_s: float) -> None:
+    def _observe_new_relay(self, now_s: float) -> None:
         if self._missing_frame_count == 1:
             others = (other.address for other in self.neighbors if other.heard_s < self._appearance_s)
             self.neighbors.suspect_neighbors(others)

@@ -72,7 +72,7 @@ class PeerGateways:
         silent_peers = [peer.address for peer in self._peers if peer.get_age_s(now_s) > _TIMEOUT_S]
         for peer in silent_peers:
             self._peers.remove_record(peer)
-        self._router.page_gateways(silent_peers, now_s)
+        self._router.request_gateway_paging(silent_peers, now_s)
         self.send_heartbeat(accepts_messages, (), now_s)
 
     def send_heartbeat(self, accepts_messages: bool, paging_requests: Sequence[int], now_s: float) -> None:
@@ -117,7 +117,7 @@ class PeerGateways:
             )
         accepts_messages, relay_count = _HEARTBEAT.unpack_from(body)
         addresses = parse_addresses(body[_HEARTBEAT.size :])
-        self._router.page_handhelds(addresses[relay_count:], now_s)
+        self._router.request_handheld_paging(addresses[relay_count:], now_s)
         self._port.add_adjacent_gateway(peer)
         if not self._peers.is_full or self._peers.get_record(peer):
             self._peers.put_record(_Peer(peer, int(now_s) % _TIME_MODULUS, accepts_messages))

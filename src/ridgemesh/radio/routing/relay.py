@@ -11,7 +11,7 @@ from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.beacons import BeaconSchedule
 from ridgemesh.radio.routing.handheld_routes import HandheldRouteTable, Presence, RelayTree
 from ridgemesh.radio.routing.last_hops import LastHopMonitor
-from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX, Reporter
+from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX, RelayReporter
 from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.wire.addresses import parse_addresses
 from ridgemesh.radio.wire.frame import Frame, Hop
@@ -56,7 +56,7 @@ class RelayRouter(Router):
         self._position = (0, context.own_address, False)  # parent, root, whether an uplink is reachable
         self._move_count, self._moved_s = 0.0, now_s  # Recent changes of the parent.
         self._first_report_s = now_s + _FIRST_REPORT_DELAY_S
-        self._reporter = Reporter(context, self.neighbors, self.handheld_routes, self.tree)
+        self._reporter = RelayReporter(context, self.neighbors, self.handheld_routes, self.tree)
         self.timer_s = now_s
         self.solicitor.start_soliciting(ANY_RELAY, _SOLICITATION_COUNT, now_s + context.draw_delay_s(0, 2))
 
@@ -169,7 +169,7 @@ class RelayRouter(Router):
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         sender, own_address, beacon = frame.sender, self._context.own_address, frame.beacon
         for handheld in self._last_hops.observe_frame(frame) if self._is_dense else ():
-            self.beacons.page_near_handheld(handheld, now_s)
+            self.beacons.request_immediate_paging(handheld, now_s)
         if frame.advertisement is None:
             relay = frame.hops[0].next_hop if frame.hops else 0
             # A gateway learns over the backbone whether the frame arrived.
@@ -280,12 +280,12 @@ class RelayRouter(Router):
             if record.relay == relay and record.presence == Presence.PRESENT:
                 self._count_failure(record.address)
 
-    def page_handhelds(self, handhelds: Iterable[int], now_s: float) -> None:
+    def request_handheld_paging(self, handhelds: Iterable[int], now_s: float) -> None:
         """Ask `handhelds` for an update, because their routes have failed."""
         for handheld in filter(self._context.is_handheld, handhelds):
             self.beacons.add_paging_request(handheld, now_s)
 
-    def page_gateways(self, gateways: Iterable[int], now_s: float) -> None:
+    def request_gateway_paging(self, gateways: Iterable[int], now_s: float) -> None:
         """Tell the neighbors of `gateways` that those have left the backbone, unless this one has."""
         for gateway in gateways if self.has_own_uplink else ():
             self.beacons.add_paging_request(gateway, now_s)

@@ -23,7 +23,7 @@ _HOLD_DOWN_MAX_S = 60.0
 _CHANGE_MEMORY_S = 300.0
 
 
-class Reporter:
+class RelayReporter:
     def __init__(
         self,
         context: RadioContext,

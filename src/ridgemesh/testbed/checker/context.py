@@ -6,10 +6,10 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 
 from ridgemesh.testbed.checker.topology import TopologyHistory
-from ridgemesh.testbed.scenario.district import District
+from ridgemesh.testbed.scenario.district import ScenarioDistrict
 from ridgemesh.testbed.scenario.model import Scenario
 from ridgemesh.testbed.scenario.schema import FaultType
-from ridgemesh.testbed.sim.medium import Link
+from ridgemesh.testbed.sim.medium import RadioLink
 from ridgemesh.testbed.sim.scheduler import Scheduler
 
 INTERRUPTIONS = ("crash", "pause", "uplink_outage")
@@ -21,7 +21,7 @@ class CheckContext:
     def __init__(
         self,
         scenario: Scenario,
-        district: District,
+        district: ScenarioDistrict,
         scheduler: Scheduler,
         record_violation: Callable[[str, str, str], None],
     ) -> None:
@@ -45,7 +45,7 @@ class CheckContext:
     def record_disk_loss(self, name: str) -> None:
         self._interruption_ends_s[name]["disk_loss"] = self.scheduler.now_s
 
-    def record_link_change(self, name: str, links: Iterable[Link]) -> None:
+    def record_link_change(self, name: str, links: Iterable[RadioLink]) -> None:
         self.topology.replace_links(name, links, self.scheduler.now_s)
 
     def was_interrupted(self, name: str, start_s: float, end_s: float, *fault_types: str) -> bool:

@@ -39,7 +39,7 @@ class LeakChecker:
         """Search the raw `frame` for the markers of load whose target the radio side has not mentioned."""
         for marker, target in load_targets.items():
             if marker in frame and self._get_short_address(target) not in self.mentioned_short_addresses:
-                self._report(f"transmitted backbone load addressed to {target or 'a stranger'}")
+                self._record_violation(f"transmitted backbone load addressed to {target or 'a stranger'}")
 
     def check_packet(self, packet: Packet, load_targets: dict[bytes, str | None]) -> None:
         """Judge a transmitted `packet` that the gateway did not receive by radio."""
@@ -54,7 +54,7 @@ class LeakChecker:
         description = f"transmitted {packet.kind.name} for short address {packet.destination}"
         content = extract_content(packet)
         if packet.destination not in self.mentioned_short_addresses:
-            self._report(f"{description}, which its radio side never mentioned")
+            self._record_violation(f"{description}, which its radio side never mentioned")
         elif not any(
             marker in content and self._get_short_address(target) == packet.destination
             for marker, target in load_targets.items()
@@ -63,7 +63,9 @@ class LeakChecker:
             for address in self._list_permitted_destinations(packet, payload)
             for body in reversed(self._bodies[address])
         ):
-            self._report(f"{description} that matches no backbone packet for a mentioned destination")
+            self._record_violation(
+                f"{description} that matches no backbone packet for a mentioned destination"
+            )
 
     def _check_broadcast(self, packet: Packet) -> None:
         roster, mentioned = self._context.district.roster, self.mentioned_short_addresses
@@ -72,9 +74,9 @@ class LeakChecker:
             roster.get_role(address) is Role.HANDHELD and is_in_group(roster, address, packet.payload)
             for address in mentioned
         ):
-            self._report("transmitted a broadcast for a group that its radio side never mentioned")
+            self._record_violation("transmitted a broadcast for a group that its radio side never mentioned")
         elif not any(envelope in body for body in reversed(self._bodies[self._own_address])):
-            self._report("transmitted a broadcast that matches no backbone packet")
+            self._record_violation("transmitted a broadcast that matches no backbone packet")
 
     def _list_permitted_destinations(self, packet: Packet, payload: payloads.Payload | None) -> list[bytes]:
         """Return the backbone destinations whose packets may become the radio `packet`."""
@@ -97,5 +99,5 @@ class LeakChecker:
     def _get_short_address(self, name: str | None) -> int | None:
         return self._context.district.short_addresses.get(name or "")
 
-    def _report(self, detail: str) -> None:
+    def _record_violation(self, detail: str) -> None:
         self._context.record_violation("P4", self._name, detail)

@@ -14,7 +14,7 @@ from ridgemesh.gateway.peers.messages import (
     parse_delivery,
     parse_result,
 )
-from ridgemesh.testbed.scenario.district import District
+from ridgemesh.testbed.scenario.district import ScenarioDistrict
 
 _KEY_EPOCH_COUNT = 3  # A run that replaces the district key more often gets false violations.
 
@@ -35,7 +35,7 @@ class ChannelPacket(NamedTuple):
 
 
 class MemberChannelDecoder:
-    def __init__(self, district: District) -> None:
+    def __init__(self, district: ScenarioDistrict) -> None:
         self._roster = district.roster
         self._identities = {identity.address: identity for identity in district.identities.values()}
         self._codec = DistrictCodec(

@@ -54,7 +54,9 @@ class MessageChecker:
     def record_submission(self, event: SendEvent, message_id: bytes) -> MessageHistory:
         record = MessageHistory(event, message_id, self._context.scheduler.now_s)
         if earlier := self.records.get(message_id):
-            self._report("P2", event.sender, record, f"was merged with message {earlier.event.index}")
+            self._record_violation(
+                "P2", event.sender, record, f"was merged with message {earlier.event.index}"
+            )
         self.records[message_id] = record
         for name in {event.sender, event.recipient}:
             self._records_by_node[name].append(record)
@@ -70,13 +72,15 @@ class MessageChecker:
     ) -> None:
         event = record.event
         if name != event.recipient or sender != self._context.district.identities[event.sender].address:
-            self._report("P1", name, record, "was shown with the wrong sender or recipient")
+            self._record_violation("P1", name, record, "was shown with the wrong sender or recipient")
         if not is_same_content(event.content, content):
-            self._report("P1", name, record, "was shown with altered content")
+            self._record_violation("P1", name, record, "was shown with altered content")
         if not event.at_s - CLOCK_TOLERANCE_S <= created_at_s <= record.submitted_at_s + CLOCK_TOLERANCE_S:
-            self._report("P1", name, record, f"was shown with the wrong creation time {created_at_s:.1f} s")
+            self._record_violation(
+                "P1", name, record, f"was shown with the wrong creation time {created_at_s:.1f} s"
+            )
         if record.shown_at_s is not None:
-            self._report("P1", name, record, "was shown twice")
+            self._record_violation("P1", name, record, "was shown twice")
         else:
             record.shown_at_s = self._context.scheduler.now_s
 
@@ -84,7 +88,7 @@ class MessageChecker:
         event, roles = record.event, self._context.scenario.roles
         signed_bytes = proof.signed_bytes
         if not self._context.district.is_signed_by(event.recipient, proof):
-            self._report("P1", name, record, "was delivered without the recipient's signature")
+            self._record_violation("P1", name, record, "was delivered without the recipient's signature")
         if Role.OUTSIDER in (roles[event.sender], roles[event.recipient]):
             # An LXMF proof signs the hash of one encrypted packet, so it can prove only one message.
             is_bound = signed_bytes not in self._proven_packet_hashes
@@ -95,14 +99,14 @@ class MessageChecker:
         else:
             is_bound = record.message_id in signed_bytes
         if not is_bound:
-            self._report("P1", name, record, "was delivered with a proof that is not bound to it")
+            self._record_violation("P1", name, record, "was delivered with a proof that is not bound to it")
         if self._check_pending(record, name):
             record.delivered_at_s = self._context.scheduler.now_s
 
     def record_failure(self, record: MessageHistory, name: str) -> None:
         now_s = self._context.scheduler.now_s
         if now_s < record.event.at_s + record.event.expiry_s - CLOCK_TOLERANCE_S:
-            self._report("P2", name, record, "failed before its expiry")
+            self._record_violation("P2", name, record, "failed before its expiry")
         if self._check_pending(record, name):
             record.failed_at_s = now_s
 
@@ -117,15 +121,15 @@ class MessageChecker:
             is_confirmed = record.shown_at_s is not None or record.delivered_at_s is not None
             copy_count = inbox_counts[record.message_id]
             if name == record.event.recipient and is_confirmed and copy_count != 1:
-                self._report("P1", name, record, f"is in the inbox {copy_count} times")
+                self._record_violation("P1", name, record, f"is in the inbox {copy_count} times")
             if name == record.event.sender:
                 message = store.get_outbox_message(record.message_id)
                 if message is None:
-                    self._report("P2", name, record, "is missing from the outbox")
+                    self._record_violation("P2", name, record, "is missing from the outbox")
                 elif record.delivered_at_s is not None and message.signature is None:
-                    self._report("P1", name, record, "was delivered, but its proof is not stored")
+                    self._record_violation("P1", name, record, "was delivered, but its proof is not stored")
                 elif record.failed_at_s is not None and message.status is not MessageStatus.FAILED:
-                    self._report("P2", name, record, f"failed, but is stored as {message.status}")
+                    self._record_violation("P2", name, record, f"failed, but is stored as {message.status}")
 
     def check_deadlines(self) -> None:
         now_s = self._context.scheduler.now_s
@@ -133,16 +137,18 @@ class MessageChecker:
             sender = record.event.sender
             shown_at_s = now_s if record.shown_at_s is None else record.shown_at_s
             if record.delivered_at_s is not None and shown_at_s > record.delivered_at_s + EVENT_DELAY_S_MAX:
-                self._report("P1", sender, record, "was delivered before the recipient showed it")
+                self._record_violation("P1", sender, record, "was delivered before the recipient showed it")
             resumed_at_s = self._context.get_interruption_end_s(sender, "crash", "pause")
             deadline_s = max(record.submitted_at_s + record.event.expiry_s, resumed_at_s)
             if record.is_pending and now_s > deadline_s + EVENT_DELAY_S_MAX:
-                self._report("P2", sender, record, "passed its expiry without being reported as failed")
+                self._record_violation(
+                    "P2", sender, record, "passed its expiry without being reported as failed"
+                )
 
     def _check_pending(self, record: MessageHistory, name: str) -> bool:
         if not record.is_pending:
-            self._report("P2", name, record, "had a second outcome reported")
+            self._record_violation("P2", name, record, "had a second outcome reported")
         return record.is_pending
 
-    def _report(self, promise: str, name: str, record: MessageHistory, detail: str) -> None:
+    def _record_violation(self, promise: str, name: str, record: MessageHistory, detail: str) -> None:
         self._context.record_violation(promise, name, f"message {record.event.index} {detail}")

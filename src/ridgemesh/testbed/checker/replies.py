@@ -77,7 +77,7 @@ class ReplyChecker:
             is_missing = address not in backlog["waiting_handhelds"]
             if is_missing and copy.missing_at_s is None and copy.received_at_s < now_s - age_max_s:
                 copy.missing_at_s = now_s
-            self._judge_reply(copy.reply.content)
+            self._check_reply(copy.reply.content)
 
     def record_outbound_packet(self, gateway: str, packet: BackbonePacket, decoded: ChannelPacket) -> None:
         self.contacts.record_outbound_packet(gateway, packet, decoded)
@@ -96,7 +96,7 @@ class ReplyChecker:
         # The transmission of a sender's retry must not hide that an earlier copy was dropped.
         is_retry = copies and all(copy.delivery_id not in (None, decoded.delivery_id) for copy in copies)
         if is_retry and all(copy.retry_at_s is None for copy in copies or ()):
-            self._judge_reply(content)
+            self._check_reply(content)
         # An earlier copy with the same bytes had to be judged by its own alternative id.
         if decoded.member_packet and decoded.alternative_id is not None:
             alternative_id = decoded.member_packet.destination, decoded.alternative_id
@@ -112,7 +112,7 @@ class ReplyChecker:
         elif reply and not self._is_repetition(reply, decoded):
             self._delivery_ids[reply.content] = decoded.delivery_id
             self._pending[reply.content] = [self._create_copy(reply, gateway, packet, decoded)]
-            self._context.scheduler.call_at(now_s + REPLY_TIMEOUT_S, self._judge_reply, reply.content)
+            self._context.scheduler.call_at(now_s + REPLY_TIMEOUT_S, self._check_reply, reply.content)
 
     def record_transmitted_content(self, content: bytes) -> None:
         self._outcomes["forwarded"] += self._pending.pop(content, None) is not None
@@ -129,7 +129,7 @@ class ReplyChecker:
 
     def check_deadlines(self) -> None:
         for content in list(self._pending):
-            self._judge_reply(content)
+            self._check_reply(content)
 
     def count_outcomes(self) -> dict[str, int]:
         return dict(self._outcomes + Counter(undecided=len(self._pending)))
@@ -170,7 +170,7 @@ class ReplyChecker:
         """Return the pending content that `plaintext` carries, or an empty one."""
         return next(filter(plaintext.__contains__, self._pending), b"")
 
-    def _judge_reply(self, content: bytes) -> None:
+    def _check_reply(self, content: bytes) -> None:
         """Record the outcome of the reply with `content`, unless a gateway can still transmit it."""
         if not (copies := self._pending.get(content)):
             return

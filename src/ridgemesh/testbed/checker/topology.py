@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.testbed.scenario.model import Scenario
-from ridgemesh.testbed.sim.medium import Link, index_links
+from ridgemesh.testbed.sim.medium import RadioLink, index_links
 
 USABLE_LINK_LOSS_MAX = 0.5
 
@@ -38,7 +38,7 @@ class TopologyHistory:
         if not is_running:
             downtimes.append(_Interval(now_s))
 
-    def replace_links(self, name: str, links: Iterable[Link], now_s: float) -> None:
+    def replace_links(self, name: str, links: Iterable[RadioLink], now_s: float) -> None:
         for neighbor in self.neighbors.pop(name, ()):
             self.neighbors[neighbor].remove(name)
         for interval in self._current_intervals.pop(name, ()):
@@ -70,7 +70,7 @@ class TopologyHistory:
                 reached |= routers
                 pending += routers
 
-    def _add_links(self, links: Iterable[Link], now_s: float) -> None:
+    def _add_links(self, links: Iterable[RadioLink], now_s: float) -> None:
         directions = index_links(links)
         for (name, other), link in directions.items():
             self.neighbors[name].add(other)

@@ -15,7 +15,7 @@ from ridgemesh.node.modem_settings import TNC_PARAMETERS
 from ridgemesh.testbed.cluster.modem_server import ModemServer
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.cluster.serial_modems import SERIAL_SERVER_CLASSES
-from ridgemesh.testbed.sim.medium import Link, Medium, Modem
+from ridgemesh.testbed.sim.medium import Medium, RadioLink, SimulatedModem
 from ridgemesh.testbed.sim.modems import describe_modem, get_modem_class
 
 MODEM_COUNT = 64
@@ -31,10 +31,12 @@ class _RefusedConnection(asyncio.Protocol):
         transport.close()
 
 
-def _create_modems(modem: str | None, count: int, random: Random) -> tuple[list[Modem], RealTimeScheduler]:
+def _create_modems(
+    modem: str | None, count: int, random: Random
+) -> tuple[list[SimulatedModem], RealTimeScheduler]:
     """Return modems that are in range of each other, with the timing that `provision` assumes."""
     names = [str(index) for index in range(count)]
-    links = [Link(a, b, LINK_MARGIN_DB, LINK_LOSS) for a, b in combinations(names, 2)]
+    links = [RadioLink(a, b, LINK_MARGIN_DB, LINK_LOSS) for a, b in combinations(names, 2)]
     scheduler = RealTimeScheduler(math.inf)
     medium = Medium(
         describe_modem(modem, TNC_PARAMETERS),
@@ -78,7 +80,7 @@ class ChannelServer:
         server.power_on()
         return server.create_connection(partial(self._release_modem, modem))
 
-    def _release_modem(self, modem: Modem) -> None:
+    def _release_modem(self, modem: SimulatedModem) -> None:
         self._scheduler.advance_clock()
         modem.power_off()
         self._free_modems.append(modem)

@@ -1,6 +1,6 @@
 """The parent of a cluster's node processes, and the owner of its temporary directory.
 
-It imports the daemon once and forks, so that the nodes share its memory pages. Commands and exit reports
+It imports the daemon once and forks, so that the nodes share its memory pages. Commands and exit statuses
 are JSON lines on standard input and output. End of input means that the orchestrator has ended, by any
 cause; the server then kills its children and removes the directory.
 """
@@ -49,7 +49,7 @@ class ForkServer:
         signal.set_wakeup_fd(self._signal_writer)
         for signal_number in signal.SIGCHLD, *_STOP_SIGNALS:
             signal.signal(signal_number, lambda number, frame: None)
-        self._write_report(directory=directory)
+        self._write_status(directory=directory)
         partial_line = b""
         while True:
             readable, _, _ = select.select([_STDIN, self._signal_reader], [], [])
@@ -77,7 +77,7 @@ class ForkServer:
             if process_id == 0:
                 self._run_child(list(map(Path, command["directories"])), command["log_path"])
             self._process_ids[child_id] = process_id
-            self._write_report(child_id=child_id, process_id=process_id)
+            self._write_status(child_id=child_id, process_id=process_id)
         elif child_id in self._process_ids:  # The process ID of an unreaped child cannot have been reused.
             os.kill(self._process_ids[child_id], command["signal"])
 
@@ -86,10 +86,10 @@ class ForkServer:
             reaped_id, status = os.waitpid(process_id, os.WNOHANG)
             if reaped_id:
                 del self._process_ids[child_id]
-                self._write_report(child_id=child_id, exit_code=os.waitstatus_to_exitcode(status))
+                self._write_status(child_id=child_id, exit_code=os.waitstatus_to_exitcode(status))
 
-    def _write_report(self, **report: object) -> None:
-        os.write(_STDOUT, f"{json.dumps(report)}\n".encode())
+    def _write_status(self, **child_status: object) -> None:
+        os.write(_STDOUT, f"{json.dumps(child_status)}\n".encode())
 
     def _run_child(self, directories: list[Path], log_path: str) -> NoReturn:
         exit_code = 1

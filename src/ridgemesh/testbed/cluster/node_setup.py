@@ -5,13 +5,13 @@ from pathlib import Path
 
 from ridgemesh.node.config import ModemAddress, NodeConfig, TcpAddress
 from ridgemesh.node.directory import provision_node
-from ridgemesh.testbed.scenario.district import District
+from ridgemesh.testbed.scenario.district import ScenarioDistrict
 from ridgemesh.testbed.scenario.model import Scenario
 
 
 def provision_scenario_node(
     scenario: Scenario,
-    district: District,
+    district: ScenarioDistrict,
     name: str,
     directory: Path,
     modem_address: ModemAddress | None,

@@ -1,4 +1,4 @@
-"""The real-time `Driver`: the node processes of one machine."""
+"""The real-time `ScenarioDriver`: the node processes of one machine."""
 
 import asyncio
 import resource
@@ -69,7 +69,7 @@ def raise_descriptor_limit(node_count: int) -> None:
 
 
 class ProcessDriver:
-    """Implements `Driver`. Its operations on one process run in the order in which they were requested."""
+    """Implements `ScenarioDriver`. Its operations on one process run in the order of the requests."""
 
     runner: EventReplayer  # Assigned by the subclass, with a backbone for each of `hub_factories`.
 

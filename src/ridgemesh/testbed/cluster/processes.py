@@ -49,14 +49,14 @@ class ForkClient:
     def _write_command(self, child: Child, **command: object) -> None:
         self._writer.write(f"{json.dumps({'child_id': child.child_id, **command})}\n".encode())
 
-    async def receive_reports(self) -> None:
+    async def receive_child_statuses(self) -> None:
         async for line in self._reader:
-            report = json.loads(line)
-            child = self._children[report["child_id"]]
-            child.process_id = report.get("process_id")
-            if "exit_code" in report:
+            child_status = json.loads(line)
+            child = self._children[child_status["child_id"]]
+            child.process_id = child_status.get("process_id")
+            if "exit_code" in child_status:
                 del self._children[child.child_id]
-                child.exit_code = report["exit_code"]
+                child.exit_code = child_status["exit_code"]
                 child.exited.set()
         raise InputError("the parent process of the cluster's nodes ended unexpectedly")
 

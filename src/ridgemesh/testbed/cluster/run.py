@@ -36,7 +36,7 @@ async def _open_driver(
             driver = create_driver(hub_addresses, fork_client, create_task)
             try:
                 raise_descriptor_limit(len(driver.directories))
-                create_task(fork_client.receive_reports())
+                create_task(fork_client.receive_child_statuses())
                 await driver.prepare_nodes(resources)
                 driver.start_nodes()
                 yield driver

@@ -96,7 +96,7 @@ class MeshCoreServer(SerialModemServer):
     def receive_frame(self, frame: bytes, margin_db: float | None) -> None:
         data = encode_kiss_frame(KissCommand.DATA, frame)
         if margin_db is not None:
-            snr_db, rssi_dbm = LORA_SETTINGS.compute_report(margin_db)
+            snr_db, rssi_dbm = LORA_SETTINGS.compute_signal_levels(margin_db)
             report = encode_signal_level(snr_db) + max(rssi_dbm, -128).to_bytes(signed=True)
             data += encode_hardware_frame(Subcommand.SIGNAL_REPORT, report)
         if any(self._radio_settings):
@@ -158,7 +158,7 @@ class RNodeServer(SerialModemServer):
     def receive_frame(self, frame: bytes, margin_db: float | None) -> None:
         data = b""
         if margin_db is not None:
-            snr_db, rssi_dbm = LORA_SETTINGS.compute_report(margin_db)
+            snr_db, rssi_dbm = LORA_SETTINGS.compute_signal_levels(margin_db)
             data += encode_kiss_frame(RNodeCommand.RSSI, (rssi_dbm + RSSI_OFFSET_DB).to_bytes())
             data += encode_kiss_frame(KissCommand.SIGNAL_REPORT, encode_signal_level(snr_db))
         if self._is_radio_on:

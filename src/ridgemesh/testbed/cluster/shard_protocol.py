@@ -33,7 +33,7 @@ class ShardMessageType(IntEnum):
     JOIN = auto()  # shard index, `ShardPlan.digest`
     POWER_ON = auto()  # node name
     POWER_OFF = auto()  # node name
-    CONFIGURE_ACCESS = auto()  # node name, then as `Modem.configure_access`
+    CONFIGURE_ACCESS = auto()  # node name, then as `SimulatedModem.configure_access`
     TRANSMIT_FRAME = auto()  # node name, frame
     RECORD = auto()  # name of a `Recorder` method, its positional and its keyword arguments
     UPLINK_PACKET = auto()  # as `UplinkObserver.record_uplink_packet`

@@ -39,7 +39,7 @@ def summarize_roles(
             airtimes_s.get(name, 0) / measured_s for name in roles if roles[name] is role and measured_s > 0
         ]
         if shares:
-            lives_h = list(map(battery.compute_life_h, shares))
+            battery_lifetimes_h = list(map(battery.compute_life_h, shares))
             summaries[role.name.lower()] = {
                 "radio_count": len(shares),
                 "transmit_s_per_hour": {
@@ -47,6 +47,9 @@ def summarize_roles(
                     "max": round(max(shares) * 3600, 1),
                 },
                 "battery": battery._asdict(),
-                "battery_life_h": {"median": round(median(lives_h), 1), "min": round(min(lives_h), 1)},
+                "battery_life_h": {
+                    "median": round(median(battery_lifetimes_h), 1),
+                    "min": round(min(battery_lifetimes_h), 1),
+                },
             }
     return summaries

@@ -60,7 +60,7 @@ def create_legend(colors: Mapping[str, str]) -> Element:
     return create_element("div", *items, class_="legend")
 
 
-def render_page(title: str, summary: str, *children: Element) -> str:
+def render_html(title: str, summary: str, *children: Element) -> str:
     head = create_element(
         "head",
         create_element("meta", charset="utf-8"),

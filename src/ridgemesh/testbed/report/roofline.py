@@ -53,9 +53,13 @@ class _Topology:
 
     def has_conflict(self, first: DirectedLink, second: DirectedLink) -> bool:
         has_shared_node = first[0] in second or first[1] in second
-        return has_shared_node or self._is_disturbed(first, second[0]) or self._is_disturbed(second, first[0])
+        return (
+            has_shared_node
+            or self._has_interference(first, second[0])
+            or self._has_interference(second, first[0])
+        )
 
-    def _is_disturbed(self, link: DirectedLink, interferer: str) -> bool:
+    def _has_interference(self, link: DirectedLink, interferer: str) -> bool:
         margins_db = self._margins_db[link[1]]
         return margins_db.get(interferer, -math.inf) > margins_db[link[0]] - self._scenario.radio.capture_db
 

@@ -24,7 +24,7 @@ def create_random(seed: int, purpose: str) -> Random:
 
 
 @dataclass(frozen=True, slots=True)
-class District:
+class ScenarioDistrict:
     authority: Identity
     district_key: bytes
     group_secret: bytes
@@ -61,7 +61,7 @@ class District:
         return Membership(copy(self.roster), self.district_key, short_address, group_secret)
 
 
-def create_district(scenario: Scenario) -> District:
+def create_district(scenario: Scenario) -> ScenarioDistrict:
     random = create_random(scenario.seed, "district")
     authority = generate_identity(random)
     group_secret = random.randbytes(KEY_BYTES)
@@ -88,4 +88,6 @@ def create_district(scenario: Scenario) -> District:
     roster_bytes = sign_roster(authority, 1, members, proof_keys)
     roster = Roster(roster_bytes, authority.public_key)
     district_key = derive_district_key(authority, 0)
-    return District(authority, district_key, group_secret, roster_bytes, roster, identities, short_addresses)
+    return ScenarioDistrict(
+        authority, district_key, group_secret, roster_bytes, roster, identities, short_addresses
+    )

@@ -20,7 +20,7 @@ from ridgemesh.testbed.report.battery import Battery
 from ridgemesh.testbed.scenario import schema
 from ridgemesh.testbed.scenario.schema import BackboneParameters, Disk, FaultType, FloodKind
 from ridgemesh.testbed.sim.fading import FadingParameters
-from ridgemesh.testbed.sim.medium import Link
+from ridgemesh.testbed.sim.medium import RadioLink
 from ridgemesh.testbed.sim.modems import MODEM_CLASSES, describe_modem
 
 FILE_BYTES_MAX = 256 * 2**20
@@ -75,7 +75,7 @@ class FaultEvent(Event):
 @dataclass(frozen=True, slots=True)
 class SetLinksEvent(Event):
     node: str
-    links: list[Link]
+    links: list[RadioLink]
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,7 +103,7 @@ class Scenario:
     backbone: BackboneParameters
     state_budget_bytes: int
     roles: dict[str, Role]  # By node name, in file order.
-    links: list[Link]
+    links: list[RadioLink]
     events: list[Event]
     coordinates: dict[str, tuple[float, float]] = field(default_factory=dict)  # `lat`, `lon`; for display.
     fading: FadingParameters | None = None
@@ -137,7 +137,9 @@ def _check_node(name: str, path: str, roles: Mapping[str, Role], allowed_roles: 
         raise create_field_error(path, name, f"the name of a {role_names} in nodes")
 
 
-def _parse_link(fields: schema.LinkFields, path: str, roles: Mapping[str, Role]) -> tuple[Link, Link]:
+def _parse_link(
+    fields: schema.LinkFields, path: str, roles: Mapping[str, Role]
+) -> tuple[RadioLink, RadioLink]:
     """Return both directions of an entry of `links`."""
     a, b, *values = (value for value in astuple(fields) if value is not None)
     if len(values) % 2:
@@ -146,15 +148,15 @@ def _parse_link(fields: schema.LinkFields, path: str, roles: Mapping[str, Role])
     _check_node(b, f"{path}.b", roles, RADIO_ROLES)
     if a == b:
         raise InputError(f"{path} links {a!r} to itself")
-    return Link(a, b, *values[:2]), Link(b, a, *values[-2:])
+    return RadioLink(a, b, *values[:2]), RadioLink(b, a, *values[-2:])
 
 
 def _parse_links(
     entries: list[schema.LinkFields], parent_path: str, roles: Mapping[str, Role], node: str | None = None
-) -> list[Link]:
+) -> list[RadioLink]:
     """Each of `entries` must include `node` if that is given."""
-    links: list[Link] = []
-    pairs: dict[tuple[str, str], tuple[Link, Link]] = {}
+    links: list[RadioLink] = []
+    pairs: dict[tuple[str, str], tuple[RadioLink, RadioLink]] = {}
     for index, entry in enumerate(entries):
         path = f"{parent_path}.links[{index}]"
         forward, reverse = _parse_link(entry, path, roles)

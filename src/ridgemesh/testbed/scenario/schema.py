@@ -98,7 +98,7 @@ class EventHeader(Struct):
     expiry_s: _NonNegative | None = None
 
 
-class LocationFields(Struct):
+class ScenarioLocation(Struct):
     lat: _Latitude
     lon: _Longitude
     altitude_m: Annotated[float, Meta(ge=-1e6, le=1e6)]
@@ -109,7 +109,7 @@ class SendFields(Struct):
     sender: str = field(name="from")
     recipient: str = field(name="to")
     text: Text | None = None
-    location: LocationFields | None = None
+    location: ScenarioLocation | None = None
     priority: Literal["normal", "emergency"] | None = None
     label: Text | None = None
 

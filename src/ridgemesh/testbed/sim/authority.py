@@ -4,11 +4,11 @@ from copy import copy
 
 from ridgemesh.crypto.roster_changes import get_update, sign_change, sign_command_key
 from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
-from ridgemesh.testbed.scenario.district import District
+from ridgemesh.testbed.scenario.district import ScenarioDistrict
 from ridgemesh.testbed.sim.host import SimulatedHost
 
 
-def publish_changes(district: District, host: SimulatedHost, *changes: bytes) -> None:
+def publish_changes(district: ScenarioDistrict, host: SimulatedHost, *changes: bytes) -> None:
     """Sign `changes` on top of the roster of `host`, and apply them there as `ridgemesh publish` does."""
     assert host.node is not None and host.node.updater is not None
     updater = host.node.updater

@@ -13,7 +13,7 @@ from ridgemesh.node.config import ENDPOINT_ROLES, UPLINK_ROLES
 from ridgemesh.node.context import EndpointPorts, NodeContext
 from ridgemesh.node.memory import measure_status
 from ridgemesh.testbed.runner import ScenarioRunner
-from ridgemesh.testbed.scenario.district import District, create_random
+from ridgemesh.testbed.scenario.district import ScenarioDistrict, create_random
 from ridgemesh.testbed.scenario.model import Scenario
 from ridgemesh.testbed.sim.backbone_network import Connection
 from ridgemesh.testbed.sim.flash import SimulatedFlash
@@ -49,7 +49,7 @@ class SimulatedHost:
         self,
         name: str,
         scenario: Scenario,
-        district: District,
+        district: ScenarioDistrict,
         scheduler: VirtualScheduler,
         runner: ScenarioRunner,
     ) -> None:

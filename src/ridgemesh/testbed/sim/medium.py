@@ -26,7 +26,7 @@ _MARGIN_TOLERANCE_DB = 1e-9
 _DELIVERY_INTERVAL_MIN_S = 1e-6  # A real-time scheduler may reorder callbacks with equal times.
 
 
-class Link(NamedTuple):
+class RadioLink(NamedTuple):
     """The radio link from node `a` to node `b`, and also back unless a link from `b` to `a` is listed."""
 
     a: str
@@ -35,7 +35,7 @@ class Link(NamedTuple):
     loss: float
 
 
-def index_links(links: Iterable[Link]) -> dict[tuple[str, str], Link]:
+def index_links(links: Iterable[RadioLink]) -> dict[tuple[str, str], RadioLink]:
     """Return the link that applies to each direction, by the names of the sender and the receiver."""
     directions = {}
     for link in links:
@@ -74,10 +74,10 @@ class Transmission:
     frame: bytes
     start_s: float
     end_s: float
-    signals: dict["Modem", Signal] = field(default_factory=dict)
+    signals: dict["SimulatedModem", Signal] = field(default_factory=dict)
 
 
-class Modem:
+class SimulatedModem:
     """A modem, initially powered off. It implements `ModemPort`.
 
     `counters` holds the outcome of each frame that reached it (`received`, `collision`, `half_duplex`,
@@ -94,7 +94,7 @@ class Modem:
         self.persistence = DEFAULT_PERSISTENCE
         self.slot_s = DEFAULT_SLOT_S
         self.full_duplex = False
-        self.links: dict[Modem, _Path] = {}
+        self.links: dict[SimulatedModem, _Path] = {}
         self.counters: defaultdict[str, int] = defaultdict(int)
         self._medium = medium
         self._scheduler = medium.scheduler
@@ -185,7 +185,9 @@ class Modem:
         self._scheduler.call_at(transmission.end_s, self._end_transmission, transmission)
         self._medium.record_transmission(self.name, frame)
 
-    def _add_signals(self, transmission: Transmission, previous_signals: dict["Modem", Signal]) -> None:
+    def _add_signals(
+        self, transmission: Transmission, previous_signals: dict["SimulatedModem", Signal]
+    ) -> None:
         """Add the frame's signal at each neighbor. Those in `previous_signals` keep their frame offset."""
         now_s, start_s, end_s = self._scheduler.now_s, transmission.start_s, transmission.end_s
         sensed_at_s = start_s + self._parameters.sense_delay_s
@@ -309,11 +311,11 @@ class Medium:
         self,
         parameters: RadioParameters,
         names: Iterable[str],
-        links: Iterable[Link],
+        links: Iterable[RadioLink],
         scheduler: Scheduler,
         random: Random,
         *,
-        modem_class: type[Modem] = Modem,
+        modem_class: type[SimulatedModem] = SimulatedModem,
         is_plain_tnc: bool = False,
         fading: FadingParameters | None = None,
         handheld_names: Collection[str] = (),
@@ -341,7 +343,7 @@ class Medium:
         self.modems = {name: modem_class(self, name) for name in names}
         self._add_links(links)
 
-    def set_links(self, name: str, links: Iterable[Link]) -> None:
+    def set_links(self, name: str, links: Iterable[RadioLink]) -> None:
         """Replace every link of node `name`."""
         modem = self.modems[name]
         previous_neighbors = list(modem.links)
@@ -352,7 +354,7 @@ class Medium:
         for sender in dict.fromkeys([modem, *previous_neighbors, *modem.links]):
             sender._update_signals()
 
-    def _add_links(self, links: Iterable[Link]) -> None:
+    def _add_links(self, links: Iterable[RadioLink]) -> None:
         for (sender, receiver), link in index_links(links).items():
             a, b = self.modems[sender], self.modems[receiver]
             shadowing = b.links[a][-1] if a in b.links else self._create_shadowing({sender, receiver})

@@ -13,7 +13,7 @@ from ridgemesh.core.ports import (
     get_csma_slot_range,
 )
 from ridgemesh.node.modem_settings import TNC_PARAMETERS, describe_lora_modem
-from ridgemesh.testbed.sim.medium import Medium, Modem, Signal
+from ridgemesh.testbed.sim.medium import Medium, Signal, SimulatedModem
 
 # 977 bit/s, in a band without a duty cycle limit.
 LORA_SETTINGS = LoraSettings(915_000_000, 125_000, 14, 10, 5)
@@ -22,16 +22,16 @@ _MESHCORE_BUSY_TIMEOUT_FACTOR = 1.5  # Of the airtime of the longest frame.
 _TIME_TOLERANCE_S = 1e-9
 
 
-class PlainModem(Modem):
+class PlainModem(SimulatedModem):
     sends_ready = sends_signal_reports = False
 
 
-class _LoraModem(Modem):
+class _SimulatedLoraModem(SimulatedModem):
     def _quantize_margin_db(self, level_db: float) -> float:
-        return LORA_SETTINGS.compute_margin_db(*LORA_SETTINGS.compute_report(level_db))
+        return LORA_SETTINGS.compute_margin_db(*LORA_SETTINGS.compute_signal_levels(level_db))
 
 
-class MeshCoreModem(_LoraModem):
+class SimulatedMeshCoreModem(_SimulatedLoraModem):
     """The host's p-persistent CSMA, but the modem transmits anyway once the channel has stayed busy."""
 
     queue_frames_max = 1
@@ -58,7 +58,7 @@ class MeshCoreModem(_LoraModem):
             self._scheduler.call_at(self._busy_deadline_s, self._resume_access)
 
 
-class RNodeModem(_LoraModem):
+class SimulatedRNodeModem(_SimulatedLoraModem):
     """The firmware's own CSMA, which ignores the host's settings, and then the whole queue back to back."""
 
     queue_frames_max = 200
@@ -119,11 +119,15 @@ class RNodeModem(_LoraModem):
         return super()._finish_reception(frame, signal, margins_db)
 
 
-MODEM_CLASSES: dict[str, type[Modem]] = {"plain": PlainModem, "meshcore": MeshCoreModem, "rnode": RNodeModem}
+MODEM_CLASSES: dict[str, type[SimulatedModem]] = {
+    "plain": PlainModem,
+    "meshcore": SimulatedMeshCoreModem,
+    "rnode": SimulatedRNodeModem,
+}
 
 
-def get_modem_class(modem: str | None) -> type[Modem]:
-    return MODEM_CLASSES[modem] if modem else Modem
+def get_modem_class(modem: str | None) -> type[SimulatedModem]:
+    return MODEM_CLASSES[modem] if modem else SimulatedModem
 
 
 def describe_modem(modem: str | None, radio: RadioParameters) -> RadioParameters:

@@ -27,7 +27,7 @@ _HUGE_PAGE_INTERVAL_S = 100  # The heap grows during a run.
 
 
 class Simulator:
-    """Implements `Driver`. Construction powers every node on at time 0.
+    """Implements `ScenarioDriver`. Construction powers every node on at time 0.
 
     An exception in a node is a bug: it ends the run, with a note that names the node and the time.
     """

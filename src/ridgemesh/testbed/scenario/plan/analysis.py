@@ -36,7 +36,7 @@ _HANDHELDS_PER_COORDINATOR = 30
 _HANDHELDS_PER_OUTSIDER = 6
 
 
-class Link(NamedTuple):
+class SiteLink(NamedTuple):
     name: str
     peer: str
     margin_db: float
@@ -80,19 +80,19 @@ class DistrictPlan:
         self.has_listed_handhelds = bool(self.handhelds)
         self.listed_names = {site.name for site in sites}
         if not self.handhelds:
-            self.handhelds = self._place_handhelds(options, _generate_names("handheld", self.listed_names))
+            self.handhelds = self._locate_handhelds(options, _generate_names("handheld", self.listed_names))
         self.document = self._create_document([s.name for s in sites if s.role is Role.COORDINATOR], options)
         self._topology = Topology(self.document, COVERAGE_MARGIN_DB_MIN)
         self.routes = self._topology.compute_routes()
         self.margins_db = self._combine_margins_db(self.routes)  # For each cell.
         self.covered_km2 = self._measure_area_km2(self.margins_db >= COVERAGE_MARGIN_DB_MIN)
 
-    def list_route_links(self) -> list[Link]:
+    def list_route_links(self) -> list[SiteLink]:
         """Return the first link of each relay's cheapest route, reliable or not, the weakest first."""
         routes = Topology(self.document).compute_routes() | self.routes
         margins_db = {frozenset((a, b)): margin_db for a, b, margin_db, _ in self.document["links"]}
         links = [
-            Link(name, routes[name].next_hop, margins_db[frozenset((name, routes[name].next_hop))])
+            SiteLink(name, routes[name].next_hop, margins_db[frozenset((name, routes[name].next_hop))])
             for name in self._topology.relays
             if name in routes
         ]
@@ -186,7 +186,7 @@ class DistrictPlan:
         x_m, y_m = (np.array(cells).T + 0.5) * self.grid.cell_m
         return x_m, y_m
 
-    def _place_handhelds(self, options: GeneratorOptions, names: Iterator[str]) -> list[Site]:
+    def _locate_handhelds(self, options: GeneratorOptions, names: Iterator[str]) -> list[Site]:
         """Draw teams from the cells that any router covers, so that a cut-off relay has users too."""
         random, cells = Random(options.seed), self._cells
         best_margins_db = self._coverage_db.max(axis=0)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ridgemesh.testbed.report.charts import DataPoint, create_line_chart, create_radio_time_chart
-from ridgemesh.testbed.report.markup import create_element, create_section, create_table, render_page
+from ridgemesh.testbed.report.markup import create_element, create_section, create_table, render_html
 from ridgemesh.testbed.report.summary import ON_TIME_LIMIT_S, ON_TIME_SHARE_MIN
 
 _ValueGetter = Callable[[dict[str, Any]], float | None]
@@ -46,7 +46,7 @@ def format_next_uplink(next_uplink: dict[str, Any] | None) -> str:
     return "{relay}, +{gain} to {capacity} messages/h".format_map(next_uplink)
 
 
-def render_capacity_page(summary: str, results: list[dict[str, Any]]) -> str:
+def render_capacity_html(summary: str, results: list[dict[str, Any]]) -> str:
     """Render the `results` of `find_capacity`, one for each seed."""
     plots = []
     for heading, description, get_value, reference_y in _PLOTS:
@@ -68,7 +68,7 @@ def render_capacity_page(summary: str, results: list[dict[str, Any]]) -> str:
         )
         for result in results
     )
-    return render_page(
+    return render_html(
         "Capacity",
         summary,
         create_table(("Seed", "Capacity (messages/h)", "Violations", "Best next uplink"), rows),

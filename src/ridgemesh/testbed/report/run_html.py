@@ -5,7 +5,7 @@ from xml.etree.ElementTree import Element
 
 from ridgemesh.testbed.report.charts import DataPoint, create_line_chart, create_radio_time_chart
 from ridgemesh.testbed.report.district_map import compute_busy_share, create_district_map
-from ridgemesh.testbed.report.markup import create_element, create_section, create_table, render_page
+from ridgemesh.testbed.report.markup import create_element, create_section, create_table, render_html
 from ridgemesh.testbed.report.summary import (
     ON_TIME_LIMIT_S,
     ON_TIME_SHARE_MIN,
@@ -17,8 +17,8 @@ from ridgemesh.testbed.scenario.model import Scenario
 _ROW_COUNT_MAX = 12
 
 
-def render_run_page(scenario: Scenario, report: dict[str, Any]) -> str:
-    return render_page(
+def render_run_html(scenario: Scenario, report: dict[str, Any]) -> str:
+    return render_html(
         "District report",
         f"Simulated: {report['messages']['measured']:,} messages, {format_times(report)}. "
         f"{report['proven_per_hour']:,} proven per hour. Broken promises: {len(report['violations'])}.",

@@ -17,7 +17,7 @@ from ridgemesh.testbed.report.markup import (
     create_section,
     create_table,
     create_tooltip,
-    render_page,
+    render_html,
 )
 from ridgemesh.testbed.scenario.plan.analysis import CRITICAL_AREA_SHARE, WEAK_MARGIN_DB, DistrictPlan, Impact
 from ridgemesh.testbed.scenario.plan.elevation import BORDER_M, Array
@@ -60,7 +60,7 @@ def _encode_png(pixels: Array) -> str:
         return "data:image/png;base64," + base64.b64encode(file.read()).decode()
 
 
-class PlanReport:
+class PlanAnalysis:
     def __init__(self, plan: DistrictPlan, budget: LinkBudget) -> None:
         self._plan = plan
         self._budget = budget
@@ -89,11 +89,11 @@ class PlanReport:
         }
         return "\n".join(f"{label:<26}{value}" for label, value in rows.items())
 
-    def render_page(self) -> str:
+    def render_html(self) -> str:
         plan, budget = self._plan, self._budget
         origin = "from the spreadsheet" if plan.has_listed_handhelds else "placed at random near the sites"
         reliable = f"{COVERAGE_MARGIN_DB_MIN:g} dB or more"
-        return render_page(
+        return render_html(
             "Coverage plan",
             f"Predicted coverage: {self._format_coverage()}. {len(plan.routers)} relays and gateways; "
             f"{len(plan.handhelds)} handhelds, {origin}. Model: {budget.frequency_mhz:g} MHz, a link "
