@@ -15,7 +15,7 @@ from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.backbone_server import UplinkConnection
 from ridgemesh.testbed.cluster.modem_server import ModemServer
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
-from ridgemesh.testbed.driver import Driver
+from ridgemesh.testbed.driver import ScenarioDriver
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario.model import Scenario
 
@@ -34,11 +34,11 @@ class DelayedUplinkConnection(UplinkConnection):
 
 
 class RemoteDriver:
-    """The part of `Driver` that backbone load alone uses. A modem connection reveals each boot."""
+    """The part of `ScenarioDriver` that backbone load alone uses. A modem connection reveals each boot."""
 
     def __init__(self, scenario: Scenario) -> None:
         self.scheduler = RealTimeScheduler(scenario.end_s)
-        self.runner = ScenarioRunner(scenario, DISTRICT, self.scheduler, cast(Driver, self))
+        self.runner = ScenarioRunner(scenario, DISTRICT, self.scheduler, cast(ScenarioDriver, self))
         self.boot_counts: Counter[str] = Counter()
         self.peak_resident_bytes = self.peak_resident_growth_bytes = 0
         self._initial_resident_bytes: dict[tuple[str, int], int] = {}  # By name and process id.
