@@ -101,7 +101,7 @@ The checker reported no violation in round 2 (J to R), which had 551 faults and 
 | In a trial with 30 s shifts, an SOS was proven by one coordinator whose disk was erased 20 s later. Its sender had heard three other alerts, and repeated nothing for the remaining 330 s of the run, on a quiet channel. No coordinator had the alert at the end. | The pause was undocumented. It is now documented, and gateways keep copies: the same trial then ended with every alert everywhere. An SOS can still be missing for 10 minutes if all its copies are lost during such a burst. |
 | In B, an SOS took 218 s. Relays decoded 2 of its sender's 21 frames in that time, in a congested cell. | The copies do not depend on the radio. The same district then took 10 s (G). |
 | The product's checker reported three dropped replies in K and N that were only a second coordinator's proof. It replaced a reply's alternative id before judging the earlier copy, once retries had the same bytes. | This was a false alarm, which a simulation with the cluster's 60 s status interval reproduced. Fixed in the checker by 5287687. |
-| It reported a fourth in K: an outsider's reply waited in the socket of a gateway that was paused for 24 s, while its hub was killed. | The gateway connected to the other hub on resuming, and counted no refusal. It probably closed the socket unread, after its 18 s timeout. The handheld showed the message 42 s later. Not reproduced; the checker can still report this case. |
+| It reported a fourth in K: an outsider's reply waited in the socket of a gateway that was paused for 24 s, while its hub was killed. | The gateway connected to the other hub on resuming, and counted no refusal. The handheld showed the message 42 s later. Two ways to close the socket unread were later [reproduced and fixed](uplink-session.md#a-socket-that-was-closed-unread). |
 | In L, 17 messages with lifetimes of 237 to 460 s failed. One relay with a plain TNC served 18 handhelds. For over 400 s it was backlogged, mostly with proofs, at two a frame. Some proofs went to two or three coordinators. | No promise was broken, but the backlog had not cleared when the run ended. The call-out's retries by successive shifts are the likely source. R, on plain TNCs at twice the load, had 48 such failures, which were not analysed. No other run of round 2 had any. Open. |
 | In the repeated trial, a gateway with an empty disk did not get one handheld's entry back. Its two peers and the hub were killed within 25 s of it, and one peer lost its disk too. | The other two gateways admitted that handheld. This is consistent with a lost replica. |
 

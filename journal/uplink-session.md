@@ -38,3 +38,16 @@ hub returned. Three of those seconds are the probe timeout that shows the tunnel
 Staying on whichever hub works would leave a district split between unconnected hubs after a partial
 outage. The list is therefore a priority order with periodic failback. A node has one connection, so a
 failback to a hub that is still down interrupts the uplink; the interval doubles from 60 s to 300 s to bound that.
+
+## A socket that was closed unread
+
+On real processes, a gateway that was paused for 24 s while its hub was killed lost an outsider's reply. No simulated fault schedule reported that,
+although the simulated gateway had the same defect: there the checker sees a packet when the node reads it, and in a cluster when it enters the socket.
+A test of the handheld's inbox, with the outsider's retries prevented, failed at once.
+
+| Cause | Reproduction | Change |
+| --- | --- | --- |
+| On resuming, the 18 s timeout ran before the first read, and took the node's own pause for the hub's silence. | Simulated pauses of 24 and 60 s lost the reply, with or without a restart of the hub. Pauses of 5 and 17 s did not. | A timer that is over 1 s late is postponed once, by 1 s. |
+| A write to a connection that the hub had reset made asyncio close the socket with its receive buffer. | A loopback socket with a blocked event loop | The daemon reads the rest before it reports the loss. |
+
+Which of the two occurred in the original run is unknown. Counting unanswered probes instead of seconds was not built, because a failback would still close the socket unread.

@@ -1,8 +1,12 @@
 import asyncio
+import socket
+import struct
+import time
+from unittest.mock import Mock
 
 from support.processes import TIMEOUT_S, bind_socket
 
-from ridgemesh.daemon.uplink import TcpUplink
+from ridgemesh.daemon.uplink import READ_SIZE_BYTES, TcpUplink
 from ridgemesh.node.config import TcpAddress
 
 
@@ -20,3 +24,31 @@ def test_hub_is_reported_once_it_accepts_connections():
 
     with bind_socket() as hub_socket:
         asyncio.run(poll_hub(hub_socket))
+
+
+def test_unread_bytes_reach_the_node_when_a_write_finds_the_connection_reset():
+    sent_data, received_data = bytes(READ_SIZE_BYTES) + b"reply", bytearray()
+
+    async def reset_connection(hub_socket):
+        connected, closed = asyncio.Event(), asyncio.Event()
+        node = Mock(
+            handle_uplink_connected=connected.set,
+            handle_uplink_closed=closed.set,
+            receive_uplink_bytes=received_data.extend,
+        )
+        driver = Mock(node=node, call_handler=lambda handler, *arguments: handler(*arguments))
+        uplink = TcpUplink([TcpAddress(*hub_socket.getsockname())], driver)
+        async with asyncio.timeout(TIMEOUT_S):
+            uplink.open_connection(0)
+            await connected.wait()
+            with hub_socket.accept()[0] as connection:
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                connection.sendall(sent_data)
+                time.sleep(0.2)  # The event loop is blocked, as in a paused process.
+            uplink.send_bytes(b"probe")
+            await closed.wait()
+
+    with bind_socket() as hub_socket:
+        hub_socket.listen()
+        asyncio.run(reset_connection(hub_socket))
+    assert received_data == sent_data

@@ -241,6 +241,23 @@ def test_paused_node_resumes(name):
     simulation.assert_promises_kept()
 
 
+@pytest.mark.parametrize("restarts_hub", [False, True])
+@pytest.mark.parametrize("pause_s", [5, 17, 24, 60])
+def test_gateway_forwards_the_reply_that_reached_its_socket_during_a_pause(pause_s, restarts_hub):
+    simulation = create_simulation(outsider_count=1)
+    handheld, outsider = simulation.handhelds[0], simulation.outsiders[0]
+    assert_delivered(simulation, handheld, outsider)
+    simulation.apply_event("pause", node="gateway0", duration_s=pause_s)
+    outsider.send_text(handheld.address, "Helicopter in 10 minutes")
+    simulation.advance_time(2)
+    simulation.crash_node(outsider)  # A retry would hide the loss.
+    if restarts_hub:
+        simulation.runner.backbone.restart_hub()
+    simulation.advance_time(pause_s + 30)
+    assert handheld.list_inbox_contents() == ["Helicopter in 10 minutes"]
+    simulation.assert_promises_kept()
+
+
 @pytest.mark.parametrize("name", ["gateway0", "relay2"])
 @pytest.mark.parametrize("uptime_s", [3, 20])
 def test_traffic_avoids_a_node_in_a_boot_loop(name, uptime_s):

@@ -40,6 +40,8 @@ BACKOFF_MAX_S = 8.0
 PROBE_TIMEOUT_S = 3.0
 PROBE_IDLE_S = 8.0
 SILENCE_TIMEOUT_S = 18.0
+# A timer that is this late shows a paused process, which then gets as long to read its socket.
+PAUSE_MIN_S = 1.0
 PATH_CHECK_INTERVAL_S = 60.0
 PROBE_COUNT_MAX = 6
 # Longer than the 65 s for which a tripped ingress limit blocks a new destination.
@@ -118,6 +120,7 @@ class UplinkSession:
         self._deadline_s = math.inf  # End of the backoff, connect or registration timeout, or next hub check.
         self._received_at_s = self._probed_at_s = self._announced_at_s = now_s
         self._next_announce_s = now_s
+        self._read_until_s = -math.inf  # After a pause, no timer closes the connection before this time.
         if uplink.hub_count:
             self._open_connection(now_s)
 
@@ -220,13 +223,16 @@ class UplinkSession:
     def get_timer(self) -> float:
         if not self.is_connected:
             return self._deadline_s
-        return min(self._deadline_s, self._received_at_s + SILENCE_TIMEOUT_S, self._get_probe_time_s())
+        timer_s = min(self._deadline_s, self._received_at_s + SILENCE_TIMEOUT_S, self._get_probe_time_s())
+        return max(timer_s, self._read_until_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.get_timer():
             return
         if self.state is UplinkState.DISCONNECTED:
             self._open_connection(now_s)
+        elif self.is_connected and self._read_until_s < self.get_timer() < now_s - PAUSE_MIN_S:
+            self._read_until_s = now_s + PAUSE_MIN_S
         elif self.is_ready and now_s >= self._deadline_s:
             self._check_preferred_hubs(now_s)
         elif now_s >= min(self._deadline_s, self._received_at_s + SILENCE_TIMEOUT_S):

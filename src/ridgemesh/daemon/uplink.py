@@ -4,6 +4,7 @@ import asyncio
 import logging
 import socket
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from ridgemesh.daemon.connection import BoundedConnection
 from ridgemesh.daemon.driver import NodeDriver
@@ -55,7 +56,15 @@ class _HubConnection(BoundedConnection):
             self._coalescer.record_read(len(data))
             self._driver.call_handler(self._driver.node.receive_uplink_bytes, data)
 
+    def _read_remaining_bytes(self, transport: asyncio.Transport) -> None:
+        """Empty the socket's receive buffer, which asyncio discards after a failed write."""
+        with suppress(OSError), transport.get_extra_info("socket").dup() as connection:
+            while not self.is_closed and (data := connection.recv(READ_SIZE_BYTES)):
+                self._driver.call_handler(self._driver.node.receive_uplink_bytes, data)
+
     def connection_lost(self, exc: Exception | None) -> None:
+        if exc and self.transport:
+            self._read_remaining_bytes(self.transport)
         if not self.is_closed:
             self.is_closed = True
             self._report_error(f"hub {self.address} is unavailable: {exc or 'closed by the hub'}")
