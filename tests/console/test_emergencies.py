@@ -91,3 +91,17 @@ def test_unsaved_sos_is_shown_in_every_view_and_survives_a_reload(start_node, op
     page.unroute_all(behavior="wait")
     expect(page.locator("#alerts")).not_to_contain_text("has not reached this node yet")
     assert [alert["location"]["lat"] for alert in client.list_sos_alerts()] == [46.55832]
+
+
+def test_click_survives_a_change_of_its_banner(start_node, open_console, tmp_path):
+    _, client = start_node("Base")
+    add_inbox_messages(tmp_path / "Base", [("Team 1", time.time(), Notice(NoticeKind.SOS, text="Rockfall"))])
+    page = open_console(client)
+    page.get_by_role("button", name="Acknowledge").hover()
+    page.mouse.down()
+    alerts = [alert | {"text": "Two injured"} for alert in client.list_sos_alerts()]
+    page.route("**/api/v1/sos", lambda route: route.fulfill(json={"alerts": alerts}))
+    expect(page.locator(".alarm")).to_contain_text("Two injured")
+    with page.expect_response("**/acknowledge"):
+        page.mouse.up()
+    assert client.list_sos_alerts()[0]["state"] == "acknowledged"

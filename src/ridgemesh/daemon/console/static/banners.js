@@ -25,13 +25,12 @@ let previousBanners = new Set();
 
 /** A long text is cut, with an ellipsis and a button that `updateOverflow` shows. */
 function createBannerText(text) {
-  const paragraph = createElement("p.text", {}, text);
-  const toggleText = () => {
-    button.textContent = paragraph.classList.toggle("expanded") ? "Show less" : "Show all";
+  const toggleText = (button) => {
+    button.textContent = button.previousSibling.classList.toggle("expanded") ? "Show less" : "Show all";
     updateOverflow();
   };
-  const button = createButton("button.link", "Show all", toggleText);
-  return createElement("div", {}, paragraph, button);
+  const paragraph = createElement("p.text", {}, text);
+  return createElement("div", {}, paragraph, createButton("button.link", "Show all", toggleText));
 }
 
 function createBanner(className, heading, content, ...actions) {
@@ -116,7 +115,12 @@ function updateOverflow() {
 
 /** `state` may be empty or old, while the node does not respond. */
 export function renderBanners(state) {
-  renderList(document.querySelector("#alerts"), listBanners(state), ({ create, item }) => create(item));
+  renderList(
+    document.querySelector("#alerts"),
+    listBanners(state),
+    ({ create, item }) => create(item),
+    ({ item }) => item.notice_id ?? item.message_id ?? item.request?.idempotency_key,
+  );
   const banners = [...area.querySelectorAll("#alerts > :is(.alarm, .danger)")];
   if (banners.some((banner) => !previousBanners.has(banner))) area.scrollTo(0, 0);
   previousBanners = new Set(banners);

@@ -3,52 +3,96 @@
 import { requestRefresh } from "./api.js";
 import { formatAge } from "./format.js";
 
-/** `selector` is "tag.class.class". Function attributes are event listeners; empty children are skipped. */
+const declarations = new WeakMap();
+
+/**
+ * `selector` is "tag.class.class". Function attributes are event listeners; empty children are skipped.
+ * `renderList` can move a listener to an older element, so in a row it must find elements through its event.
+ */
 export function createElement(selector, attributes = {}, ...children) {
   const [tag, ...classNames] = selector.split(".");
   const element = document.createElement(tag);
   element.classList.add(...classNames);
   for (const [name, value] of Object.entries(attributes)) {
-    if (typeof value === "function") element.addEventListener(name, value);
+    if (typeof value === "function") element.addEventListener(name, callListener);
     else element.setAttribute(name, value);
   }
   element.append(...children.filter(Boolean));
+  declarations.set(element, { selector, attributes, label: tag === "button" && element.textContent });
   return element;
+}
+
+function callListener(event) {
+  declarations.get(event.currentTarget).attributes[event.type](event);
+}
+
+/** Nodes with equal signatures differ only in their listeners and, unless they are buttons, their children. */
+const getSignature = (node) => JSON.stringify(declarations.get(node) ?? node.outerHTML ?? node.data);
+
+/** Unlike `replaceChildren`, this does not detach the nodes that stay in order. */
+function setChildren(parent, nodes) {
+  const retainedNodes = new Set(nodes);
+  for (const child of [...parent.childNodes]) if (!retainedNodes.has(child)) child.remove();
+  let next = parent.firstChild;
+  for (const node of nodes) {
+    if (node === next) next = node.nextSibling;
+    else parent.insertBefore(node, next);
+  }
+}
+
+/** Take the first of `oldNodes` with the signature of `newNode` and return it updated, or else `newNode`. */
+function reuseNode(oldNodes, newNode) {
+  const index = oldNodes.findIndex((node) => getSignature(node) === getSignature(newNode));
+  if (index < 0) return newNode;
+  const [node] = oldNodes.splice(index, 1);
+  if (!declarations.has(node)) return node;
+  declarations.set(node, declarations.get(newNode));
+  if (node.localName === "button") return node;
+  const oldChildren = [...node.childNodes];
+  const children = [...newNode.childNodes].map((child) => reuseNode(oldChildren, child));
+  setChildren(node, children);
+  return node;
 }
 
 const renderedRows = new WeakMap();
 
-/** Show one row per item. Rows of unchanged items stay in the document, so a refresh loses no tap. */
-export function renderList(container, items, createRow) {
+/**
+ * Show one row per item. If an item has changed but its `getId` has not, its row is updated in place,
+ * because replacing an element would lose a tap in progress, the focus and the selection.
+ */
+export function renderList(container, items, createRow, getId = () => null) {
   const previousRows = renderedRows.get(container) ?? new Map();
+  const itemsByJson = new Map(items.map((item) => [JSON.stringify(item), item]));
+  const outdatedElements = new Map();
+  for (const [json, { id, element }] of previousRows)
+    if (!itemsByJson.has(json)) outdatedElements.set(id, [...(outdatedElements.get(id) ?? []), element]);
+  const renderRow = (item) => {
+    const id = getId(item);
+    return { id, element: reuseNode(outdatedElements.get(id) ?? [], createRow(item)) };
+  };
   const rows = new Map();
-  for (const item of items) {
-    const key = JSON.stringify(item);
-    rows.set(key, previousRows.get(key) ?? createRow(item));
-  }
-  for (const [key, row] of previousRows) if (!rows.has(key)) row.remove();
-  let next = container.firstChild;
-  for (const row of rows.values()) {
-    if (row === next) next = row.nextSibling;
-    else container.insertBefore(row, next);
-  }
+  for (const [json, item] of itemsByJson) rows.set(json, previousRows.get(json) ?? renderRow(item));
+  const elements = [...rows.values()].map((row) => row.element);
+  setChildren(container, elements);
   renderedRows.set(container, rows);
 }
 
 const ROW_COUNT_STEP = 100;
 
 /** Render the first rows of `items`, followed by a button that shows more of them. */
-export function renderTruncatedList(container, items, createRow) {
+export function renderTruncatedList(container, items, createRow, getId) {
   const rowCount = Number((container.dataset.rowCount ??= ROW_COUNT_STEP));
   const omittedCount = items.length - rowCount;
   const extendList = () => {
     container.dataset.rowCount = Number(container.dataset.rowCount) + ROW_COUNT_STEP;
     requestRefresh();
   };
-  renderList(container, omittedCount > 0 ? [...items.slice(0, rowCount), { omittedCount }] : items, (item) =>
-    item.omittedCount
-      ? createButton("button.more", `Show more (${omittedCount} hidden)`, extendList)
-      : createRow(item),
+  const createMoreButton = () => createButton("button.more", `Show more (${omittedCount} hidden)`, extendList);
+  renderList(
+    container,
+    omittedCount > 0 ? [...items.slice(0, rowCount), { omittedCount }] : items,
+    (item) => (item.omittedCount ? createMoreButton() : createRow(item)),
+    (item) => (item.omittedCount ? null : getId(item)),
   );
 }
 
@@ -63,7 +107,7 @@ async function runAction(button, action) {
   if (button.disabled) return;
   button.disabled = true;
   try {
-    await action();
+    await action(button);
   } catch (error) {
     showError(error);
   } finally {
@@ -86,7 +130,7 @@ function isClickDisplaced({ currentTarget: button, timeStamp: timeMs, clientX: x
   );
 }
 
-/** Return a button that is disabled while `action` runs, and shows its error. */
+/** Return a button that is disabled while `action(button)` runs, and shows its error. */
 export function createButton(selector, label, action) {
   const click = (event) => isClickDisplaced(event) || runAction(event.currentTarget, action);
   return createElement(selector, { type: "button", click }, label);
@@ -101,10 +145,10 @@ export function createForm(selector, action, ...children) {
   return createElement(selector, { submit }, ...children);
 }
 
-/** Return a button that copies the text of `element`. A plain HTTP page has no `navigator.clipboard`. */
-export function createCopyButton(element) {
-  return createButton("button", "Copy", () => {
-    getSelection().selectAllChildren(element);
+/** Return a button that copies its previous sibling's text. A plain HTTP page has no `navigator.clipboard`. */
+export function createCopyButton() {
+  return createButton("button", "Copy", (button) => {
+    getSelection().selectAllChildren(button.previousSibling);
     document.execCommand("copy");
   });
 }

@@ -122,6 +122,7 @@ function createDeliveryCard(id, title, state) {
       rows,
       deliveries.filter((item) => matchesQuery(query, formatName(item), state.teamNames.get(item.address))),
       createRecipientRow,
+      (delivery) => delivery.address,
     );
   };
   return { element, renderDeliveries };
@@ -205,8 +206,10 @@ function describeGroup(group) {
   ];
 }
 
+const getGroupKey = (group) => (group.notice ? RECEIVED_PREFIX + group.notice.notice_id : group.notice_id);
+
 function createGroupRow(group, selection) {
-  const key = group.notice ? RECEIVED_PREFIX + group.notice.notice_id : group.notice_id;
+  const key = getGroupKey(group);
   const [title, ...chips] = describeGroup(group);
   return createElement(
     "a.row",
@@ -258,7 +261,7 @@ export function createView(selection, state) {
     async refreshView() {
       const [groups] = await Promise.all([fetchGroups(), detail.refreshView()]);
       olderButton.hidden = groups.length < pageCount * PAGE_SIZE;
-      renderList(list, groups, (group) => createGroupRow(group, selection));
+      renderList(list, groups, (group) => createGroupRow(group, selection), getGroupKey);
     },
   };
 }

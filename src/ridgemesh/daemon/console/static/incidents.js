@@ -134,7 +134,7 @@ function createTimeline(incidentId) {
       eventCount = page.event_count;
     }
     list.dataset.empty = "No event matches.";
-    renderList(list, events, createEventRow);
+    renderList(list, events, createEventRow, (event) => event.time_s);
     moreButton.hidden = events.length >= eventCount;
   }
 
@@ -195,7 +195,7 @@ export function createView(selection) {
     ),
     async refreshView() {
       const { incidents } = await getJson("/incidents");
-      renderList(list, incidents, createIncidentRow);
+      renderList(list, incidents, createIncidentRow, (incident) => incident.incident_id);
       await detail.refreshView(incidents);
     },
   };

@@ -7,7 +7,7 @@
 import { startAlarm } from "./alarm.js";
 import { AuthenticationError, getJson, requestRefresh, saveToken, waitForDelay, watchEvents } from "./api.js";
 import { renderBanners } from "./banners.js";
-import { createChip, createElement, createForm, updateAges } from "./dom.js";
+import { createChip, createElement, createForm, renderList, updateAges } from "./dom.js";
 import { countNewFailures, fetchFailures } from "./failures.js";
 import { compareNames, formatName, setNodeTime } from "./format.js";
 import * as groups from "./groups.js";
@@ -82,7 +82,7 @@ async function fetchStatus() {
     if (error instanceof AuthenticationError) linkState = ["neutral", "Signed out"];
     throw error;
   } finally {
-    document.querySelector("#link-state").replaceChildren(createChip(...linkState));
+    renderList(document.querySelector("#link-state"), [linkState], (item) => createChip(...item));
   }
 }
 

@@ -95,7 +95,7 @@ function createCoordinateBar([text, markerId]) {
     location.hash = "map";
   };
   const removeButton = markerId && createButton("button", "Remove", removeMarker);
-  return createElement("div.toolbar.line", {}, coordinates, createCopyButton(coordinates), removeButton);
+  return createElement("div.toolbar.line", {}, coordinates, createCopyButton(), removeButton);
 }
 
 function createPositionRowContent(position) {
@@ -227,6 +227,7 @@ class MapView {
       this.#coordinateBar,
       selected ? [[formatCoordinates(selected.location), selected.marker_id]] : [],
       createCoordinateBar,
+      () => selection,
     );
     this.#renderRows();
     await this.#form?.refreshForm(this.#map, positions, this.#state.status.address);
@@ -321,7 +322,7 @@ class MapView {
           this.#state.teamNames.get(item.address),
         ),
     );
-    renderTruncatedList(this.#list, items, createRow);
+    renderTruncatedList(this.#list, items, createRow, (item) => item.key);
   }
 }
 

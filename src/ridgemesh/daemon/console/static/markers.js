@@ -28,7 +28,7 @@ export class MarkerLayer {
 
   /** Pins that are not `interactive` let a tap through to the map. */
   renderMarkers(markers, interactive) {
-    const key = JSON.stringify([markers, interactive]);
+    const key = JSON.stringify([markers.map((marker) => [marker.key, marker.isSelected]), interactive]);
     if (key === this.#renderedKey) return;
     this.#renderedKey = key;
     this.#layer.clearLayers();

@@ -38,6 +38,8 @@ function createViewLink({
   );
 }
 
+const getMessageKey = (message) => `${"recipient" in message ? "outbox" : "inbox"}:${message.row_id}`;
+
 function createMessage(message, heading) {
   const isSent = "recipient" in message;
   const label = [heading, message.sent_by && `Sent by ${message.sent_by}`, formatLabel(message)]
@@ -107,7 +109,7 @@ function createConversation(conversation, state) {
       const expectedCount = pageCount * PAGE_SIZE;
       const { messages, unreadRowIds } = await fetchConversation(conversation, pageCount);
       thread.dataset.empty = "No messages yet.";
-      renderList(thread, messages, createMessage);
+      renderList(thread, messages, createMessage, getMessageKey);
       olderButton.hidden = messages.length < expectedCount;
       await readMarker.updateMark(unreadRowIds);
     },
@@ -121,9 +123,9 @@ function createUndeliveredList(state) {
     async refreshView() {
       const pending = (await getJson("/outbox?status=pending")).messages;
       const messages = [...pending, ...state.failures].sort((left, right) => right.row_id - left.row_id);
-      renderList(list, messages, (message) =>
-        createMessage(message, `To ${formatName(message)}${message.is_private ? " (private)" : ""}`),
-      );
+      const createRow = (message) =>
+        createMessage(message, `To ${formatName(message)}${message.is_private ? " (private)" : ""}`);
+      renderList(list, messages, createRow, getMessageKey);
       if (list.isConnected && !document.hidden && countNewFailures(state.failures)) {
         markFailuresListed(state.failures);
         requestRefresh();
@@ -187,8 +189,11 @@ export function createView(selection, state) {
   const list = createElement("div", { "data-empty": "No call sign matches." });
   const undeliveredLink = createElement("div");
   const renderContacts = () =>
-    renderTruncatedList(list, listContacts(state, search.value), (contact) =>
-      createContactRow(contact, selectedKey),
+    renderTruncatedList(
+      list,
+      listContacts(state, search.value),
+      (contact) => createContactRow(contact, selectedKey),
+      getConversationKey,
     );
   const createUndeliveredRow = ([pendingCount, failedCount]) =>
     createElement(

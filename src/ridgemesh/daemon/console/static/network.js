@@ -114,7 +114,7 @@ export function createView(selection, state) {
 
   function renderRouters() {
     const matches = routers.filter(({ callSign }) => matchesQuery(search.value, callSign));
-    renderTruncatedList(cards, matches, createCard);
+    renderTruncatedList(cards, matches, createCard, (router) => router.callSign);
   }
 
   async function refreshView() {

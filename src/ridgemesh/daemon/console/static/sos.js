@@ -131,7 +131,8 @@ export function createView(selection, state) {
       const isRepeat = state.alerts.some((alert) => alert.is_own && isAlertCurrent(alert));
       sendButton.textContent = isRepeat ? "Send another SOS" : "Send SOS";
       sendButton.classList.toggle("repeat", isRepeat);
-      renderList(list, state.alerts, (alert) => createAlertCard(alert, state.status.role === "coordinator"));
+      const createCard = (alert) => createAlertCard(alert, state.status.role === "coordinator");
+      renderList(list, state.alerts, createCard, (alert) => alert.notice_id);
       const { positions } = await getJson("/positions");
       const { address, role } = state.status;
       ownPosition.updatePosition(positions, address, list.isConnected && role === "handheld");

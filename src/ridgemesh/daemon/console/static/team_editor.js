@@ -24,9 +24,9 @@ export function createTeamEditor(team, state) {
   const list = createElement("div", { "data-empty": "No call sign matches." });
 
   function createMemberRow({ address, call_sign: callSign, team: presentTeam }) {
-    const toggleMember = () => {
+    const toggleMember = (event) => {
       const others = listSelected().filter((other) => other !== address);
-      addresses.value = (checkbox.checked ? [...others, address] : others).join(" ");
+      addresses.value = (event.currentTarget.checked ? [...others, address] : others).join(" ");
       addresses.dispatchEvent(new Event("input"));
       renderMembers();
     };
@@ -46,7 +46,7 @@ export function createTeamEditor(team, state) {
     const members = handhelds
       .filter((member) => matchesQuery(search.value, member.call_sign, member.team))
       .sort((left, right) => firstAddresses.has(right.address) - firstAddresses.has(left.address));
-    renderTruncatedList(list, members, createMemberRow);
+    renderTruncatedList(list, members, createMemberRow, (member) => member.address);
   }
 
   async function submitChange(path, body) {

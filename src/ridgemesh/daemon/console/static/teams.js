@@ -92,7 +92,7 @@ function createTeamList(state) {
   const expandedNames = new Map();
 
   function createTeamCard(team) {
-    const toggle = () => expandedNames.set(team.name, card.open);
+    const toggle = (event) => expandedNames.set(team.name, event.currentTarget.open);
     const editLink = createElement(
       "a.button",
       { href: `#teams/${encodeName(team.name)}` },
@@ -128,7 +128,7 @@ function createTeamList(state) {
           compareNames(left.name, right.name),
       );
     renderList(ownTeam, [state.ownAssignment].filter(Boolean), createOwnTeamCard);
-    renderTruncatedList(list, teams, createTeamCard);
+    renderTruncatedList(list, teams, createTeamCard, (team) => team.name);
   }
 
   const ownTeam = createElement("div.cards.notes");

@@ -55,5 +55,6 @@ function createWarningBanner({ text, occurrence, tone = occurrence ? "warning" :
 }
 
 export function renderWarnings(status) {
-  renderList(document.querySelector("#warnings"), listWarnings(status), createWarningBanner);
+  const container = document.querySelector("#warnings");
+  renderList(container, listWarnings(status), createWarningBanner, (warning) => warning.occurrence);
 }
