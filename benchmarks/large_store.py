@@ -30,7 +30,6 @@ from ridgemesh.node.config import NodeConfig, TcpAddress
 from ridgemesh.node.directory import DistrictCredentials, provision_node
 from ridgemesh.node.layout import NodeLayout
 
-START_TIMEOUT_S = 900  # The node checks every row before it serves requests.
 REPEAT_COUNT = 5
 MESSAGE_INTERVAL_S = 0.9  # 4,000 messages an hour.
 TEXT = "Segment 14 searched to the tree line, no sign. Moving to the upper basin."
@@ -189,12 +188,22 @@ def measure_group_message(client):
     print_durations("slowest `GET /status` while all its copies expire", expiry_stall_ms)
 
 
+def measure_start_ms(layout):
+    client, start_s = NodeClient(layout.directory), time.perf_counter()
+    with start_command("run", layout.directory):
+        wait_until(client.is_running)
+        assert client.list_sos_alerts()
+        return 1000 * (time.perf_counter() - start_s)
+
+
 def measure_node(layout, process, peer):
     client = NodeClient(layout.directory)
     start_s = time.monotonic()
-    wait_until(client.is_running, timeout_s=START_TIMEOUT_S)
-    print(f"| node's start, one run | {1000 * (time.monotonic() - start_s):.0f} |")
-    print_memory("before the first request", process)
+    wait_until(client.is_running)
+    stall_ms = measure_longest_status_ms(client, lambda status: not status["daemon"]["is_checking_database"])
+    print(f"| background check of the database, one run | {1000 * (time.monotonic() - start_s):.0f} |")
+    print(f"| slowest `GET /status` during it | {stall_ms:.0f} |")
+    print_memory("before the console", process)
     measure_console(client.list_console_urls()[0], peer.address.hex())
     print_memory("after the console", process)
     for command in (
@@ -243,6 +252,9 @@ def main():
         fill_store(layout, members, arguments.messages, random)
         print(f"Store: {layout.database.stat().st_size / 2**20:.0f} MiB")
         print(f"Median (maximum) of {REPEAT_COUNT} runs, in ms:")
+        print_durations(
+            "node's start, until it lists the alerts", [measure_start_ms(layout) for _ in range(REPEAT_COUNT)]
+        )
         with start_command("run", layout.directory) as process:
             measure_node(layout, process, members[0])
 

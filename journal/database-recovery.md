@@ -24,4 +24,21 @@ read-only. Another 51 lost much of a table or all of the file.
 An unreadable header used to be refused. The node now starts empty and says so, because a handheld that does not start cannot send an SOS.
 
 Lost outbox rows are found in the indexes, which are on other pages. A lost row whose indexes are lost too is not counted.
-A checksum for each row was not built, so a flip that leaves a valid value goes unnoticed.
+Schema 5 added a checksum of each text, position and log entry. A flip that leaves another valid value, such as a time, goes unnoticed.
+
+## Starting before the check ends
+
+The check took 13 s with 500,000 messages and 74 s with 5,000,000, and a coordinator showed no SOS meanwhile.
+
+| Option | Result |
+| --- | --- |
+| Skip the check after a clean stop | Not built. A crash or a power cut is when the start matters most, and bits also flip in a stopped node. |
+| A faster check | Not built. Reading 1.5 GB from an SD card takes longer than the target by itself. |
+| Check in a thread | Not built. The checksum is a Python function, so the thread would compete with the event loop for the interpreter lock at every row. |
+| **Verify checksums on every read, and check the file in a child process** | Chosen. With 500,000 messages, the first list of alerts arrived after 0.54, 0.49 and 0.60 s, against 8.9, 9.9 and 8.2 s in alternating runs. The slowest status request during the check took 5 ms. |
+
+Pending records have no checksum and are compared with their text, so they are still checked before the start. So are the rows without which the console
+shows no banner. Any failure of the node during the check leads to the full check and recovery, because a supervisor's restart would meet the same row again.
+
+The cost is that a node can now write to a damaged file for the length of the check. The salvage gave up after 50,000 unreadable ids, which would have lost
+those new rows, so it also reads from the table's end. A free list that names a page in use is found only by the full check; a write before that can overwrite the page.

@@ -6,13 +6,14 @@ import shlex
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from support.inboxes import add_inbox_messages
 from support.processes import RIDGEMESH, provision_member, start_command, start_process, wait_until
 
-from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
 from ridgemesh.node.layout import NodeLayout
 
 pytestmark = pytest.mark.slow
@@ -65,6 +66,45 @@ def test_altered_text_that_is_valid_utf8_is_shown_with_a_warning(layout):
         intact, altered = wait_for_start(layout.directory, process).list_inbox(limit=2)
         assert intact["text"] == "marker0798"
         assert altered["text"] == "[Damaged on disk: the text or position may be wrong.] marker0798"
+
+
+@pytest.fixture
+def large_layout(layout):
+    """Its database is large enough to be checked in the background."""
+    add_inbox_messages(layout.directory, [("Team 1", time.time(), "x" * 1500)] * 3000)
+    return layout
+
+
+def wait_for_database_check(client):
+    """Return the status. The API is unavailable during a recovery."""
+
+    def get_final_status():
+        with suppress(NodeUnavailableError):
+            status = client.get_status()
+            return not status["daemon"]["is_checking_database"] and status
+
+    return wait_until(get_final_status, timeout_s=120)
+
+
+@pytest.mark.parametrize(
+    ("damage_file", "recovery_count"),
+    [
+        (lambda data: data, 0),
+        (lambda data: data.replace(b"marker0400", b"marker0401"), 1),
+        (lambda data: erase_page(data, b"marker0400"), 1),
+    ],
+    ids=["intact", "altered text", "erased page"],
+)
+def test_large_database_is_checked_after_the_start(large_layout, damage_file, recovery_count):
+    directory, path = large_layout.directory, large_layout.database
+    path.write_bytes(damage_file(path.read_bytes()))
+    with start_command("run", directory, stderr=subprocess.PIPE) as process:
+        client = NodeClient(directory)
+        assert wait_for_database_check(client)["messages"]["database_recoveries"] == recovery_count
+        assert client.send_message({"to": "Air Desk", "text": "Radio check"})["status"] == "pending"
+        process.terminate()
+        _, _, later_log = process.communicate()[1].partition("is running")
+    assert ("was damaged" if recovery_count else "is intact") in later_log
 
 
 def test_node_starts_on_a_full_disk_and_sends_once_there_is_space(layout):

@@ -5,16 +5,13 @@ The nodes have processes of their own, so that each keeps its watchdog and the g
 
 import asyncio
 import logging
-import os
-import signal
 import sys
-import threading
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 
 from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError
 from ridgemesh.crypto.roster import Role
+from ridgemesh.daemon.child_process import run_child_module, stop_with_parent
 from ridgemesh.daemon.hub_server import HubServer
 from ridgemesh.daemon.main import run_daemon
 from ridgemesh.daemon.tasks import wait_for_first
@@ -22,7 +19,6 @@ from ridgemesh.node.config import TcpAddress, parse_tcp_address
 from ridgemesh.node.directory import load_node
 
 _RESTART_DELAY_S = 2.0
-_STOP_TIMEOUT_S = 10.0
 _LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "::1"}  # By the wildcard that includes them.
 
 _logger = logging.getLogger(__name__)
@@ -54,7 +50,7 @@ async def _supervise_node(directory: Path, hub_address: TcpAddress) -> None:
     """Restart the node whenever it exits, unless it refuses its first start."""
     is_first_start = True
     while True:
-        status = await _run_node_process(directory, hub_address)
+        status = await run_child_module(__name__, directory, str(hub_address))
         if is_first_start and status == ERROR_EXIT_CODE:
             raise InputError(f"the node in {directory} cannot start")
         is_first_start = False
@@ -62,28 +58,6 @@ async def _supervise_node(directory: Path, hub_address: TcpAddress) -> None:
         await asyncio.sleep(_RESTART_DELAY_S)
 
 
-async def _run_node_process(directory: Path, hub_address: TcpAddress) -> int:
-    # In a session of its own, it gets no Ctrl-C, whose exit would look like a failure.
-    process = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-m", __name__, directory, str(hub_address)),
-        stdin=asyncio.subprocess.PIPE,
-        start_new_session=True,
-    )
-    try:
-        return await process.wait()
-    finally:
-        with suppress(ProcessLookupError):
-            process.terminate()
-            timer = asyncio.get_running_loop().call_later(_STOP_TIMEOUT_S, process.kill)
-            await process.wait()
-            timer.cancel()
-
-
-def _stop_with_parent() -> None:
-    os.read(sys.stdin.fileno(), 1)  # The pipe closes when the parent ends, by any cause.
-    os.kill(os.getpid(), signal.SIGTERM)
-
-
 if __name__ == "__main__":
-    threading.Thread(target=_stop_with_parent, daemon=True).start()
+    stop_with_parent()
     run_daemon(Path(sys.argv[1]), parse_tcp_address(sys.argv[2]))

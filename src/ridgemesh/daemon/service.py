@@ -9,13 +9,14 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
+from dataclasses import replace
 from functools import partial
 from random import SystemRandom
 from typing import TYPE_CHECKING, Any, Protocol, cast
 
-from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.alert_log import AlertLog
+from ridgemesh.daemon.api.bounded_server import ListenError
 from ridgemesh.daemon.api.events import EventBroker
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox
@@ -32,7 +33,7 @@ from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
 from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES
 from ridgemesh.node.context import EndpointPorts, NodeContext
-from ridgemesh.node.directory import ProvisionedNode, generate_api_token, lock_directory
+from ridgemesh.node.directory import ProvisionedNode, generate_api_token, load_node, lock_directory
 from ridgemesh.node.factory import create_node
 from ridgemesh.node.files import (
     check_private_mode,
@@ -67,8 +68,10 @@ class Integration(Protocol):
 class NodeService:
     """One node with its storage, interfaces and API. Construct it inside the event loop."""
 
-    def __init__(self, provisioned: ProvisionedNode) -> None:
+    def __init__(self, provisioned: ProvisionedNode, may_defer_check: bool) -> None:
         config = provisioned.config
+        self.is_checking_database = False
+        self._may_defer_check = may_defer_check
         self._provisioned = provisioned
         self._broker = EventBroker()
         self._driver = NodeDriver(SystemRandom(), self._broker.publish_event)
@@ -99,8 +102,21 @@ class NodeService:
             _logger.info("%s %s is running; API on %s:%d", config.role.name.lower(), address, API_HOST, port)
             clients = [client for client in (self._modem, *self._integrations.values()) if client]
             await wait_for_first(
-                [self._driver.stopped, *(client.maintain_connection() for client in clients)]
+                [
+                    self._driver.stopped,
+                    self._finish_database_check(),
+                    *(client.maintain_connection() for client in clients),
+                ]
             )
+
+    async def _finish_database_check(self) -> None:
+        """Raise `StorageError` if the deferred check fails, and otherwise run until cancelled."""
+        if self.is_checking_database:
+            from ridgemesh.daemon.database_check import check_database
+
+            await check_database(self._provisioned.layout.database)
+            self.is_checking_database = False
+        await asyncio.Future()
 
     def _create_server(self, token: str, context: NodeContext, mailbox: Mailbox | None) -> HttpServer:
         server = HttpServer(
@@ -130,10 +146,13 @@ class NodeService:
         return port
 
     async def _prepare_database(self) -> None:
-        from ridgemesh.node.recovery import prepare_database
+        from ridgemesh.node.recovery import can_start_unchecked, prepare_database
 
         # Checking or upgrading a large file takes longer than the watchdog lets the event loop stall.
         node = self._provisioned
+        if self._may_defer_check and await asyncio.to_thread(can_start_unchecked, node.layout.database):
+            self.is_checking_database = True
+            return
         arguments = (
             node.layout.database,
             node.identity.address,
@@ -230,6 +249,8 @@ class NodeService:
         member = membership.roster.get_member(membership.short_address) if membership else None
         daemon: dict[str, Any] = {"process_id": os.getpid(), "uptime_s": round(now_s - self._boot_time_s, 1)}
         daemon["utc_s"] = time.time()
+        if context.endpoint is not None:
+            daemon["is_checking_database"] = self.is_checking_database
         if self._provisioned.config.listen is not None:
             daemon["console_address"] = str(self._provisioned.config.listen)
         if self._modem is not None:
@@ -243,6 +264,21 @@ class NodeService:
         call_sign = member.call_sign if member else None
         status = measure_status(self._driver.node, context, now_s)
         return {"call_sign": call_sign, **status, "daemon": daemon}
+
+
+async def _serve_node(node: ProvisionedNode) -> None:
+    """Run `node`. If it fails before its database is known to be intact, recover that and start again."""
+    service = NodeService(node, may_defer_check=True)
+    try:
+        await service.serve_forever()
+    except Exception as error:  # A damaged row can make a handler fail in any way.
+        if not service.is_checking_database or isinstance(error, ListenError):
+            raise
+        _logger.error("stopping the node to check and recover its message database, after %r", error)
+    else:
+        return
+    node = replace(load_node(node.layout.directory), config=node.config)
+    await NodeService(node, may_defer_check=False).serve_forever()
 
 
 def _prepare_directory(layout: NodeLayout) -> str:
@@ -260,7 +296,7 @@ def _prepare_directory(layout: NodeLayout) -> str:
 async def _start_api_listener(server: HttpServer, configured_port: int, previous_port: int) -> int:
     """Without a `configured_port`, prefer `previous_port`, so that open consoles reconnect."""
     if not configured_port:
-        with suppress(InputError):
+        with suppress(ListenError):
             return await server.start_listening(previous_port)
     return await server.start_listening(configured_port)
 
@@ -297,4 +333,4 @@ async def serve_nodes(nodes: Sequence[ProvisionedNode]) -> None:
         if node.config.role in ROUTER_ROLES:
             limit_memory(node.config.memory_limit_mib)
     with run_watchdog(min(node.config.watchdog_timeout_s for node in nodes)):
-        await wait_for_first([wait_for_stop_signal(), *(NodeService(node).serve_forever() for node in nodes)])
+        await wait_for_first([wait_for_stop_signal(), *map(_serve_node, nodes)])

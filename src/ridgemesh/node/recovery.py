@@ -9,6 +9,7 @@ from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.incident.log import IncidentLog
 from ridgemesh.messaging.store.damage import (
+    can_defer_check,
     generate_invalid_messages,
     has_invalid_rows,
     has_structural_damage,
@@ -23,6 +24,13 @@ from ridgemesh.messaging.store.salvage import Salvager
 from ridgemesh.node.files import sync_directory
 
 _FILE_SUFFIXES = ("-shm", "-wal")
+
+
+def can_start_unchecked(path: Path) -> bool:
+    """Return whether a background check of the database at `path` may replace `prepare_database`."""
+    with suppress(DatabaseError, OSError), closing(connect_database(path)) as database:
+        return can_defer_check(database)
+    return False
 
 
 def prepare_database(path: Path, own_address: bytes = b"", roster: Roster | None = None) -> Path | None:

@@ -17,6 +17,10 @@ Request.max_content_length = Request.max_body_length = REQUEST_BODY_BYTES_MAX
 Request.max_readline = REQUEST_HEAD_BYTES_MAX
 
 
+class ListenError(InputError):
+    """A configured address cannot be bound."""
+
+
 def create_error_response(status: HTTPStatus, message: str) -> Response:
     return Response(cast(Any, {"error": message}), status.value, reason=status.phrase)
 
@@ -50,7 +54,7 @@ class BoundedServer(Microdot):
             listener: asyncio.Server = await cast(Any, self).start_server(host, port, start_serving=False)
             await listener.start_serving()
         except OSError as error:
-            raise InputError(
+            raise ListenError(
                 f"cannot listen on {host}:{port} ({setting_name}): {error.strerror or error}"
             ) from error
         self._listeners.append(listener)

@@ -2,6 +2,7 @@
 
 import sqlite3
 import struct
+from typing import Any
 from zlib import crc32
 
 # The casts give the function its parameter types even if a row is damaged or its text is not UTF-8.
@@ -12,6 +13,8 @@ MESSAGE_CHECKSUM_SQL = (
 # Positions and log entries that were saved before schema 5 have no checksum.
 HAS_MESSAGE_MISMATCH_SQL = f"iif(checksum IS NULL, 0, checksum != {MESSAGE_CHECKSUM_SQL})"
 HAS_LOG_MISMATCH_SQL = "iif(checksum IS NULL OR body = x'', 0, checksum != crc32(CAST(body AS BLOB)))"
+
+CHECKED_COLUMNS = "checksum, text, lat, lon, altitude_m, accuracy_m"
 
 _POSITION = struct.Struct("<4d")
 
@@ -25,6 +28,15 @@ def compute_message_checksum(
 ) -> int:
     """Return the CRC-32 of a row's UTF-8 `text` and position. Like SQLite, it does not distinguish -0.0."""
     return crc32(_POSITION.pack(lat or 0, lon or 0, altitude_m or 0, accuracy_m or 0) + (text or b""))
+
+
+def has_message_mismatch(checksum: object, text: object, *position: Any) -> bool:
+    """Evaluate `HAS_MESSAGE_MISMATCH_SQL` on the `CHECKED_COLUMNS` of a row, which may have any type."""
+    try:
+        encoded_text: Any = text.encode() if isinstance(text, str) else text
+        return checksum is not None and checksum != compute_message_checksum(encoded_text, *position)
+    except (TypeError, struct.error):
+        return True
 
 
 def register_checksum_functions(database: sqlite3.Connection) -> None:

@@ -1,7 +1,7 @@
 """Detection of damage in a message database: in its pages, its schema, or the values of a row."""
 
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import closing
 from functools import cache, lru_cache
 
@@ -10,18 +10,28 @@ from ridgemesh.backbone.serialization import unpack_value
 from ridgemesh.core.errors import StorageError
 from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, parse_message_record
 from ridgemesh.messaging.model import Content
-from ridgemesh.messaging.store.checksums import HAS_LOG_MISMATCH_SQL, HAS_MESSAGE_MISMATCH_SQL
-from ridgemesh.messaging.store.conversations import list_conversations
+from ridgemesh.messaging.store.checksums import (
+    HAS_LOG_MISMATCH_SQL,
+    HAS_MESSAGE_MISMATCH_SQL,
+    register_checksum_functions,
+)
+from ridgemesh.messaging.store.conversations import list_conversations, list_urgent_messages
 from ridgemesh.messaging.store.database import (
     SCHEMA_VERSION,
     has_baseline_inbox,
     open_database,
     read_schema_version,
 )
-from ridgemesh.messaging.store.messages import DAMAGED_TEXT_PREFIX, MessageStore, is_corruption
+from ridgemesh.messaging.store.messages import (
+    DAMAGED_TEXT_PREFIX,
+    DamagedRowError,
+    MessageStore,
+    is_corruption,
+)
 
 # A larger file gets the check that omits comparing indexes with tables, which takes linear time.
 _FULL_CHECK_PAGE_COUNT_MAX = 4096
+_UNDEFERRED_PAGE_COUNT_MAX = 1024  # Checking all of them takes about 0.3 s.
 _CONVERSATION_COUNT_MAX = 1000
 _IS_VALID_POSITION = (
     "text IS NULL AND notice_kind IS NULL AND abs(lat) <= 90 AND abs(lon) <= 180"
@@ -31,6 +41,19 @@ _IS_VALID_POSITION = (
 _IS_VALID_WITHOUT_PARSING = {
     "inbox": _IS_VALID_POSITION,
     "outbox": f"{_IS_VALID_POSITION} AND status = 'delivered' AND scheme IN ('ed25519', 'bls12381')",
+}
+_NEWEST_ROW_COUNT = 200
+# The rows that a node acts on when it starts: pending records, alerts, and the latest times and order keys.
+_WORKING_ROWS = {
+    table: f"row_id IN (SELECT * FROM (SELECT row_id FROM {table} ORDER BY 1 DESC LIMIT {_NEWEST_ROW_COUNT})"
+    f" UNION ALL SELECT row_id FROM {table} WHERE {condition})"
+    for table, condition in {
+        "inbox": "notice_kind IN ('sos', 'sos_ack', 'sos_cancel', 'sos_close')",
+        "outbox": "status = 'pending'"
+        " OR order_key = (SELECT max(order_key) FROM outbox WHERE order_key IS NOT NULL)"
+        " OR fix_order_key = (SELECT max(fix_order_key) FROM outbox WHERE fix_order_key IS NOT NULL)",
+        "incident_log": "0",
+    }.items()
 }
 
 
@@ -75,13 +98,38 @@ def has_structural_damage(database: sqlite3.Connection) -> bool:
         return True
 
 
+def can_defer_check(database: sqlite3.Connection) -> bool:
+    """Return whether a node may start while another process checks the whole of `database`.
+
+    That requires a large file that needs no upgrade, and whose schema, free list, small tables and
+    `_WORKING_ROWS` are intact. The store verifies the checksum of any other row that it reads.
+    """
+    try:
+        register_checksum_functions(database)
+        return (
+            read_schema_version(database) == SCHEMA_VERSION
+            and database.execute("PRAGMA page_count").fetchone()[0] > _UNDEFERRED_PAGE_COUNT_MAX
+            and database.execute("PRAGMA locking_mode").fetchall() == [("normal",)]
+            and not find_damaged_definitions(database, SCHEMA_VERSION)
+            and database.execute("PRAGMA quick_check(sqlite_master)").fetchall() == [("ok",)]
+            and not has_invalid_rows(database, _WORKING_ROWS)
+        )
+    except (sqlite3.Error, UnicodeDecodeError):
+        return False
+
+
 def is_damage(error: Exception) -> bool:
     """Return whether `error` follows from the file's content, and not from the disk or another process."""
+    if isinstance(error, StorageError):
+        cause = error.__cause__
+        return isinstance(error, DamagedRowError) or (isinstance(cause, Exception) and is_damage(cause))
     code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF  # A decoding error has none.
     return is_corruption(error) or code in (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_TOOBIG)
 
 
-def generate_invalid_messages(database: sqlite3.Connection) -> Iterator[tuple[str, int]]:
+def generate_invalid_messages(
+    database: sqlite3.Connection, conditions: Mapping[str, str] = {}
+) -> Iterator[tuple[str, int]]:
     """Yield the table and row id of each message that is unreadable or altered. The schema is current."""
     store = MessageStore(database)
     for table, is_valid in _IS_VALID_WITHOUT_PARSING.items():
@@ -89,34 +137,43 @@ def generate_invalid_messages(database: sqlite3.Connection) -> Iterator[tuple[st
         if table == "outbox":  # New keys continue from the greatest.
             is_intact += f" AND max(coalesce(order_key, 0), coalesce(fix_order_key, 0)) < {ORDER_KEY_COUNT}"
         query = f"SELECT row_id, {is_intact} AS is_intact FROM {table}"
-        for row_id, can_parse in database.execute(
-            f"{query} WHERE NOT (coalesce({is_valid}, 0) AND is_intact)"
-        ):
+        query += f" WHERE {conditions.get(table, 1)} AND NOT (coalesce({is_valid}, 0) AND is_intact)"
+        for row_id, can_parse in database.execute(query):
             if not (can_parse and _can_parse_message(store, table, row_id)):
                 yield table, row_id
 
 
-def has_invalid_rows(database: sqlite3.Connection) -> bool:
-    """Check the values in every table. The schema is current."""
+def has_invalid_rows(database: sqlite3.Connection, conditions: Mapping[str, str] = {}) -> bool:
+    """Check the values in every table, or in the rows that match its SQL in `conditions`.
+
+    The schema is current.
+    """
     try:
-        clauses = [*list_mistyped_row_clauses(database), f"FROM incident_log WHERE {HAS_LOG_MISMATCH_SQL}"]
+        clauses = list_mistyped_row_clauses(database, conditions)
+        clauses.append(
+            f"FROM incident_log WHERE {conditions.get('incident_log', 1)} AND {HAS_LOG_MISMATCH_SQL}"
+        )
         has_invalid_row = any(database.execute(f"SELECT 1 {clause}").fetchall() for clause in clauses)
-        if has_invalid_row or any(generate_invalid_messages(database)):
+        if has_invalid_row or any(generate_invalid_messages(database, conditions)):
             return True
         list_conversations(MessageStore(database), limit=_CONVERSATION_COUNT_MAX)
+        list_urgent_messages(MessageStore(database))
         return False
-    except IndexError:  # A summary names a conversation that has no message.
+    except (IndexError, TypeError, ValueError):  # A summary names a message that is missing or invalid.
         return True
-    except sqlite3.Error as error:
+    except (sqlite3.Error, StorageError) as error:
         if not is_damage(error):
             raise
         return True
 
 
-def list_mistyped_row_clauses(database: sqlite3.Connection) -> list[str]:
+def list_mistyped_row_clauses(database: sqlite3.Connection, conditions: Mapping[str, str] = {}) -> list[str]:
     """Return a FROM and WHERE clause for each table but the inbox and outbox."""
-    tables = (table for table in list_tables(database) if table not in _IS_VALID_WITHOUT_PARSING)
-    return [f"FROM {table} WHERE NOT ({_format_type_check(database, table)})" for table in tables]
+    return [
+        f"FROM {table} WHERE {conditions.get(table, 1)} AND NOT ({_format_type_check(database, table)})"
+        for table in list_tables(database)
+        if table not in _IS_VALID_WITHOUT_PARSING
+    ]
 
 
 def list_tables(database: sqlite3.Connection) -> list[str]:
@@ -156,7 +213,7 @@ def _can_parse_message(store: MessageStore, table: str, row_id: int) -> bool:
             elif plaintext and not _has_content(plaintext, messages[0].content):
                 return False
     except StorageError as error:
-        if not (isinstance(error.__cause__, Exception) and is_damage(error.__cause__)):
+        if not is_damage(error):
             raise
         return False
     except Exception:  # A flipped bit can make a parser fail in any way.

@@ -52,6 +52,7 @@ def open_database(path: str | PathLike[str], schema_version: int = SCHEMA_VERSIO
             check_schema_version(database, path)
             database.executescript(
                 "PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; PRAGMA cache_size=-512;"
+                " PRAGMA cell_size_check=ON;"  # A malformed page then fails before it is written to.
             )
             upgrade_schema(database, schema_version)
         except BaseException:

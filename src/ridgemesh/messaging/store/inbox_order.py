@@ -15,6 +15,7 @@ from ridgemesh.messaging.model import (
     Location,
     Notice,
     NoticeKind,
+    get_notice,
     is_position_report,
 )
 from ridgemesh.messaging.store.messages import MessageStore
@@ -56,11 +57,11 @@ def _has_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOr
     """Return whether `message` is saved under another id, as happens when its sender resends it."""
     content = message.content
     if isinstance(content, Notice):
-        query = "SELECT text FROM inbox WHERE notice_kind = ? AND notice_id = ? AND +sender = ?"
-        rows = store.execute_statement(query, content.kind, content.notice_id, message.sender)
+        clause = "WHERE notice_kind = ? AND notice_id = ? AND +sender = ?"
+        copies = store.select_inbox(clause, content.kind, content.notice_id, message.sender)
         # A repetition of an SOS may have only the start of its text.
         end = len(content.text) if content.kind is NoticeKind.SOS else None
-        return any(text[:end] == content.text for (text,) in rows)
+        return any(get_notice(copy).text[:end] == content.text for copy in copies)
     if isinstance(content, Location) or not order.is_key_unique:
         return False
     key = _add_epoch(store, message.sender, "order_key", order.key, False)

@@ -1,11 +1,12 @@
 """The rows of the incident log. A body is opaque here, and is empty once its entry is archived."""
 
 import math
+import sqlite3
 from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple
 from zlib import crc32
 
-from ridgemesh.messaging.store.messages import MessageStore, format_placeholders
+from ridgemesh.messaging.store.messages import DamagedRowError, MessageStore, format_placeholders
 
 EMPTY_DIGEST = 0
 
@@ -41,10 +42,8 @@ def read_head(store: MessageStore) -> LogPosition:
 
 
 def list_rows(store: MessageStore, after_row_id: int, last_row_id: int) -> list[LogRow]:
-    query = (
-        "SELECT row_id, key, digest, body FROM incident_log WHERE row_id > ? AND row_id <= ? ORDER BY row_id"
-    )
-    return list(map(LogRow._make, store.execute_statement(query, after_row_id, last_row_id)))
+    query = "SELECT * FROM incident_log WHERE row_id > ? AND row_id <= ? ORDER BY row_id"
+    return list(map(_parse_row, store.execute_statement(query, after_row_id, last_row_id)))
 
 
 def list_positions(
@@ -56,17 +55,21 @@ def list_positions(
 
 
 def list_bodies(store: MessageStore, keys: Sequence[bytes]) -> list[bytes]:
-    query = f"SELECT body FROM incident_log WHERE key IN ({format_placeholders(keys)})"
-    return [body for (body,) in store.execute_statement(query, *keys)]
+    query = f"SELECT * FROM incident_log WHERE key IN ({format_placeholders(keys)})"
+    return [_parse_row(row).body for row in store.execute_statement(query, *keys)]
 
 
 def search_bodies(store: MessageStore, substring: bytes) -> Iterator[bytes]:
     """Yield the bodies that contain `substring`, newest first. The scan ends where the caller stops."""
-    query = (
-        "SELECT row_id, body FROM incident_log WHERE row_id < ? AND instr(body, ?)"
-        " ORDER BY row_id DESC LIMIT 1"
-    )
+    query = "SELECT * FROM incident_log WHERE row_id < ? AND instr(body, ?) ORDER BY row_id DESC LIMIT 1"
     row_id = math.inf
     while rows := store.execute_statement(query, row_id, substring):
-        row_id, body = rows[0]
+        row_id, _, _, body = _parse_row(rows[0])
         yield body
+
+
+def _parse_row(row: sqlite3.Row) -> LogRow:
+    row_id, key, digest, body, checksum = row
+    if not isinstance(body, bytes) or (body and checksum not in (None, crc32(body))):
+        raise DamagedRowError(row_id)
+    return LogRow(row_id, key, digest, body)

@@ -5,6 +5,7 @@ import struct
 from collections.abc import Iterator, Sequence, Sized
 from contextlib import contextmanager
 from dataclasses import astuple, replace
+from operator import itemgetter
 from typing import Any, Literal, NamedTuple
 
 from ridgemesh.core.errors import InputError, StorageError
@@ -23,7 +24,11 @@ from ridgemesh.messaging.model import (
     NoticeKind,
     OutboxMessage,
 )
-from ridgemesh.messaging.store.checksums import compute_message_checksum
+from ridgemesh.messaging.store.checksums import (
+    CHECKED_COLUMNS,
+    compute_message_checksum,
+    has_message_mismatch,
+)
 
 PAGE_SIZE_DEFAULT = 100
 RECOVERY_COUNTER = "database_recoveries"
@@ -51,6 +56,8 @@ _COPIED_COLUMNS = (
 )
 _STATEMENT = struct.Struct(f"{BLS_PUBLIC_KEY_BYTES}s{len(get_share_signed_bytes(bytes(SHARE_ID_BYTES)))}s")
 _WRITTEN_ORDER = ("list_row_id", "order_key", "row_id")
+_DAMAGE_HINT = "; restart the node to recover it"
+_get_checked_values = itemgetter(*CHECKED_COLUMNS.split(", "))
 
 
 class EncodedMessage(NamedTuple):
@@ -95,6 +102,13 @@ class LxmfAttempt(NamedTuple):
 
 class ConstraintError(StorageError):
     """A row conflicts with the saved ones, so repeating the write cannot succeed."""
+
+
+class DamagedRowError(StorageError):
+    """A row fails its checksum, so nothing may be shown, sent or proven from it."""
+
+    def __init__(self, row_id: int) -> None:
+        super().__init__(f"message database failed: {row_id=} is damaged{_DAMAGE_HINT}")
 
 
 class MessageStore:
@@ -309,12 +323,13 @@ class MessageStore:
         """Return the id of a saved message from `sender` that starts with `id_prefix`."""
         # The unary plus excludes the sender index, which is the less selective one.
         rows = self.execute_statement(
-            "SELECT message_id FROM inbox WHERE message_id BETWEEN ? AND ? AND +sender = ? LIMIT 1",
+            f"SELECT message_id, row_id, {CHECKED_COLUMNS} FROM inbox"
+            " WHERE message_id BETWEEN ? AND ? AND +sender = ? LIMIT 1",
             id_prefix,
             _get_upper_bound(id_prefix),
             sender,
         )
-        return rows[0][0] if rows else None
+        return verify_row(rows[0])["message_id"] if rows else None
 
     def record_contact(self, address: bytes, heard_at_s: float, clock_offset_s: float) -> None:
         """Note a sign of the member at `address` that may have no inbox row, such as a proof."""
@@ -412,7 +427,7 @@ class MessageStore:
         except (sqlite3.IntegrityError, OverflowError) as error:
             raise ConstraintError(f"message database failed: {error}") from error
         except sqlite3.Error as error:
-            error_hint = "; restart the node to recover it" if is_corruption(error) else ""
+            error_hint = _DAMAGE_HINT if is_corruption(error) else ""
             raise StorageError(f"message database failed: {error}{error_hint}") from error
 
 
@@ -422,6 +437,13 @@ def format_placeholders(values: Sized) -> str:
 
 def is_corruption(error: Exception) -> bool:
     return getattr(error, "sqlite_errorcode", 0) & 0xFF in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+
+
+def verify_row(row: sqlite3.Row) -> sqlite3.Row:
+    """Return `row`, which has `row_id` and `CHECKED_COLUMNS`, or raise `DamagedRowError`."""
+    if has_message_mismatch(*_get_checked_values(row)):
+        raise DamagedRowError(row["row_id"])
+    return row
 
 
 def get_resend_key(message: OutboxMessage) -> str:
@@ -483,7 +505,7 @@ def _parse_content(row: sqlite3.Row) -> Content:
 
 def _parse_message_row(row: sqlite3.Row, *extra_columns: str) -> dict[str, Any]:
     names = "row_id", "message_id", "created_at_s", "clock_offset_s", *extra_columns
-    fields = {name: row[name] for name in names} | {"content": _parse_content(row)}
+    fields = {name: row[name] for name in names} | {"content": _parse_content(verify_row(row))}
     return fields | {name: bool(row[name]) for name in ("is_emergency", "is_point")}
 
 

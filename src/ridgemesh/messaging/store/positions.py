@@ -1,14 +1,17 @@
 """Queries for the newest position and the track of each correspondent."""
 
+import sqlite3
+from dataclasses import replace
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.checksums import CHECKED_COLUMNS
+from ridgemesh.messaging.store.messages import MessageStore, verify_row
 
 TRACK_POINT_COUNT_MAX = 10_000
 
-_POSITION_COLUMNS = "fixed_at_s, lat, lon, altitude_m, accuracy_m"
+_POSITION_COLUMNS = f"fixed_at_s, row_id, {CHECKED_COLUMNS}"
 
 
 class Position(NamedTuple):
@@ -59,11 +62,11 @@ def list_track(
 def find_newest_location(store: MessageStore, sender: bytes) -> Location | None:
     """Return the coordinates of the newest position of `sender`, without their accuracy."""
     query = (
-        "SELECT lat, lon, altitude_m FROM contacts CROSS JOIN inbox ON row_id = position_row_id"
+        f"SELECT {_POSITION_COLUMNS} FROM contacts CROSS JOIN inbox ON row_id = position_row_id"
         " WHERE address = ?"
     )
     rows = store.execute_statement(query, sender)
-    return Location(*rows[0]) if rows else None
+    return replace(_parse_location(rows[0]), accuracy_m=0) if rows else None
 
 
 def find_last_sent_fix(store: MessageStore) -> SentFix | None:
@@ -74,8 +77,7 @@ def find_last_sent_fix(store: MessageStore) -> SentFix | None:
     )
     if not rows:
         return None
-    clock_offset_s, fixed_at_s, *coordinates = rows[0]
-    return SentFix(Location(*coordinates), fixed_at_s, clock_offset_s)
+    return SentFix(_parse_location(rows[0]), rows[0]["fixed_at_s"], rows[0]["clock_offset_s"])
 
 
 def find_sent_fix_time_s(store: MessageStore, fix_order_key: int) -> float | None:
@@ -91,21 +93,24 @@ def list_fixes_since_proof(store: MessageStore, recipient: bytes, unproven_count
     The result is empty if there are more than `unproven_count_max` later ones.
     """
     rows = store.execute_statement(
-        "SELECT lat, lon, altitude_m, recipient = ? AND signature IS NOT NULL FROM outbox"
+        f"SELECT recipient = ? AND signature IS NOT NULL AS is_proven, {_POSITION_COLUMNS} FROM outbox"
         " WHERE fix_order_key IS NOT NULL ORDER BY fix_order_key DESC LIMIT ?",
         recipient,
         unproven_count_max + 1,
     )
     locations = []
-    for *coordinates, is_proven in rows:
-        locations.append(Location(*coordinates))
-        if is_proven:
+    for row in rows:
+        locations.append(replace(_parse_location(row), accuracy_m=0))
+        if row["is_proven"]:
             return locations
     return []
 
 
 def _select_positions(store: MessageStore, query: str, *parameters: object) -> list[Position]:
-    return [
-        Position(address, Location(*coordinates), fixed_at_s)
-        for address, fixed_at_s, *coordinates in store.execute_statement(query, *parameters)
-    ]
+    rows = store.execute_statement(query, *parameters)
+    return [Position(row["sender"], _parse_location(row), row["fixed_at_s"]) for row in rows]
+
+
+def _parse_location(row: sqlite3.Row) -> Location:
+    """`row` ends with `_POSITION_COLUMNS`."""
+    return Location(*verify_row(row)[-4:])

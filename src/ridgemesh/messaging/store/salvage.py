@@ -187,6 +187,13 @@ class Salvager:
                 if rows[0][0] >= row_id:
                     row_id, failure_count = rows[0][0], 0
                 yield rows[0]
+        # A node can save new rows before it finds the damage, and the last page leads to those.
+        first_row_id = None
+        with _ignore_damage():
+            for row in self._source.execute(f"{query} WHERE row_id > ? ORDER BY row_id DESC", [row_id]):
+                first_row_id = row[0]
+        with _ignore_damage():
+            yield from self._source.execute(f"{query} WHERE row_id >= ?", [first_row_id])
 
     def _scan_from_both_ends(self, query: str) -> Iterator[tuple[Any, ...]]:
         for direction in "ASC", "DESC":

@@ -7,7 +7,8 @@ from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.messaging.store.damage import has_structural_damage
+from ridgemesh.messaging.store.checksums import register_checksum_functions
+from ridgemesh.messaging.store.damage import has_invalid_rows, has_structural_damage
 from ridgemesh.messaging.store.database import (
     SCHEMA_VERSION,
     check_schema_version,
@@ -42,6 +43,13 @@ def open_current_snapshot(path: Path) -> Iterator[sqlite3.Connection]:
         database.backup(copy)
         upgrade_schema(copy)
         yield copy
+
+
+def has_damaged_snapshot(path: Path) -> bool:
+    """Check every page and row of the database at `path`, whose schema is current."""
+    with open_snapshot(path) as database:
+        register_checksum_functions(database)
+        return has_structural_damage(database) or has_invalid_rows(database)
 
 
 def copy_database(source_path: Path, target_path: Path) -> None:

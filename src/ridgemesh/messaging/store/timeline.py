@@ -5,13 +5,16 @@ from sqlite3 import Connection
 from typing import NamedTuple
 
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
+from ridgemesh.messaging.store.checksums import has_message_mismatch
+from ridgemesh.messaging.store.messages import DamagedRowError
 
 IS_POSITION_REPORT = "is_report AND notice_kind IS NULL AND NOT is_emergency"
 
 _CONTENT = (
     "coalesce(notice_kind, CASE WHEN is_emergency THEN 'emergency' WHEN is_point THEN 'point'"
     " WHEN is_report THEN 'position' ELSE 'message' END) AS kind,"
-    " text, lat, lon, altitude_m, accuracy_m, team, members, arrival_delay_s, NOT is_shared AS is_private"
+    " text, lat, lon, altitude_m, accuracy_m, team, members, arrival_delay_s, NOT is_shared AS is_private,"
+    " row_id, checksum"
 )
 _FILTER = f"(is_shared OR :has_private) AND (:has_positions OR NOT ({IS_POSITION_REPORT}))"
 # A notice has a row for each recipient, and one of them may be this node.
@@ -68,4 +71,8 @@ def generate_timeline_rows(
     """Yield the messages saved from Unix time `start_s` to `end_s`, oldest first, in constant memory."""
     parameters = {"start": start_s, "end": end_s, "own": own_address, "command": COMMAND_RECIPIENT}
     parameters |= {"has_positions": has_positions, "has_private": has_private}
-    return map(TimelineRow._make, database.execute(_QUERY, parameters))
+    for *values, row_id, checksum in database.execute(_QUERY, parameters):
+        row = TimelineRow._make(values)
+        if has_message_mismatch(checksum, row.text, row.lat, row.lon, row.altitude_m, row.accuracy_m):
+            raise DamagedRowError(row_id)
+        yield row

@@ -1,10 +1,13 @@
 """Queries for the positions of a period, which are read in constant memory."""
 
 import sqlite3
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple
 
-_POINT_COLUMNS = "fixed_at_s, lat, lon, altitude_m, accuracy_m"
+from ridgemesh.messaging.store.checksums import CHECKED_COLUMNS, has_message_mismatch
+from ridgemesh.messaging.store.messages import DamagedRowError
+
+_POINT_COLUMNS = f"fixed_at_s, row_id, {CHECKED_COLUMNS}"
 _POSITIONS = "FROM inbox WHERE lat IS NOT NULL AND fixed_at_s >= ? AND fixed_at_s < ?"
 
 
@@ -44,12 +47,19 @@ class TrackReader:
             "AND (is_emergency OR is_point AND notice_kind IS NULL) ORDER BY row_id",
         )
         for sender, kind, text, *values in rows:
-            yield sender, kind, text or "", Point(*values)
+            yield sender, kind, text or "", _parse_point(values)
 
     def _select_points(self, sender: bytes, order: str) -> Iterator[Point]:
         clause = f"AND sender = ? AND fix_order_key IS NOT NULL ORDER BY {order}"
-        return map(Point._make, self._select_rows(_POINT_COLUMNS, clause, sender))
+        return map(_parse_point, self._select_rows(_POINT_COLUMNS, clause, sender))
 
     def _select_rows(self, columns: str, clause: str, *parameters: object) -> sqlite3.Cursor:
         query = f"SELECT {columns} {_POSITIONS} {clause}"
         return self._database.execute(query, (*self._period_s, *parameters))
+
+
+def _parse_point(values: Sequence[Any]) -> Point:
+    time_s, row_id, checksum, text, *position = values
+    if has_message_mismatch(checksum, text, *position):
+        raise DamagedRowError(row_id)
+    return Point(time_s, *position)
