@@ -162,14 +162,14 @@ def measure_longest_status_ms(client, is_finished):
         time.sleep(0.02)
 
 
-def measure_group_message(client):
+def measure_group_message(client, submit_message, argument):
     """Each message expires before the next is sent."""
     pending_count = client.get_status()["messages"]["pending"]
     request_ms, send_stall_ms, expiry_stall_ms = [], [], []
 
     def send_message():
         start_s = time.perf_counter()
-        group = client.send_group_message({"is_to_everyone": True, "text": TEXT, "expiry_s": 6})
+        group = submit_message(argument)
         request_ms.append(1000 * (time.perf_counter() - start_s))
         assert len(group["deliveries"]) == group["member_count"]
 
@@ -183,7 +183,7 @@ def measure_group_message(client):
                     client, lambda status: status["messages"]["pending"] == pending_count
                 )
             )
-    print_durations("`client.send_group_message`", request_ms)
+    print_durations(f"`client.{submit_message.__name__}`", request_ms)
     print_durations("slowest `GET /status` during it", send_stall_ms)
     print_durations("slowest `GET /status` while all its copies expire", expiry_stall_ms)
 
@@ -235,7 +235,10 @@ def measure_node(layout, process, peer):
         (client.send_sos, {"to": [peer.call_sign]}),
     ):
         print_timing(f"`client.{operation.__name__}`", partial(operation, *arguments))
-    measure_group_message(client)
+    measure_group_message(
+        client, client.send_group_message, {"is_to_everyone": True, "text": TEXT, "expiry_s": 6}
+    )
+    measure_group_message(client, client.resend_group_message, client.list_group_messages()[0]["notice_id"])
 
 
 def main():

@@ -39,5 +39,7 @@ One run each, unless stated.
 
 ## Left
 
-A resend to thousands of members is still one commit, because a second resend must see the first one's entries. So is
-the expiry, which takes half a second only if nearly no member answered.
+The expiry is one commit, which takes half a second only if nearly no member answered.
+
+A resend has one commit for each 500 members, and stores no remainder: after a crash, the rest are still listed as failed. Each batch reads the
+states again, so that two concurrent resends give nobody two copies.

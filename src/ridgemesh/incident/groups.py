@@ -1,5 +1,6 @@
 """The sender's side of group messages and call-outs. Each member has an outbox entry."""
 
+from collections.abc import Container
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -71,16 +72,26 @@ class GroupService:
         )
         return self.get_group_message(submit_notice(self._messenger, notice, idempotency_key, save_notice))
 
-    def resend_group_message(self, notice_id: bytes, now_s: float) -> GroupMessage:
-        """Submit the message again for each member whose entry failed without a proof."""
+    def resend_group_message(
+        self, notice_id: bytes, now_s: float, candidates: Container[bytes] | None = None
+    ) -> GroupMessage:
+        """Submit the message again, in one commit, for each failed recipient, or those in `candidates`."""
         group_message = self.get_group_message(notice_id)
         recipients = [
+            recipient
+            for recipient in self.list_failed_recipients(group_message)
+            if candidates is None or recipient in candidates
+        ]
+        resend_notice(self._messenger, group_message.message, recipients, now_s)
+        return group_message
+
+    def list_failed_recipients(self, group_message: GroupMessage) -> list[bytes]:
+        """Return the members whose entry failed without a proof."""
+        return [
             delivery.recipient
             for delivery in list_deliveries(self._store, get_notice(group_message.message))
             if delivery.status == MessageStatus.FAILED and delivery.proven_at_s is None
         ]
-        resend_notice(self._messenger, group_message.message, recipients, now_s)
-        return group_message
 
     def get_group_message(self, notice_id: bytes) -> GroupMessage:
         message = groups.find_sent_message(self._store, notice_id)

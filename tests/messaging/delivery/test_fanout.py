@@ -55,3 +55,17 @@ def test_every_member_fails_if_the_restart_follows_the_expiry(network, sender):
     sender.restart_messenger()
     network.advance_time(1)
     assert (len(sender.list_event_contents("failed")), network.transmissions) == (RECIPIENT_COUNT, [])
+
+
+def test_overlapping_batches_resend_once_to_each_failed_member(network, sender):
+    sender.has_route = False
+    group_message, groups = start_group_message(sender), GroupService(sender.messenger)
+    network.advance_time(601)
+    recipients = groups.list_failed_recipients(group_message)
+    for end in 2, RECIPIENT_COUNT:
+        groups.resend_group_message(group_message.message.content.notice_id, network.now_s, recipients[:end])
+        pending = sender.store.list_outbox(status="pending")
+        assert (
+            sorted(message.recipient for message in pending) == sorted(recipients[:end])
+            and len(pending) == end
+        )

@@ -39,6 +39,7 @@ from ridgemesh.incident.callouts import list_answers
 from ridgemesh.incident.groups import GroupMessage, GroupService
 from ridgemesh.incident.sos import SosAlert, SosService
 from ridgemesh.incident.sos_repeats import is_nearby_alerted
+from ridgemesh.messaging.delivery.fanout import BATCH_SIZE
 from ridgemesh.messaging.model import Location, NoticeKind, OutboxMessage, get_notice
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store import conversations, positions
@@ -179,8 +180,16 @@ class IncidentApi:
         return self._format_group(self._groups.get_group_message(_parse_notice_id(notice_id)))
 
     async def _resend_group_message(self, request: Request, notice_id: str) -> GroupRecord:
-        with self._mailbox.open_submission() as now_s:
-            return self._format_group(self._groups.resend_group_message(_parse_notice_id(notice_id), now_s))
+        """If the node stops between two commits, the remaining members are still listed as failed."""
+        group_id = _parse_notice_id(notice_id)
+        recipients = self._groups.list_failed_recipients(self._groups.get_group_message(group_id))
+        for start in range(0, len(recipients), BATCH_SIZE):
+            await asyncio.sleep(_BATCH_GAP_S)
+            with self._mailbox.open_submission() as now_s:
+                self._groups.resend_group_message(
+                    group_id, now_s, set(recipients[start : start + BATCH_SIZE])
+                )
+        return self._format_group(self._groups.get_group_message(group_id))
 
     async def _list_alerts(self, request: Request) -> dict[str, list[SosRecord]]:
         alerts = self._sos.list_alerts(**parse_query(request, LimitQuery))
