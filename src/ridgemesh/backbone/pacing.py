@@ -7,7 +7,6 @@ may be new there. The arbiter is the first of the roster's gateways that answers
 
 import math
 import struct
-from collections.abc import Callable
 
 from ridgemesh.backbone.member_channel import MemberChannel, MessageType
 from ridgemesh.backbone.session import UplinkSession
@@ -28,16 +27,9 @@ _DELAY_UNIT_S = 0.005
 
 
 class AnnouncePacer:
-    """Uses each slot for the due announce of `session`, or else for `use_slot` after `request_slot`."""
+    """Uses each slot for the due announce of `session`, or else for the owner after `request_slot`."""
 
-    def __init__(
-        self,
-        session: UplinkSession,
-        channel: MemberChannel,
-        now_s: float,
-        use_slot: Callable[[float], None] = lambda now_s: None,
-    ) -> None:
-        self._use_slot = use_slot
+    def __init__(self, session: UplinkSession, channel: MemberChannel, now_s: float) -> None:
         self._session = session
         self._channel = channel
         self._roster = channel.roster
@@ -72,9 +64,10 @@ class AnnouncePacer:
             return math.inf
         return max(self._deadline_s, self._session.next_announce_s)
 
-    def handle_timer(self, now_s: float) -> None:
+    def handle_timer(self, now_s: float) -> bool:
+        """Return whether the owner may send one announce now, in the slot that it requested."""
         if now_s < self.get_timer():
-            return
+            return False
         has_slot = self._is_assigned and now_s < self._deadline_s + SLOT_INTERVAL_S
         self._is_assigned = False
         if not has_slot:
@@ -83,7 +76,8 @@ class AnnouncePacer:
             self._session.announce_self(now_s)
         else:
             self._is_requested = False
-            self._use_slot(now_s)
+            return True
+        return False
 
     def _send_request(self, now_s: float) -> None:
         if now_s >= self._arbiter_reset_s:

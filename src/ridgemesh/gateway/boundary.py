@@ -100,7 +100,7 @@ class Boundary:
         self.channel = PeerChannel(
             arena, identity, short_address, roster, district_key, self._session, random, now_s
         )
-        self._pacer = AnnouncePacer(self._session, self.channel, now_s, self._use_announce_slot)
+        self._pacer = AnnouncePacer(self._session, self.channel, now_s)
         self._create_whitelist(arena, radio_bytes, now_s)
         self._create_forwarders(arena, radio_parameters, now_s)
 
@@ -193,7 +193,8 @@ class Boundary:
         if now_s < self.get_timer():
             return
         self._session.handle_timer(now_s)
-        self._pacer.handle_timer(now_s)
+        if self._pacer.handle_timer(now_s):
+            self._paths.publish_next_announce(now_s)
         self._boots.handle_timer(now_s)
         self._replicator.handle_timer(now_s)
         self._advance_phase(now_s)
@@ -236,9 +237,6 @@ class Boundary:
 
     def _handle_loss(self, reply_address: bytes, now_s: float) -> None:
         self._outbound.report_lost_packet(reply_address, now_s)
-
-    def _use_announce_slot(self, now_s: float) -> None:
-        self._paths.publish_next_announce(now_s)
 
     def _replicate_records(self, records: Sequence[Record], now_s: float) -> None:
         self._replicator.replicate_records(records, now_s)

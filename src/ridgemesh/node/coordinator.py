@@ -15,7 +15,7 @@ from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.shared_outbox import OutboxArbiter
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 from ridgemesh.node.context import NodeContext
-from ridgemesh.node.health.replicator import HealthReplicator
+from ridgemesh.node.health.replicator import SNAPSHOT_REQUEST, HealthReplicator
 from ridgemesh.node.health.trace import Tracer
 from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
@@ -55,8 +55,8 @@ class CoordinatorNode(BackboneEndpointNode):
             lambda: self.replica.is_joining,
         )
         self._pacer = AnnouncePacer(self._session, self._channel, now_s)
-        self._health = HealthReplicator(roster, short_address, self._send_health_message, now_s)
-        self._tracer = Tracer(roster, short_address, self._send_trace_request)
+        self._health = HealthReplicator(roster, short_address, now_s)
+        self._tracer = Tracer(roster, short_address)
         self.updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), self, now_s)
         self._updates = BackboneDistributor(self.updater, self._session)
         self._channel.set_district_keys(self.updater.list_district_keys())
@@ -97,12 +97,15 @@ class CoordinatorNode(BackboneEndpointNode):
         }
 
     def list_health_records(self, now_s: float) -> list[dict[str, Any]]:
-        return self._health.list_records(now_s)
+        if collector := self._health.refresh_table(now_s):
+            self._channel.send_message(collector, MessageType.HEALTH, SNAPSHOT_REQUEST, now_s)
+        return self._health.table.list_records(now_s)
 
     def start_trace(self, address: bytes, now_s: float) -> None:
         if not self._session.is_ready:
             raise InputError("only a coordinator that is connected to a hub can trace a node")
-        self._tracer.start_trace(address, now_s)
+        if request := self._tracer.start_trace(address, now_s):
+            self._channel.send_to_members(self._list_gateways(), MessageType.TRACE, request, now_s)
 
     def list_traces(self, now_s: float) -> list[dict[str, Any]]:
         return self._tracer.list_traces(self._health.table, now_s)
@@ -113,8 +116,7 @@ class CoordinatorNode(BackboneEndpointNode):
     def send_packet(self, packet: Packet, now_s: float) -> bool:
         if packet.kind is PacketKind.GROUP:
             # Each gateway decides whether its radio side has a member of the group.
-            gateways = self._channel.roster.list_short_addresses(Role.GATEWAY)
-            self._channel.send_to_members(gateways, MessageType.GROUP, packet.payload, now_s)
+            self._channel.send_to_members(self._list_gateways(), MessageType.GROUP, packet.payload, now_s)
         elif packet.kind not in MEMBER_KINDS:
             return super().send_packet(packet, now_s)
         elif self._session.is_ready:
@@ -140,11 +142,8 @@ class CoordinatorNode(BackboneEndpointNode):
     def _get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
         return self.replica.get_outcome_delay_s(author, now_s)
 
-    def _send_health_message(self, coordinator: int, message: bytes, now_s: float) -> None:
-        self._channel.send_message(coordinator, MessageType.HEALTH, message, now_s)
-
-    def _send_trace_request(self, gateways: list[int], message: bytes, now_s: float) -> None:
-        self._channel.send_to_members(gateways, MessageType.TRACE, message, now_s)
+    def _list_gateways(self) -> list[int]:
+        return self._channel.roster.list_short_addresses(Role.GATEWAY)
 
     def _send_alert_copy(self, gateways: list[int], message: bytes, now_s: float) -> None:
         self._channel.send_to_members(gateways, MessageType.ALERT_COPY, message, now_s)
@@ -163,7 +162,8 @@ class CoordinatorNode(BackboneEndpointNode):
 
     def _receive_message(self, message: Message, now_s: float) -> None:
         if message.message_type == MessageType.HEALTH:
-            self._health.receive_message(message.sender.short_address, message.content, now_s)
+            for reply in self._health.receive_message(message.sender.short_address, message.content, now_s):
+                self._channel.send_message(message.sender.short_address, MessageType.HEALTH, reply, now_s)
         elif message.message_type == MessageType.TRACE and message.sender.role is Role.GATEWAY:
             self._tracer.receive_result(message.sender.short_address, message.content, now_s)
         elif message.message_type == MessageType.ALERT_COPY and message.sender.role is Role.GATEWAY:

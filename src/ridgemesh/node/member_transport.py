@@ -64,7 +64,7 @@ class MemberTransport:
             self.dispatcher.send_packet(packet, now_s)
             return
         due_s = now_s + self._random.uniform(0, _COMMAND_REPLY_DELAY_MAX_S)
-        delivery_id = request.delivery_id ^ packet.kind  # A fragment report must not displace a proof.
+        delivery_id = request.delivery_id ^ packet.kind  # A fragment status must not displace a proof.
         self._held_replies.append(PendingDelivery(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet))
         self.release_replies(now_s)
 

@@ -23,27 +23,31 @@ class WatchedPacket(NamedTuple):
 
 
 class LossMonitor:
-    """`find_route(address)` returns None while there is no working route."""
+    """A route of None means that the recipient has no working route."""
 
-    def __init__(self, find_route: Callable[[bytes], Route | None]) -> None:
-        self._find_route = find_route
+    def __init__(self) -> None:
         # The recipient, its route when the packet was sent, and the end of the watch.
         self._packets: OrderedDict[WatchedPacket, tuple[bytes, Route | None, float]] = OrderedDict()
 
-    def watch_packet(self, packet: WatchedPacket, recipient: bytes, now_s: float) -> None:
-        value = recipient, self._find_route(recipient), now_s + _WATCH_DURATION_S
+    def watch_packet(
+        self, packet: WatchedPacket, recipient: bytes, route: Route | None, now_s: float
+    ) -> None:
+        value = recipient, route, now_s + _WATCH_DURATION_S
         insert_bounded(self._packets, packet, value, _PACKET_COUNT_MAX)
 
     def record_proof(self, packet: WatchedPacket) -> None:
         self._packets.pop(packet, None)
 
-    def pop_lost_packets(self, now_s: float) -> list[WatchedPacket]:
+    def pop_lost_packets(
+        self, find_route: Callable[[bytes], Route | None], now_s: float
+    ) -> list[WatchedPacket]:
         """Return each packet once, as soon as its recipient has a working route that it did not take."""
-        find_route, lost_packets = cache(self._find_route), []
-        for packet, (recipient, route, expires_at_s) in list(self._packets.items()):
+        find_route, lost_packets, expired_packets = cache(find_route), [], []
+        for packet, (recipient, route, expires_at_s) in self._packets.items():
             if find_route(recipient) not in (None, route):
                 lost_packets.append(packet)
-            elif now_s < expires_at_s:
-                continue
+            elif now_s >= expires_at_s:
+                expired_packets.append(packet)
+        for packet in lost_packets + expired_packets:
             del self._packets[packet]
         return lost_packets

@@ -112,7 +112,7 @@ class Hub:
         self._table = PathTable()
         self.federation = Federation(peer_count, self._table, self._connections, random, send_bytes)
         self._is_federated = peer_count > 0
-        self._losses = LossMonitor(self._find_route)
+        self._losses = LossMonitor()
         self._schedule = AnnounceSchedule()
         self._packet_hashes = DuplicateFilter(500_000)
         self._path_request_tags = DuplicateFilter(32_000)
@@ -158,7 +158,7 @@ class Hub:
         self._tick_at_s = now_s + TICK_INTERVAL_S
         for connection_id in self.federation.handle_tick(now_s):
             self._abort_connection(connection_id, now_s)
-        for connection_id, reply_address in self._losses.pop_lost_packets(now_s):
+        for connection_id, reply_address in self._losses.pop_lost_packets(self._find_route, now_s):
             self._send_warning(connection_id, Context.LOSS_WARNING, reply_address)
         rebroadcast_frames = []
         for entry in self._schedule.pop_due_announces(now_s):
@@ -329,7 +329,8 @@ class Hub:
 
     def _watch_packet(self, connection_id: int, reply_address: bytes, recipient: bytes, now_s: float) -> None:
         if self._is_federated and self._connections[connection_id].session_address:
-            self._losses.watch_packet(WatchedPacket(connection_id, reply_address), recipient, now_s)
+            route = self._find_route(recipient)
+            self._losses.watch_packet(WatchedPacket(connection_id, reply_address), recipient, route, now_s)
 
     def _find_route(self, address: bytes) -> Route | None:
         path = self.federation.select_path(address)

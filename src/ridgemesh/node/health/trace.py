@@ -2,14 +2,13 @@
 
 import struct
 from collections import OrderedDict
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Any
 
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import InputError
-from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.crypto.roster import Roster
 from ridgemesh.node.config import RADIO_ROLES
 from ridgemesh.node.health.report import ADDRESS, parse_report
 from ridgemesh.node.health.table import HealthTable, format_links, format_report
@@ -44,29 +43,23 @@ class _Trace:
 
 
 class Tracer:
-    """`send_request(gateways, message, now_s)` sends a TRACE message."""
-
-    def __init__(
-        self, roster: Roster, own_short_address: int, send_request: Callable[[list[int], bytes, float], None]
-    ) -> None:
+    def __init__(self, roster: Roster, own_short_address: int) -> None:
         self._roster = roster
         self._own_short_address = own_short_address
-        self._send_request = send_request
         self._traces: OrderedDict[int, _Trace] = OrderedDict()
 
-    def start_trace(self, address: bytes, now_s: float) -> None:
-        """Trace the member at `address`, unless that trace is pending."""
+    def start_trace(self, address: bytes, now_s: float) -> bytes | None:
+        """Return the TRACE message for all gateways, or None if a trace of `address` is pending."""
         member = self._roster.find_member(address)
         if member is None or member.role not in RADIO_ROLES:
             raise InputError("the target of a trace must be a handheld, relay or gateway in the roster")
         pending = [target for target, trace in self._traces.items() if trace.get_state(now_s) == "pending"]
         if member.short_address in pending:
-            return
+            return None
         if len(pending) >= PENDING_COUNT_MAX:
             raise InputError(f"{len(pending)} traces are pending; each ends within {ANSWER_TIMEOUT_S:.0f} s")
         insert_bounded(self._traces, member.short_address, _Trace(now_s), _TRACE_COUNT_MAX)
-        request = TRACE_REQUEST.pack(member.short_address, ADDRESS.pack(self._own_short_address))
-        self._send_request(self._roster.list_short_addresses(Role.GATEWAY), request, now_s)
+        return TRACE_REQUEST.pack(member.short_address, ADDRESS.pack(self._own_short_address))
 
     def receive_result(self, gateway: int, message: bytes, now_s: float) -> None:
         """May raise `MalformedPacketError` or `struct.error`."""
