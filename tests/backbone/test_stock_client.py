@@ -9,11 +9,13 @@ from support.hubs import SessionDriver, StockHarness
 from ridgemesh.backbone import lxmf
 from ridgemesh.backbone.announce import AppData, encode_app_data, parse_announce, parse_app_data
 from ridgemesh.backbone.link import KEEPALIVE_RESPONSE, LinkSignal, accept_link, open_link
-from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof, verify_proof
-from ridgemesh.crypto.identity import compute_address
+from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof
+from ridgemesh.crypto.identity import compute_address, verify_signature
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
 
 pytestmark = [pytest.mark.interop, pytest.mark.parametrize("hub", ["ours_on_tcp", "stock"], indirect=True)]
+
+DIRECT_CONTENT_BYTES_MAX = 319  # One link packet, for a message with no title, fields or stamp.
 
 
 class Conversation:
@@ -68,7 +70,7 @@ def test_client_verifies_and_proves_opportunistic_messages(conversation):
         message = conversation.create_message(b"x" * lxmf.OPPORTUNISTIC_CONTENT_BYTES_MAX)
         packet_hash = conversation.send_opportunistic(message, ratchet=ratchet)
         proof = conversation.driver.pop_packet(destination=packet_hash[:16])
-        assert verify_proof(proof.body, packet_hash, announce.public_key)
+        assert verify_signature(announce.public_key, proof.body, packet_hash)
         event = conversation.wait_for_event("received")
         assert (event["message_id"], event["is_verified"]) == (message.message_id.hex(), True)
 
@@ -105,7 +107,7 @@ def test_client_that_enforces_stamps_accepts_ours(hub, stock):
 
 
 def test_direct_message_from_client_is_proved(conversation):
-    content = "x" * lxmf.DIRECT_CONTENT_BYTES_MAX
+    content = "x" * DIRECT_CONTENT_BYTES_MAX
     conversation.client.send_message(conversation.identity.address, content, is_direct=True)
     link = conversation.accept_client_link()
     data = conversation.receive_link_event(link)
@@ -136,7 +138,7 @@ def test_client_accepts_our_link(hub, conversation):
 
 
 def test_rejected_resource_fails_at_client(conversation):
-    content = "x" * (lxmf.DIRECT_CONTENT_BYTES_MAX + 1)
+    content = "x" * (DIRECT_CONTENT_BYTES_MAX + 1)
     conversation.client.send_message(conversation.identity.address, content, is_direct=True)
     assert conversation.receive_link_event(conversation.accept_client_link()) is LinkSignal.RESOURCE_REJECTED
     assert conversation.wait_for_event("failed")["content"] == content

@@ -1,8 +1,7 @@
-import re
-import subprocess
 from contextlib import ExitStack
 
 import pytest
+from support.commands import run_hub
 from support.processes import bind_socket, provision_member, reserve_port, start_command, wait_until
 
 from ridgemesh.daemon.client import NodeClient
@@ -31,8 +30,8 @@ def reserved_port():
 
 @pytest.fixture(scope="module")
 def hub_port():
-    with start_command("hub", "--listen", "127.0.0.1:0", stderr=subprocess.PIPE) as process:
-        yield int(re.search(r"127\.0\.0\.1:(\d+)", process.stderr.readline())[1])
+    with run_hub() as address:
+        yield int(address.rpartition(":")[2])
 
 
 @pytest.fixture(scope="module")

@@ -4,20 +4,19 @@ import json
 import re
 import resource
 import signal
-import subprocess
 import sys
 import time
 from contextlib import ExitStack, closing
 
 import pytest
 from support.api import invoke_command
+from support.commands import run_hub
 from support.inboxes import add_inbox_messages
 from support.processes import (
     RUN_WITH_CLOCK_ERROR,
     create_identity,
     provision_member,
     run_command,
-    start_command,
     start_process,
     wait_until,
 )
@@ -67,8 +66,8 @@ def nodes(tmp_path, hub_port):
 @pytest.fixture
 def hub_port():
     """A hub for each test, because a hub remembers the announce times of an earlier test's wrong clock."""
-    with start_command("hub", "--listen", "127.0.0.1:0", stderr=subprocess.PIPE) as process:
-        yield int(re.search(r"127\.0\.0\.1:(\d+)", process.stderr.readline())[1])
+    with run_hub() as address:
+        yield int(address.rpartition(":")[2])
 
 
 @pytest.mark.slow

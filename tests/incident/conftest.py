@@ -1,1 +1,10 @@
+from contextlib import ExitStack
+
+import pytest
 from support.member_fixtures import network, recipient, sender  # noqa: F401
+
+
+@pytest.fixture
+def resources():
+    with ExitStack() as stack:
+        yield stack

@@ -3,7 +3,7 @@
 import re
 import signal
 import sqlite3
-from contextlib import ExitStack, closing
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -18,12 +18,6 @@ pytestmark = pytest.mark.slow
 
 CHANGELOG_PATH = Path(__file__).parents[2] / "CHANGELOG.md"
 PAGE_BYTES = 4096
-
-
-@pytest.fixture
-def resources():
-    with ExitStack() as stack:
-        yield stack
 
 
 @pytest.fixture

@@ -6,7 +6,6 @@ import shutil
 import signal
 import time
 from collections import Counter
-from contextlib import ExitStack
 from copy import copy
 from random import Random
 
@@ -23,12 +22,6 @@ from ridgemesh.node.config import parse_tcp_address
 from ridgemesh.node.directory import load_node
 
 pytestmark = pytest.mark.slow
-
-
-@pytest.fixture
-def resources():
-    with ExitStack() as stack:
-        yield stack
 
 
 def test_logs_converge_after_a_kill_a_pause_and_old_empty_and_damaged_disks(tmp_path, resources):

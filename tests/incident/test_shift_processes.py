@@ -3,19 +3,12 @@
 import shutil
 import signal
 import time
-from contextlib import ExitStack
 
 import pytest
 from support.process_district import ProcessDistrict
 from support.processes import wait_until
 
 pytestmark = pytest.mark.slow
-
-
-@pytest.fixture
-def resources():
-    with ExitStack() as stack:
-        yield stack
 
 
 @pytest.fixture

@@ -96,10 +96,6 @@ class NodeHandle:
         """Return the message id, or None if the send was skipped. `fields`: `expiry_s`, `priority`."""
         return self._send_message(recipient_address, text=text, **fields)
 
-    def send_location(self, recipient_address, lat, lon, altitude_m=0, accuracy_m=0, **fields):
-        location = {"lat": lat, "lon": lon, "altitude_m": altitude_m, "accuracy_m": accuracy_m}
-        return self._send_message(recipient_address, location=location, **fields)
-
     def get_status(self, message_id):
         return self.store.get_outbox_message(message_id).status
 

@@ -15,9 +15,8 @@ from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.sizes import ADDRESS_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.identity import Identity, verify_signature
 
-# Content limits of one 500-byte packet, for a message with no title, fields or stamp.
+# The content limit of one 500-byte packet, for a message with no title, fields or stamp.
 OPPORTUNISTIC_CONTENT_BYTES_MAX = 287
-DIRECT_CONTENT_BYTES_MAX = 319
 STAMP_BYTES = 32
 STAMP_OVERHEAD_BYTES = STAMP_BYTES + 2
 STAMP_COST_MAX = 16
@@ -159,10 +158,6 @@ def generate_stamp(message_id: bytes, stamp_cost: int) -> bytes:
     work_block_hash = sha256(_derive_work_block(message_id))
     candidates = (index.to_bytes(STAMP_BYTES) for index in count())
     return next(stamp for stamp in candidates if _meets_cost(work_block_hash.copy(), stamp, stamp_cost))
-
-
-def verify_stamp(message_id: bytes, stamp: bytes, stamp_cost: int) -> bool:
-    return _meets_cost(sha256(_derive_work_block(message_id)), stamp, stamp_cost)
 
 
 def _meets_cost(work_block_hash: Any, stamp: bytes, stamp_cost: int) -> bool:

@@ -125,13 +125,6 @@ def create_proof(packet_hash: bytes, signature: bytes) -> BackbonePacket:
     return BackbonePacket(PacketType.PROOF, packet_hash[:ADDRESS_BYTES], signature)
 
 
-def verify_proof(body: bytes, packet_hash: bytes, public_key: bytes) -> bool:
-    """Check an implicit or explicit proof. In both, the signature is the last 64 bytes of `body`."""
-    return body[:-SIGNATURE_BYTES] in (b"", packet_hash) and verify_signature(
-        public_key, body[-SIGNATURE_BYTES:], packet_hash
-    )
-
-
 def create_path_request(address: bytes, random: Random, transport_id: bytes = b"") -> BackbonePacket:
     body = address + transport_id + random.randbytes(_TAG_BYTES)
     return BackbonePacket(PacketType.DATA, PATH_REQUEST_ADDRESS, body, DestinationType.PLAIN)
