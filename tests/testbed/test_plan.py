@@ -139,6 +139,7 @@ def test_spreadsheet_spellings_give_the_same_site(tmp_path, text):
     [
         ("name,x,y\nHut,1,2", "expected a header: name,role,lat,lon"),
         ("name,lat,lon\nHut,46.5,", "line 2: site 'Hut' lacks lat or lon"),
+        ("name,lat,lon\n,46.5,7.5", "line 2: name '' has no letter"),
         ("name,lat,lon\nHut,146.5,7.5", "line 2: .*lat=146.5"),
         ("name,lat,lon\nHut,46.5,7.5\nhut,46.5,7.4", "line 3: name 'hut' repeats"),
         ("name,lat,lon,role\nHut,46.5,7.5,tower", "line 2: role of 'Hut' is 'tower'"),

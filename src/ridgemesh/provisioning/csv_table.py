@@ -2,6 +2,7 @@
 
 import csv
 import io
+import math
 import re
 import unicodedata
 from collections.abc import Callable, Collection, Iterator
@@ -19,7 +20,7 @@ FILE_BYTES_MAX = 16 * 2**20
 _HEADER_LINE_MAX = 1000
 _COLUMN_COUNT_MAX = 1000
 _DELIMITERS = ",;\t|"
-_ENCODINGS = ["utf_8", "utf_16", "cp1252"]
+_ENCODINGS = ["utf_8", "utf_16", "cp1252"]  # In order of priority.
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 _INVISIBLE_PATTERN = re.compile("[\u00ad\u200b\u200e\u200f\u202a-\u202e\u2060\ufeff]")
 
@@ -57,7 +58,9 @@ def read_table(
 ) -> list[_Row]:
     """Call `parse_row` with each row's cells by column and its line number. Errors name the file and line."""
     data = read_binary_file(path, FILE_BYTES_MAX)
-    text = from_bytes(data, cp_isolation=_ENCODINGS).best()
+    # The library's scores penalize symbols such as ° and ✓, so they neither reject nor rank a decoding.
+    decodings = from_bytes(data, cp_isolation=_ENCODINGS, threshold=math.inf)
+    text = min(decodings, key=lambda decoding: _ENCODINGS.index(decoding.encoding), default=None)
     if text is None or data.startswith(_WORKBOOK_SIGNATURES):
         raise InputError(f'{path} is not a CSV file; save the sheet as "CSV UTF-8"')
     try:

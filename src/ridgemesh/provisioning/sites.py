@@ -77,7 +77,7 @@ def _normalize_angle(cell: str) -> str:
 
 
 def _parse_site(cells: dict[str, str]) -> Site:
-    name, role, _ = create_row(cells["name"], cells["role"] or "relay", "")
+    name, role, _ = create_row(cells["name"], cells["role"] or "relay", "", name_label="name")
     if role is Role.COORDINATOR:
         return Site(name, role, 0, 0, 0)
     if cells["lat"] and cells["lon"]:

@@ -32,15 +32,15 @@ class RosterRow(NamedTuple):
     team: str
 
 
-def create_row(call_sign: str, role_name: str, team: str) -> RosterRow:
-    """Normalize and validate one member's fields."""
+def create_row(call_sign: str, role_name: str, team: str, name_label: str = "call sign") -> RosterRow:
+    """Normalize and validate one member's fields. Errors refer to `call_sign` as `name_label`."""
     call_sign, team = clean_cell(call_sign), clean_cell(team)
-    for field, value in ("call sign", call_sign), ("team", team):
+    for field, value in (name_label, call_sign), ("team", team):
         check_name_size(field, value)
         if _INVALID_PATTERN.search(value):
             raise InputError(f"{field} {value!r} has a control or replacement character")
     if not any(map(str.isalnum, call_sign)):
-        raise InputError(f"call sign {call_sign!r} has no letter or digit")
+        raise InputError(f"{name_label} {call_sign!r} has no letter or digit")
     role = MEMBER_ROLES.get(normalize_keyword(role_name))
     if role is None:
         raise InputError(f"role of {call_sign!r} is {role_name!r:.80}, expected {', '.join(MEMBER_ROLES)}")
