@@ -91,7 +91,7 @@ def test_each_displayed_format_can_be_typed_and_a_wrong_one_loses_nothing(start_
     ]
 
 
-def test_callout_is_answered_with_one_tap_and_tallied(district, open_console, device, save_screenshot):
+def test_callout_is_answered_with_one_tap_and_counted(district, open_console, device, save_screenshot):
     phone = open_console(district.start_member("Team 1"), device)
     base = district.start_member("Base")
     request = {"is_to_everyone": True, "is_callout": True, "text": "Missing hiker. Muster at the trailhead."}

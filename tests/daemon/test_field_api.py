@@ -60,7 +60,7 @@ def test_outsider_gets_a_marker_as_a_text(directories):
 
 
 @pytest.mark.slow
-def test_callout_is_answered_and_tallied_by_commands(directories):
+def test_callout_is_answered_and_counted_by_commands(directories):
     base, air_desk = directories["Base"], directories["Air Desk"]
     request = {"is_to_everyone": True, "is_callout": True, "text": "Muster"}
     notice_id = NodeClient(base).send_group_message(request)["notice_id"]

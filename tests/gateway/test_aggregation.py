@@ -68,7 +68,7 @@ def test_repeated_share_is_merged_once(rig):
 
 
 @pytest.mark.parametrize("overrides", [{"signature": bytes(48)}, {"signer_id": 9}, {"id_prefix": bytes(16)}])
-def test_unverifiable_share_spoils_no_other(rig, overrides):
+def test_unverifiable_share_invalidates_no_other(rig, overrides):
     first, second, third, _ = rig.handhelds
     for handheld in first, third:
         send_share(rig, second, **overrides)

@@ -80,7 +80,7 @@ def test_message_that_crosses_a_move_is_transmitted_by_the_new_gateway():
 
 @pytest.mark.parametrize("delay_s", [0, 0.1, 0.5, 0.9, 1, 1.1, 1.3])
 @pytest.mark.parametrize("order", [(0, 1), (1, 0)])
-def test_packet_that_surfaces_at_two_gateways_leaves_one_server(delay_s, order):
+def test_packet_that_arrives_at_two_gateways_leaves_one_server(delay_s, order):
     rig = Rig()
     for index in order:
         send_upward(rig.gateways[index], rig.handhelds[0], duration_s=delay_s)

@@ -90,7 +90,7 @@ def test_forwarded_packet_outlasts_the_catch_up_of_the_serving_gateway(delay_s):
 
 
 @pytest.mark.parametrize("has_moved_before_crash", [False, True])
-def test_handheld_stays_reachable_when_owner_dies_and_returns(has_moved_before_crash):
+def test_handheld_stays_reachable_when_owner_fails_and_returns(has_moved_before_crash):
     rig, owner, handheld = create_attached_rig()
     rig.gateways[1].attach_handheld(handheld)
     rig.advance_time(10 * has_moved_before_crash)
@@ -102,7 +102,7 @@ def test_handheld_stays_reachable_when_owner_dies_and_returns(has_moved_before_c
     rig.assert_reachable_by_outsider(handheld)
 
 
-def test_copy_of_announce_replaces_a_radio_request_after_owner_death():
+def test_copy_of_announce_replaces_a_radio_request_after_owner_failure():
     rig, owner, handheld = create_attached_rig(gateway_count=6)
     owner.crash_node()
     rig.advance_time(10)

@@ -50,7 +50,7 @@ def test_backup_of_a_busy_node_restores_its_pending_messages_which_are_shown_onc
             assert len(night.list_inbox(limit=1000)) == len(texts)
 
 
-def test_restore_over_the_same_node_keeps_its_settings_and_sets_its_messages_aside(base):
+def test_restore_over_the_same_node_keeps_its_settings_and_renames_its_old_state(base):
     add_inbox_messages(base, [("Team 1", time.time(), Location(47.25, 7))])
     config = NodeLayout(base).config
     config.write_text(f"{config.read_text()}# Edited.\n")

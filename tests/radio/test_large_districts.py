@@ -63,7 +63,7 @@ def test_tree_with_210_handhelds():
 
 
 @pytest.mark.slow
-def test_one_more_uplink_relieves_a_gateway_with_200_handhelds():
+def test_one_more_uplink_offloads_a_gateway_with_200_handhelds():
     """Without that uplink, about 70% of the messages are on time."""
     options = GeneratorOptions(seed=735, load=2500, duration=900, extra_uplinks=1)
     run = simulate_variant(Variant(generate_scenario), options)

@@ -62,7 +62,7 @@ def test_partition_without_uplink_carries_only_local_traffic(seed):
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_idle_handhelds_attach_to_another_gateway_when_theirs_dies(seed):
+def test_idle_handhelds_attach_to_another_gateway_when_theirs_fails(seed):
     mesh = RadioMesh("g0-r1-h2 g0-h6-r3 r1-r3-r4-g5", seed=seed)
     mesh.advance_time(1000)
     mesh["g0"].power_off()

@@ -46,7 +46,7 @@ def collect_payloads(router, kind, times_s):
 
 
 @pytest.mark.parametrize("excess_count", [0, 1, 50])
-def test_full_location_table_forgets_the_handhelds_heard_least_recently(excess_count):
+def test_full_handheld_table_evicts_the_handhelds_heard_least_recently(excess_count):
     table = HandheldRouteTable(create_context(GATEWAY))
     handhelds = range(FIRST_HANDHELD, FIRST_HANDHELD + HANDHELD_COUNT_MAX + excess_count)
     for handheld in handhelds:
@@ -56,7 +56,7 @@ def test_full_location_table_forgets_the_handhelds_heard_least_recently(excess_c
 
 
 @pytest.mark.parametrize("excess_count", [0, 1, 20])
-def test_full_tree_forgets_the_relays_reported_least_recently(excess_count):
+def test_full_tree_evicts_the_relays_reported_least_recently(excess_count):
     tree = RelayTree(create_context(GATEWAY))
     relays = list(range(FIRST_RELAY, FIRST_RELAY + RELAY_COUNT_MAX + excess_count))
     for relay in relays:
@@ -87,7 +87,7 @@ def test_full_neighbor_table_keeps_the_only_route_to_an_uplink(own_address):
     assert router.has_uplink
 
 
-def test_full_peer_table_forgets_the_handheld_heard_least_recently():
+def test_full_peer_table_evicts_the_handheld_heard_least_recently():
     router = HandheldRouter(create_context(FIRST_HANDHELD), 0)
     peers = range(FIRST_HANDHELD + 1, FIRST_HANDHELD + 50)
     for peer in peers:

@@ -174,7 +174,7 @@ def test_p4_gateway_that_forwards_without_a_mention(recipient, payload, detail):
 
 @pytest.mark.parametrize("peer_name", ["coordinator0", "outsider0"])
 @pytest.mark.parametrize(("delay_s", "is_restarted"), [(60, True), (1700, False), (1900, False)])
-def test_p5_gateway_that_forgets_contacts(peer_name, delay_s, is_restarted):
+def test_p5_gateway_that_loses_contacts(peer_name, delay_s, is_restarted):
     simulation = create_simulation(outsider_count=1)
     handheld, gateway, peer = simulation.handhelds[0], simulation.gateways[0], simulation.nodes[peer_name]
     message_id = handheld.send_text(peer.address, "Status?")

@@ -45,7 +45,7 @@ def run_exchange(monkeypatch, transform_shares=list):
     return simulation
 
 
-def test_faithful_aggregate_keeps_every_promise(monkeypatch):
+def test_valid_aggregate_keeps_every_promise(monkeypatch):
     simulation = run_exchange(monkeypatch)
     simulation.assert_promises_kept()
     first, second = simulation.read_trace("delivered")
@@ -89,6 +89,6 @@ def test_gateway_may_reorder_an_aggregate_that_it_relays(monkeypatch, is_receive
         ),
     ],
 )
-def test_gateway_that_omits_or_invents_a_share(monkeypatch, transform_shares, promise, detail):
+def test_gateway_that_omits_or_forges_a_share(monkeypatch, transform_shares, promise, detail):
     violations = run_exchange(monkeypatch, transform_shares).create_report()["violations"]
     assert any(item["promise"] == promise and detail in item["detail"] for item in violations), violations

@@ -48,7 +48,7 @@ def test_busiest_router_counts_only_handhelds_with_another_path_at_the_given_tim
 
 
 @pytest.mark.parametrize("role", [Role.GATEWAY, Role.RELAY])
-def test_reference_of_a_death_lacks_the_router_and_has_the_same_messages(role):
+def test_reference_of_a_failure_lacks_the_router_and_has_the_same_messages(role):
     router_failure, absence = (
         districts.build_router_failure(OPTIONS, role),
         districts.build_router_absence(OPTIONS, role),

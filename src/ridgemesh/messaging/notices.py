@@ -56,7 +56,7 @@ def resend_message(messenger: Messenger, message: OutboxMessage, now_s: float) -
     if message.status is not MessageStatus.FAILED:
         raise InputError(f"message is {message.status}; only a failed message can be resent")
     if isinstance(message.content, Location):
-        raise InputError("a location report cannot be resent; send the current location")
+        raise InputError("a position report cannot be resent; send the current location")
     if message.content == LOST_MESSAGE_TEXT:
         raise InputError("the text of this message was lost to database damage; write it again")
     if replacement := messenger.store.find_replacement(message):

@@ -111,7 +111,7 @@ def test_valid_share_of_another_coordinator_proves_nothing(network, sender, coor
     assert sender.list_event_contents("delivered") == ["saved"]
 
 
-def test_revoked_coordinator_proves_nothing_and_spoils_no_other_share(network, sender, coordinator):
+def test_revoked_coordinator_proves_nothing_and_invalidates_no_other_share(network, sender, coordinator):
     sender.send_message(coordinator, "one")
     sender.send_message(network.endpoints[3], "two")
     packet = merge_shares(network)

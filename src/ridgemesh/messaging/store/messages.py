@@ -261,7 +261,7 @@ class MessageStore:
         idempotency_key: str | None,
         fix_age_s: int = 0,
     ) -> OutboxMessage:
-        """Save a message. `fix_age_s` is the age of a location report's fix; a notice has its own."""
+        """Save a message. `fix_age_s` is the age of a position report's fix; a notice has its own."""
         values: dict[str, Any] = encoded._asdict() | {"fix_age_s": fix_age_s}
         values |= _encode_row_content(values.pop("content"))
         values |= {"recipient": recipient, "expires_at_s": expires_at_s}
