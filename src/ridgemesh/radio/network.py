@@ -186,7 +186,7 @@ class RadioNetwork:
             return False
         old_entries = self._find_entries(old_packet)
         for entry in self._find_entries(new_packet) if old_entries[0].is_unsent_downward else ():
-            self._link.queue.store_entry(entry._replace(queued_stamp=old_entries[0].queued_stamp, due_s=old_entries[0].due_s if len(new_packet.payload) < 120 else now_s))
+            self._link.queue.store_entry(entry._replace(queued_stamp=old_entries[0].queued_stamp))
         self._link.cancel_entries(old_entries)
         return True
 

@@ -6,8 +6,6 @@ from typing import Protocol
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
-from ridgemesh.radio.access.reservations import REQUEST, P
-RES=P('RES',0);ON=P('ON',200);OFF=P('OFF',120);ATT=P('ATT',2)
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.builder import measure_starved_bytes, select_entries
 from ridgemesh.radio.link.layer import LinkLayer
@@ -128,11 +126,6 @@ class Transceiver:
             hops=list(map(link.queue.read_hop, entries)),
             is_retry=any(entry.attempt_count for entry in entries),
         )
-        if RES and entries and frame.advertisement and self._context.is_relay(nh := entries[0].next_hop):
-            backlog = sum(e.payload_bytes + 4 for e in link.queue.list_entries() if e.state < 3 and router.get_next_hop(e) == nh)
-            if backlog > OFF if link.reservations.holds(nh, now_s) else backlog > ON and max(e.attempt_count for e in entries) >= ATT:
-                link.reservations.record_request(nh, now_s)
-                frame = frame._replace(acks=[*frame.acks, REQUEST])
         data = self._seal_frame(frame, now_s)
         link.record_transmission(entries, get_frame_id(data), now_s)
         if isinstance(router, RelayRouter):
@@ -153,7 +146,7 @@ class Transceiver:
         return frame
 
     def _list_acks(self, needs_confirmation: bool, now_s: float) -> list[bytes]:
-        acks = self._link.feedback.list_acks(now_s) + self._link.reservations.list_grants(now_s)
+        acks = self._link.feedback.list_acks(now_s)
         if needs_confirmation and isinstance(self._router, RelayRouter):
             acks.append(CONFIRMATION_REQUEST)
         if now_s < self._confirmation_expiry_s and self._confirmation_id not in acks:

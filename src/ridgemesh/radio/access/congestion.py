@@ -10,8 +10,6 @@ from typing import Protocol
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.access.emergencies import EmergencyMonitor
-from ridgemesh.radio.access.reservations import Reservations, P
-EM=P('EM',0);PH=P('PH',0);PI=P('PI',0.25)
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import is_link_fragment
 from ridgemesh.radio.link.queue import QueueEntry
@@ -85,7 +83,6 @@ class CongestionControl:
         self._is_handheld = context.role is Role.HANDHELD
         self.last_level, self._updated_s = 0.0, now_s
         self.emergencies = EmergencyMonitor(now_s)
-        self.reservations = Reservations(context)
         parameters = context.parameters
         self._retry_share_target = (
             _RETRY_SHARE_TARGET if parameters.is_persistence_honored else _FIRMWARE_RETRY_SHARE_TARGET
@@ -144,8 +141,6 @@ class CongestionControl:
         relay_unit_s = _DENSE_RELAY_WINDOW_S if self.takes_turns else _RELAY_WINDOW_S
         unit_s = _HANDHELD_WINDOW_S if self._is_handheld else relay_unit_s
         level = self.get_level(now_s)
-        if EM and self.is_expedited(is_emergency, now_s):
-            return 0.0
         if self._is_handheld:
             level = max(level, min(self.emergencies.estimate_level(now_s), _LEVEL_MAX))
             level = min(level, _LEVEL_MAX) if is_emergency else level
@@ -158,10 +153,6 @@ class CongestionControl:
 
         So do the packets of a Reticulum link, whose handshake fails if random delays reorder them.
         """
-        if PH and self._context.role is Role.GATEWAY and packet.kind is PacketKind.PROOF and not packet.is_emergency and len(packet.payload) == 49:
-            nb = self._router.neighbors
-            worst = max([nb.interference] + [n.interference for n in nb if now_s - n.heard_s < 200])
-            return PH * min(max((worst - PI) / 0.15, 0), 1)
         if not self._is_handheld:
             return _CONTROL_DELAY_S * self._context.time_scale * (packet.kind in _CONTROL_KINDS)
         if packet.kind in _ANSWER_KINDS or is_link_fragment(packet):
@@ -191,8 +182,6 @@ class CongestionControl:
         """Emergencies get priority inside the control: their advantage ends where they congest it."""
         if not self.is_expedited(is_emergency, now_s):
             return 1.0
-        if EM:
-            return _EMERGENCY_SHARE
         return min(_EMERGENCY_SHARE + (1 - _EMERGENCY_SHARE) * self.last_level / _EMERGENCY_LEVEL_MAX, 1.0)
 
     def get_ack_delay_s(self, is_emergency: bool, sender: int, now_s: float) -> float:

@@ -6,8 +6,6 @@ from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.access.modem import Modem
-from ridgemesh.radio.access.reservations import P
-HOLD=P('HOLD',0);SPREAD=P('SPREAD',5)
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.transceiver import Transceiver
@@ -62,31 +60,17 @@ class ChannelAccess:
         self._gap_end_s = self._silence_start_s = self._silence_end_s = self._sent_s = -math.inf
         self._has_sent_packets = False  # In the last frame.
         self._retry_share = 0.0
-        self._hold_end_s = -math.inf
         self._is_parent_full = False
         self._access_silence_s = _ACCESS_SILENCE_COUNT * context.access_delay_s
 
     def get_timer(self) -> float:
         link = self._link
         due_s = min(max(link.due_s, self._gap_end_s), link.feedback.due_s, self._transceiver.due_s)
-        if HOLD:
-            due_s = min(max(due_s, self._hold_end_s), link.feedback.due_s, max(link.emergency_due_s, self._gap_end_s))
-            if link.emergency_due_s < due_s and self._congestion.is_expedited(True, link._updated_s):
-                due_s = link.emergency_due_s
-        return min(max(due_s, self._silence_end_s), link.reserved_due_s)
+        return due_s if due_s > self._silence_end_s else self._silence_end_s
 
     def send_frame(self, is_full: bool, is_dense: bool, now_s: float) -> bytes | None:
         """Send and return the frame that was due at `get_timer()`, unless the duty cycle forbids it."""
         self._congestion.takes_turns = is_dense
-        reservations = self._congestion.reservations
-        if reservations.is_active(now_s) or self._link.reserved_due_s < math.inf:
-            self._link.update_timers(now_s)
-            if now_s < self.get_timer():
-                return None
-            if now_s < min(self._link.reserved_due_s, self._link.emergency_due_s) and (free_s := reservations.get_free_s(now_s)) > now_s:
-                self._silence_start_s = now_s
-                self._silence_end_s = free_s + self._context.draw_delay_s(0, SPREAD)
-                return None
         # A handheld's emergency would only collide outside its turn.
         is_exempt = now_s >= self._link.emergency_due_s and not self._is_handheld
         if is_dense and not is_exempt and not self._take_turn(now_s):
@@ -147,7 +131,6 @@ class ChannelAccess:
         context, hops = self._context, frame.hops
         self._modem.confirm_frames(frame.acks, now_s)
         if frame.advertisement:
-            self._congestion.reservations.observe_frame(frame, parent, now_s)
             level = frame.advertisement.congestion_level
             if frame.sender == parent and (level == FULL_LEVEL or self._is_parent_full):
                 self._follow_backlog(level == FULL_LEVEL, now_s)
@@ -160,9 +143,6 @@ class ChannelAccess:
             self._congestion.emergencies.record_emergency(
                 packet.source if hops[0].is_upward else packet.destination, now_s
             )
-            if HOLD:
-                is_held = packet.kind is PacketKind.MESSAGE and self._congestion.is_expedited(True, now_s)
-                self._hold_end_s = now_s + context.draw_delay_s(HOLD, 1.5 * HOLD) if is_held else min(self._hold_end_s, now_s + context.draw_delay_s(2, 7))
         has_answer = False
         for hop in hops:
             if hop.next_hop == context.own_address:

@@ -68,8 +68,6 @@ def select_entries(context: RadioContext, link: LinkLayer, free_bytes: int, now_
     bytes_max = (
         _PAYLOAD_BYTES_MAX if context.parameters.is_persistence_honored else _FIRMWARE_PAYLOAD_BYTES_MAX
     )
-    if link.reservations.holds(entries[0].next_hop, now_s):
-        bytes_max = 225
     for entry in entries:
         if _get_group(context, entry) != group:
             continue

@@ -130,8 +130,6 @@ class LinkLayer:
         self._routes = routes
         self._timing = timing
         self.is_expedited = timing.is_expedited
-        self.reservations = timing.reservations
-        self.reserved_due_s = math.inf
         self._is_handheld = context.role is Role.HANDHELD
         lifetime_s = _OWN_LIFETIME_S if self._is_handheld else _FORWARDED_LIFETIME_S
         self._lifetime_s = lifetime_s * context.time_scale
@@ -196,7 +194,6 @@ class LinkLayer:
             for entry in self.list_entries(EntryState.WAITING)
             if (next_hop := self._routes.get_next_hop(entry))
             and self._get_pause_end_s(entry, next_hop) <= now_s
-            and (entry.is_emergency or self.reservations.get_start_s(next_hop, now_s) <= now_s)
         ]
 
     def pause_messages(self, duration_s: float, now_s: float) -> None:
@@ -433,7 +430,6 @@ class LinkLayer:
         """Recompute the three times after a change to the queue or the routes."""
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
         self._updated_s = now_s
-        self.reserved_due_s = math.inf
         for entry in self.queue.list_entries():
             if entry.state != EntryState.WAITING:
                 self.timer_s = min(self.timer_s, entry.due_s)
@@ -441,9 +437,6 @@ class LinkLayer:
             self.timer_s = min(self.timer_s, self._get_expiry_s(entry, now_s) + 1)
             if next_hop := self._routes.get_next_hop(entry):
                 due_s = max(entry.due_s, self._get_pause_end_s(entry, next_hop))
-                if not entry.is_emergency and self.reservations.holds(next_hop, max(due_s, now_s)):
-                    self.reserved_due_s = min(self.reserved_due_s, self.reservations.get_start_s(next_hop, max(due_s, now_s)))
-                    continue
                 self.due_s = min(self.due_s, due_s)
                 if entry.is_emergency:
                     self.emergency_due_s = min(self.emergency_due_s, due_s)
