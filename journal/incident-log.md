@@ -82,14 +82,13 @@ datagrams, without the hub's share. Generated scenarios send nothing to `command
 Seed 77's on-time share is not explained. The replica shares the node's random generator, which shifts retry times, but with a
 generator of its own the share was 90.6%. The other four seeds have the same share and total airtime before and after.
 
-<<<<<<< HEAD
 ## A call-out's rows
 
 619 rows are about 95 fragments for each of 19 peers, so the pacing of 500 fragments a second took 3.6 s of the 5.3 s. That rate was also
 too high for an uplink below 2 Mbit/s. The server now sends up to 4,000 a second, and pauses while the socket's buffer is full. Three call-outs
 in one run took 0.97 to 1.15 s, with about 0.3 s of CPU at each coordinator and no dropped write. Short addresses in the entries would have
 saved only a quarter of the bytes, and forwarding by peers needs a second announcement delay; neither was built.
-=======
+
 ## Two hundred coordinators
 
 Suppression needs equal logs. A region logs five entries a second, and a datagram takes 0.16 s, so logs were seldom equal. Each merge
@@ -109,4 +108,17 @@ entries waits longer with the square of their number, so at 200 a lost announcem
 Delaying a coordinator's own entries too was not built: after 10 s they would no longer fit in one announcement with the merged ones.
 A message to `command` is an own entry at every coordinator, so by calculation about 30 of 200 announce it before the first
 announcement arrives. Generated scenarios have no such messages, and this was not measured.
->>>>>>> 3b08b97 (Record the region's simulation time and the log's announcement traffic)
+
+## Long items behind satellites
+
+With 0.3 s on each connection, a long item waited up to 1 s for its announcement, 0.6 s for that to arrive and 1.2 s for each window: 2.8 s for a
+text of 2,000 bytes, and up to 4.4 s for a call-out.
+
+| Option | Result |
+| --- | --- |
+| No random delay, and a larger first window | Not built. The announcement and one round trip still take 1.8 s. |
+| Several announcements in a row | Not built. They would bypass the pacing, and one entry can exceed a packet. |
+| Send every long change without a request | Not built. All coordinators log a message to `command` by themselves, so most copies would be redundant. |
+| **An author sends its own long submissions as the response to an implied request** | Chosen. Pacing, loss recovery and windows are those of a request. |
+
+The first version gave all offers one request id. After a lost last fragment, the next offer's fragments would have completed the batch, so the id now comes from the digest.

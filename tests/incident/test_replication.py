@@ -2,6 +2,7 @@
 
 import sqlite3
 from collections import Counter
+from itertools import count
 from random import Random
 from unittest.mock import Mock, create_autospec
 
@@ -362,6 +363,25 @@ def test_concurrent_entries_cost_one_datagram_for_each_peer(monkeypatch):
 
     assert {get_log(node).read_head().row_id for node in simulation.coordinators} == {entry_count}
     assert receive_datagram.call_count < 1.5 * entry_count * (len(simulation.coordinators) - 1)
+
+
+@pytest.mark.parametrize(("lost_index", "timeout_s"), [(None, 1), *((index, 15) for index in range(5))])
+def test_long_texts_need_no_request_unless_a_datagram_is_lost(monkeypatch, lost_index, timeout_s):
+    simulation, source, peer = start_slow_catch_up(0.3)
+    simulation.advance_time(30)
+    receive_datagram, indexes = Replica.receive_datagram, count()
+    monkeypatch.setattr(
+        Replica,
+        "receive_datagram",
+        lambda *arguments: next(indexes) == lost_index or receive_datagram(*arguments),
+    )
+    texts, handheld = [Random(seed).randbytes(500).hex() for seed in range(2)], simulation.handhelds[0]
+    for text in texts:
+        simulation.advance_time(0.2)
+        send_message(source, text, handheld.address)
+    simulation.advance_time(timeout_s)
+    assert list_conversation_contents(peer, handheld) == texts
+    assert get_log(peer).read_head() == get_log(source).read_head()
 
 
 def test_no_batch_is_sent_while_the_uplink_is_congested():

@@ -68,6 +68,7 @@ class IncidentLog:
 
     def __init__(self, store: MessageStore, own_address: bytes, roster: Roster | None = None) -> None:
         self.change_count = 0  # Rises with each new entry, even if its transaction then fails.
+        self.submitted_bytes = 0  # Likewise, with the size of each entry that `append_submission` adds.
         self._store = store
         self._roster = roster
         self._own_address = own_address
@@ -87,9 +88,9 @@ class IncidentLog:
             first = messages[start]
             copies = [(copy.message_id, copy.recipient) for copy in messages[start : start + _COPY_COUNT_MAX]]
             expiry_s = round(first.expires_at_s - first.created_at_s)
-            self.append_entry(
-                MessageEntry(self._own_address, copies, plaintext, first.created_at_s, expiry_s)
-            )
+            entry = MessageEntry(self._own_address, copies, plaintext, first.created_at_s, expiry_s)
+            self.append_entry(entry)
+            self.submitted_bytes += len(entry.encode())
 
     def append_outcome(self, message: OutboxMessage) -> None:
         is_failed = message.status is MessageStatus.FAILED

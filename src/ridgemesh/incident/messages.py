@@ -44,7 +44,14 @@ class LeaseClaim(NamedTuple):
     utc_s: int  # The sender's clock.
 
 
-IncidentMessage = Announcement | BatchRequest | BatchFragment | LogBatch | LeaseClaim
+class BatchOffer(NamedTuple):
+    """The entries between two prefixes of the sender's log follow without a request."""
+
+    start_digest: int
+    end_digest: int
+
+
+IncidentMessage = Announcement | BatchRequest | BatchFragment | LogBatch | LeaseClaim | BatchOffer
 _MESSAGE_TYPES: tuple[type[IncidentMessage], ...] = get_args(IncidentMessage)  # The index is the wire value.
 
 

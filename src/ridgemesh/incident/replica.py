@@ -20,6 +20,7 @@ from ridgemesh.incident.messages import (
     DATA_BYTES_MAX,
     Announcement,
     BatchFragment,
+    BatchOffer,
     BatchRequest,
     IncidentMessage,
     LeaseClaim,
@@ -37,6 +38,7 @@ PEER_TIMEOUT_S = 3 * HEARTBEAT_INTERVAL_S
 _UPLINK_TIMEOUT_S = 5.0  # After a start.
 _JOIN_TIMEOUT_S = 120.0  # Proofs must resume even if the transfers never end.
 _CHANGE_DELAY_RANGE_S = (0.05, 1.0)
+_OFFER_DELAY_FACTOR = 0.1  # No peer can announce these entries first, and they already fill a packet.
 _PROMPT_REPETITION_PEER_COUNT_MAX = 20  # With more, the delay grows with the square, as the traffic would.
 _ANNOUNCED_BYTES_MAX = DATA_BYTES_MAX - 9  # Leaves room for a second digest.
 _RECENT_BODY_COUNT = 16  # One announcement of the shortest entries.
@@ -71,6 +73,7 @@ class Replica:
         self._announced = self._log.read_head()  # The last head that any coordinator announced.
         self._change_count = self._log.change_count
         self._log_checked_at_s = now_s
+        self._submitted_bytes = self._log.submitted_bytes  # At the last own announcement.
         self._awaited_digest: int | None = None  # The last announced head that this log lacked.
         # Saved entries, which concurrent announcements repeat.
         self._recent_bodies: deque[bytes] = deque(maxlen=_RECENT_BODY_COUNT)
@@ -127,6 +130,8 @@ class Replica:
                     self._receive_announcement(peer, message, now_s)
                 case BatchRequest():
                     self._server.answer_request(peer, message, now_s)
+                case BatchOffer():
+                    self._fetcher.receive_offer(peer, message, now_s)
                 case BatchFragment():
                     self._fetcher.receive_fragment(peer, message, now_s)
                     self._heard_at_s = now_s
@@ -151,7 +156,7 @@ class Replica:
         self._log_checked_at_s = now_s
         if self._change_count != self._log.change_count:
             self._change_count = self._log.change_count
-            self._schedule_announcement(now_s)
+            self._schedule_announcement(now_s, _OFFER_DELAY_FACTOR if self._has_long_submission() else 1)
         if now_s >= self._reply_deadline_s:
             self._awaited_peers.clear()
             self._reply_deadline_s = math.inf
@@ -237,8 +242,15 @@ class Replica:
     def _draw_heartbeat_delay_s(self) -> float:
         return HEARTBEAT_INTERVAL_S * self._context.random.uniform(0.5, 1)
 
+    def _has_long_submission(self) -> bool:
+        return self._log.submitted_bytes - self._submitted_bytes > _ANNOUNCED_BYTES_MAX
+
     def _announce_log(self, now_s: float) -> None:
         previous, self._announced = self._announced, self._log.read_head()
+        if self._has_long_submission():  # Every peer lacks it, so a request would only add a round trip.
+            for peer in self._list_peers():
+                self._server.send_offer(peer, BatchOffer(previous.digest, self._announced.digest), now_s)
+        self._submitted_bytes = self._log.submitted_bytes
         bodies, digest, is_last = self._log.read_batch(previous, self._announced, _ANNOUNCED_BYTES_MAX)
         if bodies and is_last and len(bodies[0]) <= _ANNOUNCED_BYTES_MAX:
             self._send_to_peers(Announcement([digest, previous.digest], bodies, False), now_s)

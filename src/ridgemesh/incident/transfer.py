@@ -10,6 +10,7 @@ from ridgemesh.incident.log import IncidentLog, LogBatch
 from ridgemesh.incident.messages import (
     DATA_BYTES_MAX,
     BatchFragment,
+    BatchOffer,
     BatchRequest,
     IncidentMessage,
     encode_message,
@@ -30,6 +31,7 @@ _FRAGMENT_INTERVAL_S = 0.00025  # The mean, for all requesters together.
 # A request's id is its sender's clock, so even the response to an abandoned request gives a round-trip time.
 _ID_TICKS_PER_S = 1_000_000
 _ID_COUNT = 2**32
+_OFFER_WINDOW_SIZE = 4 * _BURST_SIZE  # A call-out to about 1,200 members.
 
 SendMessage = Callable[[int, IncidentMessage, float], None]
 
@@ -53,6 +55,12 @@ class BatchServer:
     def answer_request(self, peer: int, request: BatchRequest, now_s: float) -> None:
         self._responses[peer] = self._generate_fragments(request)
         self._next_burst_s = max(now_s, self._next_burst_s)
+
+    def send_offer(self, peer: int, offer: BatchOffer, now_s: float) -> None:
+        """Send `offer` and its entries, unless a response to `peer` is in progress."""
+        if peer not in self._responses:
+            self._send_message(peer, offer, now_s)
+            self.answer_request(peer, _create_implied_request(offer), now_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
@@ -131,6 +139,7 @@ class BatchFetcher:
         self._cursors: dict[int, int] = {}
         self._request: _Request | None = None
         self._request_ticks = 0
+        self._offer_ids: dict[int, int] = {}  # The latest, by peer. Such an id gives no round-trip time.
 
     @property
     def is_idle(self) -> bool:
@@ -161,9 +170,19 @@ class BatchFetcher:
         if self._request is None:
             self.timer_s = now_s
 
+    def receive_offer(self, peer: int, offer: BatchOffer, now_s: float) -> None:
+        """Await the offered fragments if they extend this log. Otherwise they are ignored."""
+        message = _create_implied_request(offer)
+        self._offer_ids[peer] = message.request_id
+        if self._request or not self._is_held(offer.start_digest) or self._is_held(offer.end_digest):
+            return
+        self.add_target(peer, [offer.end_digest, offer.start_digest], now_s)
+        self._request = _Request(peer, message, now_s)
+        self.timer_s = now_s + self._get_timeout_s(peer)
+
     def receive_fragment(self, peer: int, fragment: BatchFragment, now_s: float) -> None:
         """If this raises an exception, the request times out."""
-        if fragment.fragment_index == 0:
+        if fragment.fragment_index == 0 and fragment.request_id != self._offer_ids.get(peer):
             age_s = (_convert_to_ticks(now_s) - fragment.request_id) % _ID_COUNT / _ID_TICKS_PER_S
             self.round_trips_s[peer] = min(age_s, _ROUND_TRIP_S_MAX)
         request = self._request
@@ -217,7 +236,9 @@ class BatchFetcher:
             del self._targets[peer]
             if target.digest != request.message.target_digest:
                 self._targets[peer] = _Target(request.sent_at_s, target.digest, target.common_digest)
-        elif target.window_size < _BURST_SIZE or now_s - request.sent_at_s < 2 * self.round_trips_s[peer]:
+        elif target.window_size < _BURST_SIZE or now_s - request.sent_at_s < 2 * self.round_trips_s.get(
+            peer, 0
+        ):
             target.window_size *= 2
 
     def _set_cursor(self, peer: int, digest: int) -> None:
@@ -249,6 +270,12 @@ class BatchFetcher:
         self._request = _Request(peer, message, now_s)
         self.timer_s = now_s + self._get_timeout_s(peer) * (1 + target.timeout_count)
         self._send_message(peer, message, now_s)
+
+
+def _create_implied_request(offer: BatchOffer) -> BatchRequest:
+    return BatchRequest(
+        offer.end_digest % _ID_COUNT, offer.end_digest, [offer.start_digest], _OFFER_WINDOW_SIZE
+    )
 
 
 def _convert_to_ticks(now_s: float) -> int:
