@@ -4,6 +4,7 @@ import ast
 import re
 import subprocess
 import sys
+from collections import Counter
 from graphlib import TopologicalSorter
 from pathlib import Path
 
@@ -84,3 +85,10 @@ def test_modules_have_no_import_cycle():
         if imported_path:
             sorter.add(path, imported_path)
     assert len(list(sorter.static_order())) > len(modules) / 2  # A cycle raises `CycleError`, which lists it.
+
+
+def test_public_class_names_are_unique():
+    sources = (path.read_text() for path in SOURCE_DIRECTORY.rglob("*.py"))
+    counts = Counter(name for source in sources for name in re.findall(r"^class ([A-Z]\w*)", source, re.M))
+    assert counts["Link"] == 1
+    assert [name for name, count in counts.items() if count > 1] == []

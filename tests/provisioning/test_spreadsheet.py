@@ -50,7 +50,7 @@ def test_error_names_its_cause(tmp_path, content, expected_message):
         read_content(tmp_path, content)
 
 
-@pytest.mark.parametrize(("encoding", "note"), [("utf-8", "✓"), ("cp1252", "½°±§")])
+@pytest.mark.parametrize(("encoding", "note"), [("utf-8", "✓"), ("cp1252", "° ° ° • • ™ €")])
 def test_symbols_in_another_column_do_not_change_the_decoding(tmp_path, encoding, note):
     text = f"call sign,role,note\nÅsa,relay,{note}\nSaddle,relay,{note}\n"
     assert [row.call_sign for row in read_content(tmp_path, text.encode(encoding))] == ["Åsa", "Saddle"]
