@@ -37,10 +37,46 @@ outside the store. Its two exemptions are the console's map tiles and the testbe
 | `send_reply` of `messaging/lxmf/` | Left. It is a method of `ReplyQueue`, which calls only the network. |
 | The modem, uplink, flash and `PacketNetwork` | Left as ports. The caller needs the result at once, such as a full queue or a failed sync. |
 | `MemberTransport.receive_packet` | Left. A reply that is sent during this call takes the id of the delivery that caused it, so returning the packet would move that state to the owner. |
-| Other functions that are passed to constructors in `gateway/`, `backbone/`, `radio/` and `incident/` | Left, and not tried. They are fixed at construction. |
+| `use_slot` of `AnnouncePacer`, `send_request` of `Tracer`, `send_message` of `HealthReplicator` | They return the slot, the request or the replies. Each callback was a method that only forwarded its arguments. |
+| `find_route` of `LossMonitor` | It is an argument of the one method that scans the table. That scan no longer copies the table. |
+| `BatchServer`, the hub, links, the uplink session and the member channel | Left. Their callback is the output port, and the server checks for congestion between two sends. |
+| `Leases`, `Replica`, `BatchFetcher`, `AlertBackup` and `AlertTable` | Left after reading, without a prototype. They send from several entry points or between steps that can raise a storage error, so each would need a queue that every caller drains. |
+| Queries such as `get_utc_s` and `list_cell_members` | Left. They are inputs and not events. |
+| Other functions that are passed to constructors in `gateway/` and `radio/` | Left, and not tried. They are fixed at construction. |
 
 A scan for assignments to another object's fields found no callback that is replaced in a node. Two flags in `radio/` are still
 written from outside: the congestion control's `takes_turns` by channel access, and the beacons' `has_own_uplink` by the router.
+
+## One word, one meaning
+
+No two public classes in `src/` share a name, which `tests/test_layers.py` checks. The class that is nearest to the protocol kept the short name.
+
+| Word | It still names | Renamed |
+| --- | --- | --- |
+| `Link`, `LinkData` | A Reticulum link, and its radio payload | `RadioLink`, `SiteLink`, `LinkPlaintext` |
+| `District`, `Driver`, `Modem` | The product's classes | `ScenarioDistrict`, `ScenarioDriver`, `SimulatedModem` |
+| `Delivery` | A crossing of the backbone | `NoticeCopy`. Renaming the gateway's class was tried first and undone, because a dozen names derive from it. The API field `deliveries` and the variables that fill it stay. |
+| `MessageRecord`, `MessageType` | The envelope's plaintext, and the member channel's type | `MailboxRecord`, `UpdateType` |
+| Report | Position, health, relay and signal reports, and the testbed's output. Settings, API fields or options have these names. | `AlertEntry`, `AttachmentBatch`, `LinkMargin`, `PlanAnalysis`, stored markers, child statuses |
+| Page | A slice of a list, a file or memory | `render_html` and its relatives. The radio's methods say "paging". |
+| Notice, grant, location | One thing each; see the glossary | Nothing |
+
+## Duplicates and dead code
+
+A scan for runs of six similar lines found 82 pairs. Those that were opened are imports, parameter lists, tables of constants, command decorators and
+migrations, which must not change. Only two test fixtures were real copies. Comparing the bodies of all functions found no copy within the product.
+`verify_proof` and `verify_stamp` had no caller in a node, so their tests showed nothing about the product. `Hub.get_path_connection` and `Arena.copy_buffer` also serve only tests, but they expose real state and stay.
+
+## Decoding spreadsheets
+
+A roster, a site list, a configuration, a card and a scenario were rewritten in 203 ways in which people save files. No value was misread, but one error quoted a UTF-8 name as Windows-1252.
+The decoder ranked encodings by how much the text resembles prose. Generated site lists with accents and symbols showed that this can also be silent:
+
+| Rule | UTF-8 files misread, of 3,000 | Windows-1252 files refused, of 472 |
+| --- | --- | --- |
+| The library's best score | 9 | 11 |
+| The same without its threshold | 9 | 0 |
+| The first valid one of UTF-8, UTF-16 and Windows-1252 (kept) | 0 | 0 |
 
 ## What a review of the remaining packages found
 
@@ -93,4 +129,4 @@ Even together they would not bring an endpoint to 20 MB, so the target is still 
 
 - `radio/` has one access mode instead of three, but still about 300 numeric constants.
 - Three layers retry a message, and [the path of a message](../docs/internals/message-path.md#retries) says why each exists.
-- `Link`, `District`, `Driver`, `Delivery` and `MessageRecord` each name two or three classes in different packages. "Report" and "page" still have several meanings.
+- "Alert" and "update" each have two meanings, which the glossary separates. Both are in API fields or file names.
