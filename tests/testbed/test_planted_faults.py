@@ -193,3 +193,16 @@ def test_outsiders_replies_under_a_low_duty_cycle(monkeypatch, fault):
     report = simulation.create_report()
     assert bool(list_details(report)) == bool(fault)
     assert fault or simulation.runner.recorder.boundary.count_reply_outcomes()["congested"]
+
+
+def test_dropped_responses_to_simultaneous_requests_for_one_path(monkeypatch):
+    """Each drop is reported for the handheld whose request that gateway forwarded."""
+    simulation = create_simulation(gateway_count=2, outsider_count=1, backbone={"latency_s": 0.3})
+    monkeypatch.setattr(DeliveryRouter, "send_to_handheld", lambda *_: Verdict.ADMITTED)
+    for handheld in simulation.handhelds:
+        handheld.send_text(simulation.outsiders[0].address, "Segment clear", expiry_s=10)
+    simulation.advance_time(200)
+    violations = simulation.create_report()["violations"]
+    assert violations
+    for violation in violations:
+        assert f"for {violation['node'].replace('gateway', 'handheld')} " in violation["detail"]

@@ -155,7 +155,7 @@ class BoundaryChecker:
                 )
                 for address in self._mentions.list_reply_addresses(packet):
                     self._reply_addresses[packet.source, address[:PREFIX_BYTES]].add(address)
-                    self._replies.contacts.record_reply_address(address, packet.source)
+                    self._replies.contacts.record_reply_address(name, address, packet.source)
 
     def _list_contents(self, item: Packet, fragments: FragmentCollector) -> list[tuple[Packet, bytes]]:
         """Return each packet that a gateway's `item` completes, with its content on the backbone."""

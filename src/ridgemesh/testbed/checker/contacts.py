@@ -49,12 +49,14 @@ class ContactLog:
         self._names = {district.short_addresses[name]: name for name in handhelds}
         self._handhelds = {district.identities[name].address: key for key, name in self._names.items()}
         self._requesters: dict[bytes, int] = {}  # By reply address; heard on the radio.
+        # The same by decoding gateway, because two handhelds can request one path at the same time.
+        self._local_requesters: dict[tuple[str, bytes], int] = {}
         self._requests: dict[tuple[str, bytes], _Request] = {}  # By gateway and reply address; forwarded.
         self._contact_times_s: dict[tuple[int, int], float] = {}  # By handheld and peer.
         self._servers: dict[int, tuple[str, float]] = {}
 
-    def record_reply_address(self, address: bytes, handheld: int) -> None:
-        self._requesters[address] = handheld
+    def record_reply_address(self, gateway: str, address: bytes, handheld: int) -> None:
+        self._requesters[address] = self._local_requesters[gateway, address] = handheld
 
     def record_outbound_packet(self, gateway: str, packet: BackbonePacket, decoded: ChannelPacket) -> None:
         now_s = self._scheduler.now_s
@@ -70,7 +72,8 @@ class ContactLog:
             self._requests.pop((gateway, packet.destination), None)
         elif not decoded.is_tagged:
             address = compute_reply_address(packet)
-            if handheld := self._requesters.pop(address, None):
+            latest_requester = self._requesters.pop(address, None)
+            if handheld := self._local_requesters.pop((gateway, address), latest_requester):
                 self._requests[gateway, address] = _Request(
                     handheld, now_s, packet.packet_type is PacketType.PROOF
                 )
