@@ -1,10 +1,12 @@
 """Simulates a burst of SOS alerts two relays from the gateway, and their repetitions.
 
-Usage: python benchmarks/sos.py SEED [ALERT_COUNT]
+Usage: python benchmarks/sos.py SEED [ALERT_COUNT] [--restart-gateway]
 
 All senders share one cell and are in teams of five. Nobody acknowledges an alert for the first 50 minutes.
+With --restart-gateway, the gateway loses its copies when the coordinator loses its log.
 """
 
+import argparse
 import json
 import statistics
 import sys
@@ -80,7 +82,7 @@ def measure_load(simulation, sender):
     }
 
 
-def measure_alerts(seed, alert_count):
+def measure_alerts(seed, alert_count, restarts_gateway):
     simulation, random = create_district(seed, alert_count + 1), Random(seed)
     (base,), (*casualties, idle_handheld) = simulation.coordinators, simulation.handhelds
     result = {"idle": measure_load(simulation, idle_handheld)}
@@ -95,12 +97,17 @@ def measure_alerts(seed, alert_count):
     )
     simulation.scheduler.run_until(start_s + 1200)
     result["open"] = measure_load(simulation, idle_handheld)
-    simulation.crash_node(base)
+    stopped_nodes = [*simulation.gateways, base] if restarts_gateway else [base]
+    for node in stopped_nodes:
+        simulation.crash_node(node)
     base.host.database = open_database(":memory:")
-    simulation.restart_node(base)
+    for node in stopped_nodes:
+        simulation.restart_node(node)
     result["all_shown_to_empty_log_s"] = measure_wait_s(
         simulation, lambda: len(list_alerts(base)) == alert_count, simulation.scheduler.now_s
     )
+    if restarts_gateway:
+        result["open_after_restart"] = measure_load(simulation, idle_handheld)
     for alert in list_alerts(base):
         call_node(
             base, SosService(base.node.messenger).acknowledge_alert, get_notice(alert.message).notice_id
@@ -111,4 +118,8 @@ def measure_alerts(seed, alert_count):
 
 
 if __name__ == "__main__":
-    print(json.dumps(measure_alerts(int(sys.argv[1]), int(sys.argv[2]) if len(sys.argv) > 2 else 30)))
+    parser = argparse.ArgumentParser()
+    parser.add_argument("seed", type=int)
+    parser.add_argument("alert_count", type=int, nargs="?", default=30)
+    parser.add_argument("--restart-gateway", dest="restarts_gateway", action="store_true")
+    print(json.dumps(measure_alerts(**vars(parser.parse_args()))))

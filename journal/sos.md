@@ -106,8 +106,28 @@ Any design that must cross the radio after the coordinator starts has that limit
 
 With a copy, every alert took at most 3 s, nearly all of it the wait for peers. One run with copies and the 75 s rule gave the same (seed 6001, 2,000).
 The last column is the price of the routine repetitions. It needs an empty log, no peer, an overload and the restart of all of an alert's gateways
-together, while the delay of texts needed only many casualties. Emergency repetitions after a gateway's restart would serve both, but a handheld has no signal of one.
+together, while the delay of texts needed only many casualties. Emergency repetitions after a gateway's restart serve both, as the next section shows.
 The three limits in `test_sos_repeats.py` that were raised for the 75 s rule are back at their first values.
 
 The default district has no SOS, but each coordinator's five requests change the simulator's random draws. On time at 4,000 an hour, for 15 minutes
 with a light backbone load, on seeds 6001 to 6006: 96.3, 83.4, 97.6, 99.4, 77.0 and 98.0% before, and 98.5, 84.5, 98.3, 99.5, 78.5 and 96.9% after. That is noise.
+
+## Repetitions after a gateway's restart
+
+A handheld does have a signal of that restart: the path version in its relay's beacons changes. It also changes with a relay's parent, so the reaction
+has a hold-down time of 300 s. All runs are simulated, with `--restart-gateway`.
+
+| Version | Of 60 at 2,000 texts an hour, seed 6001 | The same, seeds 4001-4003 | At 500 | `sos.py`: all 30 shown after, s |
+| --- | --- | --- | --- | --- |
+| Periodic repetitions only (the first three cells are earlier measurements) | 17 | 16, 19, 13 | 56, 51, 57 | 117, 135, 144 |
+| A route change replaces the next two by emergencies, 50 s apart | 48 | | | |
+| A packet's digest includes its priority | 53 | 52, 50, 50 | 57, 60, 60 | 195, 172, 239 |
+| They are additional, and are omitted among four or more other emergencies (chosen) | | 46, 52, 50 | 57, 60, 60 | 219, 134, 172 |
+
+The emergency has the same bytes as the routine repetition, so a relay that still held the routine copy merged the two and kept the lower priority.
+Thirty simultaneous emergencies are slower than thirty repetitions spread over 140 s. On the seeds 4001-4010, the chosen version shows all 30 after a median of 141 s,
+against 132 s before, and misses the 3 minutes twice (188 and 219 s), against once (365 s). Airtime is unchanged without a route change.
+
+**This does not meet the requirement under overload.** In the traces of the misses, either the new path version took one to three minutes to pass the relays,
+or an emergency needed many attempts among hidden handhelds. The repetitions also help only if a coordinator is online within a minute of the restart.
+Copies on flash would need no airtime and have neither limit, but the design reserves flash for the whitelist, its replicas and announces.

@@ -4,6 +4,7 @@ from itertools import pairwise
 
 import pytest
 from support.messaging import MemberNetwork
+from support.simulation import call_node, create_simulation
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.payloads import COMMAND_ADDRESS
@@ -72,6 +73,63 @@ def test_many_alerts_of_one_sender_share_the_airtime_of_two(network, sender):
         send_alert(sender)
     network.advance_time(600)
     assert len(measure_repetitions(network, 7200)) <= 2 * 7200 / 105
+
+
+def count_emergencies_after_route_changes(network, sender, change_count):
+    """Change the route every 10 s, and return the number of emergency packets until 300 s after the last."""
+    network.transmissions.clear()
+    for _ in range(change_count):
+        sender.messenger.handle_route_change(network.now_s)
+        network.advance_time(10)
+    network.advance_time(300)
+    return sum(packet.is_emergency for packet in network.list_packets(sender))
+
+
+@pytest.mark.parametrize(
+    ("alert_count", "change_count", "expected_count"), [(1, 1, 2), (1, 90, 6), (10, 1, 4)]
+)
+def test_route_changes_cause_a_bounded_number_of_emergency_repetitions(
+    network, sender, alert_count, change_count, expected_count
+):
+    for _ in range(alert_count):
+        send_alert(sender)
+    network.advance_time(60)
+    assert count_emergencies_after_route_changes(network, sender, change_count) == expected_count
+    assert measure_repetitions(network, 900)
+
+
+def test_acknowledged_sos_gets_no_emergency_repetition(network, sender, base):
+    notice_id = send_alert(sender)
+    network.advance_time(30)
+    call_service(base, SosService.acknowledge_alert, notice_id)
+    network.advance_time(10)
+    assert count_emergencies_after_route_changes(network, sender, 1) == 0
+
+
+def test_many_emergencies_in_range_prevent_emergency_repetitions(network, sender):
+    send_alert(sender)
+    network.advance_time(30)
+    sender.has_many_emergencies = lambda now_s: True
+    assert count_emergencies_after_route_changes(network, sender, 1) == 0
+
+
+@pytest.mark.parametrize("relay_count", [0, 3])
+def test_gateway_restart_causes_a_repetition_before_the_next_periodic_one(relay_count):
+    simulation = create_simulation(relay_count=relay_count, startup_s=600)
+    (coordinator,), (gateway,), handheld = (
+        simulation.coordinators,
+        simulation.gateways,
+        simulation.handhelds[0],
+    )
+    call_node(handheld, SosService(handheld.node.messenger).send_alert, None)
+    simulation.advance_time(20)
+    assert list_states(coordinator.node) == ["open"]
+    for node in gateway, coordinator:
+        simulation.crash_node(node)
+    coordinator.host.database = open_database(":memory:")
+    for node in gateway, coordinator:
+        simulation.restart_node(node)
+    simulation.wait_until(lambda: list_states(coordinator.node) == ["open"], timeout_s=80)
 
 
 def test_named_recipients_take_turns():

@@ -131,6 +131,9 @@ class Endpoint:
     def get_retry_timeout_s(self, destination):
         return 0
 
+    def has_many_emergencies(self, now_s):
+        return False
+
     def expect_proof(self, packet):
         pass
 

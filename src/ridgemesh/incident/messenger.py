@@ -36,6 +36,9 @@ class IncidentMessenger(Messenger):
         shared_timer_s = self._shared_outbox.get_timer() if self._shared_outbox else math.inf
         return min(super().get_timer(), self._sos_repeater.timer_s, shared_timer_s)
 
+    def handle_route_change(self, now_s: float) -> None:
+        self._sos_repeater.handle_route_change(now_s)
+
     def _handle_delivery_timers(self, now_s: float) -> None:
         if self._shared_outbox:
             self._shared_outbox.handle_timer(now_s)

@@ -1,7 +1,8 @@
 """Repeats this node's SOS until it ends, and alerts the members nearby if `command` gives no prompt proof.
 
 The outbox retries an SOS only until its proof or expiry. A repetition then reaches a coordinator that has
-started with an empty log. It is one routine packet and gets no proof. journal/sos.md has the measurements.
+started with an empty log. It is one routine packet and gets no proof. A route change adds
+repetitions at emergency priority. journal/sos.md has the measurements.
 """
 
 import math
@@ -46,6 +47,11 @@ _FULL_RATE_ALERT_COUNT = 2  # More alerts of one node share the airtime of this 
 # but each further one in a row doubles the interval.
 _QUEUE_TIMEOUT_S = 20.0
 _SLOW_COUNT_MAX = 4
+# Each route change starts this many emergency repetitions, unless another did within the hold-down time.
+_EXPEDITED_COUNT = 2
+_EXPEDITED_WINDOW_S = 15.0  # For the first, because one beacon tells all handhelds of a cell.
+_EXPEDITED_INTERVAL_S = 50.0
+_EXPEDITED_HOLD_DOWN_S = 300.0
 _OFFLINE_PROOF_TIMEOUT_S = 15.0
 _PROOF_TIMEOUT_S = 120.0  # With an uplink, the proof is probably behind those of other alerts.
 _NEARBY_INTERVAL_MIN_S = 120.0
@@ -83,6 +89,12 @@ class _Alert:
     repeat_count: int = 0
     slow_count: int = 0
     queued_packets: list[Packet] = field(default_factory=list)
+    expedited_due_s: float = math.inf
+    expedited_count: int = 0  # The emergency repetitions that are still to be sent.
+
+    @property
+    def due_s(self) -> float:
+        return min(self.repeat_due_s, self.nearby_due_s, self.expedited_due_s)
 
 
 class SosRepeater:
@@ -101,6 +113,7 @@ class SosRepeater:
         self._broadcasts = broadcasts
         self._fanout = fanout
         self._alerts: dict[bytes, _Alert] = {}
+        self._hold_down_end_s = now_s
         for notice_id in list_uncancelled_alert_ids(self._store):
             if not self._has_ended(notice_id):
                 self._add_alert(notice_id, now_s)
@@ -123,16 +136,26 @@ class SosRepeater:
                     self._context.offer_packet(packet, now_s)
                 return
 
+    def handle_route_change(self, now_s: float) -> None:
+        """Repeat the newest open alerts soon, because the gateway may have restarted and lost its copies."""
+        alerts = [alert for alert in self._alerts.values() if not (alert.is_acknowledged or alert.has_ended)]
+        if not alerts or now_s < self._hold_down_end_s or not self._context.network.has_uplink:
+            return
+        self._hold_down_end_s = now_s + _EXPEDITED_HOLD_DOWN_S
+        for alert in alerts[-_FULL_RATE_ALERT_COUNT:]:
+            alert.expedited_count = _EXPEDITED_COUNT
+            alert.expedited_due_s = now_s + self._context.random.uniform(0, _EXPEDITED_WINDOW_S)
+            self.timer_s = min(self.timer_s, alert.due_s)
+
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
         self.timer_s = now_s + STORAGE_RETRY_S
         with suppress(StorageError):
             for alert in list(self._alerts.values()):
-                if min(alert.repeat_due_s, alert.nearby_due_s) <= now_s:
+                if alert.due_s <= now_s:
                     self._continue_alert(alert, now_s)
-            due_times_s = (min(alert.repeat_due_s, alert.nearby_due_s) for alert in self._alerts.values())
-            self.timer_s = min(due_times_s, default=math.inf)
+            self.timer_s = min((alert.due_s for alert in self._alerts.values()), default=math.inf)
 
     def _add_alert(self, notice_id: bytes, now_s: float) -> None:
         repeat_due_s = now_s + self._draw_delay_s(OPEN_INTERVAL_S)
@@ -143,7 +166,7 @@ class SosRepeater:
     def _continue_alert(self, alert: _Alert, now_s: float) -> None:
         if not alert.has_ended and self._has_ended(alert.notice_id):
             alert.has_ended, alert.repeat_due_s, alert.nearby_due_s = True, math.inf, now_s
-            alert.nearby_count = 0
+            alert.nearby_count, alert.expedited_due_s = 0, math.inf
         if alert.has_ended:
             self._cancel_nearby(alert, now_s)
             return
@@ -153,6 +176,28 @@ class SosRepeater:
             self._alert_nearby(alert, copies, now_s)
         if alert.repeat_due_s <= now_s:
             self._repeat_alert(alert, [copy for copy in copies if copy.is_emergency], now_s)
+        if alert.expedited_due_s <= now_s:
+            self._expedite_alert(alert, copies, now_s)
+
+    def _expedite_alert(self, alert: _Alert, copies: list[OutboxMessage], now_s: float) -> None:
+        """Send `command` an emergency repetition. Many senders get through sooner with periodic ones."""
+        context = self._context
+        alert.expedited_count, alert.expedited_due_s = alert.expedited_count - 1, math.inf
+        copies = [copy for copy in copies if copy.recipient == COMMAND_RECIPIENT]
+        if (
+            not copies
+            or alert.is_acknowledged
+            or any(copy.status is MessageStatus.PENDING for copy in copies)
+            or context.network.has_many_emergencies(now_s)
+            or self._count_other_alerts(_BURST_DURATION_S) >= _BURST_ALERT_COUNT
+        ):
+            return
+        record = self._create_record(copies[0])
+        for packet in self._members.create_repetition(COMMAND_RECIPIENT, record, alert.repeat_count):
+            context.network.cancel_packet(packet)  # A routine copy may still be queued.
+            context.offer_packet(packet._replace(is_emergency=True), now_s)
+        if alert.expedited_count:
+            alert.expedited_due_s = now_s + self._draw_delay_s(_EXPEDITED_INTERVAL_S)
 
     def _repeat_alert(self, alert: _Alert, copies: list[OutboxMessage], now_s: float) -> None:
         """Alternately send the repetition, and check whether it has left the queue."""

@@ -22,6 +22,9 @@ class PacketNetwork(Protocol):
     def send_packet(self, packet: Packet, now_s: float) -> bool:
         """Return False if `packet` was not accepted."""
 
+    def has_many_emergencies(self, now_s: float) -> bool:
+        """Return whether the emergencies of several other nodes are using the same channel now."""
+
     def expect_proof(self, packet: Packet) -> None:
         """Note that a proof answers the queued `packet`, which the caller then cancels."""
 

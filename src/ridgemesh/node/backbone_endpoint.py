@@ -113,6 +113,9 @@ class BackboneEndpointNode(EndpointNode):
     def get_retry_timeout_s(self, destination: int) -> float:
         return 0.0
 
+    def has_many_emergencies(self, now_s: float) -> bool:
+        return False
+
     def expect_proof(self, packet: Packet) -> None:
         pass
 

@@ -37,6 +37,12 @@ class HandheldNode(RadioNode, EndpointNode):
         if not self.messenger.broadcasts.unverified_payloads:
             self.updater.end_expedited_update()
 
+    def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
+        route_change_count = self.radio.route_change_count
+        self.radio.receive_frame(frame, margin_db, now_s)
+        if self.radio.route_change_count != route_change_count:
+            self.messenger.handle_route_change(now_s)
+
     def get_timer(self) -> float:
         radio_timer_s, messenger_timer_s = super().get_timer(), self.messenger.get_timer()
         return radio_timer_s if radio_timer_s < messenger_timer_s else messenger_timer_s

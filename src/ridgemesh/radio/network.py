@@ -92,6 +92,7 @@ class RadioNetwork:
         self._modem = Modem(context, modem, limiter)
         self._access = ChannelAccess(context, link, self._transceiver, self._modem, congestion)
         self._parent = 0
+        self.route_change_count = 0  # Of a handheld. It includes each restart of its gateway.
 
     def get_retry_timeout_s(self, destination: int) -> float:
         """Return how long a sender should leave a lost packet to the network's own repair."""
@@ -148,6 +149,9 @@ class RadioNetwork:
         return can_encode_packet(fragments[0], is_upward) and self._forwarder.send_packets(
             fragments, is_upward, now_s
         )
+
+    def has_many_emergencies(self, now_s: float) -> bool:
+        return self._congestion.emergencies.has_many_senders(now_s)
 
     def expect_proof(self, packet: Packet) -> None:
         """Repeat the queued `packet` on its first hop if its proof seems lost, until it is cancelled."""
@@ -284,6 +288,7 @@ class RadioNetwork:
 
     def _follow_route(self, now_s: float) -> None:
         if isinstance(self._router, HandheldRouter) and self._router.take_route_change():
+            self.route_change_count += 1
             self._forwarder.repeat_accepted_messages(now_s)
 
     def _deliver_packet(self, packet: Packet, now_s: float) -> bool:

@@ -8,6 +8,7 @@ _SINGLE_MEMORY_S = 180.0
 _BURST_MEMORY_S = 30.0
 _BURST_COUNT_MIN = 11.0
 _BURST_GAIN = 4.0
+_MANY_COUNT_MIN = 3.5
 
 
 class EmergencyMonitor:
@@ -34,6 +35,10 @@ class EmergencyMonitor:
     def is_single(self, now_s: float) -> bool:
         """Return whether at most one handheld in range has lately had an emergency."""
         return self._get_counts(now_s)[0] < _SINGLE_COUNT_MAX
+
+    def has_many_senders(self, now_s: float) -> bool:
+        """Return whether the emergencies of about four or more handhelds have just been heard."""
+        return self._get_counts(now_s)[1] >= _MANY_COUNT_MIN
 
     def estimate_level(self, now_s: float) -> float:
         """Return the congestion level that the burst needs, which is 0 for a few emergencies."""

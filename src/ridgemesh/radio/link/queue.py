@@ -27,8 +27,12 @@ _KINDS = tuple(PacketKind)
 
 @cache_in_simulation(256)
 def compute_digest(packet: Packet, is_upward: bool) -> bytes:
-    """Name a packet by its content. One that turns at the root passes a relay once in each direction."""
-    header = struct.pack(">B?HH", packet.kind, is_upward, packet.source, packet.destination)
+    """Name a packet by its content. One that turns at the root passes a relay once in each direction.
+
+    An emergency copy has its own name, so that it is not merged into a routine copy that is still queued.
+    """
+    flags = _UPWARD_FLAG * is_upward | _EMERGENCY_FLAG * packet.is_emergency
+    header = struct.pack(">BBHH", packet.kind, flags, packet.source, packet.destination)
     return blake2s(header + packet.payload, digest_size=4).digest()
 
 
