@@ -36,8 +36,8 @@ _CONTROL_WINDOW_S = 12.0
 _CONTROL_WINDOW_MAX_S = 300.0
 _FIRST_WINDOW_SHARE = 0.5
 _RETRY_WINDOW_S = 2.0
-_EMERGENCY_SHARE = 0.25  # Of each delay and timeout, on a clear channel.
-_EMERGENCY_LEVEL_MAX = 4.0
+_EMERGENCY_SHARE = 0.25  # Of each delay and timeout.
+_EMERGENCY_LEVEL_MAX = 3.0
 _EMERGENCY_ACK_TIMEOUT_S = 3.5
 _CELL_ACK_DELAY_S = 3.5
 _ACK_DELAY_S = 9.0  # An acknowledgement waits this long for a frame that is sent anyway.
@@ -141,7 +141,9 @@ class CongestionControl:
         relay_unit_s = _DENSE_RELAY_WINDOW_S if self.takes_turns else _RELAY_WINDOW_S
         unit_s = _HANDHELD_WINDOW_S if self._is_handheld else relay_unit_s
         level = self.get_level(now_s)
-        if self._is_handheld:
+        if self.is_expedited(is_emergency, now_s):
+            level = min(level, _EMERGENCY_LEVEL_MAX)
+        elif self._is_handheld:
             level = max(level, min(self.emergencies.estimate_level(now_s), _LEVEL_MAX))
             level = min(level, _LEVEL_MAX) if is_emergency else level
         else:
@@ -158,7 +160,7 @@ class CongestionControl:
         if packet.kind in _ANSWER_KINDS or is_link_fragment(packet):
             return 0.0
         window_s = _FIRST_WINDOW_SHARE * self.get_window_s(now_s, packet.is_emergency)
-        return self._context.random.uniform(0, window_s * self._get_share(packet.is_emergency, now_s))
+        return self._context.random.uniform(0, window_s)
 
     def draw_backoff_s(self, entry: QueueEntry, now_s: float) -> float:
         context = self._context
@@ -179,10 +181,7 @@ class CongestionControl:
         return backoff_s + context.draw_delay_s(window_s / 2, window_s) * self._is_handheld
 
     def _get_share(self, is_emergency: bool, now_s: float) -> float:
-        """Emergencies get priority inside the control: their advantage ends where they congest it."""
-        if not self.is_expedited(is_emergency, now_s):
-            return 1.0
-        return min(_EMERGENCY_SHARE + (1 - _EMERGENCY_SHARE) * self.last_level / _EMERGENCY_LEVEL_MAX, 1.0)
+        return _EMERGENCY_SHARE if self.is_expedited(is_emergency, now_s) else 1.0
 
     def get_ack_delay_s(self, is_emergency: bool, sender: int, now_s: float) -> float:
         delay_s = _ACK_DELAY_S if self._context.is_relay(sender) else _CELL_ACK_DELAY_S

@@ -9,7 +9,7 @@ from ridgemesh.radio.access.modem import Modem
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.transceiver import Transceiver
-from ridgemesh.radio.wire.frame import Frame
+from ridgemesh.radio.wire.frame import Frame, Hop
 from ridgemesh.radio.wire.routing_items import FULL_LEVEL
 
 # Nodes that wait for the same frame to end collide if they start in one slot.
@@ -30,6 +30,12 @@ _SILENCE_SPREAD_S = 0.7
 _SHORT_ANSWER_S = 0.5  # For an emergency, the silence grows by the airtime beyond this.
 _ACCESS_SILENCE_COUNT = 0.5
 _SILENCE_MAX_S = 10.0
+# Those who hear a single emergency are the hidden senders of its proof's hops, so their routine frames wait.
+_EMERGENCY_PAUSE_RANGE_S = 8.0, 12.0
+_RESUME_DELAY_RANGE_S = 2.0, 7.0  # After its proof is heard.
+# An emergency that gets no proof extends the pause only for this long in each interval.
+_EMERGENCY_PAUSE_MAX_S = 35.0
+_EMERGENCY_PAUSE_INTERVAL_S = 180.0
 # Where all relays hear each other, any relay's frame breaks most handhelds' frames, and neither side can
 # sense the other. The two then start their frames in turns of the mesh time.
 _TURN_PERIOD_S = 12.0
@@ -59,13 +65,18 @@ class ChannelAccess:
         self._is_handheld = context.role is Role.HANDHELD
         self._gap_end_s = self._silence_start_s = self._silence_end_s = self._sent_s = -math.inf
         self._has_sent_packets = False  # In the last frame.
+        self._routine_pause_start_s = self._routine_pause_end_s = -math.inf
         self._retry_share = 0.0
         self._is_parent_full = False
         self._access_silence_s = _ACCESS_SILENCE_COUNT * context.access_delay_s
 
     def get_timer(self) -> float:
         link = self._link
-        due_s = min(max(link.due_s, self._gap_end_s), link.feedback.due_s, self._transceiver.due_s)
+        due_s = min(max(link.due_s, self._gap_end_s), self._transceiver.due_s)
+        due_s = min(max(due_s, self._routine_pause_end_s), link.feedback.due_s)
+        if (emergency_due_s := link.emergency_due_s) < due_s:
+            is_expedited = self._congestion.is_expedited(True, emergency_due_s)
+            due_s = emergency_due_s if is_expedited else min(due_s, max(emergency_due_s, self._gap_end_s))
         return due_s if due_s > self._silence_end_s else self._silence_end_s
 
     def send_frame(self, is_full: bool, is_dense: bool, now_s: float) -> bytes | None:
@@ -139,10 +150,8 @@ class ChannelAccess:
         elif hops and not self._is_handheld and context.is_relay(hops[0].next_hop):
             weight = 1 if hops[0].next_hop == context.own_address else _OVERHEARD_ATTEMPT_WEIGHT
             self._congestion.record_attempt(frame.is_retry, weight, now_s)
-        if hops and (packet := hops[0].packet).is_emergency:
-            self._congestion.emergencies.record_emergency(
-                packet.source if hops[0].is_upward else packet.destination, now_s
-            )
+        if hops and hops[0].packet.is_emergency:
+            self._observe_emergency(hops[0], now_s)
         has_answer = False
         for hop in hops:
             if hop.next_hop == context.own_address:
@@ -155,6 +164,19 @@ class ChannelAccess:
             )
         if has_answer and not self._congestion.takes_turns:
             self._extend_silence(frame, now_s)
+
+    def _observe_emergency(self, hop: Hop, now_s: float) -> None:
+        context, packet = self._context, hop.packet
+        handheld = packet.source if hop.is_upward else packet.destination
+        self._congestion.emergencies.record_emergency(handheld, now_s)
+        if packet.kind is PacketKind.PROOF or not self._congestion.is_expedited(True, now_s):
+            resume_s = now_s + context.draw_delay_s(*_RESUME_DELAY_RANGE_S)
+            self._routine_pause_end_s = min(self._routine_pause_end_s, resume_s)
+            return
+        if now_s >= self._routine_pause_start_s + _EMERGENCY_PAUSE_INTERVAL_S * context.time_scale:
+            self._routine_pause_start_s = now_s
+        if now_s < self._routine_pause_start_s + _EMERGENCY_PAUSE_MAX_S * context.time_scale:
+            self._routine_pause_end_s = now_s + context.draw_delay_s(*_EMERGENCY_PAUSE_RANGE_S)
 
     def _follow_backlog(self, is_full: bool, now_s: float) -> None:
         self._is_parent_full = is_full
