@@ -38,7 +38,8 @@ _FIRST_WINDOW_SHARE = 0.5
 _RETRY_WINDOW_S = 2.0
 _EMERGENCY_SHARE = 0.25  # Of each delay and timeout.
 _EMERGENCY_LEVEL_MAX = 3.0
-_EMERGENCY_ACK_TIMEOUT_S = 3.5
+_EMERGENCY_ACK_DELAY_S = 0.7
+_EMERGENCY_ACK_TIMEOUT_S = 2.2
 _CELL_ACK_DELAY_S = 3.5
 _ACK_DELAY_S = 9.0  # An acknowledgement waits this long for a frame that is sent anyway.
 _HANDHELD_ACK_TIMEOUT_S = 7.5
@@ -186,15 +187,18 @@ class CongestionControl:
     def get_ack_delay_s(self, is_emergency: bool, sender: int, now_s: float) -> float:
         delay_s = _ACK_DELAY_S if self._context.is_relay(sender) else _CELL_ACK_DELAY_S
         delay_s = self._select_hop_timeout_s(_CELL_ACK_DELAY_S, delay_s)
-        return delay_s * self._get_share(is_emergency, now_s) * self._context.time_scale
+        if self.is_expedited(is_emergency, now_s):
+            delay_s = _EMERGENCY_ACK_DELAY_S
+        return delay_s * self._context.time_scale
 
     def get_ack_timeout_s(self, is_emergency: bool, next_hop: int, now_s: float) -> float:
-        if self._is_handheld:
+        if self.is_expedited(is_emergency, now_s):
+            timeout_s = _EMERGENCY_ACK_TIMEOUT_S
+        elif self._is_handheld:
             timeout_s = self._select_hop_timeout_s(_QUIET_HANDHELD_ACK_TIMEOUT_S, _HANDHELD_ACK_TIMEOUT_S)
         else:
             loaded_s = _RELAY_ACK_TIMEOUT_S if self._context.is_relay(next_hop) else _CELL_ACK_TIMEOUT_S
             timeout_s = self._select_hop_timeout_s(_QUIET_ACK_TIMEOUT_S, loaded_s)
-        timeout_s = max(timeout_s * self._get_share(is_emergency, now_s), _EMERGENCY_ACK_TIMEOUT_S)
         timeout_s += _TURN_DELAY_S * self.takes_turns
         return timeout_s * self._context.time_scale + _ACCESS_TIMEOUT_COUNT * self._access_delay_s
 
