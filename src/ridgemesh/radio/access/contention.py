@@ -125,6 +125,8 @@ class ChannelAccess:
             self._retry_share *= math.exp((self._sent_s - now_s) / _RETRY_SHARE_MEMORY_S)
             self._retry_share += _RETRY_SHARE_GAIN * (frame.is_retry - self._retry_share)
             self._sent_s = now_s
+            if frame.hops[0].packet.is_emergency and not frame.is_retry:
+                self._congestion.emergencies.record_emergency(frame.sender, now_s)
         elif self._context.is_relay(frame.hops[0].next_hop):
             self._congestion.record_attempt(frame.is_retry, _OWN_ATTEMPT_WEIGHT, now_s)
 
