@@ -2,6 +2,7 @@
 
 import os
 from concurrent.futures import ProcessPoolExecutor
+from functools import cache
 from itertools import combinations
 from multiprocessing import get_context
 from random import Random
@@ -20,6 +21,9 @@ from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.testbed.scenario.generator import GeneratorOptions
 
 SEEDS = 2101, 2102, 2103
+# One seed's difference between the two priorities has a standard deviation of about 20 s.
+SOS_SEEDS = range(2101, 2132)
+SOS_CASES = "sos-12", "sos-30"
 IDLE_BACKBONE = {"announces_per_s": 0.1}
 ROUTERS = ["gateway0", *(f"relay{index}" for index in range(11))]
 QUIET_TOPOLOGIES = {
@@ -29,11 +33,12 @@ QUIET_TOPOLOGIES = {
 }
 
 
-def list_missed_targets(name, load, modem):
+@cache
+def list_missed_targets(name, load, modem, seeds=SEEDS):
     case, futures_by_seed = CASES[name], []
     # The lower priority leaves the cores to concurrent tests that run in real time.
     with ProcessPoolExecutor(len(SEEDS), get_context("spawn"), os.nice, (5,)) as executor:
-        for seed in SEEDS:
+        for seed in seeds:
             options = GeneratorOptions(seed=seed, load=load, field=True, duration=1800, drain=300)
             futures_by_seed.append(
                 [executor.submit(simulate_variant, variant, options, modem) for variant in case.variants]
@@ -42,7 +47,7 @@ def list_missed_targets(name, load, modem):
     missed_targets = {}
     for figure in case.list_figures(load):
         samples = [figure.measure(runs) for runs in runs_by_seed]
-        summary = figure.summarize_samples(samples, len(SEEDS))
+        summary = figure.summarize_samples(samples, len(seeds))
         if summary["is_met"] is False:
             missed_targets[figure.name] = summary["target"], [sample.value for sample in samples]
     return missed_targets
@@ -50,10 +55,27 @@ def list_missed_targets(name, load, modem):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("modem", [None, "plain"])
-@pytest.mark.parametrize("name", STABILITY_CASES)
+@pytest.mark.parametrize("name", [name for name in STABILITY_CASES if name not in SOS_CASES])
 def test_case(name, modem):
     (load,) = CASES[name].loads or [1]
     assert list_missed_targets(name, load, modem) == {}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("modem", [None, "plain"])
+@pytest.mark.parametrize("name", SOS_CASES)
+def test_burst_of_emergencies_meets_its_deadlines(name, modem):
+    missed_targets = list_missed_targets(name, 1, modem, SOS_SEEDS)
+    assert {figure: value for figure, value in missed_targets.items() if "over_routine" not in figure} == {}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("name", "modem"), [("sos-12", None), ("sos-12", "plain"), ("sos-30", None), ("sos-30", "plain")]
+)
+def test_burst_of_emergencies_is_no_slower_than_routine_messages(name, modem):
+    missed_targets = list_missed_targets(name, 1, modem, SOS_SEEDS)
+    assert {figure: value for figure, value in missed_targets.items() if "over_routine" in figure} == {}
 
 
 @pytest.mark.slow

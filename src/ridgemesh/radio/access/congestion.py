@@ -55,7 +55,8 @@ _QUIET_RETRY_TIMEOUT_S = 40.0
 _QUIET_RETRY_TIMEOUT_PER_HOP_S = 12.0
 _FEEDBACK_DELAY_S = 1.1  # A frame waits this long for the channel, and cannot take acknowledgements then.
 _PROOF_TIMEOUT_S = 58.0
-_EMERGENCY_PROOF_TIMEOUT_S = 17.0
+_BURST_PROOF_TIMEOUT_S = 30.0
+_EMERGENCY_PROOF_TIMEOUT_S = 14.5
 _PROOF_TIMEOUT_WINDOW_COUNT = 2.0
 _ACCESS_TIMEOUT_COUNT = 1.5
 _ACCESS_FEEDBACK_COUNT = 1.7
@@ -204,6 +205,8 @@ class CongestionControl:
         return timeout_s * self._context.time_scale + _ACCESS_TIMEOUT_COUNT * self._access_delay_s
 
     def draw_proof_timeout_s(self, is_emergency: bool, now_s: float) -> float:
-        timeout_s = _EMERGENCY_PROOF_TIMEOUT_S if is_emergency else _PROOF_TIMEOUT_S
-        window_s = self.get_window_s(now_s, is_emergency) * self._get_share(is_emergency, now_s)
+        timeout_s = _BURST_PROOF_TIMEOUT_S if is_emergency else _PROOF_TIMEOUT_S
+        window_s = self.get_window_s(now_s, is_emergency)
+        if self.is_expedited(is_emergency, now_s):
+            timeout_s, window_s = _EMERGENCY_PROOF_TIMEOUT_S, _EMERGENCY_SHARE * window_s
         return self._context.draw_delay_s(timeout_s, 1.3 * timeout_s) + _PROOF_TIMEOUT_WINDOW_COUNT * window_s
