@@ -35,3 +35,9 @@ With a 1 s timeout, measured from process start:
 | The thread and a kernel CPU-time timer | ended after 2.2 s | ended after 2.1 s |
 
 Both are used. A wall-clock alarm was not tried, because it would end every process that resumes from a pause.
+
+## The power-loss rig and the checker
+
+The run at 86d01b4 reported one P5 violation: a reply had reached a gateway about 35 s before its power was cut, and was judged right after the boot.
+The checker excuses a reply that a crash destroys, but the rig had never told it of any crash. It now records each boot as one, and a second run had six such replies, all excused, and no violation.
+That makes the missing record the likely cause of the first report. It does not prove it, because the first run was not judged again.

@@ -122,6 +122,9 @@ class CongestionControl:
         level = self.get_level(now_s) + weight * _GAIN * (is_retry - self._retry_share_target)
         self.last_level, self._updated_s = min(max(level, 0.0), self._level_max), now_s
 
+    def follow_density(self, is_dense: bool) -> None:
+        self.takes_turns = is_dense
+
     def follow_interference(self, interference: float, now_s: float) -> None:
         """Where relays share one channel, each has too few attempts of its own, but hears all collisions."""
         level = min(_DENSE_LEVEL_GAIN * (interference - _DENSE_INTERFERENCE_TARGET), self._level_max)

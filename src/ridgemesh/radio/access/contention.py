@@ -81,7 +81,7 @@ class ChannelAccess:
 
     def send_frame(self, is_full: bool, is_dense: bool, now_s: float) -> bytes | None:
         """Send and return the frame that was due at `get_timer()`, unless the duty cycle forbids it."""
-        self._congestion.takes_turns = is_dense
+        self._congestion.follow_density(is_dense)
         # A handheld's emergency would only collide outside its turn.
         is_exempt = now_s >= self._link.emergency_due_s and not self._is_handheld
         if is_dense and not is_exempt and not self._take_turn(now_s):
