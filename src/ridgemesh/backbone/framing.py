@@ -12,7 +12,8 @@ def escape_bytes(data: bytes) -> bytes:
 
 
 def unescape_bytes(data: bytes) -> bytes:
-    return data.replace(b"\x7d\x5e", FLAG).replace(b"\x7d\x5d", ESCAPE)
+    # A search for one byte is many times faster than one for two.
+    return data.replace(b"\x7d\x5e", FLAG).replace(b"\x7d\x5d", ESCAPE) if 0x7D in data else data
 
 
 def encode_frame(packet: bytes) -> bytes:

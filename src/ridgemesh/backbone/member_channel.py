@@ -29,7 +29,7 @@ from ridgemesh.backbone.member_codec import (
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.backbone.replay import WINDOW_BYTES, Rejection, advance_window
 from ridgemesh.core.arena import Arena
-from ridgemesh.core.record_cache import KEY_BYTES, RecordCache
+from ridgemesh.core.record_cache import KEY_BYTES, RecordCache, UnboundedRecordCache
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Member, Role, Roster
 
@@ -74,7 +74,7 @@ class MemberChannel:
 
     It caches `window_count` replay windows and `key_count` pairwise keys. Losing a window costs one
     challenge. `acquire_work(body, now_s)` returns whether a packet may cause a reply before it is known to
-    be fresh.
+    be fresh. Without `arena`, it keeps the window and the key of every peer in the roster.
     """
 
     def __init__(
@@ -85,7 +85,7 @@ class MemberChannel:
         roster: Roster,
         district_key: bytes,
         send_packet: Callable[[BackbonePacket], bool],
-        arena: Arena,
+        arena: Arena | None,
         random: Random,
         now_s: float,
         window_count: int = 1024,
@@ -105,6 +105,8 @@ class MemberChannel:
         self._counter = 0
         self._windows, self._keys = (
             RecordCache(arena.allocate_buffer(name, count * (KEY_BYTES + value_bytes)), value_bytes)
+            if arena
+            else UnboundedRecordCache()
             for name, count, value_bytes in (
                 ("replay_windows", window_count, WINDOW_BYTES),
                 ("peer_keys", key_count, PAIRWISE_KEY_BYTES),
@@ -181,13 +183,11 @@ class MemberChannel:
 
     def _create_reply_stamp(self, stamp: Stamp, now_s: float) -> Stamp:
         """Return the stamp of the challenge of a message, or of the answer to a challenge."""
-        stamp = stamp._replace(origin=self.own_short_address)
+        fields = self.own_short_address, stamp.session_id, stamp.counter, stamp.clock_ticks
         if stamp.body_type != BodyType.MESSAGE:
-            return stamp._replace(body_type=BodyType.MESSAGE)
+            return Stamp(*fields, stamp.nonce, BodyType.MESSAGE, stamp.age_ticks_max)
         age_ticks_max = convert_to_ticks(min(now_s - self._booted_at_s, CHALLENGE_TIMEOUT_S))
-        return stamp._replace(
-            nonce=self._create_nonce(now_s), body_type=BodyType.CHALLENGE, age_ticks_max=age_ticks_max
-        )
+        return Stamp(*fields, self._create_nonce(now_s), BodyType.CHALLENGE, age_ticks_max)
 
     def _create_stamp(self, now_s: float) -> Stamp:
         self._counter = (self._counter + 1) % UINT32_RANGE

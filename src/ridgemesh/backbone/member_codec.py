@@ -76,13 +76,13 @@ class DistrictCodec:
         return None
 
 
-@cache_in_simulation(8192)
+@cache_in_simulation(4096)
 def _decode_body(key: bytes, destination: bytes, body: bytes) -> tuple[Stamp, bytes] | None:
     tag, ciphertext = body[len(_FORMAT) : _STAMP_OFFSET], body[_CIPHERTEXT_OFFSET:]
     header = _apply_mask(key, tag, body[_STAMP_OFFSET:_CIPHERTEXT_OFFSET])
     if not hmac.compare_digest(tag, _compute_tag(key, destination + header + ciphertext)):
         return None
-    return Stamp._make(_STAMP.unpack(header)), ciphertext
+    return tuple.__new__(Stamp, _STAMP.unpack(header)), ciphertext
 
 
 @cache_in_simulation(131_072)
@@ -95,7 +95,7 @@ def encrypt_message(pairwise_key: bytes, destination: bytes, stamp: Stamp, plain
     return _create_cipher(pairwise_key).encrypt(plaintext, [destination + _STAMP.pack(*stamp)])
 
 
-@cache_in_simulation(8192)
+@cache_in_simulation(4096)
 def decrypt_message(pairwise_key: bytes, destination: bytes, stamp: Stamp, ciphertext: bytes) -> bytes:
     """Return the plaintext, which is empty only if `ciphertext` is not authentic."""
     try:
@@ -108,7 +108,6 @@ def convert_to_ticks(time_s: float) -> int:
     return int(time_s * CLOCK_TICKS_PER_S) % UINT32_RANGE
 
 
-@cache_in_simulation(65_536)
 def _create_cipher(pairwise_key: bytes) -> AESSIV:
     return AESSIV(sha256(pairwise_key).digest())
 

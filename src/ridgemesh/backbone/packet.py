@@ -6,7 +6,6 @@ from random import Random
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.core.sizes import ADDRESS_BYTES, PUBLIC_KEY_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.identity import NAME_HASH_BYTES, Identity, compute_address, verify_signature
 
@@ -93,13 +92,16 @@ class BackbonePacket(NamedTuple):
         addresses = (self.transport_id or b"") + self.destination
         return b"%c%c%b%c%b" % (flags, self.hop_count, addresses, self.context, self.body)
 
+    def replace_route(self, hop_count: int, transport_id: bytes | None) -> "BackbonePacket":
+        """Equal to `_replace`, which is too slow for a step that every packet takes three times."""
+        return tuple.__new__(BackbonePacket, (*self[:5], hop_count, transport_id, self.has_ratchet))
+
     def compute_hash(self) -> bytes:
         """Return the 32-byte packet hash, which omits the hop count and the transport id."""
         flags = self.packet_type | self.destination_type
         return sha256(b"%c%b%c%b" % (flags, self.destination, self.context, self.body)).digest()
 
 
-@cache_in_simulation(64)
 def parse_packet(data: bytes) -> BackbonePacket:
     """Parse an unescaped packet, or raise `MalformedPacketError`."""
     flags = data[0] if data else 0
@@ -108,7 +110,7 @@ def parse_packet(data: bytes) -> BackbonePacket:
         raise MalformedPacketError(f"packet has {len(data)} bytes, expected at least {header_bytes}")
     if flags & FLAG_ACCESS_CODE:
         raise MalformedPacketError(f"packet flags {flags:#04x} require an interface access code")
-    return BackbonePacket(
+    fields = (
         _PACKET_TYPES[flags & PACKET_TYPE_MASK],
         data[header_bytes - 1 - ADDRESS_BYTES : header_bytes - 1],
         data[header_bytes:],
@@ -118,6 +120,7 @@ def parse_packet(data: bytes) -> BackbonePacket:
         data[2 : 2 + ADDRESS_BYTES] if flags & FLAG_HEADER_2 else None,
         bool(flags & FLAG_RATCHET),
     )
+    return tuple.__new__(BackbonePacket, fields)
 
 
 def create_proof(packet_hash: bytes, signature: bytes) -> BackbonePacket:

@@ -202,7 +202,7 @@ class UplinkSession:
             PacketType.DATA,
             PacketType.LINK_REQUEST,
         )
-        self._write_packet(packet._replace(transport_id=self.hub_id if is_routed else None))
+        self._write_packet(packet.replace_route(packet.hop_count, self.hub_id if is_routed else None))
         return True
 
     def send_announce(self, packet: BackbonePacket, now_s: float) -> bool:

@@ -47,3 +47,10 @@ class RecordCache:
         while offset > 0 and offset % self._record_bytes:  # The match is not aligned to a record.
             offset = self._buffer.rfind(pattern, start, offset + 1)
         return offset
+
+
+class UnboundedRecordCache(dict[int, bytes]):
+    """Replaces `RecordCache`, whose search is linear, in a node that has no state budget."""
+
+    get_value = dict[int, bytes].get
+    set_value = dict[int, bytes].__setitem__

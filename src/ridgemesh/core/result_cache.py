@@ -7,12 +7,13 @@ budget. journal/simulator-speed.md has the gain.
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import lru_cache, wraps
-from typing import TypeVar, TypeVarTuple
+from functools import wraps
+from typing import Any, TypeVar, TypeVarTuple
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
 
+_MISSING: Any = object()
 _is_enabled = False
 
 
@@ -22,11 +23,19 @@ def cache_in_simulation(
     """Decorate a pure function of hashable positional arguments. Callers must not modify its result."""
 
     def wrap_function(function: Callable[[*_Arguments], _Result]) -> Callable[[*_Arguments], _Result]:
-        cached_function: Callable[..., _Result] = lru_cache(entry_count)(function)
+        # Not an LRU cache, whose list costs several CPU cache misses for each hit.
+        results: dict[tuple[*_Arguments], _Result] = {}
 
         @wraps(function)
         def call_function(*arguments: *_Arguments) -> _Result:
-            return cached_function(*arguments) if _is_enabled else function(*arguments)
+            if not _is_enabled:
+                return function(*arguments)
+            result: _Result = results.get(arguments, _MISSING)
+            if result is _MISSING:
+                if len(results) >= entry_count:
+                    results.clear()
+                result = results[arguments] = function(*arguments)
+            return result
 
         return call_function
 

@@ -6,9 +6,11 @@ with it: the sum of the entries' keys. Equal digests mean equal sets, in whichev
 
 import math
 from collections.abc import Sequence
+from contextlib import nullcontext
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.incident.log_entries import (
@@ -68,18 +70,26 @@ class IncidentLog:
 
     def __init__(self, store: MessageStore, own_address: bytes, roster: Roster | None = None) -> None:
         self.change_count = 0  # Rises with each new entry, even if its transaction then fails.
+        self.message_change_count = 0  # Likewise, except with contacts, which change no message.
         self.submitted_bytes = 0  # Likewise, with the size of each entry that `append_submission` adds.
         self._store = store
         self._roster = roster
         self._own_address = own_address
+        self._head: LogPosition | None = None  # Only this object appends to the log of a running node.
+        self._rollback_count = store.rollback_count
 
     def append_entry(self, entry: LogEntry | OpaqueEntry) -> bool:
         """Return False if the log already has `entry`."""
-        key, head = entry.compute_key(), self.read_head()
+        return self._append_row(entry, *_encode_row(entry))
+
+    def _append_row(self, entry: LogEntry | OpaqueEntry, key: bytes, body: bytes) -> bool:
+        head = self.read_head()
         digest = (head.digest + int.from_bytes(key)) % _DIGEST_MODULUS
-        body = b"" if isinstance(entry, ArchivedEntry) else entry.encode()
         is_new = log_rows.add_row(self._store, LogRow(head.row_id + 1, key, digest, body))
-        self.change_count += is_new
+        if is_new:
+            self.change_count += 1
+            self.message_change_count += not isinstance(entry, ContactEntry)
+            self._head = LogPosition(head.row_id + 1, digest)
         return is_new
 
     def append_submission(self, messages: Sequence[OutboxMessage], plaintext: bytes) -> None:
@@ -120,9 +130,12 @@ class IncidentLog:
         """
         messages = []
         with self._store.open_transaction():
-            for entry in filter(self.append_entry, map(_parse_any_entry, bodies)):
+            for entry, key, body in map(_parse_row, bodies):
+                if not self._append_row(entry, key, body):
+                    continue
                 try:
-                    with self._store.open_transaction():
+                    # Most entries are contacts, whose single statement needs no savepoint.
+                    with nullcontext() if isinstance(entry, ContactEntry) else self._store.open_transaction():
                         messages += self._apply_entry(entry, utc_s, clock_offset_s)
                 except (MalformedPacketError, ConstraintError):
                     self._store.advance_counter(_REJECTION_COUNTER, 1)
@@ -155,7 +168,9 @@ class IncidentLog:
         return b""
 
     def read_head(self) -> LogPosition:
-        return log_rows.read_head(self._store)
+        if self._head is None or self._rollback_count != self._store.rollback_count:
+            self._head, self._rollback_count = log_rows.read_head(self._store), self._store.rollback_count
+        return self._head
 
     def list_digests(self, distances: Sequence[int]) -> list[int]:
         """Return the digests of the prefixes that end `distances` rows before the head, longest first."""
@@ -281,6 +296,17 @@ def _parse_any_entry(body: bytes) -> LogEntry | OpaqueEntry:
         return parse_entry(body)
     except MalformedPacketError:
         return OpaqueEntry(body)
+
+
+def _encode_row(entry: LogEntry | OpaqueEntry) -> tuple[bytes, bytes]:
+    """Return the key and the stored body of `entry`."""
+    return entry.compute_key(), b"" if isinstance(entry, ArchivedEntry) else entry.encode()
+
+
+@cache_in_simulation(256)
+def _parse_row(body: bytes) -> tuple[LogEntry | OpaqueEntry, bytes, bytes]:
+    entry = _parse_any_entry(body)
+    return entry, *_encode_row(entry)
 
 
 def _limit_time(entry: MessageEntry, utc_s: float) -> MessageEntry:

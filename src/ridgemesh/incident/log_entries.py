@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from ridgemesh.backbone.serialization import pack_value, unpack_value
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.bls import Statement
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
@@ -116,7 +115,6 @@ def list_outcome_keys(message_id: bytes) -> list[bytes]:
     return [sha256(message_id + bytes([index])).digest()[:_KEY_BYTES] for index in range(3)]
 
 
-@cache_in_simulation(64)
 def parse_entry(data: bytes) -> LogEntry:
     """Decode `data`, or raise `MalformedPacketError`."""
     match unpack_value(data):

@@ -8,8 +8,8 @@ announcement that only repeats others' entries waits longer. journal/incident-lo
 
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from enum import StrEnum
 from typing import Any
 
@@ -51,6 +51,17 @@ class ReplicaState(StrEnum):
     ALONE = "alone"  # No other coordinator answers, so the log may lack entries.
 
 
+class _ErrorRecorder(AbstractContextManager[Any]):
+    """Abandons a step that fails. A timeout or the next announcement repeats it."""
+
+    last_error: str | None = None
+
+    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> bool:
+        if is_expected := isinstance(error, (MalformedPacketError, StorageError)):
+            self.last_error = str(error)
+        return is_expected
+
+
 class Replica:
     """`send_datagram(short_address, content, now_s)` encrypts for one coordinator that is not revoked."""
 
@@ -78,7 +89,7 @@ class Replica:
         # Saved entries, which concurrent announcements repeat.
         self._recent_bodies: deque[bytes] = deque(maxlen=_RECENT_BODY_COUNT)
         self._announce_at_s = math.inf
-        self._last_error: str | None = None
+        self._errors = _ErrorRecorder()
         self._start_join(_UPLINK_TIMEOUT_S, now_s)
 
     def _start_join(self, reply_timeout_s: float, now_s: float) -> None:
@@ -117,14 +128,14 @@ class Replica:
     def handle_uplink_ready(self, now_s: float) -> None:
         self._start_join(REPLY_TIMEOUT_S + min(self._fetcher.round_trips_s.values(), default=0), now_s)
         self._announce_at_s = min(self._announce_at_s, now_s + self._draw_heartbeat_delay_s())
-        with self._record_errors():
+        with self._errors:
             self._send_to_peers(self._create_announcement(requests_reply=True), now_s)
 
     def receive_datagram(self, sender: Member, content: bytes, now_s: float) -> None:
         if sender.role is not Role.COORDINATOR:
             return
         peer, has_own_change = sender.short_address, self._change_count != self._log.change_count
-        with self._record_errors():
+        with self._errors:
             match message := parse_message(content):
                 case Announcement(digests=[_, *_]):
                     self._receive_announcement(peer, message, now_s)
@@ -151,7 +162,7 @@ class Replica:
         return min(announce_at_s, self._reply_deadline_s, self._fetcher.timer_s, self._server.timer_s)
 
     def handle_timer(self, now_s: float) -> None:
-        with self._record_errors():
+        with self._errors:
             self._server.handle_timer(now_s)
         self._log_checked_at_s = now_s
         if self._change_count != self._log.change_count:
@@ -160,26 +171,26 @@ class Replica:
         if now_s >= self._reply_deadline_s:
             self._awaited_peers.clear()
             self._reply_deadline_s = math.inf
-        with self._record_errors():
+        with self._errors:
             self._fetcher.handle_timer(now_s)
         self._update_state(now_s)
         # Half of a backlog is a log that no peer knows, so each of them would fetch it.
         if now_s >= self._announce_at_s and not self._fetcher.has_backlog:
             # This is later than the peers' heartbeats, so that each coordinator also hears one.
             self._announce_at_s = now_s + HEARTBEAT_INTERVAL_S * self._context.random.uniform(1.1, 1.3)
-            with self._record_errors():
+            with self._errors:
                 self._announce_log(now_s)
 
     def get_status(self, has_uplink: bool, now_s: float) -> dict[str, Any]:
         head, rejected_count = self._announced, 0
-        with self._record_errors():
+        with self._errors:
             head, rejected_count = self._log.read_head(), self._log.count_rejected_entries()
         return {
             "state": self._get_state(has_uplink, now_s).value,
             "entry_count": head.row_id,
             "digest": f"{head.digest:016x}",
             "rejected_entry_count": rejected_count,
-            "last_error": self._last_error,
+            "last_error": self._errors.last_error,
         }
 
     def _get_state(self, has_uplink: bool, now_s: float) -> ReplicaState:
@@ -202,9 +213,10 @@ class Replica:
 
     def _receive_announcement(self, peer: int, announcement: Announcement, now_s: float) -> None:
         if announcement.bodies:
-            with self._record_errors():  # On a full disk, the log must still be known to lack them.
+            with self._errors:  # On a full disk, the log must still be known to lack them.
                 bodies = [body for body in announcement.bodies if body not in self._recent_bodies]
-                self.merge_entries(bodies)
+                if bodies:
+                    self.merge_entries(bodies)
                 self._recent_bodies += bodies
                 self._fetcher.record_merged_range(peer, announcement.digests[-1], announcement.digests[0])
         head = self._log.read_head()
@@ -277,11 +289,3 @@ class Replica:
         content = encode_message(message)
         for peer in self._list_peers():
             self._send_datagram(peer, content, now_s)
-
-    @contextmanager
-    def _record_errors(self) -> Iterator[None]:
-        """Abandon a step that fails. A timeout or the next announcement repeats it."""
-        try:
-            yield
-        except (MalformedPacketError, StorageError) as error:
-            self._last_error = str(error)

@@ -47,6 +47,7 @@ class SharedOutbox:
         self._outbox = outbox
         self._members = members
         self._change_count = self._log.change_count
+        self._message_change_count = self._log.message_change_count  # At the last synchronization.
         self._checked_at_s = self._poll_due_s = now_s
         self._is_stale = False  # Messages have started or ended since the last synchronization.
         self._leases: dict[bytes, bool | None] = {}  # By author: whether this node sends, or None if unknown.
@@ -58,12 +59,14 @@ class SharedOutbox:
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.get_timer():
             return
-        self._is_stale |= self._change_count != self._log.change_count
+        has_log_changed = self._change_count != self._log.change_count
         self._change_count, self._checked_at_s = self._log.change_count, now_s
         self._poll_due_s = now_s + STORAGE_RETRY_S
         with suppress(MalformedPacketError, StorageError):
-            if self._is_stale:
+            if self._is_stale or self._message_change_count != self._log.message_change_count:
                 self._synchronize_messages(now_s)
+            elif has_log_changed:
+                self._reset_leases()
             leases: dict[bytes, bool | None] = {a: self._acquire_lease(a, now_s) for a in self._leases}
             if leases != self._leases:
                 self._assign_senders(leases, now_s)
@@ -87,8 +90,11 @@ class SharedOutbox:
                 plaintext = self._log.find_plaintext(message_id) if lifetime_s > 0 else b""
                 transfer = self._members.create_transfer(message, plaintext)
                 outbox.add_message(message, transfer, lifetime_s if plaintext else 0, now_s, is_standby=True)
-        self._leases = dict.fromkeys(map(self._context.get_author, outbox.list_shared_messages()))
-        self._is_stale = False
+        self._reset_leases()
+        self._is_stale, self._message_change_count = False, self._log.message_change_count
+
+    def _reset_leases(self) -> None:
+        self._leases = dict.fromkeys(map(self._context.get_author, self._outbox.list_shared_messages()))
 
     def _acquire_lease(self, author: bytes, now_s: float) -> bool:
         return not self._context.is_revoked(author) and self._arbiter.acquire_outbox_lease(author, now_s)

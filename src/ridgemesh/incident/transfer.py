@@ -148,7 +148,8 @@ class BatchFetcher:
     @property
     def has_backlog(self) -> bool:
         """Whether an unfinished transfer has already taken a full batch."""
-        return any(target.fragment_count >= _BURST_SIZE for target in self._targets.values())
+        targets = self._targets
+        return bool(targets) and any(target.fragment_count >= _BURST_SIZE for target in targets.values())
 
     def measure_lag_s(self, now_s: float) -> float:
         """Return for how long this log has lacked announced entries."""

@@ -5,7 +5,7 @@ from typing import Any
 from ridgemesh.backbone.member_channel import MemberChannel, Message, MessageType
 from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.backbone.replay import Rejection
-from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES, Arena
+from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
@@ -39,7 +39,7 @@ class CoordinatorNode(BackboneEndpointNode):
             roster=roster,
             district_key=membership.district_key,
             send_packet=self._session.send_packet,
-            arena=Arena(DEFAULT_STATE_BUDGET_BYTES),
+            arena=None,
             random=context.random,
             now_s=now_s,
         )
@@ -155,9 +155,11 @@ class CoordinatorNode(BackboneEndpointNode):
         message = self._channel.receive_body(body, now_s)
         if isinstance(message, Message):
             self._receive_message(message, now_s)
+        elif message is not Rejection.UNTAGGED:
+            return
         elif self._updates.has_valid_tag(body):
             self._updates.receive_body(body, now_s)
-        elif message is Rejection.UNTAGGED:
+        else:
             super()._receive_data(body, now_s)
 
     def _receive_message(self, message: Message, now_s: float) -> None:

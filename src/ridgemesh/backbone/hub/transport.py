@@ -200,7 +200,7 @@ class Hub:
             return self._receive_control_packet(connection_id, packet, now_s)
         if packet.hop_count >= HOP_COUNT_MAX:
             return "hop_limit"
-        packet = packet._replace(hop_count=packet.hop_count + 1)
+        packet = packet.replace_route(packet.hop_count + 1, packet.transport_id)
         if is_announce:
             return self._receive_announce(connection_id, packet, now_s)
 
@@ -298,7 +298,7 @@ class Hub:
             entry = _ReverseEntry(connection_id, path.connection_id, now_s + REVERSE_LIFETIME_S)
             insert_bounded(self._reverse_entries, packet_hash, entry, REVERSE_COUNT_MAX)
         transport_id = path.next_hop if path.hop_count > 1 else None
-        return self._forward_packet(path.connection_id, packet._replace(transport_id=transport_id))
+        return self._forward_packet(path.connection_id, packet.replace_route(packet.hop_count, transport_id))
 
     def _route_proof(self, connection_id: int, packet: BackbonePacket) -> str | None:
         entry = self._reverse_entries.pop(packet.destination, None)

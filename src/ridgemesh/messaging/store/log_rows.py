@@ -28,8 +28,9 @@ class LogRow(NamedTuple):
 
 def add_row(store: MessageStore, row: LogRow) -> bool:
     """Return False if the log already has the key of `row`."""
-    statement = "INSERT OR IGNORE INTO incident_log VALUES (?, ?, ?, ?, ?) RETURNING 1"
-    return bool(store.execute_statement(statement, *row, crc32(row.body)))
+    statement = "INSERT OR IGNORE INTO incident_log VALUES (?, ?, ?, ?, ?)"
+    store.execute_statement(statement, *row, crc32(row.body))
+    return store.count_changed_rows() > 0
 
 
 def is_archived(store: MessageStore, key: bytes) -> bool:

@@ -115,7 +115,10 @@ class MessageStore:
     """Queries on a connection from `open_database`. Any SQLite failure raises `StorageError`."""
 
     def __init__(self, database: sqlite3.Connection) -> None:
+        self.rollback_count = 0  # A cached value may be outdated once this has changed.
         self._database = database
+        self._cursor = database.cursor()
+        self._cursor.row_factory = sqlite3.Row
         self._saved_peer_count = 0
 
     def list_inbox(
@@ -166,6 +169,7 @@ class MessageStore:
             yield
             self.execute_statement("RELEASE nested" if is_nested else "COMMIT")
         except BaseException:
+            self.rollback_count += 1
             if self._database.in_transaction:  # SQLite ends it by itself after some errors.
                 for statement in ("ROLLBACK TO nested", "RELEASE nested") if is_nested else ("ROLLBACK",):
                     self.execute_statement(statement)
@@ -418,12 +422,14 @@ class MessageStore:
         statement = f"{command} ({', '.join(values)}) VALUES ({format_placeholders(values)}) RETURNING *"
         return self.execute_statement(statement, *values.values())
 
+    def count_changed_rows(self) -> int:
+        """Return how many rows the last statement changed. RETURNING would create a temporary table."""
+        return self._cursor.rowcount
+
     def execute_statement(self, statement: str, *parameters: object) -> list[sqlite3.Row]:
         """Run `statement`. Outside `open_transaction`, it commits when the last row is fetched."""
         try:
-            cursor = self._database.cursor()
-            cursor.row_factory = sqlite3.Row
-            return cursor.execute(statement, parameters).fetchall()
+            return self._cursor.execute(statement, parameters).fetchall()
         except (sqlite3.IntegrityError, OverflowError) as error:
             raise ConstraintError(f"message database failed: {error}") from error
         except sqlite3.Error as error:

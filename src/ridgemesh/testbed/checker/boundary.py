@@ -100,9 +100,9 @@ class BoundaryChecker:
                     self._record_mentions(name, frame)
 
     def record_reception(self, name: str, frame: bytes) -> None:
-        address = self._context.district.short_addresses[name]
-        is_router = self._context.scenario.roles[name] is not Role.HANDHELD
         for destination, content in self._frame_contents.get(frame, ()):
+            address = self._context.district.short_addresses[name]
+            is_router = self._context.scenario.roles[name] is not Role.HANDHELD
             # A relay that only overhears a frame forwards nothing of it.
             is_next_hop = is_router and any(hop.next_hop == address for hop in parse_frame(frame).hops)
             if is_next_hop or address == destination:

@@ -6,6 +6,7 @@ from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.backbone.member_codec import BodyType, DistrictCodec, decrypt_message, derive_pairwise_key
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.radio_packet import Packet
+from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.crypto.key_chain import derive_district_key
 from ridgemesh.gateway.peers.messages import (
     MEMBER_KINDS,
@@ -41,17 +42,21 @@ class MemberChannelDecoder:
         self._codec = DistrictCodec(
             [derive_district_key(district.authority, epoch) for epoch in range(_KEY_EPOCH_COUNT)]
         )
+        self._decode_cached_body = cache_in_simulation(2048)(self._decode_body)  # Both ends see a packet.
 
     def decode_packet(self, packet: BackbonePacket) -> ChannelPacket:
-        decoded = self._codec.decode_body(packet.destination, packet.body)
+        return self._decode_cached_body(packet.destination, packet.body)
+
+    def _decode_body(self, destination: bytes, body: bytes) -> ChannelPacket:
+        decoded = self._codec.decode_body(destination, body)
         if decoded is None:
-            return ChannelPacket(packet.body)
+            return ChannelPacket(body)
         stamp, ciphertext = decoded
-        origin, recipient = self._roster.get_member(stamp.origin), self._identities.get(packet.destination)
+        origin, recipient = self._roster.get_member(stamp.origin), self._identities.get(destination)
         if not (ciphertext and origin and recipient):
             return ChannelPacket(b"", is_tagged=True)
         key = derive_pairwise_key(recipient, origin.public_key)
-        plaintext = decrypt_message(key, packet.destination, stamp, ciphertext)
+        plaintext = decrypt_message(key, destination, stamp, ciphertext)
         if stamp.body_type == BodyType.MESSAGE and plaintext[:1] == bytes([MessageType.DELIVERY]):
             delivery = parse_delivery(plaintext[1:])
             if delivery.packet.kind in MEMBER_KINDS:

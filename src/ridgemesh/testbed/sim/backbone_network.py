@@ -127,8 +127,9 @@ class Connection:
         self._progress_count = 0  # Invalidates a pending hub timeout.
         self._writes: list[bytes] = []  # The latest, which the hub gets in one read.
         create_direction = partial(_Direction, network.delay_line)
-        self._upstream = create_direction(lambda: network.is_silent(name))
-        self._downstream = create_direction(lambda: network.is_silent(name) or name in network.paused_names)
+        silent_names, paused_names = network.silent_names, network.paused_names
+        self._upstream = create_direction(lambda: name in silent_names)
+        self._downstream = create_direction(lambda: name in silent_names or name in paused_names)
         self._upstream.schedule_delivery(self._accept_at_hub)
 
     def send_bytes(self, data: bytes) -> None:
@@ -264,7 +265,7 @@ class BackboneNetwork:
         # What clients could not receive: the hub's packets by node name, and load.
         self.dropped_packet_counts: Counter[str] = Counter()
         self.dropped_load_bytes: int = 0
-        self._silent_names: set[str] = set()
+        self.silent_names: set[str] = set()
         self._create_hub = partial(create_hub, self._send_to_client, self._close_connection)
         self.hub: HubLike = self._create_hub()
         self._hub_timer_s = math.inf
@@ -277,14 +278,14 @@ class BackboneNetwork:
         return connection
 
     def is_silent(self, name: str) -> bool:
-        return name in self._silent_names
+        return name in self.silent_names
 
     def start_outage(self, name: str) -> None:
-        self._silent_names.add(name)
+        self.silent_names.add(name)
         self._apply_to_connections(name, Connection.start_timeout)
 
     def end_outage(self, name: str) -> None:
-        self._silent_names.discard(name)
+        self.silent_names.discard(name)
         self._apply_to_connections(name, Connection.flush_backlogs)
 
     def pause_reading(self, name: str) -> None:

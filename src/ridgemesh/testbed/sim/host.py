@@ -71,6 +71,7 @@ class SimulatedHost:
         self._clock_rate = 1 + self._random.uniform(-CLOCK_DRIFT_MAX, CLOCK_DRIFT_MAX)
         self._clock_offset_s = 0.0
         self._timer_s = math.inf  # The earliest scheduled timer, by the node's clock.
+        self._node_timer_s = math.inf  # The latest result of `get_timer`, which may be later.
         self._timer_count = 0
         self._timer_window_end_s = 0.0
         self._boot_count = 0
@@ -139,7 +140,11 @@ class SimulatedHost:
             return
         for event in self.node.take_events():
             self._runner.recorder.record_message_event(self.name, event)
-        if (timer_s := self.node.get_timer()) < self._timer_s:
+        self._node_timer_s = self.node.get_timer()
+        self._arm_timer()
+
+    def _arm_timer(self) -> None:
+        if (timer_s := self._node_timer_s) < self._timer_s:
             self._timer_s = timer_s
             # The extra 10 ns outweighs rounding, so that the node's clock has reached `timer_s`.
             due_s = (timer_s - self._clock_offset_s) / self._clock_rate + 1e-8
@@ -173,6 +178,9 @@ class SimulatedHost:
         return True
 
     def receive_bytes(self, data: bytes) -> None:
+        if len(data) <= READ_BYTES_MAX:
+            self._call_node("receive_uplink_bytes", data)
+            return
         connection = self._connection
         for offset in range(0, len(data), READ_BYTES_MAX):
             if self._connection is connection:
@@ -230,7 +238,7 @@ class SimulatedHost:
             self._scheduler.call_at(
                 now_s + WATCHDOG_RESTART_DELAY_S, self._runner.end_fault, "crash", self.name
             )
-        elif self.node.get_timer() <= self.now_s:
+        elif self._node_timer_s <= self.now_s:
             self._call_node("handle_timer")
         else:
-            self.schedule_timer()
+            self._arm_timer()

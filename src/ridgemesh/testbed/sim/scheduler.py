@@ -51,10 +51,11 @@ class VirtualScheduler:
             heappush(self._queue, entry)
         elif time_s < math.inf:
             end_s = (time_s // _BUCKET_S + 1) * _BUCKET_S
-            if end_s not in self._buckets:
-                self._buckets[end_s] = []
+            if bucket := self._buckets.get(end_s):
+                bucket.append(entry)
+            else:
+                self._buckets[end_s] = [entry]
                 heappush(self._bucket_ends_s, end_s)
-            self._buckets[end_s].append(entry)
 
     def find_next_time_s(self) -> float:
         """Return when the next callback is due, or infinity."""
