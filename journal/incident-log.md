@@ -119,6 +119,6 @@ text of 2,000 bytes, and up to 4.4 s for a call-out.
 | No random delay, and a larger first window | Not built. The announcement and one round trip still take 1.8 s. |
 | Several announcements in a row | Not built. They would bypass the pacing, and one entry can exceed a packet. |
 | Send every long change without a request | Not built. All coordinators log a message to `command` by themselves, so most copies would be redundant. |
-| **An author sends its own long submissions as the response to an implied request** | Chosen. Pacing, loss recovery and windows are those of a request. |
+| **An author sends its own long submissions as the response to an implied request** | Chosen. Pacing, loss recovery and windows are those of a request. The slowest of ten texts took 0.8 s, and three call-outs 1.0 s each, in one run on real processes. |
 
 The first version gave all offers one request id. After a lost last fragment, the next offer's fragments would have completed the batch, so the id now comes from the digest.

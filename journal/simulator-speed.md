@@ -123,3 +123,34 @@ The second pass had dismissed huge pages, from single runs of one district. That
 
 Afterwards, a simulated hour at 30,000 messages/h extrapolated to 49, 50 and 51 CPU minutes on three seeds, at load averages of 34 to 64 on 32 cores. Before, seed 6001 took 54 while writing a trace,
 at a lower load. The runs are not comparable, the target of 45 was missed, and no run had a quiet machine.
+
+## Seventh pass: members' packets
+
+The goal was 20% on the region, and **the gain is 12%.** A second under load has about 2,000 members' packets, each of which visits two nodes that are not in the CPU cache.
+No line had more than 3% of the samples. The shares below are those of the profile before the changes, which were not timed apart unless the row says so.
+
+| Change | Share before, or gain |
+| --- | --- |
+| The incident log remembers its head, inserts without `RETURNING`, takes no savepoint for a contact, and shares parsed rows. The store reuses one cursor. | 10%. A contact, with the two queries that follow it, went from 67 to 49 µs over 600 databases. |
+| A contact causes no query for pending messages | 1.4% |
+| A coordinator keeps replay windows and pairwise keys in dictionaries | 2.3% for all `RecordCache`s |
+| The host does not call `get_timer` again when a timer fires | Part of 7% |
+| The checker decodes a packet once for both ends | Part of 3.3% |
+| Packets and stamps are built without `_replace`; the result caches are plain dictionaries; packets and ciphers are not cached | 1.4%, and 5.3% in the caches, which did not fall measurably |
+
+Seed 7001 at 30,000 messages/h ran to 800 s in three processes, which then took turns of 10 simulated seconds, on Python 3.14 at a load average of 30 on 32 cores. The traces had one hash.
+
+| CPU seconds | 800-850 s | 850-900 s | 900-950 s |
+| --- | --- | --- | --- |
+| Before (d2eb693) | 24.7 | 27.4 | 27.8 |
+| After | 21.8 | 23.3 | 25.5 |
+| After, with `PYTHONMALLOC=mimalloc` | 22.5 | 24.0 | 29.1 |
+
+The old code's row extrapolates to 32 minutes for an hour, against 49 in the sixth pass. The machine and its load therefore matter more than this pass.
+
+| Without a gain | Result |
+| --- | --- |
+| `PYTHON_JIT=1` | 657 against 644 CPU seconds for the first 1,100 s, side by side |
+| SQLite pages of 1,024 or 512 bytes | 51 and 53 µs for a contact, against 49 |
+| Less garbage collection | None ran in 20 simulated seconds. |
+| Encryption fills the cache of decryption | Not built. It would save about 3%, but no simulation would then run the code that opens a valid packet. |
