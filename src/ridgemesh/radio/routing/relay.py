@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.estimator import Neighbor
+from ridgemesh.radio.link.estimator import Neighbor, is_suspected
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.beacons import BeaconSchedule
 from ridgemesh.radio.routing.handheld_routes import HandheldRouteTable, Presence, RelayTree
@@ -38,6 +38,7 @@ _SOLICITATION_COUNT = 3
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
 _PAGING_FAILURE_COUNT = 3
+_PAGING_SILENCE_S = 20.0
 
 
 class RelayRouter(Router):
@@ -177,6 +178,9 @@ class RelayRouter(Router):
                 self.handheld_routes.set_presence(sender, Presence.DEPARTED)
             return
         self.beacons.remove_nonce(sender)  # It has joined this timebase.
+        self.beacons.remove_paging_request(sender)
+        if beacon:
+            self._observe_paged_relays(beacon.paging_requests, now_s)
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
         if beacon is None:
             if frame.hops and frame.hops[0].is_upward:
@@ -192,6 +196,20 @@ class RelayRouter(Router):
             self._observe_parent_beacon(beacon, previous, now_s)
         if self.solicitor.is_answer(beacon, now_s):
             self.solicitor.stop_soliciting()
+
+    def _observe_paged_relays(self, addresses: Iterable[int], now_s: float) -> None:
+        """Refute a paging request for this relay, and repeat the first one for a silent neighbor."""
+        for address in addresses:
+            if address == self._context.own_address:
+                self.beacons.send_urgent_beacon(now_s)
+            elif neighbor := self.neighbors.get_neighbor(address):
+                self._page_neighbor(neighbor, now_s)
+
+    def _page_neighbor(self, neighbor: Neighbor, now_s: float) -> None:
+        is_silent = now_s - neighbor.heard_s > _PAGING_SILENCE_S * self._context.time_scale
+        if is_silent and not (is_suspected(neighbor) or self._is_dense):
+            self.beacons.page_relay(neighbor.address, now_s)
+            self.neighbors.suspect_neighbors([neighbor.address])
 
     def _observe_child(self, relay: int, is_child: bool) -> None:
         own_address = self._context.own_address
@@ -289,6 +307,7 @@ class RelayRouter(Router):
         """Tell the neighbors of `gateways` that those have left the backbone, unless this one has."""
         for gateway in gateways if self.has_own_uplink else ():
             self.beacons.add_paging_request(gateway, now_s)
+            self._observe_paged_relays([gateway], now_s)
 
     def has_route(self, handheld: int) -> bool:
         record = self.handheld_routes.get_record(handheld)
@@ -355,8 +374,12 @@ class RelayRouter(Router):
             self.handheld_routes.set_presence(next_hop, Presence.PRESENT)
 
     def record_failure(self, next_hop: int, now_s: float) -> None:
+        self.neighbors.record_failure(next_hop)
+        neighbor = self.neighbors.get_neighbor(next_hop)
+        if neighbor and neighbor.miss_count > 1 and self.neighbors.is_overdue(neighbor, now_s):
+            if not (self._is_dense or self.neighbors.is_lost(neighbor, now_s)):
+                self.beacons.page_relay(next_hop, now_s)
         if next_hop == self.parent:
-            self.neighbors.record_failure(next_hop)
             self._update_parent(now_s)
         else:
             self._count_failure(next_hop)
