@@ -81,10 +81,6 @@ class Neighbor(NamedTuple):
     path: bytes = b""
 
 
-def is_suspected(neighbor: Neighbor) -> bool:
-    return neighbor.miss_count >= _PAGING_MISS_COUNT
-
-
 def _compute_miss_suspicion(neighbor: Neighbor) -> float:
     return -math.log(1 - min(max(neighbor.reception, _RECEPTION_RANGE[0]), _RECEPTION_RANGE[1]))
 
@@ -172,7 +168,7 @@ class LinkEstimator:
         load = advertisement.cost, advertisement.interference
         neighbor = Neighbor(frame.sender, *link, frame.sequence, *load, has_uplink, *route)
         if beacon:
-            self.suspect_neighbors(beacon.paging_requests, new_miss_count=1)
+            self.suspect_neighbors(beacon.paging_requests)
             neighbor = self._apply_beacon(neighbor, beacon, now_s)
         self._table.put_record(neighbor)
         if previous and previous.has_uplink and not has_uplink:
@@ -227,11 +223,10 @@ class LinkEstimator:
             miss_count = min(neighbor.miss_count + 1, 255)
             self._table.put_record(neighbor._replace(failure_count=failure_count, miss_count=miss_count))
 
-    def suspect_neighbors(self, addresses: Iterable[int], new_miss_count: int = 0) -> None:
+    def suspect_neighbors(self, addresses: Iterable[int]) -> None:
         """Treat the neighbors among `addresses` as overdue until they are heard again."""
         for neighbor in filter(None, map(self._table.get_record, addresses)):
-            miss_count = min(max(neighbor.miss_count + new_miss_count, _PAGING_MISS_COUNT), 255)
-            self._table.put_record(neighbor._replace(miss_count=miss_count))
+            self._table.put_record(neighbor._replace(miss_count=max(neighbor.miss_count, _PAGING_MISS_COUNT)))
 
     def remove_silent_neighbors(self, now_s: float) -> None:
         self._unverified_mask *= now_s < self._startup_end_s + _LIFETIME_S * self._time_scale

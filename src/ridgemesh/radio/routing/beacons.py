@@ -33,7 +33,6 @@ _PAGING_LIFETIME_S = (
 _PAGING_INTERVAL_S = 60.0  # Paging requests bring a beacon forward at most this often.
 # On a busier channel they wait for a regular beacon, because collisions cause most of them.
 _PAGING_BUSY_SHARE_MAX = 0.15
-_URGENT_INTERVAL_S = 30.0
 
 
 def estimate_busy_share(interval_s: float) -> float:
@@ -87,7 +86,7 @@ class BeaconSchedule:
         self.busy_share = 0.0
         self.has_own_uplink = self._is_steady = False
         self._interval_s = _BEACON_INTERVAL_MIN_S
-        self._paging_allowed_s = self._urgent_allowed_s = self._addressed_allowed_s = now_s
+        self._paging_allowed_s = self._addressed_allowed_s = now_s
         # By then a restarted relay has found its parent, and a gateway its uplink and its peers' time.
         has_peers = (
             context.role is Role.GATEWAY and len(context.roster.list_short_addresses(Role.GATEWAY)) > 1
@@ -138,26 +137,11 @@ class BeaconSchedule:
         if not self._paging_requests.get_record(handheld):
             expiry_s = now_s + _PAGING_LIFETIME_S * self._context.time_scale
             self._paging_requests.put_record(_PagingRequest(handheld, _COPY_COUNT, expiry_s))
-            self.early_s = min(self.early_s, now_s)
 
     def request_immediate_paging(self, handheld: int, now_s: float) -> None:
         """Send one beacon with a paging request at once, however busy the channel is."""
         self._paging_requests.put_record(_PagingRequest(handheld, 1, now_s))
         self._advance_beacon(_ANSWER_WINDOW_S, now_s)
-
-    def page_relay(self, relay: int, now_s: float) -> None:
-        """Report at once that `relay` is silent, because its cell and children use it until they know."""
-        self.add_paging_request(relay, now_s)
-        self.send_urgent_beacon(now_s)
-
-    def remove_paging_request(self, relay: int) -> None:
-        self._paging_requests.remove_record(relay)
-
-    def send_urgent_beacon(self, now_s: float) -> None:
-        """Bring the beacon forward however busy the channel is, at most once per `_URGENT_INTERVAL_S`."""
-        if now_s >= self._urgent_allowed_s:
-            self._urgent_allowed_s = now_s + _URGENT_INTERVAL_S * self._context.time_scale
-            self._advance_beacon(self.spread_s, now_s)
 
     def advance_paging_requests(self, now_s: float) -> None:
         """Bring the beacon forward if it has a new paging request.

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.estimator import Neighbor, is_suspected
+from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.beacons import BeaconSchedule
 from ridgemesh.radio.routing.handheld_routes import HandheldRouteTable, Presence, RelayTree
@@ -27,7 +27,9 @@ from ridgemesh.radio.wire.routing_items import (
 
 _RELAY_HYSTERESIS = 1.4
 _DENSE_HYSTERESIS_COUNT = 3  # Among many parents, the noise of the estimates always favors another.
-_HYSTERESIS_COST_SHARE = 0.25  # The noise also grows with the cost, as on a long path with many collisions.
+_HYSTERESIS_COST_SHARE = 0.4  # The noise also grows with the cost, as on a long path with many collisions.
+_EXCESS_COST_SHARE = 0.1
+_MOVE_COST_S = 30.0
 _MOVE_MEMORY_S = 200.0
 _HOLD_DOWN_PER_RELAY_S = 15.0
 _HOLD_DOWN_MAX_S = 165.0
@@ -38,7 +40,6 @@ _SOLICITATION_COUNT = 3
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
 _PAGING_FAILURE_COUNT = 3
-_PAGING_SILENCE_S = 20.0
 
 
 class RelayRouter(Router):
@@ -56,6 +57,7 @@ class RelayRouter(Router):
         self._path_id = self._get_path_id(context.own_address)
         self._position = (0, context.own_address, False)  # parent, root, whether an uplink is reachable
         self._move_count, self._moved_s = 0.0, now_s  # Recent changes of the parent.
+        self._excess_cost_s, self._integrated_s = 0.0, now_s
         self._first_report_s = now_s + _FIRST_REPORT_DELAY_S
         self._reporter = RelayReporter(context, self.neighbors, self.handheld_routes, self.tree)
         self.timer_s = now_s
@@ -118,6 +120,7 @@ class RelayRouter(Router):
         if position != self._position:
             if self._position[0] not in (0, self.parent):
                 self._move_count, self._moved_s = move_count + 1, now_s
+            self._excess_cost_s = 0.0
             self.tree.remove_relay(self.parent)
             self.beacons.restart_beacons(now_s)
             if self.has_uplink or self.parent != self._position[0]:  # A lost uplink invalidates no route.
@@ -128,8 +131,19 @@ class RelayRouter(Router):
         """A move has the whole subtree report, so the hysteresis grows with the recent `move_count`."""
         cost = min((self.compute_path_cost(candidate, now_s) for candidate in candidates), default=0.0)
         hysteresis = max(_RELAY_HYSTERESIS, _HYSTERESIS_COST_SHARE * cost) * (1 + move_count**2)
+        self._integrate_excess_cost(cost, now_s)
+        if self._excess_cost_s > _MOVE_COST_S * self._context.time_scale:
+            hysteresis = _EXCESS_COST_SHARE * cost
         hysteresis += _RELAY_HYSTERESIS * _DENSE_HYSTERESIS_COUNT * self._is_dense
         return self._find_best_parent(candidates, hysteresis, now_s)
+
+    def _integrate_excess_cost(self, best_cost: float, now_s: float) -> None:
+        """A CUSUM test: a gain within the hysteresis justifies a move once it has lasted long enough."""
+        parent = self.neighbors.get_neighbor(self.parent)
+        cost = self.compute_path_cost(parent, now_s) if parent else 0.0
+        excess_cost = (cost - (1 + _EXCESS_COST_SHARE) * best_cost) / max(best_cost, 1)
+        self._excess_cost_s = max(self._excess_cost_s + excess_cost * (now_s - self._integrated_s), 0)
+        self._integrated_s = now_s
 
     def _is_stale(self, neighbor: Neighbor, silent_neighbors: list[Neighbor], now_s: float) -> bool:
         """The more relays are in range, the more outdated paths they could offer each other."""
@@ -178,9 +192,6 @@ class RelayRouter(Router):
                 self.handheld_routes.set_presence(sender, Presence.DEPARTED)
             return
         self.beacons.remove_nonce(sender)  # It has joined this timebase.
-        self.beacons.remove_paging_request(sender)
-        if beacon:
-            self._observe_paged_relays(beacon.paging_requests, now_s)
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
         if beacon is None:
             if frame.hops and frame.hops[0].is_upward:
@@ -196,20 +207,6 @@ class RelayRouter(Router):
             self._observe_parent_beacon(beacon, previous, now_s)
         if self.solicitor.is_answer(beacon, now_s):
             self.solicitor.stop_soliciting()
-
-    def _observe_paged_relays(self, addresses: Iterable[int], now_s: float) -> None:
-        """Refute a paging request for this relay, and repeat the first one for a silent neighbor."""
-        for address in addresses:
-            if address == self._context.own_address:
-                self.beacons.send_urgent_beacon(now_s)
-            elif neighbor := self.neighbors.get_neighbor(address):
-                self._page_neighbor(neighbor, now_s)
-
-    def _page_neighbor(self, neighbor: Neighbor, now_s: float) -> None:
-        is_silent = now_s - neighbor.heard_s > _PAGING_SILENCE_S * self._context.time_scale
-        if is_silent and not (is_suspected(neighbor) or self._is_dense):
-            self.beacons.page_relay(neighbor.address, now_s)
-            self.neighbors.suspect_neighbors([neighbor.address])
 
     def _observe_child(self, relay: int, is_child: bool) -> None:
         own_address = self._context.own_address
@@ -307,7 +304,6 @@ class RelayRouter(Router):
         """Tell the neighbors of `gateways` that those have left the backbone, unless this one has."""
         for gateway in gateways if self.has_own_uplink else ():
             self.beacons.add_paging_request(gateway, now_s)
-            self._observe_paged_relays([gateway], now_s)
 
     def has_route(self, handheld: int) -> bool:
         record = self.handheld_routes.get_record(handheld)
@@ -374,12 +370,8 @@ class RelayRouter(Router):
             self.handheld_routes.set_presence(next_hop, Presence.PRESENT)
 
     def record_failure(self, next_hop: int, now_s: float) -> None:
-        self.neighbors.record_failure(next_hop)
-        neighbor = self.neighbors.get_neighbor(next_hop)
-        if neighbor and neighbor.miss_count > 1 and self.neighbors.is_overdue(neighbor, now_s):
-            if not (self._is_dense or self.neighbors.is_lost(neighbor, now_s)):
-                self.beacons.page_relay(next_hop, now_s)
         if next_hop == self.parent:
+            self.neighbors.record_failure(next_hop)
             self._update_parent(now_s)
         else:
             self._count_failure(next_hop)
