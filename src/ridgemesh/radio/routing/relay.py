@@ -27,9 +27,7 @@ from ridgemesh.radio.wire.routing_items import (
 
 _RELAY_HYSTERESIS = 1.4
 _DENSE_HYSTERESIS_COUNT = 3  # Among many parents, the noise of the estimates always favors another.
-_HYSTERESIS_COST_SHARE = 0.4  # The noise also grows with the cost, as on a long path with many collisions.
-_EXCESS_COST_SHARE = 0.1
-_MOVE_COST_S = 30.0
+_HYSTERESIS_COST_SHARE = 0.25  # The noise also grows with the cost, as on a long path with many collisions.
 _MOVE_MEMORY_S = 200.0
 _HOLD_DOWN_PER_RELAY_S = 15.0
 _HOLD_DOWN_MAX_S = 165.0
@@ -57,7 +55,6 @@ class RelayRouter(Router):
         self._path_id = self._get_path_id(context.own_address)
         self._position = (0, context.own_address, False)  # parent, root, whether an uplink is reachable
         self._move_count, self._moved_s = 0.0, now_s  # Recent changes of the parent.
-        self._excess_cost_s, self._integrated_s = 0.0, now_s
         self._first_report_s = now_s + _FIRST_REPORT_DELAY_S
         self._reporter = RelayReporter(context, self.neighbors, self.handheld_routes, self.tree)
         self.timer_s = now_s
@@ -120,7 +117,6 @@ class RelayRouter(Router):
         if position != self._position:
             if self._position[0] not in (0, self.parent):
                 self._move_count, self._moved_s = move_count + 1, now_s
-            self._excess_cost_s = 0.0
             self.tree.remove_relay(self.parent)
             self.beacons.restart_beacons(now_s)
             if self.has_uplink or self.parent != self._position[0]:  # A lost uplink invalidates no route.
@@ -131,19 +127,8 @@ class RelayRouter(Router):
         """A move has the whole subtree report, so the hysteresis grows with the recent `move_count`."""
         cost = min((self.compute_path_cost(candidate, now_s) for candidate in candidates), default=0.0)
         hysteresis = max(_RELAY_HYSTERESIS, _HYSTERESIS_COST_SHARE * cost) * (1 + move_count**2)
-        self._integrate_excess_cost(cost, now_s)
-        if self._excess_cost_s > _MOVE_COST_S * self._context.time_scale:
-            hysteresis = _EXCESS_COST_SHARE * cost
         hysteresis += _RELAY_HYSTERESIS * _DENSE_HYSTERESIS_COUNT * self._is_dense
         return self._find_best_parent(candidates, hysteresis, now_s)
-
-    def _integrate_excess_cost(self, best_cost: float, now_s: float) -> None:
-        """A CUSUM test: a gain within the hysteresis justifies a move once it has lasted long enough."""
-        parent = self.neighbors.get_neighbor(self.parent)
-        cost = self.compute_path_cost(parent, now_s) if parent else 0.0
-        excess_cost = (cost - (1 + _EXCESS_COST_SHARE) * best_cost) / max(best_cost, 1)
-        self._excess_cost_s = max(self._excess_cost_s + excess_cost * (now_s - self._integrated_s), 0)
-        self._integrated_s = now_s
 
     def _is_stale(self, neighbor: Neighbor, silent_neighbors: list[Neighbor], now_s: float) -> bool:
         """The more relays are in range, the more outdated paths they could offer each other."""
