@@ -1,5 +1,6 @@
 """Flow control for a modem that sends no READY."""
 
+import math
 from itertools import pairwise
 from unittest.mock import Mock
 
@@ -19,7 +20,7 @@ FRAMES = [bytes([index]) * 30 for index in range(1, 41)]
 
 def transmit_frames(frames, congestion_level=0, own_address=FIRST_RELAY):
     """Write each of `frames` at the previous one's timeout. Return the modem and the times."""
-    modem, times_s = Modem(create_context(own_address), Mock(), None), []
+    modem, times_s = Modem(create_context(own_address), Mock(), None, lambda: math.inf), []
     for frame in frames:
         times_s.append(modem.timeout_s if times_s else 0)
         modem.finish_frame(False)

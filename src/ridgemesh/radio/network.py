@@ -89,7 +89,7 @@ class RadioNetwork:
         self._transceiver = Transceiver(context, router, link, authenticator, updates, now_s)
         is_limited = parameters.duty_cycle_percent < 100
         limiter = DutyCycleLimiter(parameters, lambda: link.emergency_due_s, now_s) if is_limited else None
-        self._modem = Modem(context, modem, limiter)
+        self._modem = Modem(context, modem, limiter, lambda: link.emergency_due_s)
         self._access = ChannelAccess(context, link, self._transceiver, self._modem, congestion)
         self._parent = 0
         self.route_change_count = 0  # Of a handheld. It includes each restart of its gateway.

@@ -44,6 +44,7 @@ _HANDHELD_GUARD_S = 0.8
 _RELAY_GUARD_S = 1.5
 _OWN_ATTEMPT_WEIGHT = 0.6
 _OVERHEARD_ATTEMPT_WEIGHT = 0.5
+_STARVED_ATTEMPT_WEIGHT = 3.3  # One level. A starved gateway decodes too few retries to raise it in time.
 
 
 class ChannelAccess:
@@ -88,19 +89,24 @@ class ChannelAccess:
             return None
         if not (limit_bytes := self._modem.request_frame_bytes(now_s)):
             return None
-        self._has_sent_packets = False
+        self._has_sent_packets = has_emergency = False
         if not (data := self._transceiver.take_standalone_frame(now_s)):
             if now_s < self.get_timer():
                 return None
             level = FULL_LEVEL if is_full else self._congestion.get_level(now_s)
             needs_confirmation = self._modem.needs_confirmation(now_s)
             data, frame = self._transceiver.build_frame(limit_bytes, level, needs_confirmation, now_s)
+            if frame.advertisement and self._modem.is_starved(
+                self._congestion.get_level(now_s), frame.advertisement.interference, now_s
+            ):
+                self._congestion.record_attempt(True, _STARVED_ATTEMPT_WEIGHT, now_s)
             if frame.hops:
                 self._has_sent_packets = True
+                has_emergency = any(hop.packet.is_emergency for hop in frame.hops)
                 self._record_own_attempt(frame, now_s)
         persistence = _DENSE_PERSISTENCE if is_dense and not self._is_handheld else _PERSISTENCE
         self._modem.transmit_frame(
-            data, round(256 * persistence) - 1, self._congestion.get_level(now_s), now_s
+            data, round(256 * persistence) - 1, self._congestion.get_level(now_s), now_s, has_emergency
         )
         return data
 
@@ -142,7 +148,7 @@ class ChannelAccess:
 
     def observe_frame(self, frame: Frame, parent: int, now_s: float) -> None:
         context, hops = self._context, frame.hops
-        self._modem.confirm_frames(frame.acks, now_s)
+        self._modem.observe_frame(frame, self._congestion.get_level, now_s)
         if frame.advertisement:
             level = frame.advertisement.congestion_level
             if frame.sender == parent and (level == FULL_LEVEL or self._is_parent_full):

@@ -7,13 +7,14 @@ window limits such frames. journal/modem-backlog.md has the measurements.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from ridgemesh.core.ports import CSMA_AIRTIME_WINDOW_S, ModemPort
 from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.access.deferral import Deferral
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.duty_cycle import DutyCycleLimiter
-from ridgemesh.radio.wire.frame import get_frame_id, is_update_frame
+from ridgemesh.radio.wire.frame import Frame, get_frame_id, is_update_frame
 
 _SENSE_SLOT_MARGIN_S = 0.01
 _READY_TIMEOUT_S = 15.0
@@ -33,7 +34,13 @@ _REQUEST_LEAD_COUNT = 1  # A node asks for confirmation this many frames before 
 class Modem:
     """Keeps one frame in the modem at a time, so that later items can still be aggregated or withdrawn."""
 
-    def __init__(self, context: RadioContext, port: ModemPort, limiter: DutyCycleLimiter | None) -> None:
+    def __init__(
+        self,
+        context: RadioContext,
+        port: ModemPort,
+        limiter: DutyCycleLimiter | None,
+        get_emergency_due_s: Callable[[], float],
+    ) -> None:
         self._context = context
         self._port = port
         self.limiter = limiter
@@ -43,8 +50,18 @@ class Modem:
         self._unconfirmed_frames: tuple[tuple[bytes, float], ...] = ()  # Ids and times, the newest first.
         self._estimated_end_s = math.inf
         self._congested_timeout_s = 0.0
-        self.timeout_s = math.inf  # Finite while a frame is in the modem.
+        self._timeout_s = math.inf  # Finite while a frame is in the modem.
         self.airtime_s = 0.0
+        self._deferral = None if context.parameters.is_persistence_honored else Deferral(context)
+        self._deferral_end_s = -math.inf
+        self._get_emergency_due_s = get_emergency_due_s
+
+    @property
+    def timeout_s(self) -> float:
+        """When the next frame may be written, or infinity if no frame is in the modem."""
+        if self._deferral_end_s <= self._timeout_s:
+            return self._timeout_s
+        return max(self._timeout_s, min(self._deferral_end_s, self._get_emergency_due_s()))
 
     def request_frame_bytes(self, now_s: float) -> int:
         """Return the size that a frame may have now, which is 0 if the duty cycle forbids one."""
@@ -54,7 +71,14 @@ class Modem:
         """Return whether the next frame should ask the handhelds in range to acknowledge it."""
         return now_s < self._compute_window_end_s(_REQUEST_LEAD_COUNT)
 
-    def transmit_frame(self, frame: bytes, persistence: int, congestion_level: float, now_s: float) -> None:
+    def transmit_frame(
+        self,
+        frame: bytes,
+        persistence: int,
+        congestion_level: float,
+        now_s: float,
+        has_emergency: bool = False,
+    ) -> None:
         parameters = self._context.parameters
         if persistence != self._persistence:
             self._persistence = persistence
@@ -79,13 +103,32 @@ class Modem:
         timeout_s = _CONFIRMATION_TIMEOUT_S if self._context.role is Role.GATEWAY else _CONGESTED_TIMEOUT_S
         self._congested_timeout_s = timeout_s * min(max(share, 0.0), 1.0) ** 2
         self._update_timeout()
+        if self._deferral:
+            end_s = self._deferral.compute_end_s(self._list_sent_times_s(), congestion_level, now_s)
+            self._deferral_end_s = -math.inf if has_emergency else end_s
         self._port.transmit_frame(frame)
+
+    def observe_frame(self, frame: Frame, get_level: Callable[[float], float], now_s: float) -> None:
+        """Apply a neighbor's `frame`. A confirmation or a lower congestion level shortens the deferral."""
+        self.confirm_frames(frame.acks, now_s)
+        if self._deferral:
+            self._deferral.observe_frame(frame, now_s)
+            if now_s < self._deferral_end_s:
+                end_s = self._deferral.compute_end_s(self._list_sent_times_s(), get_level(now_s), now_s)
+                self._deferral_end_s = min(self._deferral_end_s, end_s)
+
+    def is_starved(self, level: float, interference: float, now_s: float) -> bool:
+        deferral = self._deferral
+        return bool(deferral and deferral.is_starved(self._list_sent_times_s(), level, interference, now_s))
+
+    def _list_sent_times_s(self) -> list[float]:
+        return [sent_s for _, sent_s in self._unconfirmed_frames]
 
     def record_reception(self, airtime_s: float) -> None:
         """Without READY, allow for the time in which a received frame kept the modem from transmitting."""
         if not self._reports_ready:
             self._estimated_end_s += airtime_s
-            self.timeout_s = max(self.timeout_s, self._estimated_end_s)
+            self._timeout_s = max(self._timeout_s, self._estimated_end_s)
 
     def confirm_frames(self, acks: Sequence[bytes], now_s: float) -> None:
         """Note that this node's frames with ids in `acks`, and all earlier ones, have left the modem."""
@@ -102,12 +145,12 @@ class Modem:
 
     def _remove_frames(self, newest_index: int, now_s: float) -> None:
         self._unconfirmed_frames = self._unconfirmed_frames[:newest_index]
-        if newest_index == 0 and self.timeout_s < math.inf:
+        if newest_index == 0 and self._timeout_s < math.inf:
             self._estimated_end_s = now_s
         self._update_timeout()
 
     def _update_timeout(self) -> None:
-        self.timeout_s = max(self._estimated_end_s, self._compute_window_end_s(0))
+        self._timeout_s = max(self._estimated_end_s, self._compute_window_end_s(0))
 
     def _compute_window_end_s(self, extra_count: int) -> float:
         """Return when the window admits another frame, if `extra_count` more were unconfirmed.
@@ -125,6 +168,6 @@ class Modem:
 
     def finish_frame(self, is_reported: bool) -> None:
         """Handle READY, or the end of the wait for it."""
-        self.timeout_s = self._estimated_end_s = math.inf
+        self._timeout_s = self._estimated_end_s = math.inf
         if is_reported:
             self._reports_ready, self._unconfirmed_frames = True, ()
