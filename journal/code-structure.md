@@ -44,8 +44,8 @@ outside the store. Its two exemptions are the console's map tiles and the testbe
 | Queries such as `get_utc_s` and `list_cell_members` | Left. They are inputs and not events. |
 | Other functions that are passed to constructors in `gateway/` and `radio/` | Left, and not tried. They are fixed at construction. |
 
-A scan for assignments to another object's fields found no callback that is replaced in a node. Two flags in `radio/` are still
-written from outside: the congestion control's `takes_turns` by channel access, and the beacons' `has_own_uplink` by the router.
+A scan for assignments to another object's fields found no callback that is replaced in a node. Two flags in `radio/` were
+written from outside, and their owners now set them in a method.
 
 ## One word, one meaning
 

@@ -27,6 +27,9 @@ The senders that break the proof's hop are the neighbors of the relay, and they 
 The pause and the timers were not measured apart. The second row cannot ship: an emergency that gets no proof, because no coordinator is online, would pause its cell
 for ever, and handhelds that cannot hear each other would never back off. The ratio is the geometric mean of the late share plus 0.2%, and its noise is about 0.15.
 
+On 44 districts at 4,000/h, 30 of them new (seeds 8017-8046), emergencies over 60 s fell from 9 to 0 of 660, and those over 30 s from 34 to 10.
+The ratio of late routine messages was 1.04, and 30 districts had 99% on time with either version.
+
 **Bottleneck.** What remains is the first hop of a weak handheld, or a weak relay's upward hop. Their hidden senders do not hear them, so they cannot yield.
 
 ## Bursts

@@ -84,7 +84,7 @@ class BeaconSchedule:
         )
         self._booted_s = self._measured_s = now_s
         self.busy_share = 0.0
-        self.has_own_uplink = self._is_steady = False
+        self._has_own_uplink = self._is_steady = False
         self._interval_s = _BEACON_INTERVAL_MIN_S
         self._paging_allowed_s = self._addressed_allowed_s = now_s
         # By then a restarted relay has found its parent, and a gateway its uplink and its peers' time.
@@ -92,6 +92,9 @@ class BeaconSchedule:
             context.role is Role.GATEWAY and len(context.roster.list_short_addresses(Role.GATEWAY)) > 1
         )
         self.early_s = self.due_s = self._first_s = now_s + context.draw_delay_s(6, 9) + 6 * has_peers
+
+    def set_uplink_available(self, is_available: bool) -> None:
+        self._has_own_uplink = is_available
 
     @property
     def spread_s(self) -> float:
@@ -170,7 +173,7 @@ class BeaconSchedule:
             return min(_DENSE_INTERVAL_PER_RELAY_S * density, INTERVAL_MAX_S)
         interval_s = _QUIET_INTERVAL_S + _BUSY_INTERVAL_S * self.busy_share
         shared_interval_s = _INTERVAL_PER_RELAY_S * (self._neighbors.density + 1)
-        if self.has_own_uplink:
+        if self._has_own_uplink:
             # Relays that were only counted, and never verified, may be roots too.
             root_count = self._neighbors.density + 1
             root_count -= sum(other.root not in (0, other.address) for other in self._neighbors)

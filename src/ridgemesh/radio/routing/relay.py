@@ -73,7 +73,8 @@ class RelayRouter(Router):
         return max(self._reporter.due_s, self.budget.ready_s, self._first_report_s)
 
     def set_uplink_available(self, is_available: bool, now_s: float) -> None:
-        self.has_own_uplink = self.beacons.has_own_uplink = is_available
+        self.has_own_uplink = is_available
+        self.beacons.set_uplink_available(is_available)
         self._update_parent(now_s)
 
     def create_advertisement(self, congestion_level: float, now_s: float) -> Advertisement:
