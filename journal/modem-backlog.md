@@ -127,11 +127,6 @@ a reply could wait longer. It still needs the logged refusal of that very packet
 sent 8 frames. On a busy channel that is minutes, and it covered replies that had never reached the modem. The medium now reports
 the frames that a power loss discards, and only their contents are excused.
 
-## Not solved
-
-Neighbors can still keep an RNode gateway from transmitting for over 120 s. Seed 7002 at 4,000/h had 3 reports, with waits of up to 284 s in the modem.
-The gateway cannot tell its handhelds to back off while it cannot transmit.
-
 ## Roster updates in the window
 
 The window first counted the frames of a roster update, which nothing acknowledges. Two real processes on plain TNCs then exchanged 8 frames in 90 s, and a revoked handheld
@@ -141,3 +136,40 @@ At 2,000/h, that district has 42% late, against 39% before the window, in one ru
 
 On the untuned seeds 7001-7015, the median district has 99.06% on time on `rnode` at 2,000/h, and 98.9% on `plain` at 3,000/h. The earlier code had 98.9% and
 99.04% on the seeds 4001-4015. Both differences are within the noise of a set of seeds, and the earlier code was not run on this set.
+
+## Deferral around an RNode gateway
+
+Seed 7002 still had 3 reports at 4,000/h and 18 at 8,000/h, with waits of up to 284 and 365 s in a gateway's modem. Two feedback loops caused that:
+
+- About 120 neighbors offered twice the channel's airtime at the gateway. Half came from handhelds, mostly as retries and solicitations, although they were near the highest level.
+  The window let each send 8 unconfirmed frames in 300 s for ever.
+- A starved modem sends its queue as one burst. The next frame is written during or just after it, and so draws 17 to 60 idle slots, where a handheld draws 2 to 15.
+
+Each row is one run of seed 7002 at 8,000/h. The last column has the late messages at 2,000/h, where the seeds 6003 and 6006 had 1.2% and 1.1% before.
+
+| Design | P5 reports | Longest wait | Waits over 30 s | Cost at 2,000/h |
+| --- | --- | --- | --- | --- |
+| Before | 18 | 365 s | 330 | |
+| From level 4, relays and handhelds write nothing in 12 s of every 40 s of mesh time | 13 | 461 s | 211 | |
+| 24 s of every 60 s, from level 2 | 0 | 96 s | 120 | not measured |
+| Handhelds' unconfirmed frames span up to 4,000 s, but acknowledgements are exempt | 1 | 154 s | 186 | |
+| Handhelds' and relays' span up to 3,000 s from their own level 3, with only emergencies exempt | 0 | 58 s | 46 | 4.4% on 6006, where a relay was silent for 595 s |
+| That for handhelds alone | 0 | 114 s | 134 | 1.3% on 6006 |
+| Relays follow a gateway's level, with no free frame and a delay of at most 40 s | 0 | 95 s | 43 | 0.3% and 1.3% |
+| That, and the gateway writes three frames together every 32 s, to draw fewer slots | 0 | 82 s | 28 | 0.5% and 1.3% |
+| Without those batches, and all defer from level 2 | 0 | 54 s | 15 | 6.5% on 6003 |
+| Handhelds from level 2, and relays from 4 | 0 | 53 s | 22 | 1.5% on 6003 |
+| That, and a gateway with three unconfirmed frames raises its level by 1 a frame | 0 | 52 s | 6 | 18% on 6003 |
+| Those raises from a token bucket | 0 | 74 s | 18 | 1.3% on 6003 |
+| Those raises only while it misses 40% of its strong neighbors' frames (adopted) | 0 | 52 s | 10 | 1.1% on 6003 |
+
+I expected most from the quiet periods, because they do not depend on the number of neighbors. Probably the neighbors' own backlogs fill them.
+I also removed the raises once as needless. The original case, at 4,000/h with the full backbone load, then had 2 reports: the gateway's frames waited 30 to 60 s
+while its level stayed below 5, and then 126 s. Unconditional raises locked seed 6003 near level 6.5 on a half-idle channel, because deferred acknowledgements look like starvation.
+
+The adopted design had no report in 14 runs on `rnode` at 3,000 to 8,000/h (seeds 842, 6003, 7002, 7009 and 7012-7015, one with `--faults`), nor in two each on `plain` and `meshcore` at 8,000/h.
+In the original case, the longest wait is 52 s, and 1,268 of 2,030 messages are proven instead of 1,109. A cell of 250 hidden handhelds at 8,000/h has no report instead of 11.
+At 2,000/h, the median of the seeds 7001-7012 has 0.75% late, against 0.99% before. That is within the noise, and an unrelated change for emergencies lies between the two.
+
+**This is no bound.** The host cannot make the firmware transmit. Seed 7012 at 8,000/h had a wait of 100 s, and reports have occurred from 126 s on.
+The cell of 250 still has a gap of 170 s between its gateway's frames at power-on, before any traffic.

@@ -104,3 +104,9 @@ airtime every 55 s, and not every 110 s. With these rules, fault schedules 1 to 
 `--seed 741 --field --faults --load 4000` reported two P4 violations at 4,258 s. The trace shows that gateway17, whose uplink had been
 down, had relayed gateway18's aggregate proof for handhelds 84 and 600. When 600 asked for it again, gateway17 resent it with the
 shares in the other order. The checker compared whole payloads, so it took the proof for a backbone packet. It now compares the shares.
+
+## Two requests for one path
+
+In an overloaded run of seed 7002, two handhelds requested one outsider's path at two gateways within 6 ms. The checker kept one requester for each address, so it expected
+one gateway's response for the other's handheld, and reported a drop. The frames show that both gateways transmitted their responses. It now keeps the requester
+for each gateway too. With a planted drop of both responses, the earlier checker reported nothing, and this one names the right handheld.

@@ -123,6 +123,7 @@ has a hold-down time of 300 s. All runs are simulated, with `--restart-gateway`.
 | A route change replaces the next two by emergencies, 50 s apart | 48 | | | |
 | A packet's digest includes its priority | 53 | 52, 50, 50 | 57, 60, 60 | 195, 172, 239 |
 | They are additional, and are omitted among four or more other emergencies (chosen) | | 46, 52, 50 | 57, 60, 60 | 219, 134, 172 |
+| The same at a131f47, with later changes to channel access | | 51, 49, 51 | 60, 60, 60 | |
 
 The emergency has the same bytes as the routine repetition, so a relay that still held the routine copy merged the two and kept the lower priority.
 Thirty simultaneous emergencies are slower than thirty repetitions spread over 140 s. On the seeds 4001-4010, the chosen version shows all 30 after a median of 141 s,
