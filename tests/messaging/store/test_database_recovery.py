@@ -122,6 +122,31 @@ def test_altered_texts_are_marked_once_and_a_pending_one_is_sent_as_written(
     assert prepare_database(tmp_path / "messages") is None
 
 
+@pytest.mark.parametrize("text", ["Go left", f"Go left {Random(1).randbytes(500).hex()}"], ids=len)
+def test_retry_restores_an_altered_text_before_it_is_proven(tmp_path, network, sender, recipient, text):
+    message = sender.send_message(recipient, text)
+    pending_data = sender.database.serialize()
+    network.advance_time(60)
+    altered_data = recipient.database.serialize().replace(b"Go left", b"Go lift")
+    restart_from_file(recipient, tmp_path / "recipient", altered_data)
+    restart_from_file(sender, tmp_path / "sender", pending_data)
+    network.advance_time(600)
+    assert sender.store.get_outbox_message(message.message_id).status == "delivered"
+    assert [message.content for message in recipient.store.list_inbox()] == [text]
+
+
+def test_altered_text_to_command_is_restored_from_the_log(tmp_path):
+    network = MemberNetwork(2, overrides={1: {"role": Role.COORDINATOR}})
+    sender, base = network.endpoints
+    sender.messenger.send_message(COMMAND_RECIPIENT, "Go left", network.now_s)
+    network.advance_time(60)
+    base.database.execute("UPDATE inbox SET text = 'Go lift'")
+    (path := tmp_path / "messages").write_bytes(base.database.serialize())
+    assert prepare_database(path, base.identity.address, base.messenger.context.roster)
+    with closing(open_database(path)) as database:
+        assert [message.content for message in MessageStore(database).list_inbox()] == ["Go left"]
+
+
 def test_altered_position_is_removed(tmp_path, network, sender, recipient):
     for lat in 46.25, 46.5:
         sender.send_message(recipient, Location(lat, -0.0, 1200, 5))

@@ -49,8 +49,8 @@ def derive_order(message: InboxMessage) -> WrittenOrder:
 
 
 def is_duplicate(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> bool:
-    is_saved = store.find_inbox_id(message.sender, message.message_id) is not None
-    return is_saved or _has_other_copy(store, message, order)
+    """Return whether `message` is already saved. It first replaces a damaged copy with the same id."""
+    return store.merge_duplicate(message) or _has_other_copy(store, message, order)
 
 
 def _has_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> bool:

@@ -324,7 +324,22 @@ class MessageStore:
         return _parse_inbox_row(self._write_row("INSERT INTO inbox", values)[0])
 
     def find_inbox_id(self, sender: bytes, id_prefix: bytes) -> bytes | None:
-        """Return the id of a saved message from `sender` that starts with `id_prefix`."""
+        """Return the id of an undamaged message from `sender` that starts with `id_prefix`."""
+        row = self._find_inbox_row(sender, id_prefix)
+        return row["message_id"] if row and not _has_damage_warning(row) else None
+
+    def merge_duplicate(self, message: InboxMessage) -> bool:
+        """Return whether the id of `message` is saved, and restore its content if a recovery marked it."""
+        row = self._find_inbox_row(message.sender, message.message_id)
+        if row and _has_damage_warning(row):
+            values = dict.fromkeys(CHECKED_COLUMNS.split(", ")) | _encode_row_content(message.content)
+            # An outsider can write the warning itself, and a longer text would exceed its charged quota.
+            if len((values["text"] or "").encode()) <= len(row["text"].encode()):
+                statement = f"UPDATE inbox SET ({CHECKED_COLUMNS}) = (?, ?, ?, ?, ?, ?) WHERE row_id = ?"
+                self.execute_statement(statement, *_get_checked_values(values), row["row_id"])
+        return row is not None
+
+    def _find_inbox_row(self, sender: bytes, id_prefix: bytes) -> sqlite3.Row | None:
         # The unary plus excludes the sender index, which is the less selective one.
         rows = self.execute_statement(
             f"SELECT message_id, row_id, {CHECKED_COLUMNS} FROM inbox"
@@ -333,7 +348,7 @@ class MessageStore:
             _get_upper_bound(id_prefix),
             sender,
         )
-        return verify_row(rows[0])["message_id"] if rows else None
+        return verify_row(rows[0]) if rows else None
 
     def record_contact(self, address: bytes, heard_at_s: float, clock_offset_s: float) -> None:
         """Note a sign of the member at `address` that may have no inbox row, such as a proof."""
@@ -455,6 +470,10 @@ def verify_row(row: sqlite3.Row) -> sqlite3.Row:
 def get_resend_key(message: OutboxMessage) -> str:
     """Return the idempotency key under which the text of `message` is resent."""
     return f"resend:{message.message_id.hex()}"
+
+
+def _has_damage_warning(row: sqlite3.Row) -> bool:
+    return str(row["text"]).startswith(DAMAGED_TEXT_PREFIX)
 
 
 def _get_upper_bound(hash_prefix: bytes) -> bytes:

@@ -41,7 +41,7 @@ def _ignore_damage() -> Iterator[None]:
 
 
 def _mark_altered_texts(store: MessageStore) -> None:
-    """Keep a text that fails its checksum, with a warning: its sender has a proof and will not repeat it."""
+    """Keep a text that fails its checksum, with a warning: a sender with a proof will not repeat it."""
     for table in "inbox", "outbox":
         condition = f"WHERE typeof(text) = 'text' AND {HAS_MESSAGE_MISMATCH_SQL}"
         store.execute_statement(f"UPDATE {table} SET text = ? || text {condition}", DAMAGED_TEXT_PREFIX)
