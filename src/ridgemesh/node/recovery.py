@@ -16,10 +16,12 @@ from ridgemesh.messaging.store.damage import (
 )
 from ridgemesh.messaging.store.database import (
     DatabaseError,
+    checkpoint_log,
     connect_database,
     open_database,
     open_unjournaled_database,
 )
+from ridgemesh.messaging.store.free_list import are_free_pages_zeroed
 from ridgemesh.messaging.store.salvage import Salvager
 from ridgemesh.node.files import sync_directory
 
@@ -28,8 +30,10 @@ _FILE_SUFFIXES = ("-shm", "-wal")
 
 def can_start_unchecked(path: Path) -> bool:
     """Return whether a background check of the database at `path` may replace `prepare_database`."""
-    with suppress(DatabaseError, OSError), closing(connect_database(path)) as database:
-        return can_defer_check(database)
+    with suppress(DatabaseError, OSError):
+        with closing(connect_database(path)) as database:
+            can_defer = can_defer_check(database) and checkpoint_log(database)
+        return can_defer and are_free_pages_zeroed(path)
     return False
 
 

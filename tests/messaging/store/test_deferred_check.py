@@ -104,3 +104,19 @@ def test_message_saved_after_a_long_unreadable_range_is_recovered(tmp_path, monk
     assert prepare_database(path)
     with closing(open_database(path)) as database:
         assert MessageStore(database).list_inbox()[0].content == "Found her"
+
+
+def test_free_list_that_names_a_page_in_use_is_found_before_the_first_write(tmp_path, monkeypatch):
+    monkeypatch.setattr(damage, "_UNDEFERRED_PAGE_COUNT_MAX", 0)
+    with closing(open_database(path := tmp_path / "messages")) as database:
+        add_messages(MessageStore(database), [f"text {index:03}" for index in range(900)])
+        database.execute("DELETE FROM inbox WHERE row_id BETWEEN 300 AND 600")
+        assert can_start_unchecked(path)
+    data = bytearray(path.read_bytes())
+    trunk_offset = (int.from_bytes(data[32:36]) - 1) * PAGE_BYTES
+    struct.pack_into(">I", data, trunk_offset + 8, data.index(b"text 150") // PAGE_BYTES + 1)
+    path.write_bytes(data)
+    assert not can_start_unchecked(path)
+    assert prepare_database(path) and can_start_unchecked(path)
+    with closing(open_database(path)) as database:
+        assert len(MessageStore(database).list_inbox(limit=900)) == 599

@@ -63,6 +63,12 @@ def open_database(path: str | PathLike[str], schema_version: int = SCHEMA_VERSIO
     return database
 
 
+def checkpoint_log(database: sqlite3.Connection) -> bool:
+    """Copy the write-ahead log to the main file, and return whether that now has every commit."""
+    is_busy, frame_count, copied_count = database.execute("PRAGMA wal_checkpoint").fetchone()
+    return bool(not is_busy and frame_count == copied_count)
+
+
 def read_schema_version(database: sqlite3.Connection) -> int:
     return int(database.execute("PRAGMA user_version").fetchone()[0])
 
@@ -92,6 +98,7 @@ def _rebuild_baseline_inbox(database: sqlite3.Connection) -> None:
 
 def upgrade_schema(database: sqlite3.Connection, schema_version: int = SCHEMA_VERSION) -> None:
     register_checksum_functions(database)
+    database.execute("PRAGMA secure_delete=ON")  # For `are_free_pages_zeroed`. The default varies by build.
     if has_baseline_inbox(database):
         _rebuild_baseline_inbox(database)
     version = read_schema_version(database)
