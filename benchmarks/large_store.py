@@ -72,7 +72,7 @@ def generate_traffic(members, message_count, random):
 
 
 def fill_store(layout, members, message_count, random):
-    layout.state_directory.mkdir()
+    layout.state_directory.mkdir(exist_ok=True)
     with closing(open_database(layout.database)) as database:
         database.executescript("PRAGMA journal_mode=OFF; PRAGMA cache_size=-2000000")
         store = MessageStore(database)

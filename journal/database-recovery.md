@@ -41,4 +41,5 @@ Pending records have no checksum and are compared with their text, so they are s
 shows no banner. Any failure of the node during the check leads to the full check and recovery, because a supervisor's restart would meet the same row again.
 
 The cost is that a node can now write to a damaged file for the length of the check. The salvage gave up after 50,000 unreadable ids, which would have lost
-those new rows, so it also reads from the table's end. A free list that names a page in use is found only by the full check; a write before that can overwrite the page.
+those new rows, so it also reads from the table's end. A free list that named a page in use let such a write destroy that page's rows, in three of four [trials](independent-check-storage-and-emergencies.md#findings).
+Freed pages are now zeroed, and the check is deferred only if every free page is. Refusing to defer with any free page was not built, because one archived incident would then slow every start.

@@ -54,6 +54,8 @@ class Hubs:
 
 
 class Workload:
+    EMERGENCY_SHARE = 0.04
+
     def __init__(self, cluster, hubs, document, options, record_file, tasks):
         self.cluster, self.hubs, self.options, self.tasks = cluster, hubs, options, tasks
         self.clients = Clients(cluster, record_file)
@@ -227,7 +229,7 @@ class Workload:
             text, draw = random.choice(texts), random.random()
             fields = {
                 "expiry_s": 25 if random.random() < 0.08 else 900,
-                "is_emergency": random.random() < 0.04,
+                "is_emergency": random.random() < self.EMERGENCY_SHARE,
             }
             if draw < 0.08:
                 request = self.exchange_outsider_messages(
@@ -368,7 +370,7 @@ def generate_scenario(options):
     return document | {"events": sorted(events, key=lambda event: event["at_s"])}, texts
 
 
-async def record_run(options):
+async def record_run(options, workload_class):
     directory = options.output_directory
     directory.mkdir(parents=True)
     document, texts = generate_scenario(options)
@@ -380,13 +382,13 @@ async def record_run(options):
         hubs = Hubs(options.hubs, resources)
         async with open_cluster(parse_scenario(document), trace_file, False, hubs.addresses) as cluster:
             async with asyncio.TaskGroup() as tasks:
-                await Workload(cluster, hubs, document, options, record_file, tasks).run_workload(texts)
+                await workload_class(cluster, hubs, document, options, record_file, tasks).run_workload(texts)
             (directory / "report.json").write_text(json.dumps(await cluster.finish_cluster()))
             shutil.copytree(cluster.directory, directory / "nodes", symlinks=True)
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+def main(workload_class=Workload, description=__doc__):
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--load", type=int, default=600, help="messages per hour")
@@ -395,7 +397,7 @@ def main():
     parser.add_argument("--sos-count", type=int, default=2, help="alerts in each of the first three shifts")
     parser.add_argument("--shift-s", type=int, default=210)
     parser.add_argument("--fault-interval-s", type=int, default=20, help="0 for no random or hub faults")
-    asyncio.run(record_run(parser.parse_args()))
+    asyncio.run(record_run(parser.parse_args(), workload_class))
 
 
 if __name__ == "__main__":
