@@ -18,13 +18,15 @@ CONGESTED_LEVEL = 5
 FRAMES = [bytes([index]) * 30 for index in range(1, 41)]
 
 
-def transmit_frames(frames, congestion_level=0, own_address=FIRST_RELAY):
+def transmit_frames(
+    frames, congestion_level=0, own_address=FIRST_RELAY, emergency_due_s=math.inf, has_emergency=False
+):
     """Write each of `frames` at the previous one's timeout. Return the modem and the times."""
-    modem, times_s = Modem(create_context(own_address), Mock(), None, lambda: math.inf), []
+    modem, times_s = Modem(create_context(own_address), Mock(), None, lambda: emergency_due_s), []
     for frame in frames:
         times_s.append(modem.timeout_s if times_s else 0)
         modem.finish_frame(False)
-        modem.transmit_frame(frame, 127, congestion_level, times_s[-1])
+        modem.transmit_frame(frame, 127, congestion_level, times_s[-1], has_emergency)
     return modem, times_s
 
 
@@ -44,6 +46,11 @@ def test_gateway_that_gets_no_confirmation_keeps_transmitting(congestion_level):
 def test_congested_relay_does_not_overflow_a_tnc_within_five_minutes():
     _, times_s = transmit_frames(FRAMES, CONGESTED_LEVEL)
     assert times_s[QUEUE_FRAMES_MAX] >= 300
+
+
+@pytest.mark.parametrize("options", [{"emergency_due_s": 0}, {"has_emergency": True}], ids=str)
+def test_congestion_does_not_lengthen_the_window_for_an_emergency(options):
+    assert transmit_frames(FRAMES, CONGESTED_LEVEL, **options)[1] == transmit_frames(FRAMES)[1]
 
 
 def test_received_frames_do_not_extend_the_wait_for_a_confirmation():

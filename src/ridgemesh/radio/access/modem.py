@@ -53,15 +53,16 @@ class Modem:
         self._timeout_s = math.inf  # Finite while a frame is in the modem.
         self.airtime_s = 0.0
         self._deferral = None if context.parameters.is_persistence_honored else Deferral(context)
-        self._deferral_end_s = -math.inf
+        self._congested_end_s = self._deferral_end_s = -math.inf  # Neither delays an emergency.
         self._get_emergency_due_s = get_emergency_due_s
 
     @property
     def timeout_s(self) -> float:
         """When the next frame may be written, or infinity if no frame is in the modem."""
-        if self._deferral_end_s <= self._timeout_s:
-            return self._timeout_s
-        return max(self._timeout_s, min(self._deferral_end_s, self._get_emergency_due_s()))
+        if self._timeout_s == math.inf:
+            return math.inf
+        routine_end_s = max(self._congested_end_s, self._deferral_end_s)
+        return max(self._timeout_s, min(routine_end_s, self._get_emergency_due_s()))
 
     def request_frame_bytes(self, now_s: float) -> int:
         """Return the size that a frame may have now, which is 0 if the duty cycle forbids one."""
@@ -69,7 +70,7 @@ class Modem:
 
     def needs_confirmation(self, now_s: float) -> bool:
         """Return whether the next frame should ask the handhelds in range to acknowledge it."""
-        return now_s < self._compute_window_end_s(_REQUEST_LEAD_COUNT)
+        return now_s < self._compute_window_end_s(_REQUEST_LEAD_COUNT, self._congested_timeout_s)
 
     def transmit_frame(
         self,
@@ -101,7 +102,7 @@ class Modem:
             self._unconfirmed_frames = frames[:_UNCONFIRMED_COUNT_MAX]
         share = (congestion_level - _UNCONGESTED_LEVEL) / (_CONGESTED_LEVEL - _UNCONGESTED_LEVEL)
         timeout_s = _CONFIRMATION_TIMEOUT_S if self._context.role is Role.GATEWAY else _CONGESTED_TIMEOUT_S
-        self._congested_timeout_s = timeout_s * min(max(share, 0.0), 1.0) ** 2
+        self._congested_timeout_s = 0.0 if has_emergency else timeout_s * min(max(share, 0.0), 1.0) ** 2
         self._update_timeout()
         if self._deferral:
             end_s = self._deferral.compute_end_s(self._list_sent_times_s(), congestion_level, now_s)
@@ -150,9 +151,10 @@ class Modem:
         self._update_timeout()
 
     def _update_timeout(self) -> None:
-        self._timeout_s = max(self._estimated_end_s, self._compute_window_end_s(0))
+        self._timeout_s = max(self._estimated_end_s, self._compute_window_end_s(0, 0.0))
+        self._congested_end_s = self._compute_window_end_s(0, self._congested_timeout_s)
 
-    def _compute_window_end_s(self, extra_count: int) -> float:
+    def _compute_window_end_s(self, extra_count: int, congested_timeout_s: float) -> float:
         """Return when the window admits another frame, if `extra_count` more were unconfirmed.
 
         The time that the newest frames must span grows with a power of their count. A short burst
@@ -162,7 +164,7 @@ class Modem:
         for count, (_, sent_s) in enumerate(self._unconfirmed_frames, 1 + extra_count):
             share = (count - _UNCONFIRMED_FREE_COUNT) / (_UNCONFIRMED_COUNT_MAX - _UNCONFIRMED_FREE_COUNT)
             share = min(max(share, 0), 1)
-            span_s = max(_CONFIRMATION_TIMEOUT_S * share**4, self._congested_timeout_s * share**2)
+            span_s = max(_CONFIRMATION_TIMEOUT_S * share**4, congested_timeout_s * share**2)
             end_s = max(end_s, sent_s + span_s * self._context.time_scale)
         return end_s
 
