@@ -235,6 +235,17 @@ def test_retry_with_the_same_bytes_does_not_change_the_alternatives_of_an_earlie
     assert script.count_outcomes() == {"forwarded": 2, "duplicate": 1}
 
 
+@pytest.mark.parametrize(("alternative_id", "expected_outcome"), [(7, "duplicate"), (9, "dropped")])
+def test_reply_that_is_retried_while_it_waits_covers_its_first_alternatives(
+    script, alternative_id, expected_outcome
+):
+    script.receive_command_reply(0, REPLY, 7, delivery_id=1)
+    script.receive_command_reply(0.5, OTHER_REPLY, alternative_id, delivery_id=2)
+    script.receive_command_reply(10, REPLY, 8, delivery_id=3)
+    script.transmit_reply(11)
+    assert script.count_outcomes() == {"forwarded": 1, expected_outcome: 1}
+
+
 @pytest.mark.parametrize(("second_id", "expected_outcomes"), [(7, {}), (8, {"dropped": 1})])
 def test_repeated_delivery_needs_only_one_transmission(script, second_id, expected_outcomes):
     script.receive_reply(0, delivery_id=7)

@@ -41,6 +41,7 @@ class _Copy:
     body_checksum: int
     delivery_id: int | None
     has_no_replica: bool
+    alternative_id: tuple[int, int] | None
     is_during_flood: bool
     recipient: str | None = None  # The node to which `gateway` has handed or returned it.
     handed_at_s: float = math.inf
@@ -115,9 +116,15 @@ class ReplyChecker:
             self._context.scheduler.call_at(now_s + REPLY_TIMEOUT_S, self._check_reply, reply.content)
 
     def record_transmitted_content(self, content: bytes) -> None:
-        self._outcomes["forwarded"] += self._pending.pop(content, None) is not None
-        if content in self._alternative_ids:
-            self._alternative_times_s[self._alternative_ids[content]] = self._context.scheduler.now_s
+        copies = self._pending.pop(content, None)
+        self._outcomes["forwarded"] += copies is not None
+        # One transmission serves every copy that was waiting for it.
+        alternative_ids = [
+            self._alternative_ids.get(content),
+            *(copy.alternative_id for copy in copies or ()),
+        ]
+        for alternative_id in filter(None, alternative_ids):
+            self._alternative_times_s[alternative_id] = self._context.scheduler.now_s
 
     def record_discarded_content(self, gateway: str, content: bytes) -> None:
         for copy in self._pending.get(content, ()):
@@ -163,7 +170,14 @@ class ReplyChecker:
             self._flood_times_s[reply.handheld] = now_s
         has_no_replica = self._is_every_replica_lost(reply, gateway)
         return _Copy(
-            reply, gateway, now_s, crc32(packet.body), decoded.delivery_id, has_no_replica, is_during_flood
+            reply,
+            gateway,
+            now_s,
+            crc32(packet.body),
+            decoded.delivery_id,
+            has_no_replica,
+            self._alternative_ids.get(reply.content),
+            is_during_flood,
         )
 
     def _find_content(self, plaintext: bytes) -> bytes:
