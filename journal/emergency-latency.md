@@ -48,3 +48,9 @@ The means of the longest time to a proof, in seconds, on 70 seeds for `sos-12` a
 Three factorials of 15 constants each, with 984, 984 and 410 runs, found that **30 s** for that wait is 2-7% better than 17 s. No other change took more than 4% off the longest time.
 Several added much: no gap for relays 35%, holding proofs for 2.5 s 22%, and every proof twice 12%. The routine timers are thus near their optimum for a burst,
 and twelve emergencies can only equal twelve routine messages. The test of that comparison had three seeds, on which its result was chance. It now has 31, with the same limit.
+The old three seeds fail two of its four cases with this code, and so do seeds 8869-8899, by at most 1.5 s. The test thus shows parity, and no advantage.
+
+## The modem's window
+
+The independent check saw an SOS on a plain TNC stay silent for 145 s after seven lost frames. The [window of unconfirmed frames](modem-backlog.md) spans 300 s under congestion,
+and it held emergencies too. They now wait only for the 90 s that prevent an overflow. On 31 seeds with `plain`, the last of 30 emergencies is then proven after a median of 118 s, 7 s before routine priority.

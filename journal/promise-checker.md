@@ -110,3 +110,14 @@ shares in the other order. The checker compared whole payloads, so it took the p
 In an overloaded run of seed 7002, two handhelds requested one outsider's path at two gateways within 6 ms. The checker kept one requester for each address, so it expected
 one gateway's response for the other's handheld, and reported a drop. The frames show that both gateways transmitted their responses. It now keeps the requester
 for each gateway too. With a planted drop of both responses, the earlier checker reported nothing, and this one names the right handheld.
+
+## Stale copies after a pause, and retried alternatives
+
+Once a paused gateway read its socket before closing it, 5 of the 2,000 fault schedules reported a dropped reply. Each was a member's packet that had waited
+in the socket for 140 s or more. The gateway cannot tell it from a replay, so it challenges the sender, who answers only for packets under 10 s old.
+Another gateway had already transmitted four of them, and the fifth was left to its sender's retry. Before, the checker
+never saw such packets, because they were lost unread. It now counts one as `gateway_down` only if the pause lasted 10 s and the gateway did challenge it. An answer makes it pending again.
+
+The independent check had two reports on real processes, for redundant proofs from `command`. A scripted test gives the same reports: the proof that the gateway chose is
+retried while it waits, the retry's alternative id replaces the first, and the first's alternatives are then never covered. A transmission now covers the ids of all waiting copies.
+The run itself could not be judged again.

@@ -13,7 +13,7 @@ from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scen
     [
         (303, 1000, 0.99, 10),
         (303, 2000, 0.985, 25),
-        pytest.param(303, 4000, 0.99, 30, marks=pytest.mark.xfail(strict=True, reason="98.8% on time")),
+        (303, 4000, 0.99, 30),
         (307, 4000, 0.99, 30),
     ],
 )

@@ -88,6 +88,13 @@ class Script:
         packet = self._tag_packet(recipient, self._create_packet("coordinator0", "handheld0", REPLY))
         self._checker.record_uplink_packet(sender, packet, is_outbound=True)
 
+    def challenge_reply(self):
+        self._channel_packets[b"challenge"] = ChannelPacket(REPLY, is_tagged=True)
+        address = self._district.identities["coordinator0"].address
+        self._checker.record_uplink_packet(
+            "gateway0", BackbonePacket(PacketType.DATA, address, b"challenge"), True
+        )
+
     def transmit_reply(self, at_s, content=REPLY, sender="gateway0", decoder=None):
         self._scheduler.run_until(at_s)
         frame = self._transmit_packet(sender, self._create_packet("coordinator0", "handheld0", content))
@@ -244,6 +251,28 @@ def test_reply_that_is_retried_while_it_waits_covers_its_first_alternatives(
     script.receive_command_reply(10, REPLY, 8, delivery_id=3)
     script.transmit_reply(11)
     assert script.count_outcomes() == {"forwarded": 1, expected_outcome: 1}
+
+
+@pytest.mark.parametrize(
+    ("pause_interval_s", "is_challenged", "is_answered", "expected_outcomes"),
+    [
+        ((10, 50), True, False, {"gateway_down": 1}),
+        ((10, 50), True, True, {"gateway_down": 1, "dropped": 1}),
+        ((10, 50), False, False, {"dropped": 1}),
+        ((45, 50), True, False, {"dropped": 1}),
+        ((10, 45), True, False, {"dropped": 1}),
+    ],
+)
+def test_pause_excuses_only_a_reply_that_is_too_old_for_its_challenge(
+    script, pause_interval_s, is_challenged, is_answered, expected_outcomes
+):
+    script.inject_fault("gateway0", "pause", *pause_interval_s)
+    script.receive_reply(50, delivery_id=7)
+    if is_challenged:
+        script.challenge_reply()
+    if is_answered:
+        script.receive_reply(50.3, delivery_id=7)
+    assert script.count_outcomes() == expected_outcomes
 
 
 @pytest.mark.parametrize(("second_id", "expected_outcomes"), [(7, {}), (8, {"dropped": 1})])

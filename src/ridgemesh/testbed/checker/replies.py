@@ -24,11 +24,13 @@ DEFERRAL_BACKLOG_BYTES = 400  # A gateway with less to send has room for a membe
 RECONNECTION_S = 30  # After an interruption, a node has its connection back within this time.
 REPLICATION_S = 60  # And its replicas within this time.
 ROUTE_REPAIR_S = 30
+STALE_PAUSE_S = 10  # No member answers the challenge of an older packet.
 # Replies look like flood packets, so only a silence or a proven reply shows that a flood has ended.
 FLOOD_SILENCE_S = 60
 FLOOD_RECOVERY_S = 240
 
 _BACKBONE_TRANSIT_S = 5
+_SOCKET_READ_S = 1
 
 
 @dataclass(slots=True)
@@ -84,7 +86,14 @@ class ReplyChecker:
         self.contacts.record_outbound_packet(gateway, packet, decoded)
         if decoded.result:
             self._record_result(gateway, decoded.result)
-        for copy in self._pending.get(self._find_content(decoded.plaintext), ()):
+        content = self._find_content(decoded.plaintext)
+        copies = self._pending.get(content, [])
+        is_challenge = decoded.is_tagged and decoded.delivery_id is None and not decoded.member_packet
+        if copies and is_challenge and all(self._is_stale(copy, gateway) for copy in copies):
+            self._outcomes["gateway_down"] += 1
+            del self._pending[content], self._delivery_ids[content]  # An answer makes it pending again.
+            return
+        for copy in copies:
             if copy.gateway == gateway:
                 copy.recipient = self._names.get(packet.destination)
                 copy.handed_at_s = self._context.scheduler.now_s
@@ -151,6 +160,15 @@ class ReplyChecker:
 
     def _list_copies(self, gateway: str) -> list[_Copy]:
         return [copy for copies in self._pending.values() for copy in copies if copy.gateway == gateway]
+
+    def _is_stale(self, copy: _Copy, gateway: str) -> bool:
+        """Return whether `gateway` read a member's reply after a pause that makes it look like a replay."""
+        times_s = copy.received_at_s - STALE_PAUSE_S, copy.received_at_s - _SOCKET_READ_S
+        return (
+            copy.gateway == gateway
+            and copy.reply.is_from_member
+            and all(self._context.was_interrupted(gateway, time_s, time_s, "pause") for time_s in times_s)
+        )
 
     def _is_repetition(self, reply: Reply, decoded: ChannelPacket) -> bool:
         """Return whether the outcome of this very delivery has been recorded already."""
