@@ -2,6 +2,7 @@
 
 import shutil
 from contextlib import ExitStack
+from itertools import combinations
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,7 @@ from support.commands import run_directory, run_hub, run_line
 from support.membership import boot_as, create_district, list_alerts, revoke_node
 from support.processes import assert_text_is_delivered, reserve_port, start_command, wait_until
 from support.simulation import create_simulation
+from support.traffic import assert_delivered
 
 from ridgemesh.node.updates.alerts import ENTRY_COUNT_MAX, RESTART_COUNT_MAX
 from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S
@@ -50,6 +52,23 @@ def test_idle_clone_out_of_radio_range_is_reported_until_it_is_revoked(
     revoke_node(simulation, original)
     simulation.advance_time(300)
     assert list_alerts(base) == []
+
+
+@pytest.mark.xfail(strict=True, reason="boot announces that are signed in the same second are identical")
+def test_idle_copies_that_announce_in_the_same_second_are_reported():
+    links = [[a, b, 20, 0] for a, b in combinations(["gateway0", "handheld0", "handheld1"], 2)]
+    simulation = create_simulation(240, links=links, startup_s=0)
+    (original, clone), (base,) = simulation.handhelds, simulation.coordinators
+    simulation.advance_time(0.01)
+    clone.host.power_off()
+    for node in base, simulation.gateways[0], original:
+        simulation.crash_node(node)
+        simulation.restart_node(node)
+    assert_delivered(simulation, original, base)
+    simulation.advance_time(0.3)
+    start_clone(simulation, original, clone)
+    simulation.advance_time(420)
+    assert list_alerts(base) == [("duplicate_device", "handheld0")]
 
 
 @pytest.mark.parametrize("disk", ["keep", "empty"])
@@ -138,10 +157,13 @@ def test_cloned_handheld_is_reported_by_real_processes():
         hub_address = stack.enter_context(run_hub())
         run_line(f"provision roster.csv d --hub {hub_address} --modem kiss+tcp://{channel_address}")
         shutil.copytree("d/nodes/alpha-1", "d/nodes/clone")
-        base, _, original = (
+        base, gateway, original = (
             stack.enter_context(run_directory(name)) for name in ("base", "north", "alpha-1")
         )
         assert_text_is_delivered(original, base, "Radio check")
+        wait_until(
+            lambda: gateway.get_status()["handhelds"]["announces_sent"], 180
+        )  # The original has booted.
         clients = base, original, stack.enter_context(run_directory("clone"))
         wait_until(lambda: all(client.get_status()["membership"]["alerts"] for client in clients), 420)
         assert "Two devices have run as Alpha 1" in run_line("status -n d/nodes/base")
