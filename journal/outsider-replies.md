@@ -77,3 +77,10 @@ case worse: the flood's backlog was over 60 s old by then, so it overtook the li
 
 On real processes the flood's backlog was older when the handshake began, so the fault was far more common than in the simulator. The test failed in 6 of 14
 runs before these changes; in the three logs that were read, the client opened its own link before the handheld's was ready. It passed in 20 of 20 afterward, with its limits unchanged.
+
+## The first text to a client with AES-128
+
+A test with a stock client once timed out on its first text, before any fault. The client's log showed that the first attempt arrived after 38 s and could not be decrypted,
+because a node tries AES-256 first. The second attempt follows only after the sender's timeout: in 61 of 61 repetitions over two hops, the text was still pending after 45 s.
+The test's general timeout of 120 s thus had to cover two attempts. It now allows 120 s more for a first text, and the steps after the faults keep their limit.
+A shorter first timeout would help such clients, but would repeat long packets that are only delayed. It was not measured.

@@ -34,15 +34,20 @@ class Conversation:
         self.address = bytes.fromhex(self.node.get_status()["address"])
         self.display_name = client.resolve_path(self.address, TIMEOUT_S)
         client.send_announce()
+        self._is_key_length_known = False
 
     def send_from_client(self, text, is_direct=False):
         self.client.send_message(self.address, text, is_direct)
         self.client.wait_for_event("delivered", TIMEOUT_S, content=text)
         (message,) = (message for message in self.node.list_inbox() if message["text"] == text)
         assert (message["sender"], message["display_name"]) == (self.client.address.hex(), "Stock")
+        self._is_key_length_known = True
 
     def send_to_client(self, text, is_direct=False, timeout_s=TIMEOUT_S):
         """Return the texts that the client shows."""
+        if not self._is_key_length_known:  # The first attempt uses AES-256, which this client cannot decrypt.
+            timeout_s += TIMEOUT_S
+        self._is_key_length_known = True
         # A stock client proves before it stores, so its proof gives "received" and not "delivered".
         assert (
             send_text(self.node, self.client.address.hex(), text, timeout_s, is_direct=is_direct)
