@@ -17,7 +17,7 @@ from ridgemesh.radio.link.queue import QueueEntry
 _GAIN = 0.4
 _RETRY_SHARE_TARGET = 0.44
 _FIRMWARE_RETRY_SHARE_TARGET = 0.24  # A firmware's own CSMA starves a relay before the channel is full.
-_DECAY_PER_S = 0.01
+LEVEL_DECAY_PER_S = 0.01
 _OTHER_RELAY_DISCOUNT = 0.7  # Levels. A handheld disturbs the relays that it does not use, too.
 _HANDHELD_WINDOW_S = 1.2
 _RELAY_WINDOW_S = 0.2
@@ -116,7 +116,9 @@ class CongestionControl:
         return quiet_s if self.takes_turns else self._interpolate_timeout_s(quiet_s, loaded_s)
 
     def get_level(self, now_s: float) -> float:
-        return max(self.last_level - _DECAY_PER_S * (now_s - self._updated_s) / self._context.time_scale, 0.0)
+        return max(
+            self.last_level - LEVEL_DECAY_PER_S * (now_s - self._updated_s) / self._context.time_scale, 0.0
+        )
 
     def record_attempt(self, is_retry: bool, weight: float, now_s: float) -> None:
         level = self.get_level(now_s) + weight * _GAIN * (is_retry - self._retry_share_target)
@@ -209,7 +211,7 @@ class CongestionControl:
 
     def draw_proof_timeout_s(self, is_emergency: bool, now_s: float) -> float:
         timeout_s = _BURST_PROOF_TIMEOUT_S if is_emergency else _PROOF_TIMEOUT_S
-        window_s = self.get_window_s(now_s, is_emergency)
         if self.is_expedited(is_emergency, now_s):
-            timeout_s, window_s = _EMERGENCY_PROOF_TIMEOUT_S, _EMERGENCY_SHARE * window_s
+            timeout_s = _EMERGENCY_PROOF_TIMEOUT_S
+        window_s = self._get_share(is_emergency, now_s) * self.get_window_s(now_s, is_emergency)
         return self._context.draw_delay_s(timeout_s, 1.3 * timeout_s) + _PROOF_TIMEOUT_WINDOW_COUNT * window_s

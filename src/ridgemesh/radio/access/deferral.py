@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.access.congestion import LEVEL_DECAY_PER_S
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.wire.frame import Frame
 
@@ -19,7 +20,6 @@ _SPAN_FRAME_COUNT = 6
 _SPAN_MIN_S = 300.0
 _SPAN_MAX_S = 3000.0
 _SPAN_LEVEL_RANGE = 1.3
-_LEVEL_DECAY_PER_S = 0.01
 _STARVED_LEVEL_MIN = 2.5
 _STARVED_FRAME_COUNT = 3
 _STARVED_INTERVAL_S = 60.0
@@ -56,7 +56,7 @@ class Deferral:
 
     def _get_gateway_level(self, now_s: float) -> float:
         age_s = (now_s - self._gateway_heard_s) / self._context.time_scale
-        return self._gateway_level - _LEVEL_DECAY_PER_S * age_s
+        return self._gateway_level - LEVEL_DECAY_PER_S * age_s
 
     def compute_end_s(self, sent_times_s: Sequence[float], own_level: float, now_s: float) -> float:
         """Return when a routine frame may follow the unconfirmed ones of `sent_times_s`, newest first."""
