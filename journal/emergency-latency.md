@@ -49,6 +49,7 @@ Three factorials of 15 constants each, with 984, 984 and 410 runs, found that **
 Several added much: no gap for relays 35%, holding proofs for 2.5 s 22%, and every proof twice 12%. The routine timers are thus near their optimum for a burst,
 and twelve emergencies can only equal twelve routine messages. The test of that comparison had three seeds, on which its result was chance. It now has 31, with the same limit.
 The old three seeds fail two of its four cases with this code, and so do seeds 8869-8899, by at most 1.5 s. The test thus shows parity, and no advantage.
+The three-seed test stays beside it, with its failing cases as strict expected failures.
 
 ## The modem's window
 

@@ -24,6 +24,7 @@ SEEDS = 2101, 2102, 2103
 # One seed's difference between the two priorities has a standard deviation of about 20 s.
 SOS_SEEDS = range(2101, 2132)
 SOS_CASES = "sos-12", "sos-30"
+SLOWER_THAN_ROUTINE = pytest.mark.xfail(strict=True, reason="a few seconds slower than at routine priority")
 IDLE_BACKBONE = {"announces_per_s": 0.1}
 ROUTERS = ["gateway0", *(f"relay{index}" for index in range(11))]
 QUIET_TOPOLOGIES = {
@@ -76,6 +77,20 @@ def test_burst_of_emergencies_meets_its_deadlines(name, modem):
 def test_burst_of_emergencies_is_no_slower_than_routine_messages(name, modem):
     missed_targets = list_missed_targets(name, 1, modem, SOS_SEEDS)
     assert {figure: value for figure, value in missed_targets.items() if "over_routine" in figure} == {}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("name", "modem"),
+    [
+        ("sos-12", None),
+        pytest.param("sos-12", "plain", marks=SLOWER_THAN_ROUTINE),
+        pytest.param("sos-30", None, marks=SLOWER_THAN_ROUTINE),
+        ("sos-30", "plain"),
+    ],
+)
+def test_burst_of_emergencies_meets_every_target_on_three_seeds(name, modem):
+    assert list_missed_targets(name, 1, modem) == {}
 
 
 @pytest.mark.slow
