@@ -49,20 +49,19 @@ def record_district(directory: Path, command: list[str]) -> None:
         for process in nodes.values():
             read_first_line(process, "is running")
         base, handheld = "--node=district/nodes/base", "--node=district/nodes/alpha-1"
+        send_help = run_command("send", "-h")
+        private, shared, own_position = (
+            [option] * (option in send_help) for option in ("--private", "--shared", "--own-position")
+        )
         run_command("send", handheld, "Base", "Segment 3 clear", "--wait")
-        run_command("send", base, "Alpha 1", "Search segment 4", "--wait")
+        run_command("send", base, "Alpha 1", "Search segment 4", *private, "--wait")
         run_command("sos", "send", handheld, "Fall", "--location", "46.1,7.1")
         while not json.loads(run_command("sos", "list", base, "--json")):
             time.sleep(1)
-        position = [
-            "--location",
-            "46.2,7.2",
-            *["--own-position"] * ("--own-position" in run_command("send", "-h")),
-        ]
-        run_command("send", handheld, "Base", *position, "--wait")
+        run_command("send", handheld, "Base", "--location", "46.2,7.2", *own_position, "--wait")
         nodes["north"].kill()
         run_command("send", handheld, "Base", "Pending report")
-        run_command("send", base, "Alpha 1", "Pending order")
+        run_command("send", base, "Alpha 1", "Pending order", *shared)
     (directory / "district" / "recorded_at_s").write_text(f"{time.time()}\n")
 
 
