@@ -66,7 +66,10 @@ class Attachments:
         is_claim = not entry.is_attached
         listing_relay = packet.source if packet.source != short_address else 0
         unanswered_s = cache.get_age_s(HandheldAttribute.UNANSWERED_MESSAGE, short_address, now_s, 0)
+        if is_claim or entry.lifetime_ticks <= LOCAL_LIFETIME_TICKS - LOCAL_REFRESH_TICKS:
+            entry.lifetime_ticks = LOCAL_LIFETIME_TICKS
         if listing_relay and not (is_claim or unanswered_s) and entry.is_heard:
+            self._update_entry(short_address, entry, now_s)  # The listing may replace lost updates.
             return entry
         # Senders repeat their packets after a batch, so a mere alternation between gateways causes none.
         if (
@@ -75,8 +78,6 @@ class Attachments:
             or unanswered_s > RECENT_OBSERVATION_S
         ):
             self._schedule_observation(entry, now_s)
-        if is_claim or entry.lifetime_ticks <= LOCAL_LIFETIME_TICKS - LOCAL_REFRESH_TICKS:
-            entry.lifetime_ticks = LOCAL_LIFETIME_TICKS
         entry.is_attached = entry.is_heard = True
         mention = Mention(EntryKind.LOCAL, handheld.address, entry)
         self._whitelist.record_mentions([mention], None, packet.is_emergency, now_s)

@@ -73,7 +73,8 @@ class Routes(Protocol):
 
     def is_unreachable(self, handheld: int) -> bool: ...
 
-    def record_ack(self, next_hop: int, acknowledger: int, now_s: float) -> None: ...
+    def record_ack(self, next_hop: int, acknowledger: int, now_s: float, may_turn: bool = False) -> None:
+        """With `may_turn`, every acknowledged packet is for a handheld, so none need reach a gateway."""
 
     def record_failure(self, next_hop: int, now_s: float) -> None: ...
 
@@ -278,7 +279,9 @@ class LinkLayer:
     def _accept_entries(self, entries: list[QueueEntry], acknowledger: int, now_s: float) -> list[QueueEntry]:
         """Return those of the acknowledged `entries` that are finished."""
         for next_hop in {entry.next_hop for entry in entries if entry.next_hop}:
-            self._routes.record_ack(next_hop, acknowledger, now_s)
+            destinations = (entry.destination for entry in entries if entry.next_hop == next_hop)
+            may_turn = all(map(self._context.is_handheld, destinations))
+            self._routes.record_ack(next_hop, acknowledger, now_s, may_turn)
         for entry in entries:
             if entry.flags & AWAITS_PROOF_FLAG:
                 due_s = now_s + self._timing.draw_proof_timeout_s(entry.is_emergency, now_s)

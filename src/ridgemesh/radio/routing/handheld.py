@@ -62,7 +62,7 @@ class HandheldRouter(Router):
         self._missing_frame_count = 0  # Until its link counts as clear.
         self.timer_s = now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
         self._start_share = context.random.uniform(0.2, 1)
-        self._booted_s = now_s
+        self._booted_s = self._lease_renewed_s = now_s
         handheld_count, gateway_count = (
             len(context.roster.list_short_addresses(role)) for role in (Role.HANDHELD, Role.GATEWAY)
         )
@@ -237,9 +237,18 @@ class HandheldRouter(Router):
             self._context.is_relay(node) and self._context.is_relay(entry.next_hop)
         )
 
-    def record_ack(self, next_hop: int, acknowledger: int, now_s: float) -> None:
+    def record_ack(self, next_hop: int, acknowledger: int, now_s: float, may_turn: bool = False) -> None:
+        """A packet that may turn at a relay postpones no update, because no gateway need see it."""
         self.neighbors.record_ack(acknowledger)
-        self.record_registration(next_hop, now_s)
+        neighbor = self.neighbors.get_neighbor(acknowledger)
+        if not may_turn or (neighbor and neighbor.root == acknowledger):
+            self.record_registration(next_hop, now_s)
+            if neighbor and neighbor.has_uplink and self._context.is_relay(next_hop):
+                self._lease_renewed_s = now_s
+        elif next_hop != self.registered_relay and self._context.is_relay(next_hop):
+            # The gateways now expect this handheld at either relay.
+            self.registered_relay = next_hop
+            self._schedule_update(min(self._compute_shared_window_s(), _FAILOVER_WINDOW_S), now_s)
         self.solicitor.reset_backoff()
 
     def record_failure(self, next_hop: int, now_s: float) -> None:
@@ -248,7 +257,7 @@ class HandheldRouter(Router):
             self._search_route(next_hop, now_s + self._context.draw_delay_s(2, 8))
 
     def record_registration(self, relay: int, now_s: float) -> None:
-        """Note that `relay` has passed a packet of this handheld on."""
+        """Note that `relay` has taken a packet of this handheld for its root."""
         if self._context.is_relay(relay):
             self.registered_relay, self._registered_s = relay, now_s
             self._update_due_s = now_s + _REFRESH_INTERVAL_S * self._context.random.uniform(0.7, 1)
@@ -269,6 +278,8 @@ class HandheldRouter(Router):
             self._update_due_s = math.inf
         elif self._needs_update(best, now_s):
             self._schedule_update(self._select_update_window_s(now_s), now_s)
+        elif self.has_uplink and now_s > self._lease_renewed_s + _REFRESH_INTERVAL_S:
+            self._schedule_update(_UPDATE_WINDOW_MAX_S, now_s)  # The last one fell into an uplink outage.
         packets = []
         if now_s >= max(self._update_due_s, self.budget.ready_s):
             self.parent, self._has_new_route = best, True

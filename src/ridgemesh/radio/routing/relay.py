@@ -349,7 +349,7 @@ class RelayRouter(Router):
         )
         return is_ancestor or (neighbor.root == node and neighbor.has_uplink)
 
-    def record_ack(self, next_hop: int, acknowledger: int, now_s: float) -> None:
+    def record_ack(self, next_hop: int, acknowledger: int, now_s: float, may_turn: bool = False) -> None:
         if next_hop == self.parent:
             self.neighbors.record_ack(next_hop)
         elif self.has_route(next_hop):
