@@ -6,10 +6,14 @@ from collections.abc import Callable
 from random import Random
 from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeVar
 
+from ridgemesh.daemon.host import get_uptime_s
 from ridgemesh.node.base import Node
 
 if TYPE_CHECKING:
     from ridgemesh.messaging.model import MessageEvent
+
+# The loop's timers stop while the host is suspended, so a deadline can be this late after it resumes.
+_SLEEP_MAX_S = 1.0
 
 
 class TimedNode(Protocol):
@@ -31,14 +35,14 @@ class Driver(Generic[NodeT]):
     def __init__(self, random: Random) -> None:
         self._loop = asyncio.get_running_loop()
         # Nodes on one machine share the OS clock. A random origin keeps them from relying on that.
-        self._clock_origin_s = self._loop.time() - random.uniform(0, 86_400)
+        self._clock_origin_s = get_uptime_s() - random.uniform(0, 86_400)
         self._timer: asyncio.TimerHandle | None = None
         self._deadline_s = math.inf
         # Completes when the node stops, with the exception if one of its handlers raised.
         self.stopped: asyncio.Future[None] = self._loop.create_future()
 
     def get_time_s(self) -> float:
-        return self._loop.time() - self._clock_origin_s
+        return get_uptime_s() - self._clock_origin_s
 
     def start_node(self, node: NodeT) -> None:
         self.node = node
@@ -69,9 +73,16 @@ class Driver(Generic[NodeT]):
             if self._timer is not None:
                 self._timer.cancel()
             self._deadline_s = deadline_s
-            self._timer = self._loop.call_at(deadline_s + self._clock_origin_s, self._handle_timer)
+            self._start_timer()
+
+    def _start_timer(self) -> None:
+        delay_s = min(self._deadline_s - self.get_time_s(), _SLEEP_MAX_S)
+        self._timer = self._loop.call_later(delay_s, self._handle_timer)
 
     def _handle_timer(self) -> None:
+        if self.get_time_s() < self._deadline_s:
+            self._start_timer()
+            return
         self._timer = None
         self._deadline_s = math.inf
         self.call_handler(self.node.handle_timer)

@@ -1,4 +1,4 @@
-"""The operating system's boot clock and free disk space, for the messaging layer."""
+"""The operating system's boot clock and free disk space."""
 
 import math
 import os
@@ -9,6 +9,11 @@ from pathlib import Path
 
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _UPTIME_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
+
+
+def get_uptime_s() -> float:
+    """Return a monotonic time that, unlike `time.monotonic`, includes the host's suspensions."""
+    return time.clock_gettime(_UPTIME_CLOCK)
 
 
 class SystemHost:
@@ -24,7 +29,7 @@ class SystemHost:
         return self._boot_id
 
     def get_uptime_s(self) -> float:
-        return time.clock_gettime(_UPTIME_CLOCK)
+        return get_uptime_s()
 
     def get_free_bytes(self) -> float:
         try:
