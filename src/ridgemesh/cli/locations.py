@@ -10,19 +10,18 @@ _NUMBER_PATTERN = re.compile(r"[-+]?\d+(\.\d+)?")
 
 
 def parse_location(text: str) -> dict[str, float]:
-    """Parse two to four numbers separated by commas, semicolons or spaces, or else other coordinates."""
-    if re.search("[A-Za-z°]", text):
-        location = parse_coordinates(text)
-        return {"lat": location.lat, "lon": location.lon}
+    """Parse LAT,LON[,ALTITUDE_M[,ACCURACY_M]] in decimal degrees, or else other coordinates."""
     numbers = re.split(r"\s*[,;]\s*|\s+", text.strip())
-    if not 2 <= len(numbers) <= len(_LOCATION_FIELDS) or not all(map(_NUMBER_PATTERN.fullmatch, numbers)):
-        raise InputError(
-            f"location {text!r} is not LAT,LON[,ALTITUDE_M[,ACCURACY_M]] in signed decimal degrees, "
-            "such as 46.5583,7.8352"
-        )
-    if len(numbers) > 2 and re.search(r"\d,\d", text) and not all("." in number for number in numbers[:2]):
-        raise InputError(
-            f"location {text!r} is ambiguous because a comma could be a decimal separator; "
-            "write latitude and longitude with a decimal point"
-        )
-    return dict(zip(_LOCATION_FIELDS, map(float, numbers), strict=False))
+    if len(numbers) >= 2 and all(map(_NUMBER_PATTERN.fullmatch, numbers)):
+        group_sizes = [len(group.split()) for group in re.split("[,;]", text)]
+        # Minutes cannot follow a fraction of a degree.
+        is_decimal = len(numbers) <= len(_LOCATION_FIELDS) and all("." in number for number in numbers[:2])
+        if is_decimal or group_sizes == [1, 1]:
+            return dict(zip(_LOCATION_FIELDS, map(float, numbers), strict=False))
+        if group_sizes not in ([2], [2, 2], [3, 3]):
+            raise InputError(
+                f"location {text!r:.80} is ambiguous; write LAT,LON[,ALTITUDE_M[,ACCURACY_M]] with decimal "
+                "points, such as 46.5583,7.8352, or degrees and minutes, such as 46 33.499 N, 7 50.113 E"
+            )
+    location = parse_coordinates(text)
+    return {"lat": location.lat, "lon": location.lon}

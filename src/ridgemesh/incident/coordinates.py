@@ -15,11 +15,14 @@ _ZONE = r"(\d{1,2}) ?([C-HJ-NP-X])"
 _MGRS = re.compile(rf"{_ZONE} ?([A-HJ-NP-Z]) ?([A-HJ-NP-V]) ?(?:(\d{{3,5}}) (\d{{3,5}})|((?:\d\d){{3,5}}))")
 _UTM = re.compile(rf"{_ZONE},? 0?(\d{{6}}) ?(?:M? ?E)?,? (\d{{1,8}}) ?(?:M? ?N)?")
 _NUMBER = r"\d{1,3}(?:\.\d+)?"
-_ANGLE = rf"({_NUMBER}(?: {_NUMBER}){{0,2}})"
+_DEGREES = rf"({_NUMBER}°?)"
+_ANGLE = rf"""({_NUMBER}°?(?: {_NUMBER}'?(?: {_NUMBER}"?)?)?)"""
+_SINGLE_ANGLE = re.compile(rf"[-+]?(?!\d+\.){_ANGLE}")  # Minutes can follow only whole degrees.
+_SYMBOL_VARIANTS = str.maketrans("−º′’″”", "-°''\"\"")
 _SEPARATOR = "(?: ?[,;/] ?| )"
 # Each has four groups: the latitude's sign and angle, then the longitude's. `True` if a sign is second.
 _DEGREE_PATTERNS = (
-    (re.compile(rf"([-+]?)({_NUMBER}){_SEPARATOR}([-+]?)({_NUMBER})"), False),
+    (re.compile(rf"([-+]?){_DEGREES}{_SEPARATOR}([-+]?){_DEGREES}"), False),
     (re.compile(rf"([-+]?){_ANGLE} ?[,;/] ?([-+]?){_ANGLE}"), False),
     (re.compile(rf"([NS]) ?{_ANGLE}{_SEPARATOR}?([EW]) ?{_ANGLE}"), False),
     (re.compile(rf"{_ANGLE} ?([NS]){_SEPARATOR}?{_ANGLE} ?([EW])"), True),
@@ -28,8 +31,8 @@ _DEGREE_PATTERNS = (
 
 def parse_coordinates(text: str) -> Location:
     """Raise `InputError` unless `text` has exactly one reading."""
-    normalized = re.sub("[°º′″'\"’”]", " ", text[:200].replace("−", "-"))
-    normalized = " ".join(unicodedata.normalize("NFKC", normalized).upper().split())
+    normalized = unicodedata.normalize("NFKC", text[:200].translate(_SYMBOL_VARIANTS)).replace("''", '"')
+    normalized = " ".join(re.sub(r"""\s*([°'"])""", r"\1 ", normalized).upper().split())
     try:
         if match := _MGRS.fullmatch(normalized):
             return _parse_mgrs(*match.groups())
@@ -37,6 +40,8 @@ def parse_coordinates(text: str) -> Location:
             return _convert_utm(int(match[1]), match[2], int(match[3]), [int(match[4])])
         if "." not in normalized:
             normalized = re.sub(r"(?<=\d),(?=\d)", ".", normalized)  # Decimal commas.
+        if _SINGLE_ANGLE.fullmatch(normalized):
+            raise ValueError("it can be read as one angle; give the latitude, a comma and the longitude")
         for pattern, is_sign_second in _DEGREE_PATTERNS:
             if match := pattern.fullmatch(normalized):
                 pairs = match.group(1, 2), match.group(3, 4)
@@ -50,7 +55,7 @@ def parse_coordinates(text: str) -> Location:
 
 
 def _parse_angle(sign: str, text: str) -> float:
-    parts = text.split()
+    parts = re.findall(_NUMBER, text)
     if any("." in part for part in parts[:-1]) or any(float(part) >= 60 for part in parts[1:]):
         raise ValueError(
             f"angle {text!r} has a fraction before its last part, or 60 or more minutes or seconds"
