@@ -174,6 +174,8 @@ class OutboxMessage:
     key_generation: int | None = None  # None for LXMF and for an unsalted id. Only schema 3 set it above 0.
     is_shared: bool = False  # It is to or from `command`, and therefore in the incident log.
     author: bytes | None = None  # Set if this node has it from the incident log.
+    request_hash: bytes | None = None  # Of the request that used its idempotency key.
+    command_salt: bytes | None = None  # The salt of the id of a message to `command`.
 
     @property
     def proof(self) -> StoredProof | None:

@@ -31,8 +31,10 @@ _PROBES_PER_ROUTINE_MESSAGE = 3  # Probes use airtime too, so their window shrin
 class Transfer(Protocol):
     """The envelope-specific part of sending one message."""
 
-    destination: int
     timeout_extension_s: float
+
+    @property
+    def destination(self) -> int: ...
 
     def prepare_attempt(self, now_s: float) -> PendingReason | None:
         """Return what prevents an attempt, after starting any work that removes it, or None."""

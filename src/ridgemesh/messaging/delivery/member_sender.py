@@ -44,15 +44,19 @@ class MemberTransfer:
     def __init__(
         self, sender: "MemberSender", message: OutboxMessage, planner: AttemptPlanner, salt: bytes | None
     ) -> None:
-        self.destination = sender.find_destination(message.recipient) or UPLINK_ADDRESS
         self.planner = planner
         self.message = message
         self.salt = salt  # That of the id of a message to `command`.
         self.unanswered_count = 0
         self._sender = sender
 
+    @property
+    def destination(self) -> int:
+        """The roster may gain the recipient, or give it another short address, while the message waits."""
+        return self._sender.find_destination(self.message.recipient) or UPLINK_ADDRESS
+
     def prepare_attempt(self, now_s: float) -> PendingReason | None:
-        return None if self._sender.find_destination(self.message.recipient) else PendingReason.NO_ROUTE
+        return None if self._sender.can_address(self.message) else PendingReason.NO_ROUTE
 
     def create_attempt(self, now_s: float) -> list[Packet]:
         requests_ed25519 = self.unanswered_count > 0 and self._sender.aggregates.is_key_missing
@@ -117,11 +121,16 @@ class MemberSender:
         return MemberTransfer(self, message, planner, salt)
 
     def find_destination(self, recipient: bytes) -> int | None:
-        """Return the short address of `recipient`, or None once it has been revoked."""
+        """Return the short address of `recipient`, or None while it is unknown or revoked."""
         if recipient == COMMAND_RECIPIENT:
             return COMMAND_ADDRESS if self._context.list_other_coordinators() else None
         member = self._context.find_member(recipient)
         return member.short_address if member else None
+
+    def can_address(self, message: OutboxMessage) -> bool:
+        """Return whether the current roster has both the recipient and the author of `message`."""
+        roster, author = self._context.roster, self._context.get_author(message)
+        return bool(roster and roster.find_record(author) and self.find_destination(message.recipient))
 
     def create_packets(self, transfer: MemberTransfer, records: list[bytes], now_s: float) -> list[Packet]:
         """Encrypt the `records` of one attempt of `transfer`."""
@@ -188,7 +197,7 @@ class MemberSender:
         if message.is_shared and message.recipient != COMMAND_RECIPIENT:
             assert context.roster is not None
             author = context.roster.find_record(context.get_author(message))
-            assert author is not None  # Nobody gets the lease of an unknown author.
+            assert author is not None  # `can_address` precedes each attempt.
             header = EnvelopeHeader(0 if author.address == context.identity.address else author.short_address)
             recipient = context.roster.read_record(transfer.destination)
             return [(self.command_keys.get_outbound_key(recipient), header.encode())]

@@ -1,0 +1,58 @@
+"""A pending message follows the roster that is current at each attempt."""
+
+from copy import copy
+from random import Random
+
+import pytest
+from support.messaging import Endpoint, MemberNetwork
+
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.crypto.roster import Role, create_member
+from ridgemesh.crypto.roster_changes import encode_addition, sign_change, sign_command_key
+from ridgemesh.incident.sos import SosService
+
+
+@pytest.fixture
+def network():
+    return MemberNetwork(overrides={1: {"role": Role.COORDINATOR}})
+
+
+def add_member(network, call_sign, role=Role.HANDHELD):
+    identity, short_address = generate_identity(Random(call_sign)), len(network.roster) + 1
+    member = create_member(short_address, identity.public_key, role, call_sign)
+    sign_change(network.roster, network._authority, encode_addition(member))
+    sign_command_key(network.roster, network._authority)
+    network.endpoints[short_address - 1 :] = [Endpoint(network, identity, short_address)]
+    return network.endpoints[-1]
+
+
+def test_order_waits_until_the_roster_has_its_recipient(network):
+    coordinator, old_roster = network.endpoints[1], bytes(network.roster)
+    order = coordinator.send_message(add_member(network, "alpha"), "Leave the slope")
+    new_roster = bytes(network.roster)
+    network.roster.replace_data(old_roster)
+    coordinator.restart_messenger()
+    network.advance_time(10)
+    assert coordinator.messenger.get_pending_reason(order.message_id) == "no_route"
+    network.roster.replace_data(new_roster)
+    network.advance_time(10)
+    assert coordinator.get_message_status(order) == "delivered"
+
+
+def test_order_follows_its_recipient_to_another_short_address(network):
+    coordinator, common_roster = network.endpoints[1], copy(network.roster)
+    coordinator.send_message(add_member(network, "alpha"), "Leave the slope")
+    network.roster.replace_data(bytes(common_roster))
+    bravo, alpha = add_member(network, "bravo"), add_member(network, "alpha")
+    network.advance_time(10)
+    assert (alpha.list_event_contents("shown"), bravo.events) == (["Leave the slope"], [])
+
+
+def test_sos_reaches_the_replacement_of_the_only_coordinator_after_a_restart(network, sender):
+    alert = SosService(sender.messenger).send_alert(None, network.now_s)
+    network.revoke_member(network.endpoints[1])
+    sender.restart_messenger()
+    network.advance_time(10)
+    add_member(network, "post", Role.COORDINATOR)
+    network.advance_time(10)
+    assert sender.get_message_status(alert.message) == "delivered"
