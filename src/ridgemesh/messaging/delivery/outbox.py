@@ -100,6 +100,14 @@ class Outbox:
             heapq.heappush(self._expiry_heap, (entry.expiry_s, message_id))
             self._release_entry(entry, now_s)
 
+    def update_message(self, message: OutboxMessage, now_s: float) -> None:
+        """Measure the lifetime of the pending `message` again, because its stored times have changed."""
+        entry = self._entries[message.message_id]
+        entry.message, entry.expiry_s = message, now_s + self._context.measure_lifetime_s(message)
+        if not entry.is_standby:
+            heapq.heappush(self._expiry_heap, (entry.expiry_s, message.message_id))
+            self._timer_s = min(self._timer_s, entry.expiry_s)
+
     def list_shared_messages(self) -> list[OutboxMessage]:
         return [entry.message for entry in self._entries.values() if entry.message.is_shared]
 
@@ -403,7 +411,8 @@ class Outbox:
         heap, store = self._expiry_heap, self._context.store
         message_ids: dict[bytes, None] = {}  # One that was on standby can be in the heap twice.
         while heap and (heap[0][0] <= now_s or heap[0][1] not in self._entries):
-            if (entry := self._entries.get(heapq.heappop(heap)[1])) and not entry.is_standby:
+            entry = self._entries.get(heapq.heappop(heap)[1])
+            if entry and not entry.is_standby and entry.expiry_s <= now_s:
                 message_ids[entry.message.message_id] = None
         if not message_ids:
             return
