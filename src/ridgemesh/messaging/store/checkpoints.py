@@ -25,7 +25,7 @@ def read_checkpoint(store: MessageStore) -> ClockCheckpoint | None:
 
 
 def write_checkpoint(store: MessageStore, checkpoint: ClockCheckpoint) -> None:
-    store.execute_statement("REPLACE INTO clock VALUES (0, ?, ?, ?, ?)", *checkpoint)
+    store.execute_statement("REPLACE INTO clock VALUES (0, ?, ?, ?, ?, NULL)", *checkpoint)
 
 
 def read_last_steady_time_s(store: MessageStore) -> float:

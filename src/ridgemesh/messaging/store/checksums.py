@@ -5,6 +5,8 @@ import struct
 from typing import Any
 from zlib import crc32
 
+from ridgemesh.backbone.serialization import pack_value
+
 # The casts give the function its parameter types even if a row is damaged or its text is not UTF-8.
 MESSAGE_CHECKSUM_SQL = (
     "compute_message_checksum(CAST(text AS BLOB), CAST(lat AS REAL), CAST(lon AS REAL),"
@@ -16,7 +18,37 @@ HAS_LOG_MISMATCH_SQL = "iif(checksum IS NULL OR body = x'', 0, checksum != crc32
 
 CHECKED_COLUMNS = "checksum, text, lat, lon, altitude_m, accuracy_m"
 
+_COMMON_COLUMNS = (
+    "message_id notice_kind notice_id fix_age_s team members arrival_delay_s created_at_s clock_offset_s"
+    " is_emergency is_point author"
+)
+# What `row_checksum` covers: each stored column of schema 6 but `row_id` and `CHECKED_COLUMNS`. Triggers keep
+# it current, and rows of an earlier schema have none. These lists are part of the stored format.
+ROW_CHECKSUM_COLUMNS = {
+    "inbox": (
+        f"{_COMMON_COLUMNS} sender received_at_s is_to_command is_prompt assigned_order_key"
+        " assigned_fix_order_key assigned_fixed_at_s successor_row_id is_replicated"
+    ).split(),
+    "outbox": (
+        f"{_COMMON_COLUMNS} recipient expires_at_s is_lxmf plaintext idempotency_key status proven_at_s"
+        " signature signed_bytes public_key signer scheme cosigned written_at_s order_key fix_order_key"
+        " key_generation is_shared request_hash command_salt"
+    ).split(),
+}
+
 _POSITION = struct.Struct("<4d")
+
+
+def compute_row_checksum(*values: object) -> int:
+    """Return the CRC-32 of `values`. Like SQLite's file format, it does not distinguish 1.0 from 1."""
+    return crc32(
+        pack_value([int(v) if type(v) is float and v.is_integer() and abs(v) < 2**63 else v for v in values])
+    )
+
+
+def format_row_checksum_sql(table: str, prefix: str = "") -> str:
+    """Return the SQL that computes `row_checksum` in `table`. `prefix` qualifies each column."""
+    return f"compute_row_checksum({', '.join(prefix + name for name in ROW_CHECKSUM_COLUMNS[table])})"
 
 
 def compute_message_checksum(
@@ -42,4 +74,5 @@ def has_message_mismatch(checksum: object, text: object, *position: Any) -> bool
 def register_checksum_functions(database: sqlite3.Connection) -> None:
     """Define the functions that this module's SQL expressions call."""
     database.create_function("compute_message_checksum", 5, compute_message_checksum)
+    database.create_function("compute_row_checksum", -1, compute_row_checksum)
     database.create_function("crc32", 1, lambda body: crc32(body or b""))

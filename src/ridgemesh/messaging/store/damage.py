@@ -13,6 +13,7 @@ from ridgemesh.messaging.model import Content
 from ridgemesh.messaging.store.checksums import (
     HAS_LOG_MISMATCH_SQL,
     HAS_MESSAGE_MISMATCH_SQL,
+    format_row_checksum_sql,
     register_checksum_functions,
 )
 from ridgemesh.messaging.store.conversations import list_conversations, list_urgent_messages
@@ -134,6 +135,7 @@ def generate_invalid_messages(
     store = MessageStore(database)
     for table, is_valid in _IS_VALID_WITHOUT_PARSING.items():
         is_intact = f"{_format_type_check(database, table)} AND NOT {HAS_MESSAGE_MISMATCH_SQL}"
+        is_intact += f" AND iif(row_checksum IS NULL, 1, row_checksum = {format_row_checksum_sql(table)})"
         if table == "outbox":  # New keys continue from the greatest.
             is_intact += f" AND max(coalesce(order_key, 0), coalesce(fix_order_key, 0)) < {ORDER_KEY_COUNT}"
         query = f"SELECT row_id, {is_intact} AS is_intact FROM {table}"

@@ -84,23 +84,23 @@ def has_baseline_inbox(database: sqlite3.Connection) -> bool:
     return read_schema_version(database) == 1 and len(database.execute(query).fetchall()) == 1
 
 
-def _rebuild_baseline_inbox(database: sqlite3.Connection) -> None:
+def _format_baseline_migration() -> str:
     with closing(open_database(":memory:", 1)) as model:
         query = "SELECT sql FROM sqlite_master WHERE tbl_name = 'inbox' AND sql IS NOT NULL ORDER BY rowid"
         table, *indexes_and_triggers = (sql for (sql,) in model.execute(query))
         columns = ", ".join(name for (name,) in model.execute("SELECT name FROM pragma_table_info('inbox')"))
-    database.executescript(
-        f"BEGIN IMMEDIATE; CREATE TABLE baseline_inbox AS SELECT {columns} FROM inbox; DROP TABLE inbox;"
+    return (
+        f"CREATE TABLE baseline_inbox AS SELECT {columns} FROM inbox; DROP TABLE inbox;"
         f" {table}; INSERT INTO inbox SELECT * FROM baseline_inbox; DROP TABLE baseline_inbox;"
-        f" {'; '.join(indexes_and_triggers)}; COMMIT;"
+        f" {'; '.join(indexes_and_triggers)};"
     )
 
 
 def upgrade_schema(database: sqlite3.Connection, schema_version: int = SCHEMA_VERSION) -> None:
+    """Migrate in one transaction, so that the earlier release can still open `database` after a failure."""
     register_checksum_functions(database)
     database.execute("PRAGMA secure_delete=ON")  # For `are_free_pages_zeroed`. The default varies by build.
-    if has_baseline_inbox(database):
-        _rebuild_baseline_inbox(database)
-    version = read_schema_version(database)
-    for next_version, script in enumerate(MIGRATIONS[version:schema_version], version + 1):
-        database.executescript(f"BEGIN IMMEDIATE; {script} PRAGMA user_version={next_version}; COMMIT;")
+    script = _format_baseline_migration() if has_baseline_inbox(database) else ""
+    if script := script + "".join(MIGRATIONS[read_schema_version(database) : schema_version]):
+        with database:
+            database.executescript(f"BEGIN IMMEDIATE; {script} PRAGMA user_version={schema_version};")

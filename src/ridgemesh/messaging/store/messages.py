@@ -26,7 +26,9 @@ from ridgemesh.messaging.model import (
 )
 from ridgemesh.messaging.store.checksums import (
     CHECKED_COLUMNS,
+    ROW_CHECKSUM_COLUMNS,
     compute_message_checksum,
+    compute_row_checksum,
     has_message_mismatch,
 )
 
@@ -52,12 +54,14 @@ _INBOX_COLUMNS = (
 _COPIED_COLUMNS = (
     "text, lat, lon, altitude_m, accuracy_m, notice_kind, notice_id, fix_age_s, team, members,"
     " created_at_s, expires_at_s, is_emergency, is_lxmf, plaintext,"
-    " written_at_s, clock_offset_s, order_key, fix_order_key, key_generation, checksum"
+    " written_at_s, clock_offset_s, order_key, fix_order_key, key_generation, command_salt, checksum"
 )
 _STATEMENT = struct.Struct(f"{BLS_PUBLIC_KEY_BYTES}s{len(get_share_signed_bytes(bytes(SHARE_ID_BYTES)))}s")
 _WRITTEN_ORDER = ("list_row_id", "order_key", "row_id")
 _DAMAGE_HINT = "; restart the node to recover it"
 _get_checked_values = itemgetter(*CHECKED_COLUMNS.split(", "))
+_EMPTY_CONTENT = dict.fromkeys(CHECKED_COLUMNS.split(", "))
+_ROW_VALUE_GETTERS = {table: itemgetter(*names) for table, names in ROW_CHECKSUM_COLUMNS.items()}
 
 
 class EncodedMessage(NamedTuple):
@@ -76,6 +80,8 @@ class EncodedMessage(NamedTuple):
     key_generation: int | None = None
     is_shared: bool = False
     author: bytes | None = None
+    request_hash: bytes | None = None
+    command_salt: bytes | None = None
 
 
 class Peer(NamedTuple):
@@ -116,6 +122,7 @@ class MessageStore:
 
     def __init__(self, database: sqlite3.Connection) -> None:
         self.rollback_count = 0  # A cached value may be outdated once this has changed.
+        self.failure_count = 0  # Of the statements that failed, except by a constraint.
         self._database = database
         self._cursor = database.cursor()
         self._cursor.row_factory = sqlite3.Row
@@ -216,13 +223,13 @@ class MessageStore:
             clause, values = "order_key = ?", (message.order_key,)
         else:
             return self.find_by_idempotency_key(get_resend_key(message))
-        # The incident log adds rows in any order.
-        column, value = (
-            ("expires_at_s", message.expires_at_s) if message.is_shared else ("+row_id", message.row_id)
-        )
-        clause = f"WHERE {clause} AND +recipient = ? AND {column} > ?"
-        copies = self.select_outbox(clause, *values, message.recipient, value)
-        return next((copy for copy in copies if copy.content == content), None)
+        clause = f"WHERE {clause} AND +recipient = ? AND +row_id != ? ORDER BY status = 'failed', +row_id"
+        for copy in self.select_outbox(clause, *values, message.recipient, message.row_id):
+            # The incident log adds rows in any order, and a wall clock can be set back.
+            is_later = copy.status is not MessageStatus.FAILED or copy.row_id > message.row_id
+            if is_later and copy.content == content:
+                return copy
+        return None
 
     def list_pending_messages(self, includes_shared: bool = True) -> list[tuple[OutboxMessage, bool, bytes]]:
         """Return each pending message with its `is_lxmf` and `plaintext`, oldest first."""
@@ -292,12 +299,15 @@ class MessageStore:
 
     def mark_failed(self, message_id: bytes) -> OutboxMessage:
         """End the pending message `message_id` as failed."""
-        rows = self.execute_statement(
-            "UPDATE outbox SET plaintext = NULL, status = iif(status = 'pending', 'failed', status)"
-            " WHERE message_id = ? RETURNING *",
-            message_id,
-        )
-        return _parse_outbox_row(rows[0])
+        assignments = "plaintext = NULL, status = iif(status = 'pending', 'failed', status)"
+        return self._update_outbox_row(message_id, assignments)
+
+    def _update_outbox_row(self, message_id: bytes, assignments: str, *values: object) -> OutboxMessage:
+        # RETURNING would give the `row_checksum` from before its trigger.
+        self.execute_statement(f"UPDATE outbox SET {assignments} WHERE message_id = ?", *values, message_id)
+        if (message := self.get_outbox_message(message_id)) is None:
+            raise StorageError(f"message database failed: it lacks message {message_id.hex()}{_DAMAGE_HINT}")
+        return message
 
     def set_status(self, message_id: bytes, status: MessageStatus) -> None:
         """Replace even a final status, with the outcome that another coordinator has logged."""
@@ -305,23 +315,41 @@ class MessageStore:
 
     def save_proof(self, message_id: bytes, proof: StoredProof, proven_at_s: float) -> OutboxMessage:
         """Store `proof`. A pending message becomes delivered or received; a failed one stays failed."""
-        rows = self.execute_statement(
-            "UPDATE outbox SET signature = ?, signed_bytes = ?, public_key = ?, signer = ?, scheme = ?,"
+        return self._update_outbox_row(
+            message_id,
+            "signature = ?, signed_bytes = ?, public_key = ?, signer = ?, scheme = ?,"
             " cosigned = ?, proven_at_s = ?,"
             " status = iif(status = 'pending', iif(is_lxmf, 'received', 'delivered'), status),"
-            " plaintext = NULL WHERE message_id = ? RETURNING *",
+            " plaintext = NULL",
             *proof[:-1],
             b"".join(_STATEMENT.pack(*statement) for statement in proof.cosigned),
             proven_at_s,
-            message_id,
         )
-        return _parse_outbox_row(rows[0])
 
     def add_inbox_message(self, message: InboxMessage, **order_columns: Any) -> InboxMessage:
         """Save the new `message` and return it with its assigned `row_id`."""
         values = {name: getattr(message, name) for name in _INBOX_COLUMNS}
         values |= _encode_row_content(message.content) | order_columns
         return _parse_inbox_row(self._write_row("INSERT INTO inbox", values)[0])
+
+    def update_inbox_message(
+        self, row_id: int, content: Content | None = None, **columns: Any
+    ) -> InboxMessage:
+        """Change `columns` of an existing row, and its `content` unless that is None."""
+        if content is not None:
+            columns |= _EMPTY_CONTENT | _encode_row_content(content)
+        return _parse_inbox_row(self._update_row("inbox", row_id, columns))
+
+    def update_outbox_message(self, row_id: int, **columns: Any) -> OutboxMessage:
+        """Change `columns` of an existing row, other than its text and position."""
+        return _parse_outbox_row(self._update_row("outbox", row_id, columns))
+
+    def _update_row(self, table: str, row_id: int, values: dict[str, Any]) -> sqlite3.Row:
+        statement = (
+            f"UPDATE {table} SET ({', '.join(values)}) = ({format_placeholders(values)}) WHERE row_id = ?"
+        )
+        self.execute_statement(statement, *values.values(), row_id)
+        return self.execute_statement(f"SELECT * FROM {table} WHERE row_id = ?", row_id)[0]
 
     def find_inbox_id(self, sender: bytes, id_prefix: bytes) -> bytes | None:
         """Return the id of an undamaged message from `sender` that starts with `id_prefix`."""
@@ -332,7 +360,7 @@ class MessageStore:
         """Return whether the id of `message` is saved, and restore its content if a recovery marked it."""
         row = self._find_inbox_row(message.sender, message.message_id)
         if row and _has_damage_warning(row):
-            values = dict.fromkeys(CHECKED_COLUMNS.split(", ")) | _encode_row_content(message.content)
+            values = _EMPTY_CONTENT | _encode_row_content(message.content)
             # An outsider can write the warning itself, and a longer text would exceed its charged quota.
             if len((values["text"] or "").encode()) <= len(row["text"].encode()):
                 statement = f"UPDATE inbox SET ({CHECKED_COLUMNS}) = (?, ?, ?, ?, ?, ?) WHERE row_id = ?"
@@ -448,6 +476,7 @@ class MessageStore:
         except (sqlite3.IntegrityError, OverflowError) as error:
             raise ConstraintError(f"message database failed: {error}") from error
         except sqlite3.Error as error:
+            self.failure_count += 1
             error_hint = _DAMAGE_HINT if is_corruption(error) else ""
             raise StorageError(f"message database failed: {error}{error_hint}") from error
 
@@ -528,7 +557,10 @@ def _parse_content(row: sqlite3.Row) -> Content:
     )
 
 
-def _parse_message_row(row: sqlite3.Row, *extra_columns: str) -> dict[str, Any]:
+def _parse_message_row(table: str, row: sqlite3.Row, *extra_columns: str) -> dict[str, Any]:
+    checksum = row["row_checksum"]
+    if checksum is not None and checksum != compute_row_checksum(*_ROW_VALUE_GETTERS[table](row)):
+        raise DamagedRowError(row["row_id"])
     names = "row_id", "message_id", "created_at_s", "clock_offset_s", *extra_columns
     fields = {name: row[name] for name in names} | {"content": _parse_content(verify_row(row))}
     return fields | {name: bool(row[name]) for name in ("is_emergency", "is_point")}
@@ -536,7 +568,7 @@ def _parse_message_row(row: sqlite3.Row, *extra_columns: str) -> dict[str, Any]:
 
 def _parse_inbox_row(row: sqlite3.Row) -> InboxMessage:
     return InboxMessage(
-        **_parse_message_row(row, "sender", "received_at_s", "author"),
+        **_parse_message_row("inbox", row, "sender", "received_at_s", "author"),
         is_to_command=bool(row["is_to_command"]),
         is_late=row["successor_row_id"] is not None,
     )
@@ -545,7 +577,11 @@ def _parse_inbox_row(row: sqlite3.Row) -> InboxMessage:
 def _parse_outbox_row(row: sqlite3.Row) -> OutboxMessage:
     names = "recipient", "expires_at_s", "proven_at_s", "order_key", "fix_order_key", "key_generation"
     return OutboxMessage(
-        **_parse_message_row(row, *names, "signature", "signed_bytes", "public_key", "signer", "author"),
+        **_parse_message_row(
+            "outbox", row, *names, "signature", "signed_bytes", "public_key", "signer", "author"
+        ),
+        request_hash=row["request_hash"],
+        command_salt=row["command_salt"],
         is_shared=bool(row["is_shared"]),
         scheme=ProofScheme(row["scheme"]),
         cosigned=tuple(map(Statement._make, _STATEMENT.iter_unpack(row["cosigned"]))),

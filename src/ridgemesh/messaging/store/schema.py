@@ -1,7 +1,22 @@
 """The message database's schema, as the sequence of its upgrades."""
 
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, EXPIRY_S_MAX
-from ridgemesh.messaging.store.checksums import MESSAGE_CHECKSUM_SQL
+from ridgemesh.messaging.store.checksums import (
+    MESSAGE_CHECKSUM_SQL,
+    ROW_CHECKSUM_COLUMNS,
+    format_row_checksum_sql,
+)
+
+
+def _format_checksum_triggers(table: str) -> str:
+    """An update renews only a valid `row_checksum`, so that it cannot make a damaged row look intact."""
+    update = f"UPDATE {table} SET row_checksum = {format_row_checksum_sql(table)} WHERE row_id = NEW.row_id;"
+    return f"""
+    CREATE TRIGGER add_{table}_checksum AFTER INSERT ON {table} WHEN NEW.row_checksum IS NULL
+        BEGIN {update} END;
+    CREATE TRIGGER renew_{table}_checksum AFTER UPDATE OF {", ".join(ROW_CHECKSUM_COLUMNS[table])} ON {table}
+        WHEN OLD.row_checksum = {format_row_checksum_sql(table, "OLD.")} BEGIN {update} END;"""
+
 
 _MESSAGE_COLUMNS = """
     row_id INTEGER PRIMARY KEY,
@@ -341,5 +356,45 @@ MIGRATIONS = (
     ALTER TABLE incident_log ADD checksum INTEGER;
     UPDATE inbox SET checksum = {MESSAGE_CHECKSUM_SQL} WHERE text IS NOT NULL;
     UPDATE outbox SET checksum = {MESSAGE_CHECKSUM_SQL} WHERE text IS NOT NULL;
+    """,
+    # Checksums of the other columns, the identity of a request, and the sources of a member's last contact.
+    f"""
+    ALTER TABLE inbox ADD row_checksum INTEGER;
+    ALTER TABLE inbox ADD is_replicated INTEGER NOT NULL DEFAULT 0;  -- It is from another coordinator's log.
+    ALTER TABLE outbox ADD row_checksum INTEGER;
+    ALTER TABLE outbox ADD request_hash BLOB;
+    ALTER TABLE outbox ADD command_salt BLOB;
+    ALTER TABLE clock ADD row_checksum INTEGER;
+    -- Each member's newest contact in the other coordinators' log entries.
+    CREATE TABLE logged_contacts (
+        address BLOB PRIMARY KEY,
+        heard_at_s REAL NOT NULL, merged_at_s REAL NOT NULL, merged_offset_s REAL NOT NULL
+    ) WITHOUT ROWID;
+    DROP TRIGGER summarize_inbox;
+    CREATE TRIGGER summarize_inbox AFTER INSERT ON inbox BEGIN
+        INSERT INTO urgent_messages SELECT NEW.row_id
+            WHERE NEW.notice_kind = 'callout' OR NEW.is_emergency AND NEW.notice_kind IS NULL;
+        INSERT INTO conversations (address, is_shared, active_at_s, unread_count)
+            SELECT NEW.sender, NEW.is_shared, NEW.received_at_s - NEW.clock_offset_s, 1
+            WHERE NOT NEW.is_report
+            ON CONFLICT DO UPDATE SET
+                active_at_s = max(excluded.active_at_s, iif(NEW.is_to_command, active_at_s, 0)),
+                unread_count = unread_count + 1;
+        INSERT OR IGNORE INTO contacts (address) VALUES (NEW.sender);
+        UPDATE contacts SET
+            received_steady_s = NEW.received_at_s - NEW.clock_offset_s,
+            received_by_s = max(NEW.received_at_s, NEW.created_at_s)
+        WHERE address = NEW.sender AND NOT (  -- The incident log also adds earlier receptions.
+            NEW.is_to_command AND coalesce(received_steady_s > NEW.received_at_s - NEW.clock_offset_s, 0)
+        );
+        UPDATE contacts SET position_row_id = (
+            SELECT row_id FROM inbox WHERE sender = NEW.sender AND fix_order_key IS NOT NULL
+            ORDER BY fix_order_key DESC, row_id DESC LIMIT 1
+        ) WHERE address = NEW.sender;
+        UPDATE contacts SET heard_at_s = NEW.received_at_s, heard_offset_s = NEW.clock_offset_s
+        WHERE address = NEW.sender AND NOT NEW.is_replicated;
+    END;
+    {_format_checksum_triggers("inbox")}
+    {_format_checksum_triggers("outbox")}
     """,
 )
