@@ -311,7 +311,7 @@ class SessionDriver:
                 self.session.record_activity(now_s)
                 if packet.packet_type == PacketType.ANNOUNCE and packet.destination == self.identity.address:
                     self.session.receive_own_announce(packet, now_s)
-                else:
+                elif not self.session.receive_echo(packet.body, now_s):
                     self.packets.append(packet)
         if self.session.get_timer() <= now_s:
             self.session.handle_timer(now_s)

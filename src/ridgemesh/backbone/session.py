@@ -4,6 +4,9 @@ The probe is a path request for the node's own address. An unmodified hub answer
 announce, on this connection only. That one exchange shows that the uplink is alive, gives the hub's
 transport id, and tells whether the hub restored the tunnel.
 
+Other clients' requests for the same address postpone a stock hub's answer without limit. A repeated probe
+therefore comes with an echo request: a data packet to the node's own address, which the hub routes back.
+
 The node's own announce is also a checkpoint. A newer one follows the owner's announces on the same
 stream, so a hub that returns the latest checkpoint has received, and still holds, all of them.
 
@@ -55,6 +58,9 @@ FAILBACK_MIN_S = 60.0
 FAILBACK_MAX_S = 300.0
 MINORITY_PENALTY_S = 300.0
 
+_ECHO_PROBE_COUNT_MIN = 3
+_ECHO_NONCE_BYTES = 16
+
 
 class UplinkState(StrEnum):
     DISCONNECTED = "disconnected"
@@ -67,7 +73,7 @@ class UplinkSession:
     """Keeps `identity` reachable through one of the hubs of `uplink`. It connects on construction.
 
     The owner forwards the driver's connection events and timer, calls `record_activity` for all received
-    bytes, and passes announces for its own address to `receive_own_announce`.
+    bytes, and passes announces for its own address to `receive_own_announce`, and data to `receive_echo`.
 
     `handle_ready(is_tunnel_restored, now_s)` is called each time `is_ready` becomes true. If
     `is_tunnel_restored` is false, the owner must replay every announce that it made for others.
@@ -112,6 +118,7 @@ class UplinkSession:
         self._has_announced = False  # Since the current registration began.
         self._needs_replay = False  # The hub may lack announces even if it returns the latest checkpoint.
         self._probe_count = 0  # Consecutive probes without an answer.
+        self._echo_nonce: bytes | None = None
         self._backoff_s = BACKOFF_MIN_S
         self._failback_interval_s = FAILBACK_MIN_S
         self._failback_s = now_s  # The earliest time for the next attempt.
@@ -173,18 +180,29 @@ class UplinkSession:
             return
         is_latest = announce.emission_time_s >= self._emission_time_s
         self._emission_time_s = max(self._emission_time_s, announce.emission_time_s)
-        if packet.hop_count != 1:
-            return  # The path leads through another hub. The next announce is newer and moves it.
+        # Otherwise the path leads through another hub. The next announce is newer and moves it.
+        if packet.hop_count == 1:
+            self._confirm_path(packet.transport_id, is_latest, now_s)
+
+    def receive_echo(self, body: bytes, now_s: float) -> bool:
+        """Return whether `body`, of a data packet for this node's address, is the last echo request."""
+        if body != self._echo_nonce or self.hub_id is None:
+            return False
+        self._echo_nonce = None
+        if self.is_connected:
+            self._confirm_path(self.hub_id, False, now_s)
+        return True
+
+    def _confirm_path(self, hub_id: bytes, is_latest: bool, now_s: float) -> None:
+        """With `is_latest`, the hub has returned the latest checkpoint."""
         self._probe_count = 0
         if self.is_ready:
             return
-        is_tunnel_restored = (
-            is_latest and not self._needs_replay and self.hub_id in (None, packet.transport_id)
-        )
+        is_tunnel_restored = is_latest and not self._needs_replay and self.hub_id in (None, hub_id)
         self._needs_replay = False
-        if not self._has_announced and not (is_latest and self.hub_id == packet.transport_id):
+        if not self._has_announced and not (is_latest and self.hub_id == hub_id):
             self._publish_address(now_s)  # Other hubs may hold an obsolete path or obsolete app_data.
-        self.hub_id = packet.transport_id
+        self.hub_id = hub_id
         self.state = UplinkState.READY
         self._backoff_s = BACKOFF_MIN_S
         if self.hub_index <= self._failback_hub_index:
@@ -309,7 +327,11 @@ class UplinkSession:
             return
         if self._needs_replay and self.announce_self(now_s, is_path_response=True):  # The checkpoint.
             self._needs_replay = False
-        self._write_packet(create_path_request(self._identity.address, self._random))
+        address = self._identity.address
+        self._write_packet(create_path_request(address, self._random))
+        if self.hub_id and self._probe_count >= _ECHO_PROBE_COUNT_MIN:
+            self._echo_nonce = nonce = self._random.randbytes(_ECHO_NONCE_BYTES)
+            self._write_packet(BackbonePacket(PacketType.DATA, address, nonce, transport_id=self.hub_id))
 
     def _publish_address(self, now_s: float) -> None:
         self._announced_at_s = now_s

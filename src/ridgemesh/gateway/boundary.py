@@ -310,6 +310,8 @@ class Boundary:
             if packet.packet_type == PacketType.ANNOUNCE:
                 self._session.receive_own_announce(packet, now_s)
                 return Verdict.ADMITTED
+            if self._session.receive_echo(packet.body, now_s):
+                return Verdict.ADMITTED
             return self._receive_own_packet(packet, now_s)
         except (MalformedPacketError, struct.error):
             return Verdict.MALFORMED

@@ -1,6 +1,6 @@
 """A hub's paths, tunnels, scheduled announces and duplicate filter. Every table is bounded."""
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict, deque
 from collections.abc import Container
 from dataclasses import dataclass
 
@@ -10,6 +10,10 @@ from ridgemesh.core.bounded import insert_bounded
 PATH_LIFETIME_S = 7 * 86400.0
 PATH_COUNT_MAX = 200_000
 REBROADCAST_INTERVAL_S = 5.5
+
+# Limits on the pending path responses of one connection.
+_RESPONSE_COPY_COUNT_MAX = 2
+_REQUESTED_ADDRESS_COUNT_MAX = 2048
 
 
 class DuplicateFilter:
@@ -123,36 +127,46 @@ class ScheduledAnnounce:
 
 
 class AnnounceSchedule:
-    """One pending announce per address, plus one that a path response has displaced.
+    """One pending rebroadcast per address, and the pending path responses of each connection.
 
-    As on a stock hub, only the last two of several simultaneous path requests are therefore answered.
+    A request never delays or displaces another entry, because nodes probe their uplinks with path requests.
     """
 
     def __init__(self) -> None:
-        self._pending: dict[bytes, ScheduledAnnounce] = {}
-        self._displaced: dict[bytes, ScheduledAnnounce] = {}
+        self._rebroadcasts: dict[bytes, ScheduledAnnounce] = {}
+        self._responses: deque[tuple[bytes, ScheduledAnnounce]] = deque()  # In order of `due_s`.
+        self._response_counts: dict[int | None, Counter[bytes]] = {}  # By connection id and address.
 
     def schedule_rebroadcast(self, address: bytes, frame: bytes, due_s: float) -> None:
-        self._pending[address] = ScheduledAnnounce(frame, due_s, 2)
+        self._rebroadcasts[address] = ScheduledAnnounce(frame, due_s, 2)
 
     def schedule_response(self, address: bytes, frame: bytes, due_s: float, connection_id: int) -> None:
-        if address in self._pending:
-            self._displaced[address] = self._pending[address]
-        self._pending[address] = ScheduledAnnounce(frame, due_s, 1, connection_id)
+        counts = self._response_counts.setdefault(connection_id, Counter())
+        if counts[address] < _RESPONSE_COPY_COUNT_MAX and len(counts) < _REQUESTED_ADDRESS_COUNT_MAX:
+            counts[address] += 1
+            self._responses.append((address, ScheduledAnnounce(frame, due_s, 1, connection_id)))
 
     def cancel_repeat(self, address: bytes) -> None:
         """Cancel the second rebroadcast of an announce that another hub has relayed."""
-        entry = self._pending.get(address)
-        if entry is not None and entry.connection_id is None and entry.remaining_count == 1:
-            del self._pending[address]
+        entry = self._rebroadcasts.get(address)
+        if entry is not None and entry.remaining_count == 1:
+            del self._rebroadcasts[address]
 
     def pop_due_announces(self, now_s: float) -> list[ScheduledAnnounce]:
-        due_entries = {address: entry for address, entry in self._pending.items() if entry.due_s <= now_s}
-        for address, entry in due_entries.items():
-            entry.due_s = now_s + REBROADCAST_INTERVAL_S
-            entry.remaining_count -= 1
-            if address in self._displaced:
-                self._pending[address] = self._displaced.pop(address)
-            elif not entry.remaining_count:
-                del self._pending[address]
-        return list(due_entries.values())
+        due_entries = []
+        while self._responses and self._responses[0][1].due_s <= now_s:
+            address, entry = self._responses.popleft()
+            due_entries.append(entry)
+            counts = self._response_counts[entry.connection_id]
+            counts[address] -= 1
+            if not counts[address]:
+                del counts[address]
+        self._response_counts = {key: counts for key, counts in self._response_counts.items() if counts}
+        for address, entry in list(self._rebroadcasts.items()):
+            if entry.due_s <= now_s:
+                due_entries.append(entry)
+                entry.due_s = now_s + REBROADCAST_INTERVAL_S
+                entry.remaining_count -= 1
+                if not entry.remaining_count:
+                    del self._rebroadcasts[address]
+        return due_entries
