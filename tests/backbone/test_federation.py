@@ -3,8 +3,10 @@
 import pytest
 from support.hubs import EMISSION_TIME_S, RawPeer, VirtualHarness
 
+from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.hub.federation import PEER_TIMEOUT_S, PeerState
+from ridgemesh.backbone.hub.transport import INTERFACE_MTU_BYTES
 from ridgemesh.backbone.link import LinkPlaintext, accept_link, open_link
 from ridgemesh.backbone.packet import (
     FEDERATION_ADDRESS,
@@ -153,3 +155,36 @@ def test_lost_update_closes_the_connection(hubs, links):
     assert links[0].far.read_bytes()
     hubs[0].advance_time(3)
     assert links[0].near.is_closed and not links[1].near.is_closed
+
+
+def test_echo_of_a_transport_node_does_not_displace_the_path_of_a_peer(hubs, links):
+    transport, owner = map(RawPeer, hubs)
+    address = owner.register_identity().address
+    transport.send_packets(transport.wait_for_packet(destination=address).replace_route(2, b"t" * 16))
+    assert owner.count_packets(body=RawPeer(hubs[0]).send_data(address).body) == 1
+
+
+def test_path_of_a_peer_replaces_a_longer_one_with_the_same_announce(hubs):
+    transport, owner = map(RawPeer, hubs)
+    identity = owner.register_identity()
+    transport.send_announce(identity, hop_count=2)
+    connect_hubs(hubs[0], [hubs, hubs[::-1]])
+    assert owner.count_packets(body=RawPeer(hubs[0]).send_data(identity.address).body) == 1
+
+
+def test_hubs_select_the_same_owner_of_an_announce_that_two_tunnels_hold(hubs):
+    gateways, identity = list(map(RawPeer, hubs)), hubs[0].create_identity()
+    for gateway in gateways:
+        gateway.send_packets(create_tunnel_synthesis(hubs[0].create_identity(), hubs[0].random))
+        gateway.send_announce(identity, hop_count=17)
+    connect_hubs(hubs[0], [hubs, hubs[::-1]])
+    for harness in hubs:
+        RawPeer(harness).send_data(identity.address)
+    assert sorted(gateway.count_packets(packet_type=PacketType.DATA) for gateway in gateways) == [0, 2]
+
+
+def test_announce_of_the_maximum_frame_size_does_not_disconnect_peers(hubs, links):
+    announce = create_announce(hubs[0].create_identity(), 1, bytes(INTERFACE_MTU_BYTES - 180))
+    RawPeer(hubs[0]).send_packets(announce.to_packet())
+    hubs[0].advance_time(3)
+    assert [link.get_state() for link in links] == [PeerState.ACCEPTED] * 2

@@ -75,6 +75,11 @@ class _Subscriber:
     exported_paths: OrderedDict[bytes, Path] = field(default_factory=OrderedDict)
 
 
+def _rank_path(path: Path) -> tuple[int, int, bytes, int]:
+    """All hubs must select the same owner, because a gateway's probe tests only the choice of its own hub."""
+    return path.announce.emission_time_s, -path.hop_count, path.tunnel_id or b"", -path.peer_link_count
+
+
 class Federation:
     """`table` holds the hub's own paths, and `connection_ids` its open connections."""
 
@@ -142,7 +147,7 @@ class Federation:
         return [connection_id for connection_id, entry in entries.items() if now_s >= entry.expires_at_s]
 
     def select_path(self, address: bytes, source_connection_id: int | None = None) -> Path | None:
-        """Return the path with the newest announce; on a tie the nearest, then the one received last.
+        """Return the path of the highest rank; on a tie, the one received last.
 
         A packet from a subscriber neither returns to that hub nor crosses more than one further peer link.
         """
@@ -159,9 +164,7 @@ class Federation:
             ]
         if local_path and local_path.connection_id in self._connection_ids:
             paths.append(local_path)
-        return max(
-            paths, key=lambda path: (path.announce.emission_time_s, -path.peer_link_count), default=local_path
-        )
+        return max(paths, key=_rank_path, default=local_path)
 
     def export_path(self, address: bytes, is_public: bool = False) -> None:
         """Report a change of the path to `address`. With `is_public`, peers rebroadcast its announce."""

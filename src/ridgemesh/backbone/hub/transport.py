@@ -1,8 +1,7 @@
 """A Reticulum transport node without I/O, which drops whatever a default rns 0.9.3 hub drops.
 
 The stock behavior is reproduced on purpose, defects included, so that nodes tested against this hub
-also work through one that the district does not run. The exceptions are federation, and a link request's
-mode bits, which current Reticulum clients require.
+also work through one that the district does not run. docs/internals/backbone.md lists the exceptions.
 """
 
 import math
@@ -40,6 +39,8 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.sizes import ADDRESS_BYTES
 
 INTERFACE_MTU_BYTES = 131_072
+# Twice Reticulum's MTU. The hub stores each announce, and adds headers when it passes one on.
+ANNOUNCE_BODY_BYTES_MAX = 1000
 TICK_INTERVAL_S = 1.0
 SWEEP_INTERVAL_S = 5.0
 EXPIRY_CHECK_INTERVAL_S = 3600.0
@@ -256,6 +257,8 @@ class Hub:
     def _receive_announce(self, connection_id: int, packet: BackbonePacket, now_s: float) -> str | None:
         if self.federation.has_connection(connection_id):
             return "peer_announce"  # The peer has not accepted this hub yet, and treats it as a client.
+        if len(packet.body) > ANNOUNCE_BODY_BYTES_MAX:
+            return "oversized_announce"
         announce = parse_announce(packet)
         connection = self._connections[connection_id]
         current_path = self.federation.select_path(announce.address)
@@ -267,7 +270,9 @@ class Hub:
         path = Path(
             announce, packet.hop_count, next_hop, connection_id, now_s + PATH_LIFETIME_S, connection.tunnel_id
         )
-        if not self._table.install_path(path):
+        # A transport node echoes each rebroadcast, which must not displace a peer's path either.
+        is_stale = current_path and current_path.peer_link_count and not current_path.is_superseded_by(path)
+        if is_stale or not self._table.install_path(path):
             return "stale_announce"
         is_public = packet.context != Context.PATH_RESPONSE
         self.federation.export_path(announce.address, is_public)
