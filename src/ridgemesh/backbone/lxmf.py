@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-from ridgemesh.backbone.serialization import pack_value, unpack_value
+from ridgemesh.backbone.serialization import pack_value, repack_value, unpack_value
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.sizes import ADDRESS_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.identity import Identity, verify_signature
@@ -112,7 +112,7 @@ def parse_message(data: bytes) -> LxmfMessage:
                 data[:ADDRESS_BYTES],
                 data[ADDRESS_BYTES : 2 * ADDRESS_BYTES],
                 data[2 * ADDRESS_BYTES : _PAYLOAD_OFFSET],
-                pack_value([timestamp_s, title, content, fields]) if trailer else payload,
+                repack_value([timestamp_s, title, content, fields]) if trailer else payload,
                 timestamp_s,
                 title.encode() if isinstance(title, str) else title,
                 content.encode() if isinstance(content, str) else content,

@@ -11,6 +11,14 @@ def pack_value(value: object) -> bytes:
     return bytes(msgpack.packb(value))
 
 
+def repack_value(value: object) -> bytes:
+    """Encode a decoded `value`, or raise `MalformedPacketError`. The encoder allows less nesting."""
+    try:
+        return pack_value(value)
+    except (ValueError, RecursionError) as error:
+        raise MalformedPacketError(f"MessagePack value cannot be encoded again: {error}") from error
+
+
 def unpack_value(data: bytes) -> Any:
     """Decode exactly one value, or raise `MalformedPacketError`."""
     import msgpack
