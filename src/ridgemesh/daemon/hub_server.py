@@ -2,10 +2,12 @@
 
 import asyncio
 import itertools
+import socket
 from collections.abc import Sequence
 from functools import partial
 from random import SystemRandom
 
+from ridgemesh.backbone.framing import FLAG
 from ridgemesh.backbone.hub.federation import PeerState
 from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.core.sizes import ADDRESS_BYTES
@@ -17,7 +19,9 @@ from ridgemesh.node.config import TcpAddress
 
 CONNECTION_COUNT_MAX = 900  # Below the common default limit of 1,024 file descriptors.
 WRITE_BUFFER_BYTES_MAX = 262_144
+ANNOUNCE_QUEUE_BYTES_MAX = 262_144
 
+_ANNOUNCE_CHUNK_BYTES = 16_384  # Also the limit on unsent bytes in the kernel.
 _PEER_POLL_INTERVAL_S = 0.2
 _PEER_ERRORS = {
     PeerState.CONNECTING: "it does not answer as a ridgemesh hub with federation",
@@ -26,7 +30,10 @@ _PEER_ERRORS = {
 
 
 class HubServer:
-    """Frames for a client whose write buffer is full are dropped, so that it cannot delay the others."""
+    """Frames for a client whose write buffer is full are dropped, so that it cannot delay the others.
+
+    Rebroadcast announces wait in a separate queue, so they never fill that buffer.
+    """
 
     def __init__(self, peers: Sequence[TcpAddress] = ()) -> None:
         random = SystemRandom()
@@ -34,7 +41,12 @@ class HubServer:
         self._connection_ids = itertools.count(1)
         self.connections: dict[int, _ClientConnection] = {}
         self.hub = Hub(
-            random.randbytes(ADDRESS_BYTES), random, self._send_bytes, self._close_connection, len(peers)
+            random.randbytes(ADDRESS_BYTES),
+            random,
+            self._send_bytes,
+            self._close_connection,
+            len(peers),
+            self._send_announces,
         )
         self.driver: Driver[Hub] = Driver(random)
         self.driver.start_node(self.hub)
@@ -75,6 +87,10 @@ class HubServer:
         if connection := self.connections.get(connection_id):
             connection.send_bytes(data)
 
+    def _send_announces(self, connection_id: int, data: bytes) -> None:
+        if connection := self.connections.get(connection_id):
+            connection.send_announces(data)
+
     def _close_connection(self, connection_id: int) -> None:
         if connection := self.connections.get(connection_id):
             connection.abort_connection()
@@ -86,12 +102,33 @@ class _ClientConnection(BoundedConnection):
         self._server = server
         self._id = connection_id
         self._is_peer = is_peer
+        self._announces = bytearray()  # Whole frames.
+
+    def send_announces(self, data: bytes) -> None:
+        if len(self._announces) < ANNOUNCE_QUEUE_BYTES_MAX:
+            self._announces += data
+        self._write_announces()
+
+    def resume_writing(self) -> None:
+        asyncio.get_running_loop().call_soon(self._write_announces)
+
+    def _write_announces(self) -> None:
+        queue = self._announces
+        while queue and self.transport and not self.transport.get_write_buffer_size():
+            end_offset = queue.find(2 * FLAG, _ANNOUNCE_CHUNK_BYTES) + 1 or len(queue)
+            self.send_bytes(bytes(queue[:end_offset]))
+            del queue[:end_offset]
 
     def handle_connected(self, transport: asyncio.Transport) -> None:
         if len(self._server.connections) >= CONNECTION_COUNT_MAX and not self._is_peer:
             transport.abort()
             return
         enable_keepalive(transport)
+        transport.set_write_buffer_limits(0)  # `resume_writing` then reports an empty buffer.
+        if hasattr(socket, "TCP_NOTSENT_LOWAT"):
+            transport.get_extra_info("socket").setsockopt(
+                socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _ANNOUNCE_CHUNK_BYTES
+            )
         self._server.connections[self._id] = self
         hub = self._server.hub
         self._server.driver.call_handler(

@@ -12,9 +12,13 @@ from ridgemesh.daemon.read_coalescer import ReadCoalescer
 from ridgemesh.node.config import TcpAddress
 
 # Fixed sizes disable the kernel's autotuning, which would otherwise queue megabytes of a flood.
-SOCKET_BUFFER_BYTES = 32_768
+SEND_BUFFER_BYTES = 32_768
+# 300 announces a second, each sent twice, are about 130 kB/s. This window carries them at a 1.4 s round trip.
+RECEIVE_BUFFER_BYTES = 196_608
 WRITE_BUFFER_BYTES_MAX = 4096
 READ_SIZE_BYTES = 16_384
+
+_NEXT_ADDRESS_DELAY_S = 0.25  # An address that does not answer must not use up the connect timeout.
 
 _logger = logging.getLogger(__name__)
 
@@ -32,7 +36,9 @@ class _HubConnection(BoundedConnection):
 
     async def _connect_socket(self) -> None:
         try:
-            await asyncio.get_running_loop().create_connection(lambda: self, *self.address)
+            await asyncio.get_running_loop().create_connection(
+                lambda: self, *self.address, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S
+            )
         except OSError as error:
             self.connection_lost(error)
 
@@ -45,8 +51,11 @@ class _HubConnection(BoundedConnection):
         if self.is_closed:
             transport.abort()
             return
-        for option in socket.SO_RCVBUF, socket.SO_SNDBUF:
-            transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, option, SOCKET_BUFFER_BYTES)
+        connection = transport.get_extra_info("socket")
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SEND_BUFFER_BYTES)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        if hasattr(socket, "TCP_WINDOW_CLAMP"):  # Linux keeps the limit that the default buffer has set.
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, RECEIVE_BUFFER_BYTES)
         self._coalescer = ReadCoalescer(transport, asyncio.get_running_loop())
         _logger.info("hub %s connected", self.address)
         self._driver.call_handler(self._driver.node.handle_uplink_connected)
@@ -73,7 +82,9 @@ class _HubConnection(BoundedConnection):
 
 async def _test_connection(address: TcpAddress) -> bool:
     try:
-        transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, *address)
+        transport, _ = await asyncio.get_running_loop().create_connection(
+            asyncio.Protocol, *address, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S
+        )
     except OSError:
         return False
     transport.close()

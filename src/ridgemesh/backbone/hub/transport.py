@@ -94,6 +94,7 @@ class Hub:
 
     After the hub calls `close_connection`, it ignores further calls for that connection. The driver keeps a
     connection open to each of `peer_count` listed hubs, and reports it with `add_peer_connection`.
+    Rebroadcasts go to `send_announces`, if given, which may delay or drop them in favor of other frames.
     """
 
     def __init__(
@@ -103,11 +104,13 @@ class Hub:
         send_bytes: Callable[[int, bytes], None],
         close_connection: Callable[[int], None],
         peer_count: int = 0,
+        send_announces: Callable[[int, bytes], None] | None = None,
     ) -> None:
         self.transport_id = transport_id
         self.drop_counts: Counter[str] = Counter()
         self._random = random
         self._send_bytes = send_bytes
+        self._send_announces = send_announces or send_bytes
         self._close_connection = close_connection
         self._connections: dict[int, _Connection] = {}
         self._table = PathTable()
@@ -167,8 +170,9 @@ class Hub:
                 rebroadcast_frames.append(entry.frame)
             elif entry.connection_id in self._connections:
                 self._send_bytes(entry.connection_id, entry.frame)
-        if rebroadcast_frames:
-            self._broadcast_bytes(b"".join(rebroadcast_frames))
+        if data := b"".join(rebroadcast_frames):
+            for connection_id in self._list_clients():
+                self._send_announces(connection_id, data)
         if now_s >= self._sweep_at_s:
             self._sweep_at_s = now_s + SWEEP_INTERVAL_S - TICK_INTERVAL_S / 2
             self._sweep_tables(now_s)
@@ -352,10 +356,14 @@ class Hub:
         self._send_bytes(connection_id, encode_frame(packet.encode()))
         return None
 
-    def _broadcast_bytes(self, data: bytes, excluded_connection_id: int | None = None) -> None:
-        for connection_id in list(self._connections):
-            if connection_id != excluded_connection_id and not self.federation.has_connection(connection_id):
-                self._send_bytes(connection_id, data)
+    def _list_clients(self) -> list[int]:
+        return [key for key in self._connections if not self.federation.has_connection(key)]
+
+    def _request_path(self, address: bytes, connection_ids: list[int], excluded_connection_id: int) -> None:
+        frame = encode_frame(create_path_request(address, self._random, self.transport_id).encode())
+        for connection_id in connection_ids:
+            if connection_id != excluded_connection_id:
+                self._send_bytes(connection_id, frame)
 
     def _abort_connection(self, connection_id: int, now_s: float) -> None:
         self.remove_connection(connection_id, now_s)
@@ -406,5 +414,4 @@ class Hub:
                 return
             path.is_unresponsive = True
             path.requested_at_s = now_s
-        request = create_path_request(address, self._random, self.transport_id)
-        self._broadcast_bytes(encode_frame(request.encode()), initiator_connection_id)
+        self._request_path(address, self._list_clients(), initiator_connection_id)
