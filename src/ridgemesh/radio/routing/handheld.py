@@ -241,15 +241,17 @@ class HandheldRouter(Router):
         """A packet that may turn at a relay postpones no update, because no gateway need see it."""
         self.neighbors.record_ack(acknowledger)
         neighbor = self.neighbors.get_neighbor(acknowledger)
-        if not may_turn or (neighbor and neighbor.root == acknowledger):
+        self.solicitor.reset_backoff()
+        if not self._context.is_relay(next_hop):
+            return
+        if not (neighbor and neighbor.has_uplink):  # The relay lists its handhelds when it gets an uplink.
             self.record_registration(next_hop, now_s)
-            if neighbor and neighbor.has_uplink and self._context.is_relay(next_hop):
-                self._lease_renewed_s = now_s
-        elif next_hop != self.registered_relay and self._context.is_relay(next_hop):
-            # The gateways now expect this handheld at either relay.
+        elif not may_turn or neighbor.root == acknowledger:
+            self.record_registration(next_hop, now_s)
+            self._lease_renewed_s = now_s
+        elif next_hop != self.registered_relay:  # The gateways now expect this handheld at either relay.
             self.registered_relay = next_hop
             self._schedule_update(min(self._compute_shared_window_s(), _FAILOVER_WINDOW_S), now_s)
-        self.solicitor.reset_backoff()
 
     def record_failure(self, next_hop: int, now_s: float) -> None:
         self.neighbors.record_failure(next_hop)
