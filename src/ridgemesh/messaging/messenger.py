@@ -202,6 +202,7 @@ class Messenger:
 
     def resend_pending(self, address: bytes, now_s: float) -> None:
         """Retry the messages to `address` at once, because a new path to it is known."""
+        self._outbox.release_group_copies(address, now_s)
         self._outbox.restart_attempts(address, now_s)
 
     def record_hop_count(self, address: bytes, hop_count: int) -> None:

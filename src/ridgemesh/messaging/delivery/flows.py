@@ -1,25 +1,36 @@
 """The outbox's queues, and the order and number of attempts. `outbox.py` makes all transitions.
 
-Messages with the same recipient and priority form a flow, which has one backoff. Four windows bound the
-messages in flight: emergency, routine, repair, and probe for flows that stopped answering. An unreachable
-recipient therefore costs one attempt per backoff interval, and delays no other recipient for long.
-A group can have hundreds of them, so its unproven copies also wait in the `RepairQueue` before each attempt.
+Messages with the same recipient and priority form a flow, which has one backoff. Each `WindowKind` bounds its
+own messages in flight. An unreachable recipient holds its slot until the timeout, so a full window still
+starts one overflow attempt at intervals, for a flow that was written to or heard after one that holds a slot.
+A group can have hundreds of unreachable members, so its unproven copies also wait in the `RepairQueue`.
 """
 
 import math
 from collections import deque
 from dataclasses import dataclass, field
-from enum import Enum, auto
+from enum import Enum, IntEnum, auto
 from itertools import takewhile
 from typing import Protocol
 
 from ridgemesh.core.radio_packet import Packet
-from ridgemesh.messaging.model import OutboxMessage, PendingReason, is_position_report
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    GROUP_NOTICE_KINDS,
+    Notice,
+    NoticeKind,
+    OutboxMessage,
+    PendingReason,
+    is_position_report,
+)
 from ridgemesh.messaging.network import NetworkProfile
 
 FLOW_WINDOW = 3
 PROBE_TIMEOUT_COUNT = 2  # A flow moves to the probe window after this many consecutive timeouts.
+OVERFLOW_INTERVAL_S = 10.0  # Of each window. The proof of an overflow attempt allows the next at once.
 
+_OVERFLOW_TIMEOUT_COUNT_MAX = 3
+_PRESENCE_AGE_S_MAX = 4 * 3600  # A member that was heard within this time goes ahead of the others.
 # After this many proofs without draining, a flow pauses whenever a slow proof indicates contention.
 _FLOW_BURST_COUNT = 6
 _PAUSE_PER_PROOF_TIME = 2.0
@@ -43,10 +54,32 @@ class Transfer(Protocol):
 
 
 class WindowKind(Enum):
+    SOS = auto()
     EMERGENCY = auto()
     ROUTINE = auto()
-    PROBE = auto()
+    GROUP = auto()  # The first attempts of a group's copies.
+    PROBE = auto()  # Flows that stopped answering.
     REPAIR = auto()
+
+
+class FlowPriority(IntEnum):
+    SOS = 0
+    EMERGENCY = 1
+    ROUTINE = 2
+
+
+def get_flow_priority(message: OutboxMessage) -> FlowPriority:
+    if not message.is_emergency:
+        return FlowPriority.ROUTINE
+    return FlowPriority.SOS if _has_notice_kind(message, NoticeKind.SOS) else FlowPriority.EMERGENCY
+
+
+def is_group_copy(message: OutboxMessage) -> bool:
+    return not message.is_emergency and _has_notice_kind(message, *GROUP_NOTICE_KINDS, NoticeKind.TEAM)
+
+
+def _has_notice_kind(message: OutboxMessage, *kinds: NoticeKind) -> bool:
+    return isinstance(message.content, Notice) and message.content.kind in kinds
 
 
 @dataclass(slots=True, eq=False)
@@ -56,6 +89,8 @@ class OutboxEntry:
     flow: "Flow"
     dispatch_order: float
     expiry_s: float
+    submitted_at_s: float
+    is_overflow: bool = False  # The latest attempt exceeded its window.
     is_repair: bool = False  # A group's copy that follows a broadcast, or attempts without an answer.
     is_backlog: bool = False  # A position report that a newer one has overtaken.
     has_awaited_route: bool = False
@@ -93,7 +128,7 @@ def _is_position_report(entry: OutboxEntry) -> bool:
 @dataclass(slots=True, eq=False)
 class Flow:
     recipient: bytes
-    is_emergency: bool
+    priority: FlowPriority
     waiting: deque[OutboxEntry] = field(default_factory=deque)
     in_flight_count: int = 0
     timeout_count: int = 0
@@ -103,14 +138,34 @@ class Flow:
     paused_until_s: float = -math.inf
     reason: PendingReason = PendingReason.QUEUED
     unreachable_since_s: float | None = None
+    heard_at_s: float = -math.inf
+    active_at_s: float = -math.inf  # The later of `heard_at_s` and the newest submission.
+
+    @property
+    def is_emergency(self) -> bool:
+        return self.priority is not FlowPriority.ROUTINE
+
+    @property
+    def is_exempt_from_window(self) -> bool:
+        """Only the retries of an SOS to named recipients wait for a slot."""
+        return self.priority is FlowPriority.SOS and (
+            self.recipient == COMMAND_RECIPIENT or not all(entry.timeout_count for entry in self.waiting)
+        )
+
+    @property
+    def can_overflow(self) -> bool:
+        is_expected = self.recipient == COMMAND_RECIPIENT or self.timeout_count <= _OVERFLOW_TIMEOUT_COUNT_MAX
+        return is_expected and bool(self.waiting) and not self.in_flight_count
 
     @property
     def window(self) -> WindowKind:
         if self.is_emergency:
-            return WindowKind.EMERGENCY
+            return WindowKind.SOS if self.priority is FlowPriority.SOS else WindowKind.EMERGENCY
         if self.timeout_count >= PROBE_TIMEOUT_COUNT:
             return WindowKind.PROBE
-        return WindowKind.REPAIR if self.waiting and self.waiting[0].is_repair else WindowKind.ROUTINE
+        if not self.waiting or not all(is_group_copy(entry.message) for entry in self.waiting):
+            return WindowKind.ROUTINE
+        return WindowKind.REPAIR if self.waiting[0].is_repair else WindowKind.GROUP
 
     @property
     def can_start_attempt(self) -> bool:
@@ -119,6 +174,7 @@ class Flow:
 
     def add_entry(self, entry: OutboxEntry) -> None:
         """Queue `entry`. The order is the newest position report, all other content, then the backlog."""
+        self.active_at_s = max(self.active_at_s, entry.submitted_at_s)
         if not _is_position_report(entry):
             self.insert_entry(entry)
             return
@@ -134,8 +190,17 @@ class Flow:
         backlog = takewhile(lambda other: other.is_backlog and not entry.is_backlog, reversed(self.waiting))
         self.waiting.insert(len(self.waiting) - sum(1 for _ in backlog), entry)
 
-    def get_dispatch_key(self) -> tuple[bool, bool, float]:
-        return not self.is_emergency, self.waiting[0].is_backlog, self.waiting[0].dispatch_order
+    def get_dispatch_key(self, now_s: float) -> tuple[float, ...]:
+        entry, is_group = self.waiting[0], self.window is WindowKind.GROUP
+        rank = (self.timeout_count, -self.active_at_s, -self.heard_at_s) if is_group else ()
+        return self.priority, is_group, entry.is_backlog, self.is_absent(now_s), *rank, entry.dispatch_order
+
+    def is_absent(self, now_s: float) -> bool:
+        return now_s - self.heard_at_s > _PRESENCE_AGE_S_MAX
+
+    def record_contact(self, heard_at_s: float) -> None:
+        self.heard_at_s = max(self.heard_at_s, heard_at_s)
+        self.active_at_s = max(self.active_at_s, heard_at_s)
 
     def record_proof(self, proof_time_s: float, now_s: float) -> None:
         self.proof_count += 1
@@ -156,9 +221,9 @@ def compute_window_size(
 ) -> int:
     """Return how many messages of `kind` may be in flight while `routine_count` routine ones are."""
     match kind:
-        case WindowKind.ROUTINE:
+        case WindowKind.ROUTINE | WindowKind.GROUP:
             return congestion_window
-        case WindowKind.EMERGENCY:
+        case WindowKind.EMERGENCY | WindowKind.SOS:
             return profile.emergency_window
         case WindowKind.REPAIR:  # Their delays pace repairs, and they are spread over all cells.
             return profile.window_max

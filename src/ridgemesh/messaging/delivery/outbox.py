@@ -11,6 +11,7 @@ A message that another coordinator sends is on standby: it has no attempts, and 
 import heapq
 import math
 from collections import Counter
+from contextlib import suppress
 from typing import Any
 
 from ridgemesh.core.errors import StorageError
@@ -18,33 +19,34 @@ from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.congestion import CongestionController
 from ridgemesh.messaging.delivery.flows import (
+    OVERFLOW_INTERVAL_S,
     PROBE_TIMEOUT_COUNT,
     Flow,
+    FlowPriority,
     OutboxEntry,
     Transfer,
     WindowKind,
     compute_window_size,
+    get_flow_priority,
+    is_group_copy,
 )
 from ridgemesh.messaging.delivery.repairs import RepairQueue
 from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
     EventKind,
     MessageEvent,
-    Notice,
     OutboxMessage,
     PendingReason,
     is_position_report,
 )
 from ridgemesh.messaging.network import POLL_INTERVAL_S
+from ridgemesh.messaging.store.contacts import find_contact_time_s
 
 STORAGE_RETRY_S = 5.0
 _DRAIN_JITTER_MAX_S = 180.0
 _DRAIN_JITTER_SHARE = 0.15  # Of the outage's duration.
 # A burst is usually submitted in roster order, which would aim a whole window at one gateway.
 _SHUFFLE_INTERVAL_S = 60.0
-
-
-def _is_routine_group_copy(message: OutboxMessage) -> bool:
-    return isinstance(message.content, Notice) and not message.is_emergency
 
 
 class Outbox:
@@ -55,7 +57,9 @@ class Outbox:
         self._congestion = CongestionController(context.profile, context.random, now_s)
         self._entries: dict[bytes, OutboxEntry] = {}
         self._in_flight: dict[bytes, OutboxEntry] = {}
-        self._flows: dict[tuple[bytes, bool], Flow] = {}
+        self._flows: dict[tuple[bytes, FlowPriority], Flow] = {}
+        self._heard_times_s: dict[bytes, float] = {COMMAND_RECIPIENT: math.inf}  # Of members.
+        self._overflow_times_s = dict.fromkeys(WindowKind, -math.inf)  # The earliest for the next attempt.
         self._window_usage: Counter[WindowKind] = Counter()
         self._expiry_heap: list[tuple[float, bytes]] = []
         self._delay_heap: list[tuple[float, bytes]] = []
@@ -74,9 +78,10 @@ class Outbox:
     ) -> None:
         """Schedule the saved `message`, which starts after `delay_s` and fails after `lifetime_s`."""
         # A delayed entry has a flow of its own outside `_flows`, so that it blocks no other message.
-        flow = Flow(message.recipient, message.is_emergency, reason=PendingReason.PROOF_DEFERRED)
-        dispatch_order = now_s + delay_s + self._context.random.uniform(0, _SHUFFLE_INTERVAL_S)
-        entry = OutboxEntry(message, transfer, flow, dispatch_order, now_s + lifetime_s)
+        flow = Flow(message.recipient, get_flow_priority(message), reason=PendingReason.PROOF_DEFERRED)
+        submitted_at_s = now_s - round(message.expires_at_s - message.created_at_s - lifetime_s, 1)
+        dispatch_order = submitted_at_s + delay_s + self._context.random.uniform(0, _SHUFFLE_INTERVAL_S)
+        entry = OutboxEntry(message, transfer, flow, dispatch_order, now_s + lifetime_s, submitted_at_s)
         self._entries[message.message_id] = entry
         flow.add_entry(entry)
         if is_standby:
@@ -85,6 +90,7 @@ class Outbox:
         heapq.heappush(self._expiry_heap, (entry.expiry_s, message.message_id))
         if delay_s:
             entry.is_repair = True
+            self._repairs.add_repair(message.recipient, message.message_id, math.inf)
             heapq.heappush(self._delay_heap, (now_s + delay_s, message.message_id))
             self._timer_s = now_s
         else:
@@ -150,6 +156,8 @@ class Outbox:
         entry.first_sent_at_s = None
         entry.unsent_packets.clear()
         if has_progressed:
+            self._refund_overflow(entry, now_s)
+            entry.flow.record_contact(now_s)
             entry.timeout_count = entry.flow.timeout_count = 0
         self._detach_entry(entry, now_s)
         entry.flow.waiting.appendleft(entry)
@@ -157,10 +165,13 @@ class Outbox:
 
     def end_backoff(self, address: bytes, now_s: float) -> None:
         """End the backoff for `address`, which has just been shown to be reachable."""
+        if self._context.find_member(address):
+            self._heard_times_s[address] = now_s
         for message_id in self._repairs.take_repairs(address):
             self._release_entry(self._entries[message_id], now_s)
-        for is_emergency in False, True:
-            if flow := self._flows.get((address, is_emergency)):
+        for priority in FlowPriority:
+            if flow := self._flows.get((address, priority)):
+                flow.record_contact(now_s)
                 flow.timeout_count = 0
                 if flow.reason is not PendingReason.REFUSED:
                     flow.resume_at_s = max(now_s, flow.paused_until_s)
@@ -168,14 +179,19 @@ class Outbox:
 
     def restart_attempts(self, address: bytes, now_s: float) -> None:
         """Repeat the attempts in flight to `address` at once, without counting a timeout."""
-        if (address, False) not in self._flows and (address, True) not in self._flows:
-            return
         for entry in reversed(list(self._in_flight.values())):
             if entry.message.recipient == address:
                 entry.first_sent_at_s = None
                 self._detach_entry(entry, now_s)
                 entry.flow.waiting.appendleft(entry)
         self.end_backoff(address, now_s)
+
+    def release_group_copies(self, address: bytes, now_s: float) -> None:
+        """Give first attempts to the copies for `address` that await a broadcast's proof or a repair."""
+        for message_id in self._repairs.take_repairs(address, includes_deferred=True):
+            entry = self._entries[message_id]
+            entry.is_repair, entry.timeout_count, entry.first_sent_at_s = False, 0, None
+            self._release_entry(entry, now_s)
 
     def resume_key_lookups(self, now_s: float) -> None:
         """Check at once for awaited keys, because the cell is quiet just after the answer."""
@@ -252,34 +268,57 @@ class Outbox:
     def _isolate_entry(self, entry: OutboxEntry, reason: PendingReason) -> None:
         """Give the detached `entry` a flow outside `_flows`."""
         self._remove_idle_flow(entry.flow)
-        entry.flow = Flow(entry.flow.recipient, entry.flow.is_emergency, reason=reason)
+        entry.flow = Flow(entry.flow.recipient, entry.flow.priority, reason=reason)
         entry.flow.add_entry(entry)
 
     def _release_entry(self, entry: OutboxEntry, now_s: float) -> None:
-        flow_key = entry.message.recipient, entry.message.is_emergency
-        entry.flow = self._flows.setdefault(flow_key, Flow(*flow_key))
+        flow_key = entry.flow.recipient, entry.flow.priority
+        if flow_key not in self._flows:
+            self._flows[flow_key] = Flow(*flow_key)
+            self._flows[flow_key].record_contact(self._find_heard_time_s(entry, now_s))
+        entry.flow = self._flows[flow_key]
         entry.flow.add_entry(entry)
+        if entry.flow.priority is FlowPriority.SOS:
+            entry.flow.resume_at_s = now_s
         self._request_dispatch(now_s)
+
+    def _find_heard_time_s(self, entry: OutboxEntry, now_s: float) -> float:
+        """Return when the recipient was last known to be reachable. An outsider is assumed to be."""
+        context, recipient = self._context, entry.message.recipient
+        if recipient in self._heard_times_s:
+            return self._heard_times_s[recipient]
+        if context.find_member(recipient) is None:
+            return entry.submitted_at_s
+        with suppress(StorageError):
+            if (steady_s := find_contact_time_s(context.store, recipient)) is not None:
+                return now_s - context.clock.measure_age_s(steady_s, 0)
+        return -math.inf
 
     def _adapt_to_proof(self, entry: OutboxEntry, now_s: float) -> None:
         """Update the congestion window and the pacing of the flow and of repairs."""
+        self._refund_overflow(entry, now_s)
         if entry.first_sent_at_s is None:
             if entry.is_repair:
                 self._repairs.postpone_repairs(now_s)
             return
         if entry.measures_queueing:
             proof_time_s = now_s - entry.first_sent_at_s
-            is_window_limited = not self._has_capacity(WindowKind.ROUTINE)
+            is_window_limited = not all(map(self._has_capacity, (WindowKind.ROUTINE, WindowKind.GROUP)))
             timeout_min_s = self._context.network.get_retry_timeout_s(entry.transfer.destination)
             self._congestion.record_proof(proof_time_s, is_window_limited, now_s, timeout_min_s)
             entry.flow.record_proof(proof_time_s, now_s)
         if entry.is_repair:
             self._repairs.record_success()
 
+    def _refund_overflow(self, entry: OutboxEntry, now_s: float) -> None:
+        if entry.is_overflow and entry.window:
+            self._overflow_times_s[entry.window] = now_s
+
     def _release_due_repairs(self, now_s: float) -> None:
         while self._delay_heap and self._delay_heap[0][0] <= now_s:
             _, message_id = heapq.heappop(self._delay_heap)
-            if entry := self._entries.get(message_id):
+            entry = self._entries.get(message_id)
+            if entry and entry.flow.reason is PendingReason.PROOF_DEFERRED:
                 entry.flow.reason = PendingReason.QUEUED
                 self._repairs.add_repair(entry.flow.recipient, message_id, now_s)
         for message_id in self._repairs.take_allowed_repairs(now_s):
@@ -287,13 +326,36 @@ class Outbox:
 
     def _dispatch_flows(self, now_s: float) -> None:
         flows = [flow for flow in self._flows.values() if flow.waiting and flow.resume_at_s <= now_s]
-        flows.sort(key=Flow.get_dispatch_key)
+        flows.sort(key=lambda flow: flow.get_dispatch_key(now_s))
         for flow in flows:
             flow.reason = PendingReason.QUEUED
-        while flows:  # Round robin: one attempt per flow in each pass.
-            flows = [flow for flow in flows if self._start_attempt(flow, now_s)]
+        ready_flows = flows
+        while ready_flows:  # Round robin: one attempt per flow in each pass.
+            ready_flows = [f for f in ready_flows if self._has_slot(f) and self._start_attempt(f, now_s)]
+        overflow_at_s = self._start_overflow_attempts(flows, now_s)
         resume_times_s = (flow.resume_at_s for flow in self._flows.values() if flow.resume_at_s > now_s)
-        self._dispatch_at_s = min(resume_times_s, default=math.inf)
+        self._dispatch_at_s = min((overflow_at_s, *resume_times_s))
+
+    def _start_overflow_attempts(self, flows: list[Flow], now_s: float) -> float:
+        """Serve the most recently active of the `flows` that got no slot. Return when the next is due."""
+        oldest_times_s = dict.fromkeys(WindowKind, math.inf)
+        for entry in self._in_flight.values():
+            assert entry.window is not None
+            oldest_times_s[entry.window] = min(oldest_times_s[entry.window], entry.flow.active_at_s)
+        due_s = math.inf
+        candidates = (flow for flow in flows if flow.can_overflow and flow.resume_at_s <= now_s)
+        for flow in sorted(candidates, key=lambda flow: -flow.active_at_s):
+            entry, window = flow.waiting[0], flow.window
+            if flow.active_at_s <= oldest_times_s[window]:
+                continue
+            if now_s < self._overflow_times_s[window]:
+                due_s = min(due_s, self._overflow_times_s[window])
+            elif self._start_attempt(flow, now_s):
+                entry.is_overflow, self._overflow_times_s[window] = True, now_s + OVERFLOW_INTERVAL_S
+        return due_s
+
+    def _has_slot(self, flow: Flow) -> bool:
+        return flow.can_start_attempt and (flow.is_exempt_from_window or self._has_capacity(flow.window))
 
     def _has_capacity(self, window: WindowKind) -> bool:
         routine_count = self._window_usage[WindowKind.ROUTINE]
@@ -302,9 +364,7 @@ class Outbox:
 
     def _start_attempt(self, flow: Flow, now_s: float) -> bool:
         """Move the first waiting entry of `flow` into flight if possible. Return whether it moved."""
-        if not (
-            flow.can_start_attempt and self._has_capacity(flow.window) and self._check_route(flow, now_s)
-        ):
+        if not self._check_route(flow, now_s):
             return False
         entry = flow.waiting[0]
         try:
@@ -316,7 +376,7 @@ class Outbox:
             flow.defer_attempts(PendingReason.STORAGE_FAILED, now_s + STORAGE_RETRY_S)
             return False
         flow.in_flight_count += 1
-        entry.window, entry.flow_timeout_count = flow.window, flow.timeout_count
+        entry.window, entry.flow_timeout_count, entry.is_overflow = flow.window, flow.timeout_count, False
         self._window_usage[flow.window] += 1
         flow.waiting.popleft()
         self._in_flight[entry.message.message_id] = entry
@@ -381,13 +441,12 @@ class Outbox:
     def _handle_timeout(self, entry: OutboxEntry, now_s: float) -> None:
         flow = entry.flow
         self._timeout_count += 1
-        if entry.window is WindowKind.ROUTINE and not entry.timeout_count:
+        is_present = entry.window is WindowKind.GROUP and not flow.is_absent(now_s)
+        if (entry.window is WindowKind.ROUTINE or is_present) and not entry.timeout_count:
             self._congestion.record_timeout()
         self._detach_entry(entry, now_s)
         entry.timeout_count += 1
-        entry.is_repair |= entry.timeout_count >= PROBE_TIMEOUT_COUNT and _is_routine_group_copy(
-            entry.message
-        )
+        entry.is_repair |= entry.timeout_count >= PROBE_TIMEOUT_COUNT and is_group_copy(entry.message)
         if entry.is_repair:
             self._defer_repair(entry, now_s)
             return
@@ -454,6 +513,6 @@ class Outbox:
         self._remove_idle_flow(entry.flow)
 
     def _remove_idle_flow(self, flow: Flow) -> None:
-        flow_key = flow.recipient, flow.is_emergency
+        flow_key = flow.recipient, flow.priority
         if not flow.waiting and not flow.in_flight_count and self._flows.get(flow_key) is flow:
             del self._flows[flow_key]

@@ -26,8 +26,10 @@ class RepairQueue:
         return max(self._allowed_s, self._heap[0][0]) if self._heap else math.inf
 
     def add_repair(self, recipient: bytes, message_id: bytes, due_s: float) -> None:
+        """An infinite `due_s` defers a message that awaits the proof of its broadcast."""
         self._due_times_s.setdefault(recipient, {})[message_id] = due_s
-        heapq.heappush(self._heap, (due_s, recipient, message_id))
+        if due_s < math.inf:
+            heapq.heappush(self._heap, (due_s, recipient, message_id))
 
     def remove_repair(self, recipient: bytes, message_id: bytes) -> None:
         due_times_s = self._due_times_s.pop(recipient, {})
@@ -35,9 +37,13 @@ class RepairQueue:
         if due_times_s:
             self._due_times_s[recipient] = due_times_s
 
-    def take_repairs(self, recipient: bytes) -> list[bytes]:
-        """Remove and return all message ids for `recipient`, without using the allowance."""
-        return list(self._due_times_s.pop(recipient, ()))
+    def take_repairs(self, recipient: bytes, includes_deferred: bool = False) -> list[bytes]:
+        """Remove and return the message ids for `recipient`, without using the allowance."""
+        due_times_s = self._due_times_s.get(recipient, {})
+        message_ids = [key for key, due_s in due_times_s.items() if includes_deferred or due_s < math.inf]
+        for message_id in message_ids:
+            self.remove_repair(recipient, message_id)
+        return message_ids
 
     def take_allowed_repairs(self, now_s: float) -> list[bytes]:
         self._allowed_s = max(self._allowed_s, now_s - (REPAIR_BURST_COUNT - 1) * REPAIR_INTERVAL_S)

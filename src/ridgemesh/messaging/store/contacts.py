@@ -38,6 +38,13 @@ def list_last_confirmations(store: MessageStore) -> list[LastConfirmation]:
     return list(map(LastConfirmation._make, store.execute_statement(query)))
 
 
+def find_contact_time_s(store: MessageStore, address: bytes) -> float | None:
+    """Return the steady time of the newest reception from `address`, or other sign of it."""
+    query = "SELECT received_steady_s, confirmed_at_s - confirmed_offset_s FROM contacts WHERE address = ?"
+    rows = store.execute_statement(query, address)
+    return max((time_s for row in rows for time_s in row if isinstance(time_s, float)), default=None)
+
+
 def has_later_reception(store: MessageStore, sender: bytes, steady_s: float) -> bool:
     query = "SELECT 1 FROM contacts WHERE address = ? AND received_steady_s > ?"
     return bool(store.execute_statement(query, sender, steady_s))

@@ -1,0 +1,139 @@
+"""No number of absent recipients delays an SOS or blocks a reachable member."""
+
+from random import Random
+
+import pytest
+from support.messaging import MemberNetwork
+from support.simulation import call_node, create_simulation
+
+from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S
+from ridgemesh.crypto.roster import Role
+from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind
+from ridgemesh.messaging.network import BACKBONE_PROFILE
+
+LONG_TEXT = Random(0).randbytes(150).hex()  # It is too long for a broadcast.
+ROUND_TRIP_S = 4
+BACKLOG_KINDS = ("text", "emergency", "group", "team", "closure", "sos")
+
+
+def create_network(seed, absent_count):
+    """Return a coordinator, two handhelds and the absent handhelds, all with the radio's timeout."""
+    network = MemberNetwork(3 + absent_count, seed, overrides={0: {"role": Role.COORDINATOR}})
+    network.endpoints[0].profile = BACKBONE_PROFILE
+    network.endpoints[0].restart_messenger()
+    for endpoint in network.endpoints:
+        endpoint.get_retry_timeout_s = lambda destination: RETRY_TIMEOUT_S
+    for endpoint in network.endpoints[3:]:
+        endpoint.is_online = False
+        del network.timer_owners[endpoint.short_address]
+    return network
+
+
+def submit_backlog(sender, kind):
+    network, messenger = sender.network, sender.messenger
+    addresses = [endpoint.identity.address for endpoint in network.endpoints[3:]]
+    if kind in ("text", "emergency"):
+        for address in addresses:
+            messenger.send_message(address, "Answer", network.now_s, is_emergency=kind == "emergency")
+    elif kind == "group":
+        GroupService(messenger).send_group_message(None, "Meet at the hut", network.now_s)
+    elif kind == "sos":
+        SosService(messenger).send_alert(None, network.now_s, recipients=addresses[:12])
+    else:
+        notice_kind = NoticeKind.TEAM if kind == "team" else NoticeKind.SOS_CLOSE
+        notice = Notice(notice_kind, network.random.randbytes(6))
+        messenger.send_notice(addresses, notice, network.now_s, 3600, False)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_absent_recipients_delay_no_sos_and_block_no_reachable_member(seed):
+    random = Random(seed)
+    network = create_network(seed, absent_count=random.choice([70, 130]))
+    sender, member = network.endpoints[seed % 2], network.endpoints[2]
+    alert_recipient = COMMAND_RECIPIENT if seed % 2 else member.identity.address
+    for kind in BACKLOG_KINDS[seed // 2], *random.sample(BACKLOG_KINDS, 3):
+        submit_backlog(sender, kind)
+        network.advance_time(random.choice([1, 70, 500]))
+        if random.random() < 0.4:
+            sender.restart_messenger()
+            network.advance_time(1)
+        texts = [
+            sender.send_message(member, "Go to segment 4", is_emergency=is_emergency)
+            for is_emergency in random.sample([False, True], random.choice([1, 2]))
+        ]
+        if random.random() < 0.4:
+            sender.restart_messenger()
+        network.advance_time(20)
+        assert {sender.get_message_status(text) for text in texts} == {"delivered"}, kind
+        alert = SosService(sender.messenger).send_alert(None, network.now_s, recipients=[alert_recipient])
+        network.advance_time(ROUND_TRIP_S)
+        assert sender.get_message_status(alert.message) == "delivered", kind
+
+
+def test_sos_does_not_wait_for_unanswered_emergency_texts_to_its_own_recipient():
+    network = create_network(1, absent_count=0)
+    sender = network.endpoints[1]
+    network.drop_packets(lambda packet: network.now_s < 10)
+    for index in range(5):
+        sender.messenger.send_message(COMMAND_RECIPIENT, str(index), network.now_s, is_emergency=True)
+    network.advance_time(10)
+    alert = SosService(sender.messenger).send_alert(None, network.now_s)
+    network.advance_time(ROUND_TRIP_S)
+    assert sender.get_message_status(alert.message) == "delivered"
+
+
+def test_group_message_goes_first_to_the_member_that_was_heard_before_a_restart():
+    network = create_network(1, absent_count=130)
+    _, sender, member = network.endpoints[:3]
+    member.send_message(sender, "Radio check")
+    network.advance_time(600)
+    submit_backlog(sender, "group")
+    sender.restart_messenger()
+    network.advance_time(ROUND_TRIP_S)
+    assert [notice.text for notice in member.list_event_contents("shown")] == ["Meet at the hut"]
+    network.advance_time(1800)
+    assert len(network.list_packets(sender)) <= 4 * (2 + 1800 / RETRY_TIMEOUT_S)
+
+
+def create_district(seed):
+    simulation = create_simulation(
+        seed, handheld_count=80, coordinator_count=2, startup_s=0, backbone={"announces_per_s": 0.1}
+    )
+    for handheld in simulation.handhelds[1:]:
+        simulation.crash_node(handheld)
+    simulation.advance_time(120)
+    return simulation
+
+
+def send_callout(coordinator, text):
+    service = GroupService(coordinator.node.messenger)
+    call_node(coordinator, service.send_group_message, None, text, is_callout=True)
+
+
+@pytest.mark.parametrize(("seed", "trigger"), [(0, "long text"), (1, "restart"), (2, "takeover")])
+def test_order_is_delivered_behind_a_callout_to_absent_members(seed, trigger):
+    simulation = create_district(seed)
+    (sender, peer), member = simulation.coordinators, simulation.handhelds[0]
+    send_callout(sender, LONG_TEXT if trigger == "long text" else "Missing hiker")
+    simulation.advance_time(20)
+    if trigger != "long text":
+        simulation.crash_node(sender)
+    if trigger == "restart":
+        simulation.restart_node(sender)
+    sender = peer if trigger == "takeover" else sender
+    simulation.advance_time(70)
+    order = call_node(sender, sender.node.messenger.send_message, member.address, "Go to segment 4")
+    simulation.wait_until(lambda: sender.get_status(order.message_id) == "delivered", timeout_s=30)
+
+
+@pytest.mark.parametrize("off_s", [30, 900], ids=["proof deferred", "repair queued"])
+def test_callout_is_resent_when_its_recipient_attaches(off_s):
+    simulation = create_district(1)
+    members = simulation.handhelds[1:4]
+    send_callout(simulation.coordinators[0], "Missing hiker")
+    simulation.advance_time(off_s)
+    for member in members:
+        simulation.restart_node(member)
+    simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=100)
