@@ -164,7 +164,8 @@ class BackboneEndpointNode(EndpointNode):
                 InboundProof(packet.destination, packet.body[-SIGNATURE_BYTES:]), now_s
             )
         elif packet.packet_type == PacketType.DATA and packet.destination == self._address:
-            self._receive_data(packet.body, now_s)
+            if not self._session.receive_echo(packet.body, now_s):
+                self._receive_data(packet.body, now_s)
         elif packet.destination == self._address:
             self.messenger.receive_payload(InboundLinkRequest(packet.body), now_s)
 
