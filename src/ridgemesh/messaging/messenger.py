@@ -52,9 +52,11 @@ class Messenger:
         self._outbox = Outbox(context, now_s)
         self._replies = ReplyQueue(context)
         self._members = MemberSender(context, self._outbox)
-        self._receiver = MemberReceiver(context, self._outbox, self._members.command_keys)
+        self._receiver = MemberReceiver(
+            context, self._outbox, self._members.command_keys, self._handle_received_notice
+        )
         self._outsiders = LxmfEndpoint(context, self._outbox, self._replies)
-        self.broadcasts = Broadcaster(context, self._outbox)
+        self.broadcasts = Broadcaster(context, self._outbox, self._handle_received_notice)
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
         self._clock = context.clock
         self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S if context.host else math.inf
@@ -255,8 +257,6 @@ class Messenger:
             self._rejected_count += 1
         elif isinstance(record, FragmentStatusRecord):
             self._members.receive_fragment_status(sender, record, now_s)
-        elif isinstance(record, MessageRecord) and isinstance(record.content, Notice):
-            self._handle_received_notice(record.content, now_s)
 
     def _handle_delivery_timers(self, now_s: float) -> None:
         for proof in self.broadcasts.handle_timer(now_s):
@@ -269,7 +269,7 @@ class Messenger:
         """Called after the commit of `send_notice`. A subclass may override it."""
 
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
-        """Called for each notice in one envelope, even a duplicate. A subclass may override it."""
+        """Called for each received notice, even a duplicate. A subclass may override it."""
 
     def _is_own_marker(self, recipient: bytes, content: Content) -> bool:
         """A coordinator's marker for `command`, or its removal, is delivered once it is in its own log."""

@@ -7,7 +7,7 @@ shows the message once, and one proof answers either.
 import math
 import struct
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -102,8 +102,14 @@ class _Repetition:
 
 
 class Broadcaster:
-    def __init__(self, context: MessagingContext, outbox: Outbox) -> None:
+    def __init__(
+        self,
+        context: MessagingContext,
+        outbox: Outbox,
+        handle_notice: Callable[[Notice, float], None] = lambda notice, now_s: None,
+    ) -> None:
         self.timer_s = math.inf
+        self._handle_notice = handle_notice
         self._context = context
         self._outbox = outbox
         self._signer = ProofSigner(context)
@@ -186,6 +192,7 @@ class Broadcaster:
             self._held_proofs.append(_HeldProof(now_s + _compute_delay_s(message_id, window_s), packet))
             self._update_timer()
         self._accepted_payload = payload
+        self._handle_notice(notice, now_s)
 
     def _verify_payload(self, payload: bytes) -> tuple[Member, int, bytes]:
         """Return the sender, the proof window in seconds and the record, or raise `MalformedPacketError`."""

@@ -9,9 +9,9 @@ from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Content, EventKind, InboxMessage, MessageEvent
 from ridgemesh.messaging.store.inbox_order import (
     WrittenOrder,
-    compute_order_columns,
     derive_order,
     is_duplicate,
+    save_inbox_message,
 )
 from ridgemesh.messaging.store.quota import charge_quota
 
@@ -72,11 +72,10 @@ def _save_message(
 ) -> InboxMessage | None:
     """Return None for a duplicate."""
     store = context.store
-    if is_duplicate(store, message, order):
-        return None
     message = replace(message, clock_offset_s=context.clock.get_offset_s())
     with store.open_transaction():
-        if message.author is None and context.find_member(message.sender) is None:
+        is_from_outsider = message.author is None and context.find_member(message.sender) is None
+        if is_from_outsider and not is_duplicate(store, message, order):
             free_bytes = context.host.get_free_bytes() if context.host else math.inf
             charge_quota(store, message.sender, message.content, context.clock.get_steady_s(), free_bytes)
-        return store.add_inbox_message(message, **compute_order_columns(store, message, order))
+        return save_inbox_message(store, message, order)

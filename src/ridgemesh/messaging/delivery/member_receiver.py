@@ -1,6 +1,6 @@
 """The receiving end of members' envelopes: decryption, reassembly, and the proof or status in reply."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
 
@@ -29,7 +29,7 @@ from ridgemesh.messaging.delivery.records import (
     parse_record,
     split_envelope_header,
 )
-from ridgemesh.messaging.model import COMMAND_RECIPIENT
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice
 
 
 class ReceiveResult(NamedTuple):
@@ -54,7 +54,16 @@ class _Reception(NamedTuple):
 
 
 class MemberReceiver:
-    def __init__(self, context: MessagingContext, outbox: Outbox, command_keys: CommandKeys) -> None:
+    """`handle_notice` is called after the commit of each received notice, even a duplicate."""
+
+    def __init__(
+        self,
+        context: MessagingContext,
+        outbox: Outbox,
+        command_keys: CommandKeys,
+        handle_notice: Callable[[Notice, float], None],
+    ) -> None:
+        self._handle_notice = handle_notice
         self._context = context
         self._outbox = outbox
         self._command_keys = command_keys
@@ -188,6 +197,8 @@ class MemberReceiver:
         ):
             for address in list_recipient_addresses(sender):
                 self._outbox.end_backoff(address, now_s)
+        if isinstance(record.content, Notice):
+            self._handle_notice(record.content, now_s)
         return message_id, is_new
 
     def _create_record_packet(self, recipient: Member, record: Record, is_emergency: bool) -> Packet:

@@ -26,6 +26,7 @@ _RESTART_GAP_KEYS = 3 * PROMPT_AGE_S_MAX * SEQUENCE_COUNT
 _EPOCH_KEYS = ORDER_KEY_COUNT
 _STORED_KEY_MAX = 2**63 - 1
 _UNASSIGNED_KEY_ERROR = 2 * SEQUENCE_COUNT  # The key of a row from schema 2 is within 2 s of its creation.
+_ANSWER_KINDS = (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE)
 _STREAMS = {"order_key": "NOT is_report", "fix_order_key": "fix_order_key IS NOT NULL"}
 
 
@@ -48,20 +49,86 @@ def derive_order(message: InboxMessage) -> WrittenOrder:
     return WrittenOrder(key, fix_key, is_prompt, is_key_unique=False)
 
 
+def save_inbox_message(
+    store: MessageStore, message: InboxMessage, order: WrittenOrder, **columns: Any
+) -> InboxMessage | None:
+    """Return the new row with `columns`, or the saved one that `message` completes, or None for a duplicate.
+
+    Call it in a transaction.
+    """
+    if not is_duplicate(store, message, order):
+        return store.add_inbox_message(message, **compute_order_columns(store, message, order), **columns)
+    copy = _find_notice_copy(store, message, order) if isinstance(message.content, Notice) else None
+    return copy and _complete_notice(store, copy, message)
+
+
 def is_duplicate(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> bool:
     """Return whether `message` is already saved. It first replaces a damaged copy with the same id."""
     return store.merge_duplicate(message) or _has_other_copy(store, message, order)
+
+
+def _find_notice_copy(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> InboxMessage | None:
+    """Return the row that shows the same notice as `message`, preferring the one with its id."""
+    notice = get_notice(message)
+    # Each coordinator's own answer to an SOS counts. A resend has the key of its original.
+    copies = store.select_inbox(
+        "WHERE notice_kind = ? AND notice_id = ? AND +sender = ? AND (? OR author IS ? OR order_key % ? = ?)"
+        " ORDER BY message_id = ? DESC, length(text) DESC",
+        *(notice.kind, notice.notice_id, message.sender),
+        *(notice.kind not in _ANSWER_KINDS, message.author, _EPOCH_KEYS, order.key, message.message_id),
+    )
+    for copy in copies:
+        shorter_text, longer_text = sorted((get_notice(copy).text, notice.text), key=len)
+        # A repetition of an SOS may have only the start of its text.
+        end = len(shorter_text) if notice.kind is NoticeKind.SOS else None
+        if copy.message_id == message.message_id or longer_text[:end] == shorter_text:
+            return copy
+    return None
+
+
+def _complete_notice(store: MessageStore, copy: InboxMessage, message: InboxMessage) -> InboxMessage | None:
+    """Give the saved `copy` the longer text of `message`, or share it if `message` is for `command`."""
+    is_longer = len(get_notice(message).text) > len(get_notice(copy).text)
+    if not is_longer and message.is_to_command <= copy.is_to_command:
+        return None
+    row = store.update_inbox_message(
+        copy.row_id,
+        message.content if is_longer else None,
+        # A shared row has the id of its entry in the incident log.
+        message_id=copy.message_id if copy.is_to_command > message.is_to_command else message.message_id,
+        is_to_command=copy.is_to_command or message.is_to_command,
+        is_emergency=copy.is_emergency or message.is_emergency,
+    )
+    if row.is_shared != copy.is_shared:
+        _move_to_shared_conversation(store, row)
+    return row
+
+
+def _move_to_shared_conversation(store: MessageStore, message: InboxMessage) -> None:
+    store.execute_statement(
+        "INSERT INTO conversations (address, is_shared, active_at_s) VALUES (?, 1, ?)"
+        " ON CONFLICT DO UPDATE SET active_at_s = max(active_at_s, excluded.active_at_s)",
+        message.sender,
+        message.received_at_s - message.clock_offset_s,
+    )
+    selection = "= ?1 AND NOT is_report AND is_shared = conversations.is_shared"
+    store.execute_statement(
+        f"UPDATE conversations SET unread_count = (SELECT count(*) FROM inbox WHERE sender {selection}"
+        " AND +row_id > read_row_id) WHERE address = ?1",
+        message.sender,
+    )
+    store.execute_statement(
+        f"DELETE FROM conversations WHERE address = ?1 AND NOT EXISTS (SELECT 1 FROM inbox WHERE sender"
+        f" {selection} UNION ALL SELECT 1 FROM outbox WHERE recipient {selection})",
+        message.sender,
+    )
 
 
 def _has_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> bool:
     """Return whether `message` is saved under another id, as happens when its sender resends it."""
     content = message.content
     if isinstance(content, Notice):
-        clause = "WHERE notice_kind = ? AND notice_id = ? AND +sender = ?"
-        copies = store.select_inbox(clause, content.kind, content.notice_id, message.sender)
-        # A repetition of an SOS may have only the start of its text.
-        end = len(content.text) if content.kind is NoticeKind.SOS else None
-        return any(get_notice(copy).text[:end] == content.text for copy in copies)
+        return _find_notice_copy(store, message, order) is not None
     if isinstance(content, Location) or not order.is_key_unique:
         return False
     key = _add_epoch(store, message.sender, "order_key", order.key, False)

@@ -1,0 +1,62 @@
+"""Which copies of a notice are one message, and what each of them adds to it."""
+
+from itertools import permutations
+from random import Random
+
+import pytest
+from support.messaging import MemberNetwork
+from support.simulation import call_node, create_simulation
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, get_notice
+from ridgemesh.messaging.notices import resend_notice
+from ridgemesh.messaging.store.conversations import list_conversations
+
+LONG_TEXT = Random(0).randbytes(100).hex()
+
+
+@pytest.fixture
+def network():
+    return MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
+
+
+@pytest.mark.parametrize("kinds", list(permutations(["private", "truncated", "shared"], 2)), ids=" ".join)
+def test_copies_of_an_sos_make_one_complete_row_in_any_order(network, sender, recipient, kinds):
+    shared_ids = {}
+    for kind in kinds:
+        notice = Notice(NoticeKind.SOS, b"alert1", LONG_TEXT[:20] if kind == "truncated" else LONG_TEXT)
+        address = recipient.identity.address if kind == "private" else COMMAND_RECIPIENT
+        (copy,) = sender.messenger.send_notice([address], notice, network.now_s, 3600, True)
+        network.advance_time(10)
+        assert sender.get_message_status(copy) == "delivered"
+        shared_ids[kind] = copy.message_id
+    (message,) = recipient.store.list_inbox()
+    assert (get_notice(message).text, message.is_to_command) == (LONG_TEXT, True)
+    assert message.message_id == shared_ids.get("shared", shared_ids.get("truncated"))
+    assert list_conversations(recipient.store) == [(sender.identity.address, True, 1, message)]
+    assert recipient.events[-1].message == message
+
+
+def test_each_coordinator_s_acknowledgement_is_saved_once(network, sender):
+    notice_id = get_notice(SosService(sender.messenger).send_alert(None, network.now_s).message).notice_id
+    network.advance_time(10)
+    for coordinator in network.endpoints[1:]:
+        alert = SosService(coordinator.messenger).acknowledge_alert(notice_id, network.now_s)
+        recipients = [sender.identity.address]
+        resend_notice(coordinator.messenger, alert.acknowledgements[0], recipients, network.now_s)
+        network.advance_time(10)
+    authors = [message.author for message in sender.store.list_inbox(after_row_id=0)]
+    assert authors == [coordinator.identity.address for coordinator in network.endpoints[1:]]
+
+
+def test_fragmented_sos_reaches_the_next_shift_through_a_gateway():
+    simulation = create_simulation(coordinator_count=2, startup_s=190, backbone={"announces_per_s": 0.1})
+    (day, night), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(night)
+    alert = call_node(handheld, SosService(handheld.node.messenger).send_alert, None, text=LONG_TEXT)
+    simulation.wait_until(lambda: handheld.get_status(alert.message.message_id) == "delivered")
+    simulation.crash_node(day)
+    simulation.crash_node(handheld)
+    simulation.restart_node(night)
+    simulation.wait_until(night.list_inbox_contents, timeout_s=60)
