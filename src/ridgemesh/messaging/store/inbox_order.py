@@ -159,6 +159,52 @@ def compute_order_columns(store: MessageStore, message: InboxMessage, order: Wri
     return columns | {"assigned_order_key": key, "successor_row_id": successor and successor.list_row_id}
 
 
+def raise_order_keys(store: MessageStore, message_id: bytes, key: int, fix_key: int) -> bool:
+    """Give an outbox message, or a late inbox message, the later keys that its sender has chosen.
+
+    Return whether a row changed. Call it in a transaction.
+    """
+    if sent := store.get_outbox_message(message_id):
+        changed_count = 0
+        for stream, new_key in zip(_STREAMS, (key, fix_key), strict=True):
+            store.execute_statement(  # An original and its resends keep equal keys.
+                f"UPDATE outbox SET {stream} = ?1 WHERE {stream} = ?2 AND ?2 < ?1 AND +recipient = ?3",
+                *(new_key, getattr(sent, stream), sent.recipient),
+            )
+            changed_count += store.count_changed_rows()
+        return changed_count > 0
+    messages = store.select_inbox("WHERE message_id = ?", message_id)
+    return any(_raise_inbox_keys(store, message, key, fix_key) for message in messages)
+
+
+def _raise_inbox_keys(store: MessageStore, message: InboxMessage, key: int, fix_key: int) -> bool:
+    query = "SELECT order_key % ?1, fix_order_key % ?1, is_prompt FROM inbox WHERE row_id = ?2"
+    order = saved_order = WrittenOrder(*store.execute_statement(query, _EPOCH_KEYS, message.row_id)[0])
+    is_report = is_position_report(message)
+    if message.is_late:
+        order = order._replace(key=max(order.key, fix_key if is_report else key))
+    if order.fix_key is not None and (message.is_late or not is_report):
+        order = order._replace(fix_key=max(order.fix_key, fix_key))
+    if order == saved_order:
+        return False
+    columns = compute_order_columns(store, message, order)
+    list_row_id = min(columns["successor_row_id"] or message.row_id, message.row_id)
+    columns["successor_row_id"] = list_row_id if list_row_id < message.row_id else None
+    store.update_inbox_message(message.row_id, **columns)
+    stream = "fix_order_key" if is_report else "order_key"
+    store.execute_statement(
+        f"UPDATE inbox SET successor_row_id = ?1 WHERE sender = ?2 AND {_STREAMS[stream]}"
+        f" AND {stream} < ?3 AND is_report = ?4 AND list_row_id > ?1",
+        *(list_row_id, message.sender, columns["assigned_order_key"], is_report),
+    )
+    store.execute_statement(
+        "UPDATE contacts SET position_row_id = (SELECT row_id FROM inbox WHERE sender = ?1"
+        " AND fix_order_key IS NOT NULL ORDER BY fix_order_key DESC, row_id DESC LIMIT 1) WHERE address = ?1",
+        message.sender,
+    )
+    return True
+
+
 class _Neighbor(NamedTuple):
     key: int
     list_row_id: int
