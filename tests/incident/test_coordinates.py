@@ -4,6 +4,7 @@ from random import Random
 
 import mgrs
 import pytest
+import utm
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.incident.coordinates import parse_coordinates
@@ -70,3 +71,13 @@ def test_grid_references_of_the_mgrs_library_give_the_original_point():
         lat, lon = random.uniform(-79.9, 72), random.uniform(-179.9, 179.9)
         location = parse_coordinates(reference.toMGRS(lat, lon))
         assert (location.lat, location.lon) == pytest.approx((lat, lon), abs=5e-5)
+
+
+def test_utm_point_stays_in_its_square_meter():
+    """A latitude is stored in steps of 1.1 m, so about one square in ten has no stored point."""
+    random, equal_count = Random(1), 0
+    for _ in range(500):
+        point = random.randrange(300_000, 700_000), random.randrange(5_000_000, 5_300_000)
+        location = parse_coordinates(f"32T {point[0]}E {point[1]}N")
+        equal_count += tuple(map(int, utm.from_latlon(location.lat, location.lon)[:2])) == point
+    assert equal_count > 425

@@ -37,7 +37,7 @@ def parse_coordinates(text: str) -> Location:
         if match := _MGRS.fullmatch(normalized):
             return _parse_mgrs(*match.groups())
         if match := _UTM.fullmatch(normalized):
-            return _convert_utm(int(match[1]), match[2], int(match[3]), [int(match[4])])
+            return _convert_utm(int(match[1]), match[2], int(match[3]) + 0.5, [int(match[4]) + 0.5])
         if "." not in normalized:
             normalized = re.sub(r"(?<=\d),(?=\d)", ".", normalized)  # Decimal commas.
         if _SINGLE_ANGLE.fullmatch(normalized):
