@@ -86,11 +86,15 @@ class GroupService:
         return group_message
 
     def list_failed_recipients(self, group_message: GroupMessage) -> list[bytes]:
-        """Return the members whose entry failed without a proof."""
+        """Return the members whose entry failed without a proof, and to which this node can write."""
+        context = self._messenger.context
         return [
             delivery.recipient
             for delivery in list_deliveries(self._store, get_notice(group_message.message))
-            if delivery.status == MessageStatus.FAILED and delivery.proven_at_s is None
+            if delivery.status == MessageStatus.FAILED
+            and delivery.proven_at_s is None
+            and delivery.recipient != context.identity.address
+            and (context.find_member(delivery.recipient) or context.is_revoked(delivery.recipient))
         ]
 
     def get_group_message(self, notice_id: bytes) -> GroupMessage:

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.crypto.stored_proof import StoredProof
+from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.incident.log_entries import (
     ArchivedEntry,
     ContactEntry,
@@ -28,7 +28,9 @@ from ridgemesh.incident.log_entries import (
 from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, MessageRecord, parse_message_record
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
+    EventKind,
     InboxMessage,
+    MessageEvent,
     MessageStatus,
     OutboxMessage,
     is_position_report,
@@ -55,6 +57,8 @@ _READ_ROW_COUNT_MAX = 250
 _CONTACT_INTERVAL_S = 60  # The incident log gets at most one contact of a member in this time.
 _CONTACT_RESOLUTION_S = 5  # Coordinators that hear the same packet then mostly log the same entry.
 
+_Message = InboxMessage | OutboxMessage
+
 
 class LogBatch(NamedTuple):
     bodies: list[bytes]
@@ -72,6 +76,9 @@ class IncidentLog:
         self.change_count = 0  # Rises with each new entry, even if its transaction then fails.
         self.message_change_count = 0  # Likewise, except with contacts, which change no message.
         self.submitted_bytes = 0  # Likewise, with the size of each entry that `append_submission` adds.
+        self.unreplicated_keys: list[bytes] = []  # `CommitTracker` takes them.
+        # The messages that have a logged proof for whose key this node needs a newer roster.
+        self.unverifiable_ids: set[bytes] = set()
         self._store = store
         self._roster = roster
         self._own_address = own_address
@@ -100,6 +107,7 @@ class IncidentLog:
             expiry_s = round(first.expires_at_s - first.created_at_s)
             entry = MessageEntry(self._own_address, copies, plaintext, first.created_at_s, expiry_s)
             self.append_entry(entry)
+            self.request_replica(first.message_id)
             self.submitted_bytes += len(entry.encode())
 
     def append_outcome(self, message: OutboxMessage) -> None:
@@ -120,15 +128,18 @@ class IncidentLog:
             time_s = max(int(heard_at_s) // _CONTACT_RESOLUTION_S * _CONTACT_RESOLUTION_S, 0)
             self.append_entry(ContactEntry(address, time_s))
 
+    def request_replica(self, message_id: bytes) -> None:
+        self.unreplicated_keys.append(compute_message_key(message_id))
+
     def merge_entries(
         self, bodies: Sequence[bytes], utc_s: float, clock_offset_s: float
-    ) -> list[InboxMessage]:
-        """Save another log's encoded entries in one commit, and return the new inbox messages.
+    ) -> list[MessageEvent]:
+        """Save another log's encoded entries in one commit, and return an event for each changed message.
 
         `utc_s` is the current Unix time, or infinity if it is unknown. An entry that is malformed, or that
         conflicts with a saved message, enters the log and changes nothing else.
         """
-        messages = []
+        messages: list[_Message] = []
         with self._store.open_transaction():
             for entry, key, body in map(_parse_row, bodies):
                 if not self._append_row(entry, key, body):
@@ -140,9 +151,28 @@ class IncidentLog:
                 except (MalformedPacketError, ConstraintError):
                     self._store.advance_counter(_REJECTION_COUNTER, 1)
             for message in messages:
-                if message.is_emergency and ALARM_AGE_S_MAX < utc_s - message.received_at_s < math.inf:
+                if (
+                    isinstance(message, InboxMessage)
+                    and message.is_emergency
+                    and ALARM_AGE_S_MAX < utc_s - message.received_at_s < math.inf
+                ):
                     dismiss_urgent_message(self._store, message.message_id)
-        return messages
+        return _create_events(messages)
+
+    def verify_outcomes(self, utc_s: float, clock_offset_s: float) -> list[MessageEvent]:
+        """Apply the logged proofs that earlier rosters did not verify. Call it with each new roster."""
+        self.unverifiable_ids.clear()
+        message_ids, messages = log_rows.list_undelivered_shared_ids(self._store), list[_Message]()
+        for start in range(0, len(message_ids), _READ_ROW_COUNT_MAX):
+            keys = [
+                key
+                for message_id, has_proof in message_ids[start : start + _READ_ROW_COUNT_MAX]
+                for key in list_outcome_keys(message_id)[: 1 if has_proof else 2]
+            ]
+            for entry in map(_parse_any_entry, log_rows.list_bodies(self._store, keys)):
+                with self._store.open_transaction():
+                    messages += self._apply_entry(entry, utc_s, clock_offset_s)
+        return _create_events(messages)
 
     def restore_entry(self, key: bytes, body: object, clock_offset_s: float) -> None:
         """Merge a row from a damaged database, unless its `body` no longer matches its `key`."""
@@ -201,12 +231,12 @@ class IncidentLog:
 
     def _apply_entry(
         self, entry: LogEntry | OpaqueEntry, utc_s: float, clock_offset_s: float
-    ) -> list[InboxMessage]:
+    ) -> list[_Message]:
         match entry:
             case MessageEntry():
                 return self._apply_message(_limit_time(entry, utc_s), utc_s, clock_offset_s)
             case OutcomeEntry():
-                self._apply_outcome(entry, utc_s, clock_offset_s)
+                return self._apply_outcome(entry, utc_s, clock_offset_s)
             case ContactEntry():
                 self._store.record_contact(entry.address, min(entry.heard_at_s, utc_s), clock_offset_s)
             case IncidentEntry():
@@ -215,10 +245,10 @@ class IncidentLog:
                 raise MalformedPacketError(f"log entry of {len(entry.body)} bytes has an unknown layout")
         return []
 
-    def _apply_message(self, entry: MessageEntry, utc_s: float, clock_offset_s: float) -> list[InboxMessage]:
+    def _apply_message(self, entry: MessageEntry, utc_s: float, clock_offset_s: float) -> list[_Message]:
         record, time_s = parse_message_record(entry.plaintext), entry.saved_at_s
         order_key = min(record.get_order_key(), ORDER_KEY_COUNT // 2)  # This node's next key must exceed it.
-        messages = []
+        messages: list[_Message] = []
         for message_id, recipient in entry.copies:
             if recipient == COMMAND_RECIPIENT and entry.author != self._own_address:
                 messages += self._add_inbox_message(entry, message_id, record, clock_offset_s)
@@ -239,14 +269,18 @@ class IncidentLog:
                 )
                 expires_at_s = time_s + entry.expiry_s
                 self._store.add_outbox_message(encoded, recipient, expires_at_s, record.is_emergency, None)
-                self._apply_logged_outcomes(message_id, utc_s, clock_offset_s)
+                messages += self._apply_logged_outcomes(message_id, utc_s, clock_offset_s)
         return messages
 
-    def _apply_logged_outcomes(self, message_id: bytes, utc_s: float, clock_offset_s: float) -> None:
+    def _apply_logged_outcomes(
+        self, message_id: bytes, utc_s: float, clock_offset_s: float
+    ) -> list[_Message]:
         """An outcome precedes its message if the announcement of the message was lost."""
-        for body in log_rows.list_bodies(self._store, list_outcome_keys(message_id)):
-            if isinstance(outcome := _parse_any_entry(body), OutcomeEntry):
-                self._apply_outcome(outcome, utc_s, clock_offset_s)
+        entries = map(_parse_any_entry, log_rows.list_bodies(self._store, list_outcome_keys(message_id)))
+        outcomes = (entry for entry in entries if isinstance(entry, OutcomeEntry))
+        return [
+            message for entry in outcomes for message in self._apply_outcome(entry, utc_s, clock_offset_s)
+        ]
 
     def _add_inbox_message(
         self, entry: MessageEntry, message_id: bytes, record: MessageRecord, clock_offset_s: float
@@ -264,31 +298,51 @@ class IncidentLog:
             return []
         return [store.add_inbox_message(message, **compute_order_columns(store, message, order))]
 
-    def _apply_outcome(self, entry: OutcomeEntry, utc_s: float, clock_offset_s: float) -> None:
+    def _apply_outcome(self, entry: OutcomeEntry, utc_s: float, clock_offset_s: float) -> list[_Message]:
         """The two sides of a partition can log different outcomes. In any order, a delivery prevails."""
         store, message_id = self._store, entry.message_id
         message = store.get_outbox_message(message_id)
         if message is None or not message.is_shared or message.status is MessageStatus.DELIVERED:
-            return
+            return []
         if entry.proof is None:
-            if message.author:  # The author's own clock decides when it gives up.
-                store.mark_failed(message_id)
-        elif entry.proof.signer and self._verify_proof(message, entry.proof):
-            store.save_proof(
-                message_id, message.proof or entry.proof, message.proven_at_s or entry.proven_at_s
-            )
-            status = MessageStatus.FAILED if entry.is_failed else MessageStatus.DELIVERED
-            store.set_status(message_id, status)
-            store.record_contact(entry.proof.signer, min(entry.proven_at_s, utc_s), clock_offset_s)
+            # The author's own clock decides when it gives up.
+            is_pending = message.status is MessageStatus.PENDING
+            return [store.mark_failed(message_id)] if is_pending and message.author else []
+        if not (entry.proof.signer and self._verify_proof(message, entry.proof)):
+            return []
+        status = MessageStatus.FAILED if entry.is_failed else MessageStatus.DELIVERED
+        store.set_status(message_id, status)
+        proven_message = store.save_proof(
+            message_id, message.proof or entry.proof, message.proven_at_s or entry.proven_at_s
+        )
+        store.record_contact(entry.proof.signer, min(entry.proven_at_s, utc_s), clock_offset_s)
+        return [] if status is message.status else [proven_message]
 
     def _verify_proof(self, message: OutboxMessage, proof: StoredProof) -> bool:
         roster = self._roster
-        signer = roster.find_record(proof.signer) if roster and proof.signer else None
-        if roster is None or signer is None:
+        if roster is None or proof.signer is None or not proof.is_bound_to(message.message_id):
             return False
-        is_for_command = message.recipient == COMMAND_RECIPIENT and signer.role is Role.COORDINATOR
-        is_recipient = is_for_command or message.recipient == signer.address
-        return is_recipient and proof.is_signed_by(signer, roster) and proof.is_bound_to(message.message_id)
+        if message.recipient not in (proof.signer, COMMAND_RECIPIENT):
+            return False
+        signer = roster.find_record(proof.signer)
+        if signer is None or (
+            proof.scheme is ProofScheme.BLS12381 and not roster.find_proof_key(signer.short_address)
+        ):
+            self.unverifiable_ids.add(message.message_id)
+            return False
+        is_recipient = message.recipient == signer.address or signer.role is Role.COORDINATOR
+        return is_recipient and proof.is_signed_by(signer, roster)
+
+
+def _create_events(messages: Sequence[_Message]) -> list[MessageEvent]:
+    """Report only the last state of a message that has changed twice."""
+    last_states = {(type(message), message.message_id): message for message in messages}
+    return [
+        MessageEvent(
+            EventKind.SHOWN if isinstance(message, InboxMessage) else EventKind(message.status), message
+        )
+        for message in last_states.values()
+    ]
 
 
 def _parse_any_entry(body: bytes) -> LogEntry | OpaqueEntry:

@@ -27,8 +27,8 @@ class IncidentMessenger(Messenger):
         self.log = IncidentLog(context.store, context.identity.address, roster) if is_coordinator else None
         context = replace(context, incident_log=self.log)
         super().__init__(context, now_s)
-        self._shared_outbox = self.log and SharedOutbox(
-            context, self.log, self._outbox, self._members, arbiter, now_s
+        self._shared_outbox = (
+            SharedOutbox(context, self.log, self._outbox, self._members, arbiter, now_s) if self.log else None
         )
         self._sos_repeater = SosRepeater(context, self._members, self.broadcasts, self.fanout, now_s)
 
@@ -38,6 +38,15 @@ class IncidentMessenger(Messenger):
 
     def handle_route_change(self, now_s: float) -> None:
         self._sos_repeater.handle_route_change(now_s)
+
+    def handle_roster_change(self, now_s: float) -> None:
+        if self._shared_outbox:
+            self._shared_outbox.handle_roster_change(now_s)
+
+    def merge_entries(self, bodies: list[bytes]) -> None:
+        """Save encoded entries from another log, and report their new messages and outcomes."""
+        assert self._shared_outbox is not None
+        self._shared_outbox.merge_entries(bodies)
 
     def _handle_delivery_timers(self, now_s: float) -> None:
         if self._shared_outbox:

@@ -29,7 +29,6 @@ from ridgemesh.incident.messages import (
 )
 from ridgemesh.incident.messenger import IncidentMessenger
 from ridgemesh.incident.transfer import DIGEST_DISTANCES, BatchFetcher, BatchServer
-from ridgemesh.messaging.model import EventKind, MessageEvent
 
 REPLY_TIMEOUT_S = 2.5  # Proofs wait this long for a first reply. A later reply resumes the join.
 HEARTBEAT_INTERVAL_S = 30.0
@@ -75,6 +74,7 @@ class Replica:
         context = messenger.context
         assert messenger.log is not None and context.roster is not None
         self.leases = Leases(context.short_address, self._send_to_peers, context.get_utc_s)
+        self.merge_entries = messenger.merge_entries
         self._context = context
         self._roster = context.roster
         self._log = messenger.log
@@ -271,12 +271,6 @@ class Replica:
 
     def _create_announcement(self, requests_reply: bool = False) -> Announcement:
         return Announcement(self._log.list_digests(DIGEST_DISTANCES), [], requests_reply)
-
-    def merge_entries(self, bodies: list[bytes]) -> None:
-        """Save encoded entries from another log, and show their new messages."""
-        context = self._context
-        for message in self._log.merge_entries(bodies, context.get_utc_s(), context.clock.get_offset_s()):
-            context.emit_event(MessageEvent(EventKind.SHOWN, message))
 
     def _list_peers(self) -> list[int]:
         coordinators = self._roster.list_short_addresses(Role.COORDINATOR)

@@ -5,7 +5,8 @@ the others are on standby. After a start, a coordinator's own messages are on st
 up, because another coordinator may have delivered them meanwhile.
 
 A message on standby fails at its expiry, or when its author is revoked. That failure is not logged, because
-every coordinator derives it, and a wrong clock must not stop the sender.
+every coordinator derives it, and a wrong clock must not stop the sender. A message whose logged proof needs a
+newer roster stays on standby until that roster arrives.
 """
 
 import math
@@ -18,7 +19,7 @@ from ridgemesh.incident.log import IncidentLog
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S, Outbox
-from ridgemesh.messaging.model import OutboxMessage
+from ridgemesh.messaging.model import EventKind, MessageEvent, OutboxMessage
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 
 
@@ -50,11 +51,19 @@ class SharedOutbox:
         self._message_change_count = self._log.message_change_count  # At the last synchronization.
         self._checked_at_s = self._poll_due_s = now_s
         self._is_stale = False  # Messages have started or ended since the last synchronization.
+        self._is_roster_new = True  # The logged proofs have not been verified with it.
         self._leases: dict[bytes, bool | None] = {}  # By author: whether this node sends, or None if unknown.
         self._synchronize_messages(now_s)
 
     def get_timer(self) -> float:
         return self._checked_at_s if self._change_count != self._log.change_count else self._poll_due_s
+
+    def handle_roster_change(self, now_s: float) -> None:
+        self._is_roster_new, self._poll_due_s = True, now_s
+
+    def merge_entries(self, bodies: list[bytes]) -> None:
+        context = self._context
+        self._emit_events(self._log.merge_entries(bodies, context.get_utc_s(), context.clock.get_offset_s()))
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.get_timer():
@@ -62,6 +71,8 @@ class SharedOutbox:
         has_log_changed = self._change_count != self._log.change_count
         self._change_count, self._checked_at_s = self._log.change_count, now_s
         self._poll_due_s = now_s + STORAGE_RETRY_S
+        with suppress(MalformedPacketError, StorageError):
+            self._verify_outcomes()
         with suppress(MalformedPacketError, StorageError):
             if self._is_stale or self._message_change_count != self._log.message_change_count:
                 self._synchronize_messages(now_s)
@@ -73,7 +84,19 @@ class SharedOutbox:
             self._leases = leases
             for author in leases:
                 self._fail_standby_messages(author, now_s)
-            self._poll_due_s = now_s + POLL_INTERVAL_S if leases else math.inf
+            self._poll_due_s = now_s + POLL_INTERVAL_S if leases or self._is_roster_new else math.inf
+
+    def _verify_outcomes(self) -> None:
+        if self._is_roster_new:
+            context, self._is_stale = self._context, True
+            self._emit_events(self._log.verify_outcomes(context.get_utc_s(), context.clock.get_offset_s()))
+            self._is_roster_new = False
+
+    def _emit_events(self, events: list[MessageEvent]) -> None:
+        """The next synchronization reports the outcome of a message that the outbox has as pending."""
+        for event in events:
+            if event.kind is EventKind.SHOWN or not self._outbox.is_pending(event.message.message_id):
+                self._context.emit_event(event)
 
     def _synchronize_messages(self, now_s: float) -> None:
         """Add the messages that the log has gained, and end those whose outcome it has gained."""
@@ -106,7 +129,11 @@ class SharedOutbox:
         expired = self._outbox.list_standby_messages(
             math.inf if context.is_revoked(author) else now_s - delay_s
         )
-        message_ids = [message.message_id for message in expired if context.get_author(message) == author]
+        message_ids = [
+            message.message_id
+            for message in expired
+            if context.get_author(message) == author and message.message_id not in self._log.unverifiable_ids
+        ]
         if not message_ids:
             return
         with context.store.open_transaction():
@@ -119,7 +146,9 @@ class SharedOutbox:
         context, own_address = self._context, self._context.identity.address
         for message in self._outbox.list_shared_messages():
             author = context.get_author(message)
-            if not leases.get(author):
+            if message.message_id in self._log.unverifiable_ids:
+                self._outbox.set_standby(message.message_id, True, now_s)
+            elif not leases.get(author):
                 if author != own_address:  # An author sends what it has just written at once.
                     self._outbox.set_standby(message.message_id, True, now_s)
             elif message.recipient == own_address and context.measure_lifetime_s(message) > 0:

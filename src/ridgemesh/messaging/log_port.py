@@ -21,6 +21,9 @@ class IncidentLogPort(Protocol):
     def append_contact(self, address: bytes, heard_at_s: float, clock_offset_s: float) -> None:
         """Log that the handheld at `address` was heard. Call it before the store records that contact."""
 
+    def request_replica(self, message_id: bytes) -> None:
+        """Hold every later proof until another coordinator, if one is online, has saved this message."""
+
     def is_archived(self, message: InboxMessage) -> bool:
         """Return whether `message` was received before and then archived, so that it must not be saved."""
 

@@ -64,6 +64,7 @@ class CoordinatorNode(BackboneEndpointNode):
     def handle_membership_change(self, now_s: float) -> None:
         self._channel.set_district_keys(self.updater.list_district_keys())
         self._updates.handle_membership_change(now_s)
+        self.messenger.handle_roster_change(now_s)
 
     def handle_alert_change(self, now_s: float) -> None:
         self._updates.send_alerts(now_s)

@@ -60,6 +60,15 @@ def list_bodies(store: MessageStore, keys: Sequence[bytes]) -> list[bytes]:
     return [_parse_row(row).body for row in store.execute_statement(query, *keys)]
 
 
+def list_undelivered_shared_ids(store: MessageStore) -> list[tuple[bytes, bool]]:
+    """Return the id of each pending or failed shared message, and whether it has a late proof."""
+    rows = store.execute_statement(
+        "SELECT message_id, signature IS NOT NULL FROM outbox"
+        " WHERE status IN ('pending', 'failed') AND is_shared"
+    )
+    return [(message_id, bool(has_proof)) for message_id, has_proof in rows]
+
+
 def search_bodies(store: MessageStore, substring: bytes) -> Iterator[bytes]:
     """Yield the bodies that contain `substring`, newest first. The scan ends where the caller stops."""
     query = "SELECT * FROM incident_log WHERE row_id < ? AND instr(body, ?) ORDER BY row_id DESC LIMIT 1"
