@@ -5,11 +5,11 @@ from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
+from ridgemesh.incident.sos_repeats import SOS_EXPIRY_S as SOS_EXPIRY_S
 from ridgemesh.incident.team_status import LastContact, list_last_contacts
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
-    DEFAULT_EXPIRY_S,
     InboxMessage,
     MessageStatus,
     Notice,
@@ -26,9 +26,8 @@ from ridgemesh.messaging.store.notices import (
     list_sent_copies,
 )
 from ridgemesh.messaging.store.positions import Position
-from ridgemesh.messaging.store.sos import list_alert_messages
+from ridgemesh.messaging.store.sos import list_ended_alert_ids, list_newest_alert_ids, list_unended_alert_ids
 
-SOS_EXPIRY_S = 6 * 3600
 ALERT_PAGE_SIZE_DEFAULT = 50
 
 
@@ -42,7 +41,7 @@ class SosAlert(NamedTuple):
     deliveries: list[NoticeCopy]
     acknowledgements: list[_Message]  # At a coordinator, one by `command` is an `OutboxMessage`.
     cancellation: _Message | None
-    closure: _Message | None
+    closure: _Message | None  # A coordinator's, or else the one that the SOS's sender has forwarded.
     update_deliveries: Sequence[NoticeCopy]  # Of the cancellation or the acknowledgement, the sender's first.
     heard_at_s: float | None  # When its sender was last heard, unless that is this node.
     is_acknowledgement_delivered: bool | None  # None if there is none, or this node cannot know.
@@ -64,6 +63,12 @@ def _is_undelivered(message: _Message | NoticeCopy) -> bool:
         and message.status == MessageStatus.FAILED
         and not message.proven_at_s
     )
+
+
+def _is_written_after(message: _Message, other: OutboxMessage) -> bool:
+    if isinstance(message, OutboxMessage):
+        return (message.order_key or 0) > (other.order_key or 0)
+    return get_steady_time_s(message) > get_steady_time_s(other)
 
 
 class SosService:
@@ -105,7 +110,11 @@ class SosService:
         alert = self.get_alert(notice_id)
         if isinstance(alert.message, OutboxMessage):
             raise InputError(f"SOS {notice_id.hex()} is this node's own; only a recipient can acknowledge it")
-        if not alert.update_deliveries or _is_undelivered(alert.update_deliveries[0]):
+        if (
+            alert.state == "open"
+            or not alert.update_deliveries
+            or _is_undelivered(alert.update_deliveries[0])
+        ):
             self._send_answer(NoticeKind.SOS_ACK, alert.message, now_s)
         return self.get_alert(notice_id)
 
@@ -126,9 +135,9 @@ class SosService:
         if alert.cancellation is None:
             copies = list_sent_copies(self._store, NoticeKind.SOS, notice_id)
             notice = Notice(NoticeKind.SOS_CANCEL, notice_id)
-            for is_emergency, expiry_s in (True, SOS_EXPIRY_S), (False, DEFAULT_EXPIRY_S):
+            for is_emergency in True, False:
                 recipients = dict.fromkeys(c.recipient for c in copies if c.is_emergency == is_emergency)
-                self._messenger.send_notice(list(recipients), notice, now_s, expiry_s, is_emergency)
+                self._messenger.send_notice(list(recipients), notice, now_s, SOS_EXPIRY_S, is_emergency)
         return self.get_alert(notice_id)
 
     def get_alert(self, notice_id: bytes) -> SosAlert:
@@ -136,10 +145,25 @@ class SosService:
 
     def list_alerts(self, limit: int = ALERT_PAGE_SIZE_DEFAULT) -> list[SosAlert]:
         """Return every open alert, and the newest `limit` sent and received ones, newest first."""
-        messages = list_alert_messages(self._store, limit)
-        notice_ids = dict.fromkeys(get_notice(message).notice_id for message in messages)
+        newest_ids = list_newest_alert_ids(self._store, limit)
+        return [
+            alert
+            for alert in self._create_alerts(newest_ids + list_unended_alert_ids(self._store))
+            if alert.state == "open" or get_notice(alert.message).notice_id in newest_ids
+        ]
+
+    def list_active_alerts(self) -> list[SosAlert]:
+        """Return every alert that has not ended, newest first."""
+        return [alert for alert in self._create_alerts(list_unended_alert_ids(self._store)) if not alert.end]
+
+    def list_ended_alerts(self, duration_s: float) -> list[SosAlert]:
+        """Return every alert that has ended in the last `duration_s`."""
+        notice_ids = list_ended_alert_ids(self._store, self._context.clock.get_steady_s() - duration_s)
+        return [alert for alert in self._create_alerts(notice_ids) if alert.end]
+
+    def _create_alerts(self, notice_ids: list[bytes]) -> list[SosAlert]:
         contacts = list_last_contacts(self._context) if notice_ids else {}
-        alerts = (self._create_alert(notice_id, contacts) for notice_id in notice_ids)
+        alerts = (self._create_alert(notice_id, contacts) for notice_id in dict.fromkeys(notice_ids))
         return sorted(alerts, key=lambda alert: get_steady_time_s(alert.message), reverse=True)
 
     def get_author(self, message: _Message) -> bytes:
@@ -153,8 +177,18 @@ class SosService:
         # A repetition may have only the start of the text.
         message = max(self._filter_by_author(copies, sender), key=lambda copy: len(get_notice(copy).text))
         heard_at_s = contacts[sender].heard_at_s if sender in contacts and not is_own else None
-        acknowledgements = self._list_answers(NoticeKind.SOS_ACK, notice_id, sender, heard_at_s)
-        closures = self._list_answers(NoticeKind.SOS_CLOSE, notice_id, sender, heard_at_s)
+        acknowledgements = self._list_notices(NoticeKind.SOS_ACK, notice_id)
+        closures = self._list_notices(NoticeKind.SOS_CLOSE, notice_id)
+        forwarded_closures = self._filter_by_author(closures, sender)
+        if not forwarded_closures and (lapsed := self._list_lapsed_answers(closures, sender, heard_at_s)):
+            acknowledgements = [m for m in acknowledgements if all(_is_written_after(m, c) for c in lapsed)]
+            closures = []
+        if self._list_lapsed_answers(acknowledgements, sender, heard_at_s):
+            acknowledgements = []
+        acknowledgements = list({self.get_author(m): m for m in reversed(acknowledgements)}.values())[::-1]
+        closures = [
+            m for m in closures if self._context.is_from_coordinator(m) and m not in forwarded_closures
+        ]
         cancellations = self._filter_by_author(self._list_notices(NoticeKind.SOS_CANCEL, notice_id), sender)
         update_kind = NoticeKind.SOS_CANCEL if is_own else NoticeKind.SOS_ACK
         update_deliveries = list_deliveries(self._store, Notice(update_kind, notice_id))
@@ -167,7 +201,7 @@ class SosService:
             list_deliveries(self._store, get_notice(message)),
             acknowledgements,
             next(iter(cancellations), None),
-            next(filter(self._context.is_from_coordinator, closures), None),
+            next(iter(closures + forwarded_closures), None),
             update_deliveries,
             heard_at_s,
             is_delivered,
@@ -176,15 +210,20 @@ class SosService:
     def _filter_by_author(self, messages: list[_Message], author: bytes) -> list[_Message]:
         return [message for message in messages if self.get_author(message) == author]
 
-    def _list_answers(
-        self, kind: NoticeKind, notice_id: bytes, sender: bytes, heard_at_s: float | None
-    ) -> list[_Message]:
-        """Return each author's first. They lapse if they never reached a `sender` that is heard later."""
-        messages = self._list_notices(kind, notice_id)
-        sent = [m for m in messages if isinstance(m, OutboxMessage) and m.recipient == sender]
-        if sent and all(_is_undelivered(m) and m.expires_at_s < (heard_at_s or 0) for m in sent):
-            return []
-        return list({self.get_author(message): message for message in reversed(messages)}.values())[::-1]
+    def _list_lapsed_answers(
+        self, answers: list[_Message], sender: bytes, heard_at_s: float | None
+    ) -> list[OutboxMessage]:
+        """Return the copies for `sender`, if all have failed and `sender` was heard afterward.
+
+        The time of a revocation is unknown, so a revoked author's answer counts as failed from its creation.
+        """
+        sent = [m for m in answers if isinstance(m, OutboxMessage) and m.recipient == sender]
+        for message in sent:
+            is_revoked = self._context.is_revoked(self.get_author(message))
+            failed_at_s = message.created_at_s if is_revoked else message.expires_at_s
+            if not _is_undelivered(message) or (heard_at_s or 0) <= failed_at_s:
+                return []
+        return sent
 
     def _list_notices(self, kind: NoticeKind, notice_id: bytes) -> list[_Message]:
         """Return the sent ones first."""

@@ -22,16 +22,19 @@ from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S
 from ridgemesh.messaging.delivery.records import ENVELOPE_BYTES_MAX, MessageRecord, encode_record
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
-    DEFAULT_EXPIRY_S,
+    InboxMessage,
     MessageStatus,
     Notice,
     NoticeKind,
     OutboxMessage,
+    get_notice,
 )
+from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
-from ridgemesh.messaging.store.sos import count_alert_senders, list_uncancelled_alert_ids
+from ridgemesh.messaging.store.sos import count_alert_senders, list_own_alert_ids
 
+SOS_EXPIRY_S = 6 * 3600
 OPEN_INTERVAL_S = 140.0  # With its transit, a repetition reaches a new coordinator within 3 minutes.
 ACKNOWLEDGED_INTERVAL_S = 900.0
 TEAMMATE_COUNT_MAX = 12
@@ -56,7 +59,6 @@ _OFFLINE_PROOF_TIMEOUT_S = 15.0
 _PROOF_TIMEOUT_S = 120.0  # With an uplink, the proof is probably behind those of other alerts.
 _NEARBY_INTERVAL_MIN_S = 120.0
 _NEARBY_INTERVAL_MAX_S = 1800.0
-_NEARBY_CANCELLATION_COUNT = 3
 _RECORD_BYTES_MAX = ENVELOPE_BYTES_MAX - TAG_BYTES - 1  # With the envelope header.
 
 
@@ -83,7 +85,7 @@ class _Alert:
     nearby_start_s: float  # The time of the last broadcast, or else of the start.
     repeat_due_s: float
     nearby_due_s: float
-    nearby_count: int = 0  # The broadcasts of the SOS or, once it has ended, of its cancellation.
+    nearby_count: int = 0  # The broadcasts of the SOS or, once it has ended, of its end.
     is_acknowledged: bool = False
     has_ended: bool = False
     repeat_count: int = 0
@@ -114,27 +116,34 @@ class SosRepeater:
         self._fanout = fanout
         self._alerts: dict[bytes, _Alert] = {}
         self._hold_down_end_s = now_s
-        for notice_id in list_uncancelled_alert_ids(self._store):
-            if not self._has_ended(notice_id):
-                self._add_alert(notice_id, now_s)
+        for notice_id in list_own_alert_ids(self._store):
+            self._add_alert(notice_id, now_s)
 
     def handle_submission(self, notice: Notice, now_s: float) -> None:
         """Follow a `notice` that this node has just saved."""
-        alert = self._alerts.get(notice.notice_id)
-        if notice.kind is NoticeKind.SOS and alert is None:
+        if notice.kind is NoticeKind.SOS and notice.notice_id not in self._alerts:
             self._add_alert(notice.notice_id, now_s)
-        elif notice.kind is NoticeKind.SOS_CANCEL and alert:
-            alert.repeat_due_s = self.timer_s = now_s
+        elif notice.kind is NoticeKind.SOS_CANCEL:
+            self._schedule_check(notice.notice_id, now_s)
 
     def handle_reception(self, notice: Notice, now_s: float) -> None:
-        """Repeat a cancellation that the acknowledging coordinator has evidently missed."""
-        if notice.kind is not NoticeKind.SOS_ACK:
+        """Follow a closure, and repeat the end of an SOS to the members that still acknowledge it."""
+        notice_id = notice.notice_id
+        if notice.kind not in (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE):
             return
-        for copy in list_sent_copies(self._store, NoticeKind.SOS_CANCEL, notice.notice_id):
-            if copy.recipient == COMMAND_RECIPIENT and copy.status is not MessageStatus.PENDING:
-                for packet in self._members.create_repetition(copy.recipient, self._create_record(copy), 0):
-                    self._context.offer_packet(packet, now_s)
-                return
+        if not (
+            list_sent_copies(self._store, NoticeKind.SOS, notice_id) and (end := self._find_end(notice_id))
+        ):
+            return
+        if notice.kind is NoticeKind.SOS_CLOSE:
+            self._schedule_check(notice_id, now_s)
+            return
+        copies = list_sent_copies(self._store, get_notice(end).kind, notice_id)
+        recipients = {ack.sender for ack in list_received_copies(self._store, NoticeKind.SOS_ACK, notice_id)}
+        recipients -= {copy.recipient for copy in copies if copy.status is MessageStatus.PENDING}
+        for recipient in sorted(recipients):
+            for packet in self._members.create_repetition(recipient, self._create_end_record(end), 0):
+                self._context.offer_packet(packet, now_s)
 
     def handle_route_change(self, now_s: float) -> None:
         """Repeat the newest open alerts soon, because the gateway may have restarted and lost its copies."""
@@ -163,12 +172,20 @@ class SosRepeater:
         self._alerts[notice_id] = _Alert(notice_id, now_s, repeat_due_s, nearby_due_s)
         self.timer_s = min(self.timer_s, nearby_due_s)
 
+    def _schedule_check(self, notice_id: bytes, now_s: float) -> None:
+        if (alert := self._alerts.get(notice_id)) and not alert.has_ended:
+            alert.repeat_due_s = self.timer_s = now_s
+
     def _continue_alert(self, alert: _Alert, now_s: float) -> None:
-        if not alert.has_ended and self._has_ended(alert.notice_id):
-            alert.has_ended, alert.repeat_due_s, alert.nearby_due_s = True, math.inf, now_s
-            alert.nearby_count, alert.expedited_due_s = 0, math.inf
-        if alert.has_ended:
-            self._cancel_nearby(alert, now_s)
+        if self._context.is_own_device_revoked():
+            del self._alerts[alert.notice_id]
+            return
+        if end := self._find_end(alert.notice_id):
+            if not alert.has_ended:
+                self._forward_end(end, now_s)
+                alert.has_ended, alert.nearby_count = True, 0
+                alert.repeat_due_s = alert.expedited_due_s = math.inf
+            self._broadcast_end(alert, end, now_s)
             return
         copies = list_sent_copies(self._store, NoticeKind.SOS, alert.notice_id)
         alert.is_acknowledged = self._is_acknowledged(alert.notice_id, copies)
@@ -212,7 +229,7 @@ class SosRepeater:
             return
         pending_recipients = {copy.recipient for copy in copies if copy.status is MessageStatus.PENDING}
         recipients = sorted({copy.recipient for copy in copies} - pending_recipients)
-        if self._count_other_alerts(_BURST_DURATION_S) >= _BURST_ALERT_COUNT:
+        if self._count_other_alerts(_BURST_DURATION_S) >= _BURST_ALERT_COUNT and self._has_backup(copies):
             recipients = []
         turn_count = max(1, math.ceil(len(recipients) / _RECIPIENT_COUNT_MAX))
         for recipient in recipients[alert.repeat_count % turn_count :: turn_count]:
@@ -222,6 +239,11 @@ class SosRepeater:
         alert.repeat_count += 1
         delay_s = _QUEUE_TIMEOUT_S if alert.queued_packets else self._draw_delay_s(OPEN_INTERVAL_S)
         alert.repeat_due_s = now_s + delay_s
+
+    def _has_backup(self, copies: list[OutboxMessage]) -> bool:
+        """Return whether a coordinator has given the SOS to the gateways, which keep it for the next one."""
+        is_proven = any(copy.recipient == COMMAND_RECIPIENT and copy.signature for copy in copies)
+        return is_proven and not self._members.command_keys.is_key_missing
 
     def _draw_interval_s(self, alert: _Alert, copies: list[OutboxMessage]) -> float:
         age_s = self._context.clock.measure_age_s(copies[0].created_at_s, copies[0].clock_offset_s)
@@ -258,7 +280,7 @@ class SosRepeater:
         is_sent = self._broadcasts.send_nearby(self._create_record(copies[0]), now_s)
         is_team_due = not has_uplink or (alert.nearby_count > 0 and not other_count)
         self._schedule_nearby(alert, now_s)
-        if is_team_due and all(copy.is_emergency for copy in copies):
+        if is_team_due:
             is_sent |= self._alert_teammates(copies, now_s)
         if is_sent:
             self._store.advance_counter(_get_counter_name(alert.notice_id), 1)
@@ -269,25 +291,36 @@ class SosRepeater:
 
     def _alert_teammates(self, copies: list[OutboxMessage], now_s: float) -> bool:
         """Return whether there are any. Their copies are routine messages, which delay no other SOS."""
-        recipients = {copy.recipient for copy in copies}
+        named_recipients = {copy.recipient for copy in copies if copy.is_emergency}
         teammates = [
             member.address
             for member in list_teammates(self._context)
-            if member.role is Role.HANDHELD and member.address not in recipients
+            if member.role is Role.HANDHELD and member.address not in named_recipients
         ]
-        if teammates:
+        served = {copy.recipient for copy in copies if copy.signature or copy.status is MessageStatus.PENDING}
+        if recipients := [address for address in teammates[:TEAMMATE_COUNT_MAX] if address not in served]:
             record = self._members.records.restore_record(copies[0])._replace(is_emergency=False)
-            self._fanout.send_notice(teammates[:TEAMMATE_COUNT_MAX], record, DEFAULT_EXPIRY_S, None, now_s)
-        return bool(teammates)
+            self._fanout.send_notice(recipients, record, SOS_EXPIRY_S, None, now_s)
+        return bool(recipients)
 
-    def _cancel_nearby(self, alert: _Alert, now_s: float) -> None:
-        if alert.nearby_count == _NEARBY_CANCELLATION_COUNT or not is_nearby_alerted(
-            self._store, alert.notice_id
-        ):
+    def _forward_end(self, end: InboxMessage | OutboxMessage, now_s: float) -> None:
+        """Send the end to each handheld that was sent the SOS. Coordinators tell each other."""
+        notice = get_notice(end)
+        addresses = {
+            copy.recipient for copy in list_sent_copies(self._store, NoticeKind.SOS, notice.notice_id)
+        }
+        addresses -= {copy.recipient for copy in list_sent_copies(self._store, notice.kind, notice.notice_id)}
+        members = filter(None, map(self._context.find_member, sorted(addresses)))
+        if recipients := [member.address for member in members if member.role is Role.HANDHELD]:
+            record = self._create_end_record(end)._replace(is_emergency=False)
+            self._fanout.send_notice(recipients, record, SOS_EXPIRY_S, None, now_s)
+
+    def _broadcast_end(self, alert: _Alert, end: InboxMessage | OutboxMessage, now_s: float) -> None:
+        age_s = self._context.clock.get_steady_s() - get_steady_time_s(end)
+        if age_s > SOS_EXPIRY_S or not is_nearby_alerted(self._store, alert.notice_id):
             del self._alerts[alert.notice_id]
             return
-        record = self._members.records.create_record(Notice(NoticeKind.SOS_CANCEL, alert.notice_id), True)
-        self._broadcasts.send_nearby(record, now_s)
+        self._broadcasts.send_nearby(self._create_end_record(end), now_s)
         self._schedule_nearby(alert, now_s)
 
     def _schedule_nearby(self, alert: _Alert, now_s: float) -> None:
@@ -298,26 +331,28 @@ class SosRepeater:
     def _create_record(self, message: OutboxMessage) -> MessageRecord:
         return truncate_notice(self._members.records.restore_record(message))
 
-    def _has_ended(self, notice_id: bytes) -> bool:
-        return bool(
-            self._context.is_own_device_revoked()
-            or list_sent_copies(self._store, NoticeKind.SOS_CANCEL, notice_id)
-            or any(
-                map(
-                    self._context.is_from_coordinator,
-                    list_received_copies(self._store, NoticeKind.SOS_CLOSE, notice_id),
-                )
-            )
-        )
+    def _create_end_record(self, end: InboxMessage | OutboxMessage) -> MessageRecord:
+        if isinstance(end, OutboxMessage):
+            return self._create_record(end)
+        return self._members.records.create_record(end.content, False)
+
+    def _find_end(self, notice_id: bytes) -> InboxMessage | OutboxMessage | None:
+        """Return this node's cancellation, or else a coordinator's closure."""
+        if cancellations := list_sent_copies(self._store, NoticeKind.SOS_CANCEL, notice_id):
+            return cancellations[0]
+        closures = list_received_copies(self._store, NoticeKind.SOS_CLOSE, notice_id)
+        return next(filter(self._context.is_from_coordinator, closures), None)
 
     def _is_acknowledged(self, notice_id: bytes, copies: list[OutboxMessage]) -> bool:
-        """Return whether a person has answered for one of the recipients that the sender chose."""
-        recipients = {copy.recipient for copy in copies if copy.is_emergency}
-        return any(
-            update.sender in recipients
-            or (COMMAND_RECIPIENT in recipients and self._context.is_from_coordinator(update))
-            for update in list_received_copies(self._store, NoticeKind.SOS_ACK, notice_id)
-        )
+        """Return whether a chosen recipient has answered. If a coordinator is among them, one must have."""
+        context, recipients = self._context, {copy.recipient for copy in copies if copy.is_emergency}
+        updates = list_received_copies(self._store, NoticeKind.SOS_ACK, notice_id)
+        if recipients & {
+            COMMAND_RECIPIENT,
+            *(member.address for member in context.list_other_coordinators()),
+        }:
+            updates = list(filter(context.is_from_coordinator, updates))
+        return any(update.sender in recipients or COMMAND_RECIPIENT in recipients for update in updates)
 
     def _draw_delay_s(self, delay_max_s: float) -> float:
         return delay_max_s * self._context.random.uniform(*_JITTER_RANGE)

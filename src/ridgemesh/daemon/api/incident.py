@@ -40,7 +40,7 @@ from ridgemesh.incident.groups import GroupMessage, GroupService
 from ridgemesh.incident.sos import SosAlert, SosService
 from ridgemesh.incident.sos_repeats import is_nearby_alerted
 from ridgemesh.messaging.delivery.fanout import BATCH_SIZE
-from ridgemesh.messaging.model import Location, NoticeKind, OutboxMessage, get_notice
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, NoticeKind, OutboxMessage, get_notice
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store import conversations, positions
 from ridgemesh.messaging.store.notices import NoticeCopy, list_deliveries
@@ -295,9 +295,12 @@ class IncidentApi:
         }
 
     def _format_alert(self, alert: SosAlert) -> SosRecord:
-        notice = get_notice(alert.message)
+        notice, sender = get_notice(alert.message), self._sos.get_author(alert.message)
+        closer = alert.closure and self._sos.get_author(alert.closure)
+        if closer == sender:  # A forwarded closure does not name its coordinator.
+            closer = COMMAND_RECIPIENT
         return {
-            **self._format_peer(self._sos.get_author(alert.message)),
+            **self._format_peer(sender),
             "notice_id": notice.notice_id.hex(),
             "is_own": isinstance(alert.message, OutboxMessage),
             "state": alert.state,
@@ -319,9 +322,7 @@ class IncidentApi:
             ],
             "is_acknowledgement_delivered": alert.is_acknowledgement_delivered,
             "closed_at_s": alert.closure.created_at_s if alert.closure else None,
-            "closed_by": self._format_peer(self._sos.get_author(alert.closure))["call_sign"]
-            if alert.closure
-            else None,
+            "closed_by": self._format_peer(closer)["call_sign"] if closer else None,
             "heard_at_s": alert.heard_at_s,
             "is_nearby_alerted": is_nearby_alerted(self._store, notice.notice_id),
             "cancelled_at_s": alert.cancellation.created_at_s if alert.cancellation else None,

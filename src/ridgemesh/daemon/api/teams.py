@@ -12,7 +12,12 @@ from ridgemesh.daemon.api.validation import parse_body
 from ridgemesh.daemon.field_schema import TeamRequest
 from ridgemesh.daemon.incident_schema import MemberRecord, TeamRecord
 from ridgemesh.incident.accountability import Accountability, MemberStatus
-from ridgemesh.incident.assignments import Assignment, list_other_assigned_members, read_assignments
+from ridgemesh.incident.assignments import (
+    Assignment,
+    list_assigned_members,
+    list_other_assigned_members,
+    read_assignments,
+)
 from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.team_changes import TeamService, find_newest_assignment, get_assignment_status
 from ridgemesh.incident.team_status import TeamState
@@ -47,8 +52,10 @@ class TeamApi:
 
     async def _list_teams(self, request: Request) -> dict[str, Any]:
         own_assignment = read_assignments(self._context).get(self._context.identity.address)
+        teams = {member.address: member.team for member in list_assigned_members(self._context)}
         return {
             "teams": self._format_teams(),
+            "own_team": teams.get(self._context.identity.address) or None,
             "own_assignment": own_assignment and self._mailbox.format_message(own_assignment.message),
         }
 
@@ -76,11 +83,7 @@ class TeamApi:
         return name if name in teams else next(matches, " ".join(name.split()))
 
     def _read_accountability(self) -> Accountability:
-        senders = {
-            self._sos.get_author(alert.message)
-            for alert in self._sos.list_alerts()
-            if alert.state in ("open", "acknowledged")
-        }
+        senders = {self._sos.get_author(alert.message) for alert in self._sos.list_active_alerts()}
         return Accountability(self._context, self._overdue_after_s, senders)
 
     def _format_member(self, status: MemberStatus, assignments: Mapping[bytes, Assignment]) -> MemberRecord:

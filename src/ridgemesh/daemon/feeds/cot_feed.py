@@ -21,6 +21,8 @@ from ridgemesh.incident.markers import MARKER_LIFETIME_S, list_markers
 from ridgemesh.incident.sos import SosAlert, SosService
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import InboxMessage, get_notice
+from ridgemesh.messaging.store.conversations import get_steady_time_s
+from ridgemesh.messaging.store.positions import Position
 from ridgemesh.node.config import NodeConfig, parse_tcp_address
 
 COT_REFRESH_INTERVAL_S = 60
@@ -28,14 +30,8 @@ COT_EVENT_GAP_S = 0.001  # Keeps a refresh from overflowing a UDP receiver or st
 ACKNOWLEDGED_ALERT_LIFETIME_S = 86_400
 READ_SIZE_BYTES = 65_536
 TLS_REJECTION_TIMEOUT_S = 2.0
-
-
-def _is_alert_current(alert: SosAlert, utc_s: float) -> bool:
-    message = alert.end or alert.message
-    if not isinstance(message, InboxMessage):
-        return False
-    lifetime_s = STALE_AFTER_S if alert.end else ACKNOWLEDGED_ALERT_LIFETIME_S
-    return alert.state == "open" or utc_s < message.received_at_s + lifetime_s
+# After a lost connection, a feed claims its lease only once the next has outlasted an event by this time.
+LEASE_HOLD_DOWN_S = 15.0
 
 
 class CotFeed:
@@ -48,7 +44,7 @@ class CotFeed:
         self._config = config
         self._node_directory = node_directory
         self._arbiter = arbiter
-        self._is_log_forwarded = False
+        self._is_log_forwarded = self._has_lost_connection = False
         self._scheme, _, target = config.cot.partition("://")
         self._address = parse_tcp_address(target)
         self._positions = MemberPositions(messenger.context)
@@ -107,6 +103,7 @@ class CotFeed:
                 [self._send_changes(send_event, f"cot {scope} {host} {port}"), discard_input()]
             )
         finally:
+            self._is_log_forwarded, self._has_lost_connection = False, True
             writer.transport.abort()
 
     async def _serve_udp(self) -> None:
@@ -121,8 +118,11 @@ class CotFeed:
     ) -> None:
         self._connection.mark_connected()
         due_times_s: dict[Hashable, float] = {}
+        working_from_s = math.inf if self._has_lost_connection else -math.inf
         while True:
-            self._is_log_forwarded = self._arbiter.acquire_feed(server_name)
+            self._is_log_forwarded = self._arbiter.acquire_feed(
+                server_name, time.monotonic() > working_from_s
+            )
             now_s, events = time.monotonic(), self._list_events()
             due_times_s = {state: due_times_s.get(state, -math.inf) for state in events}
             # Changes precede repetitions, of which thousands can be due. The rest waits for the next poll.
@@ -131,6 +131,7 @@ class CotFeed:
                     break
                 await send_event(events[state]())
                 due_times_s[state] = now_s + COT_REFRESH_INTERVAL_S
+                working_from_s = min(working_from_s, now_s + LEASE_HOLD_DOWN_S)
                 self._sent_count += 1
                 await asyncio.sleep(COT_EVENT_GAP_S)
                 if time.monotonic() >= now_s + POLL_INTERVAL_S:
@@ -142,21 +143,34 @@ class CotFeed:
         utc_s = time.time()
         positions = self._positions.read_positions()
         events: dict[Hashable, Callable[[], bytes]] = {}
-        alerts = [alert for alert in self._sos.list_alerts() if _is_alert_current(alert, utc_s)]
         self._alerts_without_position = 0
-        for alert in alerts:
-            if author := self._context.find_member(self._sos.get_author(alert.message)):
-                fix = positions[author.address][1] if author.address in positions else None
+        assert self._context.roster is not None
+        for alert in self._list_alerts():
+            # A sender that was revoked with its radio still needs help, and its alert an end.
+            if author := self._context.roster.find_record(self._sos.get_author(alert.message)):
+                fix = positions[author.address][1] if author.address in positions else self._get_fix(alert)
                 notice = get_notice(alert.message)
                 state = author, fix, notice.notice_id, notice.text, alert.end is not None
-                is_shared = isinstance(alert.message, InboxMessage) and alert.message.is_to_command
-                if self._is_log_forwarded or not (is_shared and author.role is Role.HANDHELD):
+                if self._is_log_forwarded or not (alert.message.is_shared and author.role is Role.HANDHELD):
                     events[state] = partial(encode_alert, *state, utc_s)
                 self._alerts_without_position += fix is None
         for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded):
             if utc_s < position.fixed_at_s + STALE_AFTER_S:
                 events[position] = partial(encode_position, member, position)
         return events | self._list_marker_events(utc_s)
+
+    def _list_alerts(self) -> list[SosAlert]:
+        oldest_s = self._context.clock.get_steady_s() - ACKNOWLEDGED_ALERT_LIFETIME_S
+        return [
+            alert
+            for alert in self._sos.list_active_alerts()
+            if alert.state == "open" or get_steady_time_s(alert.message) > oldest_s
+        ] + self._sos.list_ended_alerts(STALE_AFTER_S)
+
+    def _get_fix(self, alert: SosAlert) -> Position | None:
+        notice, author = get_notice(alert.message), self._sos.get_author(alert.message)
+        fixed_at_s = alert.message.created_at_s - notice.fix_age_s
+        return Position(author, notice.location, fixed_at_s) if notice.location else None
 
     def _list_marker_events(self, utc_s: float) -> dict[Hashable, Callable[[], bytes]]:
         context = self._context

@@ -1,36 +1,52 @@
 """Queries for SOS notices."""
 
-from ridgemesh.messaging.model import InboxMessage, OutboxMessage
 from ridgemesh.messaging.store.messages import MessageStore
 
-# Selects the rows of SOS notices in `table` that are recent, or may still need a person.
-_LISTED_ALERTS = """
-    WHERE notice_kind = 'sos' AND (
-        notice_id IN (SELECT notice_id FROM {table} WHERE notice_kind = 'sos'
-                      GROUP BY notice_id ORDER BY min(row_id) DESC LIMIT ?)
-        OR notice_id NOT IN (SELECT notice_id FROM inbox WHERE notice_kind IN ('sos_ack', 'sos_close'))
-        AND notice_id NOT IN (SELECT notice_id FROM outbox WHERE notice_kind IN ('sos_ack', 'sos_close')
-                              AND (status != 'failed' OR signature IS NOT NULL OR expires_at_s >= (
-                                  SELECT max(coalesce(heard_at_s, 0), coalesce(confirmed_at_s, 0))
-                                  FROM contacts WHERE address = recipient)))
-        AND ({key}) NOT IN (SELECT {key} FROM {table} WHERE notice_kind = 'sos_cancel')
-    ) ORDER BY +row_id DESC"""
-_UNCANCELLED_ALERTS = """
-    SELECT DISTINCT notice_id FROM outbox WHERE notice_kind = 'sos'
+_NEWEST_ALERTS = """
+    SELECT * FROM (
+        SELECT notice_id FROM {table} WHERE notice_kind = 'sos'
+        GROUP BY notice_id ORDER BY min(row_id) DESC LIMIT ?1
+    )"""
+_UNENDED_ALERTS = """
+    SELECT notice_id FROM (
+        SELECT notice_id, sender FROM inbox WHERE notice_kind = 'sos'
+        EXCEPT SELECT notice_id, sender FROM inbox WHERE notice_kind = 'sos_cancel'
+        EXCEPT SELECT notice_id, recipient FROM outbox WHERE notice_kind = 'sos_close' AND proven_at_s > 0
+    ) UNION SELECT notice_id FROM outbox WHERE notice_kind = 'sos'
     AND notice_id NOT IN (SELECT notice_id FROM outbox WHERE notice_kind = 'sos_cancel')"""
+_ENDED_ALERTS = """
+    SELECT notice_id FROM inbox
+    WHERE notice_kind IN ('sos_cancel', 'sos_close') AND received_at_s - clock_offset_s > ?1
+    UNION SELECT notice_id FROM outbox
+    WHERE notice_kind IN ('sos_cancel', 'sos_close') AND created_at_s - clock_offset_s > ?1
+    INTERSECT SELECT * FROM (
+        SELECT notice_id FROM inbox WHERE notice_kind = 'sos'
+        UNION SELECT notice_id FROM outbox WHERE notice_kind = 'sos'
+    )"""
 
 
-def list_alert_messages(store: MessageStore, limit: int) -> list[InboxMessage | OutboxMessage]:
-    """Return the copies of every open alert, and of the newest `limit` sent and received ones."""
-    return [
-        *store.select_inbox(_LISTED_ALERTS.format(table="inbox", key="notice_id, sender"), limit),
-        *store.select_outbox(_LISTED_ALERTS.format(table="outbox", key="notice_id"), limit),
-    ]
+def list_newest_alert_ids(store: MessageStore, limit: int) -> list[bytes]:
+    """Return the notice ids of the newest `limit` received alerts, and of as many sent ones."""
+    query = " UNION ALL ".join(_NEWEST_ALERTS.format(table=table) for table in ("inbox", "outbox"))
+    return _select_ids(store, query, limit)
 
 
-def list_uncancelled_alert_ids(store: MessageStore) -> list[bytes]:
-    """Return the notice ids of the alerts in the outbox that have no cancellation there."""
-    return [notice_id for (notice_id,) in store.execute_statement(_UNCANCELLED_ALERTS)]
+def list_unended_alert_ids(store: MessageStore) -> list[bytes]:
+    """Omit only the alerts that have certainly ended. `SosAlert.state` decides for the others."""
+    return _select_ids(store, _UNENDED_ALERTS)
+
+
+def list_ended_alert_ids(store: MessageStore, after_steady_s: float) -> list[bytes]:
+    """Return the alerts with a cancellation or closure from after the steady time `after_steady_s`."""
+    return _select_ids(store, _ENDED_ALERTS, after_steady_s)
+
+
+def list_own_alert_ids(store: MessageStore) -> list[bytes]:
+    return _select_ids(store, "SELECT DISTINCT notice_id FROM outbox WHERE notice_kind = 'sos'")
+
+
+def _select_ids(store: MessageStore, query: str, *parameters: object) -> list[bytes]:
+    return [notice_id for (notice_id,) in store.execute_statement(query, *parameters)]
 
 
 def count_alert_senders(store: MessageStore, after_steady_s: float) -> int:

@@ -41,10 +41,10 @@ class TrackReader:
         return self._select_points(sender, "fix_order_key, row_id")
 
     def generate_labeled_points(self) -> Iterator[tuple[bytes, str, str, Point]]:
-        """Yield the sender, kind, text and point of each emergency position and point of interest."""
+        """Yield the sender, kind, text and point of each SOS, emergency position and point of interest."""
         rows = self._select_rows(
             f"sender, coalesce(notice_kind, iif(is_emergency, 'emergency', 'point')), text, {_POINT_COLUMNS}",
-            "AND (is_emergency OR is_point AND notice_kind IS NULL) ORDER BY row_id",
+            "AND (is_emergency OR notice_kind = 'sos' OR is_point AND notice_kind IS NULL) ORDER BY row_id",
         )
         for sender, kind, text, *values in rows:
             yield sender, kind, text or "", _parse_point(values)
