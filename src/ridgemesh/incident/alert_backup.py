@@ -14,7 +14,6 @@ from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.core.sizes import NOTICE_ID_BYTES
 from ridgemesh.crypto.command_key import unwrap_command_keys
 from ridgemesh.crypto.envelope import TAG_BYTES, Label, MessageKey
-from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.log import ALARM_AGE_S_MAX
 from ridgemesh.incident.log_entries import MessageEntry, compute_message_key, parse_entry
 from ridgemesh.incident.messages import DATA_BYTES_MAX
@@ -23,15 +22,15 @@ from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.sos_repeats import truncate_notice
 from ridgemesh.messaging.delivery.records import encode_record, parse_message_record
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, get_notice
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, get_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.log_rows import list_bodies
 
 REFRESH_INTERVAL_S = 60.0  # It repairs a lost datagram or a restarted gateway.
-GATEWAY_COUNT_PER_ALERT = 3
 
 # A request is repeated this long after the previous one, for a gateway that was reconnecting.
 _REQUEST_DELAYS_S = (10.0, 30.0, 60.0, 60.0)
+_REQUEST_INTERVAL_S = 300.0  # Afterward, for a gateway that was off. It may also have missed a removal.
 _REMOVAL_COUNT = 3
 _SENDER_ALERT_COUNT_MAX = 2  # So that one handheld cannot evict the others' alerts.
 _BODY_BYTES_MAX = DATA_BYTES_MAX - NOTICE_ID_BYTES - TAG_BYTES
@@ -46,8 +45,19 @@ def _fit_entry(body: bytes) -> bytes:
     return body
 
 
+def _is_alert_entry(body: bytes, notice_id: bytes) -> bool:
+    match entry := parse_entry(body):
+        case MessageEntry(copies=[(_, recipient)]) if recipient == COMMAND_RECIPIENT:
+            notice = parse_message_record(entry.plaintext).content
+            return isinstance(notice, Notice) and (notice.kind, notice.notice_id) == (
+                NoticeKind.SOS,
+                notice_id,
+            )
+    return False
+
+
 class AlertBackup:
-    """`send_datagram(gateways, content, now_s)` sends an `ALERT_COPY` message.
+    """`send_datagram(content, now_s)` sends an `ALERT_COPY` message to every gateway.
 
     It waits while `replica` is joining, because the peers may know that an alert has ended.
     """
@@ -56,13 +66,14 @@ class AlertBackup:
         self,
         messenger: IncidentMessenger,
         replica: Replica,
-        send_datagram: Callable[[list[int], bytes, float], None],
+        send_datagram: Callable[[bytes, float], None],
         now_s: float,
     ) -> None:
         assert messenger.context.roster is not None
         self._messenger = messenger
         self._context = messenger.context
         self._roster = messenger.context.roster
+        self._roster_fingerprint = self._roster.get_fingerprint()
         self._replica = replica
         self._send_datagram = send_datagram
         self._request_due_s = self._refresh_due_s = math.inf
@@ -76,6 +87,12 @@ class AlertBackup:
         self._request_due_s = self._refresh_due_s = now_s
         self._request_delays_s = iter(_REQUEST_DELAYS_S)
 
+    def handle_membership_change(self, now_s: float) -> None:
+        """A new roster can have another command key, or another gateway."""
+        if self._roster_fingerprint != self._roster.get_fingerprint():
+            self._roster_fingerprint = self._roster.get_fingerprint()
+            self.handle_uplink_ready(now_s)
+
     def get_timer(self) -> float:
         if self._replica.is_joining:
             return math.inf
@@ -86,8 +103,8 @@ class AlertBackup:
         if now_s < self.get_timer():
             return
         if now_s >= self._request_due_s:
-            self._request_due_s = now_s + next(self._request_delays_s, math.inf)
-            self._send_datagram(self._roster.list_short_addresses(Role.GATEWAY), b"", now_s)
+            self._request_due_s = now_s + next(self._request_delays_s, _REQUEST_INTERVAL_S)
+            self._send_datagram(b"", now_s)
         is_refresh_due = now_s >= self._refresh_due_s
         if is_refresh_due:
             self._refresh_due_s = now_s + REFRESH_INTERVAL_S
@@ -96,26 +113,32 @@ class AlertBackup:
             self._update_gateways(is_refresh_due, now_s)
 
     def receive_copy(self, content: bytes) -> None:
-        """Merge the entry in a gateway's reply. After a `StorageError`, the next request tries again."""
-        key = self._derive_key()
-        if result := key and key.decrypt_envelope(content[NOTICE_ID_BYTES:]):
-            with suppress(StorageError):
-                self._replica.merge_entries([result[0]])
-                self._removal_counts[content[:NOTICE_ID_BYTES]] = _REMOVAL_COUNT
+        """Merge the entry in a gateway's reply. After a `StorageError`, the next request tries again.
+
+        A revoked coordinator has the earlier keys, so no entry but an SOS is accepted.
+        """
+        if self._replica.is_joining:  # A request follows.
+            return
+        notice_id, envelope = content[:NOTICE_ID_BYTES], content[NOTICE_ID_BYTES:]
+        for body, _ in filter(None, (key.decrypt_envelope(envelope) for key in self._derive_keys())):
+            with suppress(StorageError, MalformedPacketError):
+                if _is_alert_entry(body, notice_id):
+                    self._replica.merge_entries([body])
+                    self._removal_counts[notice_id] = _REMOVAL_COUNT
 
     def _update_gateways(self, is_refresh_due: bool, now_s: float) -> None:
         """Send the changes since the last call, or everything if `is_refresh_due`."""
         bodies = self._read_alert_entries()
         for notice_id, count in list(self._removal_counts.items()):
             if notice_id not in bodies and (is_refresh_due or count == _REMOVAL_COUNT):
-                self._send_datagram(self._list_gateways(notice_id), notice_id, now_s)
+                self._send_datagram(notice_id, now_s)
                 self._removal_counts[notice_id] = count - 1
         self._removal_counts = {key: count for key, count in self._removal_counts.items() if count}
         due_ids = [key for key in reversed(bodies) if is_refresh_due or key not in self._removal_counts]
-        if key := due_ids and self._derive_key():
+        if keys := self._derive_keys() if due_ids else []:
             for notice_id in due_ids:
-                envelope = key.encrypt_envelope(bodies[notice_id], Label.PROMPT)
-                self._send_datagram(self._list_gateways(notice_id), notice_id + envelope, now_s)
+                envelope = keys[0].encrypt_envelope(bodies[notice_id], Label.PROMPT)
+                self._send_datagram(notice_id + envelope, now_s)
                 self._removal_counts[notice_id] = _REMOVAL_COUNT
 
     def _read_alert_entries(self) -> dict[bytes, bytes]:
@@ -123,25 +146,21 @@ class AlertBackup:
         context, store, service = self._context, self._context.store, SosService(self._messenger)
         oldest_s = context.clock.get_steady_s() - ALARM_AGE_S_MAX
         bodies, alert_counts = {}, Counter[bytes]()
-        for alert in sorted(service.list_alerts(), key=lambda alert: bool(alert.acknowledgements)):
+        for alert in sorted(service.list_active_alerts(), key=lambda alert: bool(alert.acknowledgements)):
             notice_id, sender = get_notice(alert.message).notice_id, service.get_author(alert.message)
-            if alert.end or get_steady_time_s(alert.message) < oldest_s:
+            if get_steady_time_s(alert.message) < oldest_s:
                 continue
-            entries = list_bodies(store, [compute_message_key(alert.message.message_id)])
+            message_ids = [alert.message.message_id, *(copy.message_id for copy in alert.deliveries)]
+            entries = list_bodies(store, list(map(compute_message_key, message_ids)))
             if any(entries) and alert_counts[sender] < _SENDER_ALERT_COUNT_MAX:
                 alert_counts[sender] += 1
                 bodies[notice_id] = _fit_entry(entries[0])
         return bodies
 
-    def _list_gateways(self, notice_id: bytes) -> list[int]:
-        gateways = self._roster.list_short_addresses(Role.GATEWAY)
-        index = int.from_bytes(notice_id) % max(1, len(gateways))
-        return (gateways[index:] + gateways[:index])[:GATEWAY_COUNT_PER_ALERT]
-
-    def _derive_key(self) -> MessageKey | None:
-        """Use only the newest command key, which no revoked coordinator has."""
+    def _derive_keys(self) -> list[MessageKey]:
+        """Return the newest first, which no revoked coordinator has."""
         context, roster = self._context, self._roster
         keys = unwrap_command_keys(
             context.identity, context.short_address, roster.authority_public_key, roster.list_command_keys()
         )
-        return MessageKey(keys[0].private_bytes_raw(), COMMAND_RECIPIENT, COMMAND_RECIPIENT) if keys else None
+        return [MessageKey(key.private_bytes_raw(), COMMAND_RECIPIENT, COMMAND_RECIPIENT) for key in keys]

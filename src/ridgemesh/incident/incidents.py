@@ -72,4 +72,5 @@ def _save_entry(messenger: IncidentMessenger, entry: IncidentEntry) -> Incident:
     if messenger.log is None:
         raise InputError("only a coordinator can open or close an incident")
     messenger.log.merge_entries([entry.encode()], math.inf, 0)
+    messenger.log.unreplicated_keys.append(entry.compute_key())
     return resolve_incident(messenger.store, entry.incident_id.hex())

@@ -6,7 +6,9 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from ridgemesh.core.bounded import insert_bounded
-from ridgemesh.incident.messages import LeaseClaim
+from ridgemesh.incident.messages import LeaseClaim, LeaseClock
+
+CLOCK_TOLERANCE_S = 2.0  # A claim has whole seconds, and takes time to arrive.
 
 _LEASE_COUNT_MAX = 1024
 _OUTBOX_LEASE_ID_BYTES = 2
@@ -51,18 +53,32 @@ class Leases:
         self._own_claim_times_s: dict[bytes, float] = {}
         self._lease_starts_s: dict[bytes, float] = {}
         self._peer_claims: OrderedDict[bytes, _PeerClaim] = OrderedDict()
+        self._clock_origins_s: OrderedDict[bytes, float] = OrderedDict()  # Of peers' claims, at `now_s` 0.
+        self._own_origins_s: dict[bytes, float] = {}
 
-    def acquire_lease(self, lease_id: bytes, now_s: float) -> bool:
-        """Return whether this node has the task. Call it repeatedly, and only while it can do the task."""
+    def acquire_lease(
+        self, lease_id: bytes, now_s: float, is_working: bool = True, utc_s: float | None = None
+    ) -> bool:
+        """Return whether this node does the task. Call it repeatedly. A claim states the time `utc_s`.
+
+        Unless `is_working`, this node claims nothing, and attempts the task only while no peer has it.
+        """
+        if not is_working:
+            self._own_claim_times_s.pop(lease_id, None)
+            return not self.is_leased_to_peer(lease_id, now_s)
         if self.is_leased_to_peer(lease_id, now_s):
             return False
         timing = _get_timing(lease_id)
         if not self._is_claimant(lease_id, now_s):
             is_author = lease_id == get_outbox_lease_id(self._own_short_address)
             self._lease_starts_s[lease_id] = now_s + (0 if is_author else timing.contention_s)
-        if now_s >= self._own_claim_times_s.get(lease_id, -math.inf) + timing.claim_interval_s:
-            self._own_claim_times_s[lease_id] = now_s
-            self._send_to_peers(self._create_claim(lease_id), now_s)
+        origin_s = (self._get_utc_s() if utc_s is None else utc_s) - now_s
+        if (
+            now_s >= self._own_claim_times_s.get(lease_id, -math.inf) + timing.claim_interval_s
+            or abs(origin_s - self._own_origins_s[lease_id]) > CLOCK_TOLERANCE_S
+        ):
+            self._own_claim_times_s[lease_id], self._own_origins_s[lease_id] = now_s, origin_s
+            self._send_to_peers(self._create_claim(lease_id, now_s), now_s)
         return now_s >= self._lease_starts_s[lease_id]
 
     def is_leased_to_peer(self, lease_id: bytes, now_s: float) -> bool:
@@ -72,6 +88,13 @@ class Leases:
     def get_clock_lead_s(self, lease_id: bytes) -> float:
         """Return how far this node's clock is ahead of that of the peer that has `lease_id`."""
         return self._peer_claims[lease_id].clock_lead_s
+
+    def record_clock(self, message: LeaseClaim | LeaseClock, now_s: float) -> None:
+        insert_bounded(self._clock_origins_s, message.lease_id, message.utc_s - now_s, _LEASE_COUNT_MAX)
+
+    def get_lease_time_s(self, lease_id: bytes, now_s: float) -> float | None:
+        """Return the present Unix time by the clock that a peer last stated for `lease_id`."""
+        return now_s + self._clock_origins_s[lease_id] if lease_id in self._clock_origins_s else None
 
     def receive_claim(self, peer: int, claim: LeaseClaim, now_s: float) -> None:
         lease_id = claim.lease_id
@@ -83,11 +106,18 @@ class Leases:
             insert_bounded(self._peer_claims, lease_id, peer_claim, _LEASE_COUNT_MAX)
             self._own_claim_times_s.pop(lease_id, None)
 
-    def list_own_claims(self, now_s: float) -> list[LeaseClaim]:
-        return [self._create_claim(key) for key in self._own_claim_times_s if self._is_claimant(key, now_s)]
+    def list_claims(self, now_s: float) -> list[LeaseClaim | LeaseClock]:
+        """Return what a coordinator that has just connected must know."""
+        clocks = (
+            LeaseClock(key, max(int(now_s + origin_s), 0))
+            for key, origin_s in self._clock_origins_s.items()
+            if _get_timing(key) is _OUTBOX_TIMING and self.is_leased_to_peer(key, now_s)
+        )
+        own_ids = (key for key in self._own_claim_times_s if self._is_claimant(key, now_s))
+        return [*clocks, *(self._create_claim(key, now_s) for key in own_ids)]
 
-    def _create_claim(self, lease_id: bytes) -> LeaseClaim:
-        return LeaseClaim(lease_id, max(int(self._get_utc_s()), 0))
+    def _create_claim(self, lease_id: bytes, now_s: float) -> LeaseClaim:
+        return LeaseClaim(lease_id, max(int(now_s + self._own_origins_s[lease_id]), 0))
 
     def _is_claimant(self, lease_id: bytes, now_s: float) -> bool:
         return now_s < self._own_claim_times_s.get(lease_id, -math.inf) + _get_timing(lease_id).duration_s

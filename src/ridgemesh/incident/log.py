@@ -46,6 +46,7 @@ from ridgemesh.messaging.store.inbox_order import (
 )
 from ridgemesh.messaging.store.incidents import Incident, save_incident
 from ridgemesh.messaging.store.log_rows import EMPTY_DIGEST, EMPTY_PREFIX, LogPosition, LogRow
+from ridgemesh.messaging.store.logged_contacts import LoggedContact, save_logged_contact
 from ridgemesh.messaging.store.messages import ConstraintError, EncodedMessage, MessageStore
 
 ALARM_AGE_S_MAX = 72 * 3600  # An older emergency message is history, and is only unread.
@@ -162,16 +163,15 @@ class IncidentLog:
     def verify_outcomes(self, utc_s: float, clock_offset_s: float) -> list[MessageEvent]:
         """Apply the logged proofs that earlier rosters did not verify. Call it with each new roster."""
         self.unverifiable_ids.clear()
-        message_ids, messages = log_rows.list_undelivered_shared_ids(self._store), list[_Message]()
-        for start in range(0, len(message_ids), _READ_ROW_COUNT_MAX):
-            keys = [
-                key
-                for message_id, has_proof in message_ids[start : start + _READ_ROW_COUNT_MAX]
-                for key in list_outcome_keys(message_id)[: 1 if has_proof else 2]
-            ]
+        keys = [
+            key
+            for message_id, has_proof in log_rows.list_undelivered_shared_ids(self._store)
+            for key in list_outcome_keys(message_id)[: 1 if has_proof else 2]
+        ]
+        messages: list[_Message] = []
+        with self._store.open_transaction():
             for entry in map(_parse_any_entry, log_rows.list_bodies(self._store, keys)):
-                with self._store.open_transaction():
-                    messages += self._apply_entry(entry, utc_s, clock_offset_s)
+                messages += self._apply_entry(entry, utc_s, clock_offset_s)
         return _create_events(messages)
 
     def restore_entry(self, key: bytes, body: object, clock_offset_s: float) -> None:
@@ -196,6 +196,10 @@ class IncidentLog:
             if isinstance(entry, MessageEntry):
                 return entry.plaintext
         return b""
+
+    def find_bodies(self, keys: Sequence[bytes]) -> dict[bytes, bytes]:
+        """Return the body of each of `keys` that the log has. That of an archived entry is empty."""
+        return log_rows.find_bodies(self._store, keys)
 
     def read_head(self) -> LogPosition:
         if self._head is None or self._rollback_count != self._store.rollback_count:
@@ -234,24 +238,33 @@ class IncidentLog:
     ) -> list[_Message]:
         match entry:
             case MessageEntry():
-                return self._apply_message(_limit_time(entry, utc_s), utc_s, clock_offset_s)
+                return self._apply_message(entry, utc_s, clock_offset_s)
             case OutcomeEntry():
                 return self._apply_outcome(entry, utc_s, clock_offset_s)
             case ContactEntry():
-                self._store.record_contact(entry.address, min(entry.heard_at_s, utc_s), clock_offset_s)
+                self._save_contact(entry.address, entry.heard_at_s, utc_s, clock_offset_s)
             case IncidentEntry():
                 save_incident(self._store, Incident(*entry, archived_at_s=None))
             case OpaqueEntry():
                 raise MalformedPacketError(f"log entry of {len(entry.body)} bytes has an unknown layout")
         return []
 
+    def _save_contact(self, address: bytes, heard_at_s: float, utc_s: float, clock_offset_s: float) -> None:
+        merged_at_s = heard_at_s if utc_s == math.inf else utc_s
+        save_logged_contact(self._store, LoggedContact(address, heard_at_s, merged_at_s, clock_offset_s))
+
     def _apply_message(self, entry: MessageEntry, utc_s: float, clock_offset_s: float) -> list[_Message]:
         record, time_s = parse_message_record(entry.plaintext), entry.saved_at_s
         order_key = min(record.get_order_key(), ORDER_KEY_COUNT // 2)  # This node's next key must exceed it.
+        if entry.author != self._own_address and COMMAND_RECIPIENT in dict(entry.copies).values():
+            self._save_contact(entry.author, time_s, utc_s, clock_offset_s)
+        # A time after `utc_s` means that a clock is wrong. It is kept, and only its steady time is limited.
+        row_offset_s = clock_offset_s + max(time_s - utc_s, 0)
+        entry = entry._replace(is_prompt=entry.is_prompt and time_s <= utc_s + PROMPT_AGE_S_MAX)
         messages: list[_Message] = []
         for message_id, recipient in entry.copies:
             if recipient == COMMAND_RECIPIENT and entry.author != self._own_address:
-                messages += self._add_inbox_message(entry, message_id, record, clock_offset_s)
+                messages += self._add_inbox_message(entry, message_id, record, row_offset_s)
             elif not self._store.has_outbox_message(message_id):
                 encoded = EncodedMessage(
                     message_id,
@@ -261,7 +274,7 @@ class IncidentLog:
                     plaintext=entry.plaintext,
                     is_point=record.is_point,
                     written_at_s=record.created_at_s,
-                    clock_offset_s=clock_offset_s,
+                    clock_offset_s=row_offset_s,
                     order_key=None if is_position_report(record) else order_key,
                     key_generation=0,
                     is_shared=True,
@@ -296,7 +309,11 @@ class IncidentLog:
         order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), is_prompt)
         if is_duplicate(store, message, order):
             return []
-        return [store.add_inbox_message(message, **compute_order_columns(store, message, order))]
+        return [
+            store.add_inbox_message(
+                message, is_replicated=True, **compute_order_columns(store, message, order)
+            )
+        ]
 
     def _apply_outcome(self, entry: OutcomeEntry, utc_s: float, clock_offset_s: float) -> list[_Message]:
         """The two sides of a partition can log different outcomes. In any order, a delivery prevails."""
@@ -315,7 +332,7 @@ class IncidentLog:
         proven_message = store.save_proof(
             message_id, message.proof or entry.proof, message.proven_at_s or entry.proven_at_s
         )
-        store.record_contact(entry.proof.signer, min(entry.proven_at_s, utc_s), clock_offset_s)
+        self._save_contact(entry.proof.signer, entry.proven_at_s, utc_s, clock_offset_s)
         return [] if status is message.status else [proven_message]
 
     def _verify_proof(self, message: OutboxMessage, proof: StoredProof) -> bool:
@@ -361,9 +378,3 @@ def _encode_row(entry: LogEntry | OpaqueEntry) -> tuple[bytes, bytes]:
 def _parse_row(body: bytes) -> tuple[LogEntry | OpaqueEntry, bytes, bytes]:
     entry = _parse_any_entry(body)
     return entry, *_encode_row(entry)
-
-
-def _limit_time(entry: MessageEntry, utc_s: float) -> MessageEntry:
-    """An entry from after `utc_s` means that a coordinator's clock is wrong, so its age is unknown."""
-    is_prompt = entry.is_prompt and entry.saved_at_s <= utc_s + PROMPT_AGE_S_MAX
-    return entry._replace(saved_at_s=min(entry.saved_at_s, utc_s), is_prompt=is_prompt)

@@ -41,7 +41,7 @@ class LeaseClaim(NamedTuple):
     """The sender is doing the task that `lease_id` stands for, such as forwarding the log to a map server."""
 
     lease_id: bytes
-    utc_s: int  # The sender's clock.
+    utc_s: int  # For an author's messages, the clock by which they expire. Otherwise the sender's.
 
 
 class BatchOffer(NamedTuple):
@@ -51,7 +51,38 @@ class BatchOffer(NamedTuple):
     end_digest: int
 
 
-IncidentMessage = Announcement | BatchRequest | BatchFragment | LogBatch | LeaseClaim | BatchOffer
+class CommitRequest(NamedTuple):
+    """Asks which of the entries with `keys` the recipient has, once it has saved `bodies`."""
+
+    request_id: int
+    keys: list[bytes]
+    bodies: list[bytes]
+
+
+class CommitReply(NamedTuple):
+    request_id: int
+    saved_keys: list[bytes]
+    can_save: bool
+
+
+class LeaseClock(NamedTuple):
+    """Repeats the clock of a third coordinator's `LeaseClaim`, and claims nothing."""
+
+    lease_id: bytes
+    utc_s: int
+
+
+IncidentMessage = (
+    Announcement
+    | BatchRequest
+    | BatchFragment
+    | LogBatch
+    | LeaseClaim
+    | BatchOffer
+    | CommitRequest
+    | CommitReply
+    | LeaseClock
+)
 _MESSAGE_TYPES: tuple[type[IncidentMessage], ...] = get_args(IncidentMessage)  # The index is the wire value.
 
 

@@ -15,15 +15,19 @@ from typing import Any
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.incident.leases import Leases, get_outbox_lease_id
+from ridgemesh.incident.commits import CommitTracker
+from ridgemesh.incident.leases import CLOCK_TOLERANCE_S, Leases, get_outbox_lease_id
 from ridgemesh.incident.messages import (
     DATA_BYTES_MAX,
     Announcement,
     BatchFragment,
     BatchOffer,
     BatchRequest,
+    CommitReply,
+    CommitRequest,
     IncidentMessage,
     LeaseClaim,
+    LeaseClock,
     encode_message,
     parse_message,
 )
@@ -42,6 +46,10 @@ _PROMPT_REPETITION_PEER_COUNT_MAX = 20  # With more, the delay grows with the sq
 _ANNOUNCED_BYTES_MAX = DATA_BYTES_MAX - 9  # Leaves room for a second digest.
 _RECENT_BODY_COUNT = 16  # One announcement of the shortest entries.
 _LAG_S_MAX = 2.0  # A current log stays so while it fetches the latest change.
+# After a storage failure. A full disk fails again within this time, at a fetch or at the clock's checkpoint.
+_LEASE_HOLD_DOWN_S = 90.0
+_SAVE_HOLD_DOWN_S = 5.0
+_PAUSE_S_MIN = 1.5 * HEARTBEAT_INTERVAL_S  # A connected node has a timer at least this often.
 
 
 class ReplicaState(StrEnum):
@@ -81,6 +89,11 @@ class Replica:
         self._send_datagram = send_datagram
         self._server = BatchServer(self._log, self._send_message, is_uplink_congested)
         self._fetcher = BatchFetcher(self._log, self._send_message, self.merge_entries)
+        self.commits = CommitTracker(
+            self._log, self._send_message, self._list_peers, lambda: bool(self._awaited_peers)
+        )
+        self._failure_count, self._failed_at_s = 0, -math.inf  # Of the store.
+        self._active_at_s, self._resumed_at_s = now_s, -math.inf
         self._announced = self._log.read_head()  # The last head that any coordinator announced.
         self._change_count = self._log.change_count
         self._log_checked_at_s = now_s
@@ -108,21 +121,29 @@ class Replica:
         """Whether the first exchange since the uplink became ready is still in progress."""
         return self._is_joining
 
-    def acquire_outbox_lease(self, author: bytes, now_s: float) -> bool:
+    def acquire_lease(
+        self, lease_id: bytes, now_s: float, is_working: bool = True, utc_s: float | None = None
+    ) -> bool:
+        """See `Leases.acquire_lease`. A node that cannot save lacks entries, so it is not working."""
+        is_working &= not self._has_storage_failed(_LEASE_HOLD_DOWN_S, now_s)
+        return self.leases.acquire_lease(lease_id, now_s, is_working, utc_s)
+
+    def acquire_outbox_lease(self, author: bytes, author_utc_s: float, now_s: float) -> bool:
         """Return whether this coordinator sends the shared messages of `author` now."""
-        member = self._roster.find_record(author)
-        if member is None or self._is_joining:
+        if self._roster.find_record(author) is None or self._is_joining:
             return False
-        return self.leases.acquire_lease(get_outbox_lease_id(member.short_address), now_s)
+        return self.acquire_lease(self._get_lease_id(author), now_s, utc_s=author_utc_s)
+
+    def get_author_time_s(self, author: bytes, now_s: float) -> float | None:
+        """Return the present Unix time by the clock of `author`, if a peer has stated it."""
+        return self.leases.get_lease_time_s(self._get_lease_id(author), now_s)
 
     def get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
         """Return how long after its expiry a message of `author` can still get a timely proof from a peer."""
         if self._is_joining or not self._fetcher.is_idle:
             return math.inf
-        member = self._roster.find_record(author)
-        lease_id = get_outbox_lease_id(member.short_address if member else 0)
-        if self.leases.is_leased_to_peer(lease_id, now_s):
-            return _LAG_S_MAX + self.leases.get_clock_lead_s(lease_id)
+        if self.leases.is_leased_to_peer(lease_id := self._get_lease_id(author), now_s):
+            return _LAG_S_MAX + min(self.leases.get_clock_lead_s(lease_id), CLOCK_TOLERANCE_S)
         return 0.0
 
     def handle_uplink_ready(self, now_s: float) -> None:
@@ -135,6 +156,8 @@ class Replica:
         if sender.role is not Role.COORDINATOR:
             return
         peer, has_own_change = sender.short_address, self._change_count != self._log.change_count
+        self._detect_pause(now_s)
+        self.commits.record_peer(peer, now_s)
         with self._errors:
             match message := parse_message(content):
                 case Announcement(digests=[_, *_]):
@@ -148,20 +171,35 @@ class Replica:
                     self._heard_at_s = now_s
                     if self._log.read_head().digest == self._awaited_digest:
                         self._omit_announcement(now_s)
-                case LeaseClaim():
-                    self.leases.receive_claim(peer, message, now_s)
+                case LeaseClaim() | LeaseClock():
+                    self._receive_lease_message(peer, message, now_s)
+                case CommitRequest():
+                    self._answer_commit_request(peer, message, now_s)
+                case CommitReply():
+                    self.commits.receive_reply(peer, message, now_s)
         if not has_own_change and self._change_count != self._log.change_count:
             self._change_count = self._log.change_count
             self._schedule_repetition(now_s)
         self._update_state(now_s)
 
     def get_timer(self) -> float:
-        if self._change_count != self._log.change_count:
+        if self._change_count != self._log.change_count or self._log.unreplicated_keys:
             return self._log_checked_at_s
         announce_at_s = math.inf if self._fetcher.has_backlog else self._announce_at_s
-        return min(announce_at_s, self._reply_deadline_s, self._fetcher.timer_s, self._server.timer_s)
+        return min(
+            announce_at_s,
+            self._reply_deadline_s,
+            self._fetcher.timer_s,
+            self._server.timer_s,
+            self.commits.timer_s,
+        )
 
     def handle_timer(self, now_s: float) -> None:
+        self._detect_pause(now_s)
+        if self._log.unreplicated_keys and self._log.submitted_bytes != self._submitted_bytes:
+            # The claim states the clock by which the new messages expire, so it must precede them.
+            self.acquire_lease(get_outbox_lease_id(self._context.short_address), now_s)
+        self.commits.handle_timer(now_s)
         with self._errors:
             self._server.handle_timer(now_s)
         self._log_checked_at_s = now_s
@@ -201,7 +239,40 @@ class Replica:
             return ReplicaState.CATCHING_UP
         return ReplicaState.CURRENT if is_confirmed or not self._list_peers() else ReplicaState.ALONE
 
+    def _get_lease_id(self, author: bytes) -> bytes:
+        member = self._roster.find_record(author)
+        return get_outbox_lease_id(member.short_address if member else 0)
+
+    def _has_storage_failed(self, duration_s: float, now_s: float) -> bool:
+        self._record_storage_failures(now_s)
+        return now_s < self._failed_at_s + duration_s
+
+    def _record_storage_failures(self, now_s: float) -> None:
+        if self._failure_count != self._context.store.failure_count:
+            self._failure_count, self._failed_at_s = self._context.store.failure_count, now_s
+
+    def _detect_pause(self, now_s: float) -> None:
+        if now_s > self._active_at_s + _PAUSE_S_MIN and self._announce_at_s < now_s:
+            self._resumed_at_s = now_s
+        self._active_at_s = now_s
+
+    def _receive_lease_message(self, peer: int, message: LeaseClaim | LeaseClock, now_s: float) -> None:
+        if now_s > self._resumed_at_s + _LAG_S_MAX:  # Otherwise it may have waited in the socket for hours.
+            self.leases.record_clock(message, now_s)
+        if isinstance(message, LeaseClaim):
+            self.leases.receive_claim(peer, message, now_s)
+
+    def _answer_commit_request(self, peer: int, request: CommitRequest, now_s: float) -> None:
+        saved = self._log.find_bodies(request.keys)
+        if request.bodies and not saved:
+            with self._errors:
+                self.merge_entries(request.bodies)
+            saved = self._log.find_bodies(request.keys)
+        can_save = not self._has_storage_failed(_SAVE_HOLD_DOWN_S, now_s)
+        self._send_message(peer, CommitReply(request.request_id, list(saved), can_save), now_s)
+
     def _update_state(self, now_s: float) -> None:
+        self._record_storage_failures(now_s)
         if self._fetcher.has_failed:
             self._confirmed_at_s = -math.inf
         elif self._fetcher.is_idle and not self._awaited_peers:
@@ -223,7 +294,7 @@ class Replica:
         self._fetcher.add_target(peer, announcement.digests, now_s)
         self._heard_at_s = now_s
         if announcement.requests_reply:
-            for claim in self.leases.list_own_claims(now_s):
+            for claim in self.leases.list_claims(now_s):
                 self._send_message(peer, claim, now_s)
             self._send_message(peer, self._create_announcement(), now_s)
         if peer in self._awaited_peers:  # A reply, which the other coordinators have not received.

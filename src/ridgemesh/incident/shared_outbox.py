@@ -12,9 +12,11 @@ newer roster stays on standby until that roster arrives.
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.incident.leases import CLOCK_TOLERANCE_S
 from ridgemesh.incident.log import IncidentLog
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.member_sender import MemberSender
@@ -26,7 +28,8 @@ from ridgemesh.messaging.network import POLL_INTERVAL_S
 class OutboxArbiter(NamedTuple):
     """Functions of an author's address and the time. `Replica` documents them."""
 
-    acquire_outbox_lease: Callable[[bytes, float], bool]
+    acquire_outbox_lease: Callable[[bytes, float, float], bool]
+    get_author_time_s: Callable[[bytes, float], float | None]
     get_outcome_delay_s: Callable[[bytes, float], float]
 
 
@@ -43,7 +46,9 @@ class SharedOutbox:
         self._context = context
         self._log = log
         self._arbiter = arbiter or OutboxArbiter(
-            lambda author, now_s: author == context.identity.address, lambda author, now_s: 0.0
+            lambda author, author_utc_s, now_s: author == context.identity.address,
+            lambda author, now_s: None,
+            lambda author, now_s: 0.0,
         )
         self._outbox = outbox
         self._members = members
@@ -52,8 +57,13 @@ class SharedOutbox:
         self._checked_at_s = self._poll_due_s = now_s
         self._is_stale = False  # Messages have started or ended since the last synchronization.
         self._is_roster_new = True  # The logged proofs have not been verified with it.
+        self._uncorrected_ids: set[bytes] = set()  # Their lifetimes still rest on this node's wall clock.
+        self._clock_offsets_s: dict[bytes, float] = {}  # By author, that of its newest pending message.
         self._leases: dict[bytes, bool | None] = {}  # By author: whether this node sends, or None if unknown.
         self._synchronize_messages(now_s)
+        for message in outbox.list_shared_messages():
+            if message.author is None:  # A client may repeat a request that the last run did not answer.
+                log.request_replica(message.message_id)
 
     def get_timer(self) -> float:
         return self._checked_at_s if self._change_count != self._log.change_count else self._poll_due_s
@@ -78,6 +88,7 @@ class SharedOutbox:
                 self._synchronize_messages(now_s)
             elif has_log_changed:
                 self._reset_leases()
+            self._correct_lifetimes(now_s)
             leases: dict[bytes, bool | None] = {a: self._acquire_lease(a, now_s) for a in self._leases}
             if leases != self._leases:
                 self._assign_senders(leases, now_s)
@@ -109,18 +120,50 @@ class SharedOutbox:
                 outbox.end_message(message, now_s)
         for message_id in pending_ids:
             if not outbox.is_pending(message_id) and (message := store.get_outbox_message(message_id)):
-                lifetime_s = self._context.measure_lifetime_s(message)
-                plaintext = self._log.find_plaintext(message_id) if lifetime_s > 0 else b""
+                plaintext = self._log.find_plaintext(message_id)
+                lifetime_s = self._context.measure_lifetime_s(message) if plaintext else 0
                 transfer = self._members.create_transfer(message, plaintext)
-                outbox.add_message(message, transfer, lifetime_s if plaintext else 0, now_s, is_standby=True)
+                outbox.add_message(message, transfer, lifetime_s, now_s, is_standby=True)
+                if message.author and plaintext:
+                    self._uncorrected_ids.add(message_id)
         self._reset_leases()
         self._is_stale, self._message_change_count = False, self._log.message_change_count
 
     def _reset_leases(self) -> None:
-        self._leases = dict.fromkeys(map(self._context.get_author, self._outbox.list_shared_messages()))
+        messages = self._outbox.list_shared_messages()
+        self._clock_offsets_s = {self._context.get_author(m): m.clock_offset_s for m in messages}
+        self._leases = dict.fromkeys(self._clock_offsets_s)
+        self._uncorrected_ids &= {message.message_id for message in messages}
+
+    def _correct_lifetimes(self, now_s: float) -> None:
+        """Store the offset of its author's clock with each replicated message, once that is known."""
+        if not self._uncorrected_ids:
+            return
+        store, steady_s = self._context.store, self._context.clock.get_steady_s()
+        times_s = {author: self._arbiter.get_author_time_s(author, now_s) for author in self._leases}
+        checked_ids, corrections = set(), []
+        for message in self._outbox.list_shared_messages():
+            time_s = times_s.get(self._context.get_author(message))
+            if time_s is not None and message.message_id in self._uncorrected_ids:
+                checked_ids.add(message.message_id)
+                offset_s = max(time_s, message.created_at_s) - steady_s
+                if abs(offset_s - message.clock_offset_s) > CLOCK_TOLERANCE_S:
+                    corrections.append(replace(message, clock_offset_s=offset_s))
+        self._uncorrected_ids -= checked_ids
+        if not corrections:
+            return
+        for message in corrections:
+            self._outbox.update_message(message, now_s)
+        self._reset_leases()
+        with suppress(StorageError), store.open_transaction():  # Only a restart needs the stored offsets.
+            for message in corrections:
+                store.update_outbox_message(message.row_id, clock_offset_s=message.clock_offset_s)
 
     def _acquire_lease(self, author: bytes, now_s: float) -> bool:
-        return not self._context.is_revoked(author) and self._arbiter.acquire_outbox_lease(author, now_s)
+        utc_s = self._context.clock.get_steady_s() + self._clock_offsets_s[author]
+        return not self._context.is_revoked(author) and self._arbiter.acquire_outbox_lease(
+            author, utc_s, now_s
+        )
 
     def _fail_standby_messages(self, author: bytes, now_s: float) -> None:
         context, delay_s = self._context, self._arbiter.get_outcome_delay_s(author, now_s)

@@ -10,6 +10,7 @@ from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store.contacts import list_last_confirmations, list_last_receptions
 from ridgemesh.messaging.store.groups import read_callout_times_s
+from ridgemesh.messaging.store.logged_contacts import list_logged_contacts
 
 INACTIVE_AFTER_S = 72 * 3600  # A longer silence is attributed to the end of an incident.
 
@@ -56,6 +57,14 @@ def list_last_contacts(context: MessagingContext) -> dict[bytes, LastContact]:
         if silence_s < silences_s.get(address, math.inf) - _TIME_TOLERANCE_S:
             silence_s = max(silence_s, confirmed_utc_s - time_s)
             contacts[address] = LastContact(clock.convert_time_s(time_s, offset_s), silence_s)
+    for address, time_s, merged_at_s, offset_s in list_logged_contacts(context.store):
+        time_s_max = clock.convert_time_s(merged_at_s, offset_s)
+        time_s = min(time_s, time_s_max)
+        if address not in contacts or time_s > contacts[address].heard_at_s + _TIME_TOLERANCE_S:
+            silence_s = clock.measure_age_s(merged_at_s, offset_s) + max(
+                min(time_s_max, merged_at_s) - time_s, 0
+            )
+            contacts[address] = LastContact(time_s, max(silence_s, confirmed_utc_s - time_s))
     return contacts
 
 

@@ -184,8 +184,7 @@ class BatchFetcher:
     def receive_fragment(self, peer: int, fragment: BatchFragment, now_s: float) -> None:
         """If this raises an exception, the request times out."""
         if fragment.fragment_index == 0 and fragment.request_id != self._offer_ids.get(peer):
-            age_s = (_convert_to_ticks(now_s) - fragment.request_id) % _ID_COUNT / _ID_TICKS_PER_S
-            self.round_trips_s[peer] = min(age_s, _ROUND_TRIP_S_MAX)
+            self.round_trips_s[peer] = measure_round_trip_s(fragment.request_id, now_s)
         request = self._request
         if request is None or request.peer != peer or request.has_failed:
             return
@@ -277,6 +276,14 @@ def _create_implied_request(offer: BatchOffer) -> BatchRequest:
     return BatchRequest(
         offer.end_digest % _ID_COUNT, offer.end_digest, [offer.start_digest], _OFFER_WINDOW_SIZE
     )
+
+
+def create_request_id(now_s: float) -> int:
+    return _convert_to_ticks(now_s) % _ID_COUNT
+
+
+def measure_round_trip_s(request_id: int, now_s: float) -> float:
+    return min((_convert_to_ticks(now_s) - request_id) % _ID_COUNT / _ID_TICKS_PER_S, _ROUND_TRIP_S_MAX)
 
 
 def _convert_to_ticks(now_s: float) -> int:

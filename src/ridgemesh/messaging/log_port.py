@@ -22,7 +22,7 @@ class IncidentLogPort(Protocol):
         """Log that the handheld at `address` was heard. Call it before the store records that contact."""
 
     def request_replica(self, message_id: bytes) -> None:
-        """Hold every later proof until another coordinator, if one is online, has saved this message."""
+        """Hold the next proof until another coordinator, if one is online, has saved this message."""
 
     def is_archived(self, message: InboxMessage) -> bool:
         """Return whether `message` was received before and then archived, so that it must not be saved."""

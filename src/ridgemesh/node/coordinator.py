@@ -29,7 +29,10 @@ class CoordinatorNode(BackboneEndpointNode):
     replica: Replica
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
-        super().__init__(context, now_s, OutboxArbiter(self._acquire_outbox_lease, self._get_outcome_delay_s))
+        arbiter = OutboxArbiter(
+            self._acquire_outbox_lease, self._get_author_time_s, self._get_outcome_delay_s
+        )
+        super().__init__(context, now_s, arbiter)
         membership = context.membership
         assert membership is not None and context.uplink is not None
         roster, short_address = membership.roster, membership.short_address
@@ -53,6 +56,7 @@ class CoordinatorNode(BackboneEndpointNode):
             self.messenger.receive_member_packet,
             self.messenger.resend_pending,
             lambda: self.replica.is_joining,
+            self.replica.commits,
         )
         self._pacer = AnnouncePacer(self._session, self._channel, now_s)
         self._health = HealthReplicator(roster, short_address, now_s)
@@ -65,6 +69,7 @@ class CoordinatorNode(BackboneEndpointNode):
         self._channel.set_district_keys(self.updater.list_district_keys())
         self._updates.handle_membership_change(now_s)
         self.messenger.handle_roster_change(now_s)
+        self._alert_backup.handle_membership_change(now_s)
 
     def handle_alert_change(self, now_s: float) -> None:
         self._updates.send_alerts(now_s)
@@ -137,8 +142,11 @@ class CoordinatorNode(BackboneEndpointNode):
         self.replica.handle_uplink_ready(now_s)
         self._alert_backup.handle_uplink_ready(now_s)
 
-    def _acquire_outbox_lease(self, author: bytes, now_s: float) -> bool:
-        return self.replica.acquire_outbox_lease(author, now_s)
+    def _acquire_outbox_lease(self, author: bytes, author_utc_s: float, now_s: float) -> bool:
+        return self.replica.acquire_outbox_lease(author, author_utc_s, now_s)
+
+    def _get_author_time_s(self, author: bytes, now_s: float) -> float | None:
+        return self.replica.get_author_time_s(author, now_s)
 
     def _get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
         return self.replica.get_outcome_delay_s(author, now_s)
@@ -146,8 +154,8 @@ class CoordinatorNode(BackboneEndpointNode):
     def _list_gateways(self) -> list[int]:
         return self._channel.roster.list_short_addresses(Role.GATEWAY)
 
-    def _send_alert_copy(self, gateways: list[int], message: bytes, now_s: float) -> None:
-        self._channel.send_to_members(gateways, MessageType.ALERT_COPY, message, now_s)
+    def _send_alert_copy(self, message: bytes, now_s: float) -> None:
+        self._channel.send_to_members(self._list_gateways(), MessageType.ALERT_COPY, message, now_s)
 
     def _send_incident_message(self, coordinator: int, message: bytes, now_s: float) -> None:
         self._channel.send_message(coordinator, MessageType.INCIDENT, message, now_s)
@@ -173,7 +181,9 @@ class CoordinatorNode(BackboneEndpointNode):
             self._alert_backup.receive_copy(message.content)
         elif message.message_type == MessageType.INCIDENT:
             self.replica.receive_datagram(message.sender, message.content, now_s)
+            self._transport.release_replies(now_s)
         elif message.message_type == MessageType.ANNOUNCE_SLOT:
             self._pacer.receive_message(message.sender.short_address, message.content, now_s)
-        else:
+        elif message.message_type != MessageType.DELIVERY or self._session.is_ready:
+            # The sender repeats an earlier delivery, whose queued proof would not wait for a replica.
             self._transport.receive_message(message, now_s)

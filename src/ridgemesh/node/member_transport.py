@@ -21,6 +21,7 @@ from ridgemesh.gateway.peers.messages import (
     parse_attachment_batch,
     parse_delivery,
 )
+from ridgemesh.incident.commits import CommitTracker
 
 # A gateway transmits the first reply to a message for command. The delay gives each retry another winner.
 _COMMAND_REPLY_DELAY_MAX_S = 0.5
@@ -34,7 +35,8 @@ _DELIVERY_ID_COUNT_MAX = 4096
 class MemberTransport:
     """`resend_pending(address, now_s)` is called for a handheld that has just become reachable.
 
-    Replies to messages for command are held while `is_catching_up()`.
+    Replies to messages for command are held until `commits` has no peer to wait for, and while
+    `is_catching_up()`.
     """
 
     def __init__(
@@ -44,6 +46,7 @@ class MemberTransport:
         receive_packet: Callable[[Packet, float], None],
         resend_pending: Callable[[bytes, float], None],
         is_catching_up: Callable[[], bool] = lambda: False,
+        commits: CommitTracker | None = None,
     ) -> None:
         self.dispatcher = Dispatcher(channel, CoordinatorDeliveryState(), random)
         self._channel = channel
@@ -51,6 +54,8 @@ class MemberTransport:
         self._receive_packet = receive_packet
         self._resend_pending = resend_pending
         self._is_catching_up = is_catching_up
+        self._commits = commits
+        self._unreplicated_replies: list[tuple[list[bytes], PendingDelivery]] = []  # With their log keys.
         self._held_replies: deque[PendingDelivery] = deque(maxlen=_HELD_REPLY_COUNT_MAX)
         self._delivery_ids: OrderedDict[tuple[int, int], None] = OrderedDict()  # With their origins.
         self._message_times_s: dict[int, float] = {}  # The latest for each destination.
@@ -65,10 +70,21 @@ class MemberTransport:
             return
         due_s = now_s + self._random.uniform(0, _COMMAND_REPLY_DELAY_MAX_S)
         delivery_id = request.delivery_id ^ packet.kind  # A fragment status must not displace a proof.
-        self._held_replies.append(PendingDelivery(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet))
+        reply = PendingDelivery(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet)
+        self._unreplicated_replies.append(
+            (self._commits.track_entries(now_s) if self._commits else [], reply)
+        )
         self.release_replies(now_s)
 
     def release_replies(self, now_s: float) -> None:
+        replies, self._unreplicated_replies = self._unreplicated_replies, []
+        for keys, reply in replies:
+            if self._commits and self._commits.is_any_pending(keys):
+                self._unreplicated_replies.append((keys, reply))
+                continue
+            if not self._is_catching_up():  # The wait for a slow peer does not make a reply obsolete.
+                reply.due_s = max(reply.due_s, now_s)
+            self._held_replies.append(reply)
         while self._held_replies and not self._is_catching_up():
             reply = self._held_replies.popleft()
             if now_s - reply.due_s <= _HELD_REPLY_AGE_S_MAX or reply.packet.is_emergency:

@@ -28,10 +28,7 @@ class FeedArbiter:
             return False
         if replica is None or server_name is None:
             return True
-        feed_id, now_s = sha256(server_name.encode()).digest(), self._get_time_s()
-        if is_working:
-            return replica.leases.acquire_lease(feed_id, now_s)
-        return not replica.leases.is_leased_to_peer(feed_id, now_s)
+        return replica.acquire_lease(sha256(server_name.encode()).digest(), self._get_time_s(), is_working)
 
 
 class MemberPositions:

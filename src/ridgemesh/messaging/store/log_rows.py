@@ -10,6 +10,8 @@ from ridgemesh.messaging.store.messages import DamagedRowError, MessageStore, fo
 
 EMPTY_DIGEST = 0
 
+_KEY_COUNT_MAX = 500  # In one statement.
+
 
 class LogPosition(NamedTuple):
     row_id: int
@@ -56,8 +58,16 @@ def list_positions(
 
 
 def list_bodies(store: MessageStore, keys: Sequence[bytes]) -> list[bytes]:
-    query = f"SELECT * FROM incident_log WHERE key IN ({format_placeholders(keys)})"
-    return [_parse_row(row).body for row in store.execute_statement(query, *keys)]
+    return list(find_bodies(store, keys).values())
+
+
+def find_bodies(store: MessageStore, keys: Sequence[bytes]) -> dict[bytes, bytes]:
+    rows = []
+    for start in range(0, len(keys), _KEY_COUNT_MAX):
+        batch = keys[start : start + _KEY_COUNT_MAX]
+        query = f"SELECT * FROM incident_log WHERE key IN ({format_placeholders(batch)})"
+        rows += store.execute_statement(query, *batch)
+    return {row.key: row.body for row in map(_parse_row, rows)}
 
 
 def list_undelivered_shared_ids(store: MessageStore) -> list[tuple[bytes, bool]]:

@@ -1,0 +1,18 @@
+"""Delays a coordinator's confirmation of a request until another coordinator has saved its log entries."""
+
+import asyncio
+from http import HTTPStatus
+
+from microdot import Request, Response
+
+from ridgemesh.incident.commits import CommitTracker
+
+_POLL_INTERVAL_S = 0.005
+
+
+async def wait_for_replica(commits: CommitTracker, request: Request, response: Response) -> Response:
+    if request.method == "POST" and response.status_code == HTTPStatus.OK:
+        keys = commits.list_pending_keys()
+        while commits.is_any_pending(keys):
+            await asyncio.sleep(_POLL_INTERVAL_S)
+    return response

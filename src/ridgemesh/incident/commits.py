@@ -1,0 +1,133 @@
+"""Confirmation that a second coordinator has saved a log entry, for which proofs and API responses wait.
+
+A peer counts from any datagram until it stops answering or reports that it cannot save. With no such peer
+nothing waits, because a lone coordinator must keep working with its one disk.
+"""
+
+import math
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+
+from ridgemesh.core.errors import StorageError
+from ridgemesh.incident.log import IncidentLog
+from ridgemesh.incident.messages import DATA_BYTES_MAX, CommitReply, CommitRequest
+from ridgemesh.incident.transfer import SendMessage, create_request_id, measure_round_trip_s
+
+_KEY_COUNT_MAX = 20  # In one request.
+_BODY_BYTES_MAX = DATA_BYTES_MAX - 20  # Beside its key. The peer fetches a longer entry as usual.
+_INTERVAL_MIN_S, _INTERVAL_MAX_S = 0.3, 2.0  # Between two requests, in addition to the round-trip time.
+_UNANSWERED_COUNT_MAX = 3
+_ATTEMPT_COUNT_MAX = 8  # Peers that answer, and still lack the entry, are evidently unable to save it.
+
+
+@dataclass(slots=True)
+class _PendingEntry:
+    due_s: float
+    attempt_count: int = 0
+    unanswered_count: int = 0
+
+
+class CommitTracker:
+    """`is_awaiting_peers()` is true while it is not yet known whether any of `list_peers()` is online."""
+
+    def __init__(
+        self,
+        log: IncidentLog,
+        send_message: SendMessage,
+        list_peers: Callable[[], list[int]],
+        is_awaiting_peers: Callable[[], bool],
+    ) -> None:
+        self.timer_s = math.inf
+        self._log = log
+        self._send_message = send_message
+        self._list_peers = list_peers
+        self._is_awaiting_peers = is_awaiting_peers
+        self._pending: dict[bytes, _PendingEntry] = {}  # By key.
+        self._online_peers: list[int] = []  # The first one gets each first request.
+        self._round_trips_s: dict[int, float] = {}
+
+    def track_entries(self, now_s: float) -> list[bytes]:
+        """Take and return the keys for which the log has requested a replica since the last call."""
+        keys, self._log.unreplicated_keys = self._log.unreplicated_keys, []
+        if keys and self._has_peer():
+            self._pending = {key: _PendingEntry(now_s) for key in keys} | self._pending
+            self.timer_s = now_s
+        return keys
+
+    def list_pending_keys(self) -> list[bytes]:
+        return [*self._pending, *self._log.unreplicated_keys] if self._has_peer() else []
+
+    def is_any_pending(self, keys: Iterable[bytes]) -> bool:
+        return any(key in self._pending or key in self._log.unreplicated_keys for key in keys)
+
+    def record_peer(self, peer: int, now_s: float) -> None:
+        if peer not in self._online_peers:
+            self._online_peers.append(peer)
+            self._reset_unanswered_counts()
+        if peer not in self._round_trips_s:
+            self._round_trips_s[peer] = 0.0
+            self._send_message(peer, CommitRequest(create_request_id(now_s), [], []), now_s)
+
+    def get_round_trip_s(self) -> float:
+        """Return that of the slowest online peer."""
+        return max((self._round_trips_s[peer] for peer in self._online_peers), default=0.0)
+
+    def receive_reply(self, peer: int, reply: CommitReply, now_s: float) -> None:
+        """Call `record_peer` first."""
+        self._round_trips_s[peer] = measure_round_trip_s(reply.request_id, now_s)
+        saved_keys = self._pending.keys() & reply.saved_keys
+        for key in saved_keys:
+            del self._pending[key]
+        if not reply.can_save:
+            self._online_peers.remove(peer)
+            return
+        self._reset_unanswered_counts()
+        if saved_keys:
+            self._online_peers.sort(key=lambda other: other != peer)
+
+    def handle_timer(self, now_s: float) -> None:
+        self.track_entries(now_s)
+        if now_s < self.timer_s:
+            return
+        due = {key: entry for key, entry in self._pending.items() if entry.due_s <= now_s}
+        if any(entry.unanswered_count >= _UNANSWERED_COUNT_MAX for entry in due.values()):
+            self._online_peers.clear()
+        if not self._has_peer():
+            self._pending, due = {}, {}
+        bodies = dict.fromkeys(due, b"")
+        with suppress(StorageError):
+            bodies = self._log.find_bodies(list(due))  # It lacks an entry whose transaction failed.
+        for key, entry in due.items():
+            if key not in bodies or entry.attempt_count == _ATTEMPT_COUNT_MAX:
+                del self._pending[key]
+                bodies.pop(key, None)
+        repeated = {key: bodies.pop(key) for key in list(bodies) if due[key].attempt_count}
+        self._send_requests(self._online_peers[:1], bodies, now_s)
+        self._send_requests(self._list_peers(), repeated, now_s)
+        self.timer_s = min((entry.due_s for entry in self._pending.values()), default=math.inf)
+
+    def _send_requests(self, peers: list[int], bodies: dict[bytes, bytes], now_s: float) -> None:
+        request_id, requests, keys = create_request_id(now_s), [], []
+        for key, body in bodies.items():
+            entry = self._pending[key]
+            interval_s = min(_INTERVAL_MIN_S * 2**entry.attempt_count, _INTERVAL_MAX_S)
+            entry.due_s = now_s + interval_s + self.get_round_trip_s()
+            entry.attempt_count += bool(self._online_peers)
+            entry.unanswered_count += 1
+            if 0 < len(body) <= _BODY_BYTES_MAX:
+                requests.append(CommitRequest(request_id, [key], [body]))
+            else:
+                keys.append(key)
+        for start in range(0, len(keys), _KEY_COUNT_MAX):
+            requests.append(CommitRequest(request_id, keys[start : start + _KEY_COUNT_MAX], []))
+        for peer in peers:
+            for request in requests:
+                self._send_message(peer, request, now_s)
+
+    def _has_peer(self) -> bool:
+        return bool(self._online_peers) or self._is_awaiting_peers()
+
+    def _reset_unanswered_counts(self) -> None:
+        for entry in self._pending.values():
+            entry.unanswered_count = 0

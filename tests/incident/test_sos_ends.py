@@ -1,0 +1,240 @@
+"""An SOS has one state, keeps its copies until it ends, and every recipient learns of its end."""
+
+from unittest.mock import Mock
+
+import pytest
+from support.command import create_command_district, exchange_logs, raise_alert
+from support.membership import revoke_node
+from support.messaging import MemberNetwork
+from support.simulation import call_node, create_chain
+
+from ridgemesh.core.payloads import COMMAND_ADDRESS
+from ridgemesh.crypto.envelope import Label
+from ridgemesh.crypto.roster import Role
+from ridgemesh.daemon.feeds.cot_feed import CotFeed
+from ridgemesh.daemon.feeds.sources import FeedArbiter
+from ridgemesh.incident.log_entries import MessageEntry
+from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
+from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Notice, NoticeKind, get_notice
+from ridgemesh.messaging.store.positions import Position
+from ridgemesh.messaging.store.tracks import TrackReader
+
+
+class AlertRig:
+    def __init__(self):
+        roles = [{"team": "Ridge"}] * 2 + [{"role": Role.COORDINATOR}] * 2
+        self.network = MemberNetwork(7, overrides=dict(enumerate(roles)))
+        self.sender, self.teammate, self.base, self.other, *self.neighbors = self.network.endpoints
+
+    def call_service(self, endpoint, method, *arguments, **options):
+        alert = method(SosService(endpoint.messenger), *arguments, self.network.now_s, **options)
+        self.network.advance_time(10)
+        return get_notice(alert.message).notice_id
+
+    def send_alert(self, *recipients, sender=None):
+        position = Position(b"", Location(46.5, 7.5), self.network.get_utc_s())
+        addresses = [r if r == COMMAND_RECIPIENT else r.identity.address for r in recipients]
+        return self.call_service(sender or self.sender, SosService.send_alert, position, recipients=addresses)
+
+    def alert_team(self, duration_s=60):
+        self.base.is_online = self.other.is_online = self.sender.has_uplink = False
+        notice_id = self.send_alert()
+        self.network.advance_time(duration_s)
+        return notice_id
+
+    def count_repetitions(self, destination, duration_s):
+        self.network.transmissions.clear()
+        self.network.advance_time(duration_s)
+        return sum(packet.destination == destination for packet in self.network.list_packets(self.sender))
+
+
+@pytest.fixture
+def rig():
+    return AlertRig()
+
+
+def list_states(endpoint):
+    return [alert.state for alert in SosService(endpoint.messenger).list_alerts()]
+
+
+def add_cancelled_alerts(messenger, sender, alert_count):
+    utc_s, bodies = messenger.context.get_utc_s(), []
+    for index in range(alert_count):
+        for kind in NoticeKind.SOS, NoticeKind.SOS_CANCEL:
+            plaintext = encode_record(MessageRecord(int(utc_s), index, True, Notice(kind, index.to_bytes(6))))
+            copies = [(messenger.context.random.randbytes(32), COMMAND_RECIPIENT)]
+            bodies.append(MessageEntry(sender, copies, plaintext, utc_s).encode())
+    messenger.log.merge_entries(bodies, utc_s, 0)
+
+
+def start_next_shift(simulation):
+    """Return the states at the second coordinator, which has only the gateways' copies."""
+    day, night = simulation.coordinators
+    for node in day, *simulation.handhelds:
+        simulation.crash_node(node)
+    simulation.restart_node(night)
+    simulation.advance_time(60)
+    return list_states(night.node)
+
+
+def create_day_shift(**options):
+    simulation = create_command_district(**options)
+    simulation.crash_node(simulation.coordinators[1])
+    return simulation
+
+
+def test_copy_is_readable_after_its_coordinator_is_revoked():
+    simulation = create_day_shift()
+    day, night = simulation.coordinators
+    raise_alert(simulation, simulation.handhelds[0])
+    for node in day, *simulation.handhelds:
+        simulation.crash_node(node)
+    simulation.restart_node(night)
+    revoke_node(simulation, day, publisher=night)
+    simulation.advance_time(60)
+    assert list_states(night.node) == ["open"]
+
+
+def test_copy_of_another_entry_than_an_sos_is_ignored():
+    simulation = create_day_shift(startup_s=10)
+    base = simulation.coordinators[0]
+    plaintext = encode_record(MessageRecord(1, 1, False, "All found"))
+    entry = MessageEntry(simulation.handhelds[0].address, [(bytes(32), COMMAND_RECIPIENT)], plaintext, 1.0)
+    backup = base.node._alert_backup
+    backup.receive_copy(bytes(6) + backup._derive_keys()[0].encrypt_envelope(entry.encode(), Label.PROMPT))
+    assert base.list_inbox_contents() == []
+
+
+def test_each_sos_has_a_copy_at_the_only_gateway_that_is_online():
+    simulation = create_day_shift(gateway_count=12, links=create_chain("handheld0", "gateway0", "handheld1"))
+    for gateway in simulation.gateways[1:]:
+        simulation.crash_node(gateway)
+    for handheld in simulation.handhelds * 2:
+        raise_alert(simulation, handheld)
+    assert start_next_shift(simulation) == ["open"] * 4
+
+
+def test_acknowledged_sos_keeps_its_copy_behind_many_newer_ones():
+    simulation = create_day_shift()
+    day, (casualty, other) = simulation.coordinators[0], simulation.handhelds
+    call_node(day, SosService(day.node.messenger).acknowledge_alert, raise_alert(simulation, casualty))
+    add_cancelled_alerts(day.node.messenger, other.address, 50)
+    simulation.advance_time(70)
+    assert start_next_shift(simulation) == ["open"]
+
+
+@pytest.mark.parametrize(("end", "newer_count"), [("cancel", 50), ("close", 0), ("revoke and close", 0)])
+def test_tak_gets_the_end_of_an_sos(rig, end, newer_count):
+    notice_id = rig.send_alert()
+    add_cancelled_alerts(rig.base.messenger, rig.teammate.identity.address, newer_count)
+    if end == "revoke and close":
+        rig.network.revoke_member(rig.sender)
+    if end == "cancel":
+        rig.call_service(rig.sender, SosService.cancel_alert, notice_id)
+    else:
+        rig.call_service(rig.base, SosService.close_alert, notice_id)
+    feed = CotFeed(Mock(cot="udp://127.0.0.1:1"), None, rig.base.messenger, FeedArbiter())
+    feed._is_log_forwarded = True
+    events = [encode_event().decode() for encode_event in feed._list_events().values()]
+    assert ['type="b-a-o-can"' in event for event in events if notice_id.hex() in event] == [True]
+
+
+def test_reopened_sos_to_a_named_coordinator_is_listed_beyond_the_limit(rig):
+    notice_id = rig.send_alert(rig.base)
+    rig.sender.is_online = False
+    rig.call_service(rig.base, SosService.acknowledge_alert, notice_id)
+    rig.network.advance_time(SOS_EXPIRY_S + 200)
+    assert [alert.state for alert in SosService(rig.base.messenger).list_alerts(0)] == ["open"]
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_handhelds_acknowledgement_does_not_slow_the_repetitions_to_a_coordinator(rig, is_named):
+    notice_id = rig.send_alert(rig.base if is_named else COMMAND_RECIPIENT, rig.teammate)
+    rig.call_service(rig.teammate, SosService.acknowledge_alert, notice_id)
+    assert rig.count_repetitions(rig.base.short_address if is_named else COMMAND_ADDRESS, 1400) >= 10
+
+
+def test_sos_without_a_gateways_copy_is_repeated_during_a_burst(rig):
+    rig.send_alert(rig.base)
+    for neighbor in rig.neighbors:
+        rig.send_alert(rig.sender, sender=neighbor)
+    assert rig.count_repetitions(rig.base.short_address, 420) >= 3
+
+
+@pytest.mark.parametrize("failure", ["expiry", "revocation"])
+def test_sos_is_open_after_its_closure_has_failed_and_can_be_acknowledged_again(rig, failure):
+    notice_id = rig.send_alert()
+    rig.call_service(rig.base, SosService.acknowledge_alert, notice_id)
+    rig.sender.is_online = rig.sender.has_route = False
+    rig.call_service(rig.other, SosService.close_alert, notice_id)
+    exchange_logs(rig.base, rig.other)
+    if failure == "revocation":
+        rig.network.revoke_member(rig.other)
+    rig.network.advance_time(SOS_EXPIRY_S if failure == "expiry" else 10)
+    assert list_states(rig.base) == ["closed"]
+    rig.sender.is_online = rig.sender.has_route = True
+    rig.sender.messenger.send_message(COMMAND_RECIPIENT, "Still here", rig.network.now_s)
+    rig.network.advance_time(10)
+    assert list_states(rig.base) == ["open"]
+    rig.call_service(rig.base, SosService.acknowledge_alert, notice_id)
+    assert list_states(rig.base) == ["acknowledged"]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_teammate_learns_of_a_closure(rig, is_restarted):
+    notice_id = rig.alert_team()
+    rig.base.is_online = True
+    rig.network.advance_time(120)
+    if is_restarted:  # Its timers do not run between the closure and the restart.
+        del rig.network.timer_owners[rig.sender.short_address]
+    rig.call_service(rig.base, SosService.close_alert, notice_id)
+    if is_restarted:
+        rig.sender.restart_messenger()
+        rig.network.advance_time(30)
+    assert list_states(rig.teammate) == list_states(rig.sender) == ["closed"]
+
+
+@pytest.mark.parametrize("expected", ["cancelled", "closed"])
+def test_nearby_handheld_that_was_off_learns_of_the_end(expected):
+    simulation = create_command_district(
+        1, links=create_chain("gateway0", "handheld0", "handheld1", "gateway0")
+    )
+    (base,), (sender, neighbor) = simulation.coordinators, simulation.handhelds
+    simulation.crash_node(base)
+    alert = call_node(sender, SosService(sender.node.messenger).send_alert, None)
+    simulation.wait_until(lambda: list_states(neighbor.node), 200)
+    simulation.crash_node(neighbor)
+    simulation.restart_node(base)
+    simulation.advance_time(120)
+    node, end_alert = (
+        (base, SosService.close_alert) if expected == "closed" else (sender, SosService.cancel_alert)
+    )
+    call_node(node, end_alert, SosService(node.node.messenger), get_notice(alert.message).notice_id)
+    simulation.advance_time(500)
+    simulation.restart_node(neighbor)
+    simulation.advance_time(400)
+    assert list_states(neighbor.node) == [expected]
+
+
+@pytest.mark.parametrize("absence_s", [4200, SOS_EXPIRY_S + 1800])
+def test_teammate_that_returns_late_gets_the_sos_and_exports_it(rig, absence_s):
+    rig.teammate.is_online = False
+    rig.alert_team(absence_s)
+    rig.teammate.is_online = True
+    rig.network.advance_time(1800)
+    assert list_states(rig.teammate) == ["open"]
+    points = TrackReader(rig.teammate.database, 0, 2**33).generate_labeled_points()
+    assert [kind for _, kind, _, _ in points] == ["sos"]
+
+
+@pytest.mark.parametrize("name", ["base", "teammate"])
+def test_named_recipient_that_missed_the_cancellation_learns_of_it_when_it_acknowledges(rig, name):
+    recipient = getattr(rig, name)
+    notice_id = rig.send_alert(recipient)
+    recipient.is_online = False
+    rig.call_service(rig.sender, SosService.cancel_alert, notice_id)
+    rig.network.advance_time(SOS_EXPIRY_S)
+    recipient.is_online = True
+    rig.call_service(recipient, SosService.acknowledge_alert, notice_id)
+    assert list_states(recipient) == ["cancelled"]

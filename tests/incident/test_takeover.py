@@ -1,0 +1,104 @@
+"""Who sends a stopped author's orders and feeds the maps, with failing disks and wrong clocks."""
+
+import pytest
+from support.command import (
+    create_command_district,
+    restart_with_steady_clock,
+    set_disk_failing,
+    submit_message,
+)
+from support.simulation import call_node
+
+from ridgemesh.daemon.feeds.sources import FeedArbiter
+from ridgemesh.incident.groups import GroupService
+from ridgemesh.messaging.model import get_notice
+
+
+def test_holder_that_cannot_save_leaves_the_orders_to_a_healthy_peer():
+    simulation = create_command_district(3)
+    (failing, healthy, author), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(simulation.gateways[0])
+    submit_message(author, handheld.address, "Wait")
+    simulation.advance_time(5)
+    set_disk_failing(failing)
+    order_id = submit_message(author, handheld.address, "Leave the slope")
+    simulation.advance_time(5)
+    for node in author, healthy:
+        simulation.crash_node(node)
+    simulation.advance_time(60)
+    for node in healthy, simulation.gateways[0]:
+        simulation.restart_node(node)
+    simulation.wait_until(lambda: healthy.get_status(order_id) == "delivered", 300)
+
+
+def test_lone_coordinator_that_cannot_save_keeps_sending():
+    simulation = create_command_district()
+    (failing, author), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(simulation.gateways[0])
+    submit_message(author, handheld.address, "Leave the slope")
+    simulation.advance_time(5)
+    set_disk_failing(failing)
+    submit_message(author, handheld.address, "Report")
+    simulation.advance_time(5)
+    simulation.crash_node(author)
+    simulation.restart_node(simulation.gateways[0])
+    simulation.wait_until(lambda: handheld.list_inbox_contents() == ["Leave the slope"], 80)
+
+
+def test_holder_that_cannot_save_leaves_a_feed_to_a_healthy_peer():
+    simulation = create_command_district()
+    failing, healthy = sorted(simulation.coordinators, key=lambda node: node.host.membership.short_address)
+    arbiters = [FeedArbiter(n.node.replica, lambda n=n: n.host.now_s) for n in (failing, healthy)]
+
+    def poll_feeds(duration_s):
+        for _ in range(duration_s):
+            simulation.advance_time(1)
+            results = [arbiter.acquire_feed("server") for arbiter in arbiters]
+        return results
+
+    assert poll_feeds(5) == [True, False]
+    set_disk_failing(failing)
+    submit_message(healthy, simulation.handhelds[0].address, "Report")
+    assert poll_feeds(15) == [False, True]
+
+
+@pytest.mark.parametrize("clock_error_s", [3600, -3600])
+@pytest.mark.parametrize("source", ["author", "restart", "standby peer"])
+def test_order_keeps_its_lifetime_at_a_coordinator_with_another_clock(clock_error_s, source):
+    simulation = create_command_district(3)
+    (author, successor, third), handheld = simulation.coordinators, simulation.handhelds[0]
+    successor.host.utc_error_s += clock_error_s
+    restart_with_steady_clock(simulation, successor)
+    simulation.advance_time(20)
+    simulation.crash_node(handheld)
+    if source == "standby peer":
+        successor.host.power_off()
+    order_id = submit_message(author, handheld.address, "Return", expiry_s=300)
+    simulation.advance_time(1)
+    simulation.crash_node(author)
+    if source == "standby peer":
+        restart_with_steady_clock(simulation, successor)
+    simulation.advance_time(19)
+    simulation.crash_node(third)
+    if source == "restart":
+        restart_with_steady_clock(simulation, successor)
+    simulation.advance_time(279)
+    assert successor.get_status(order_id) == "pending" and successor.get_node_status()["messages"]["attempts"]
+    simulation.advance_time(6)
+    assert successor.get_status(order_id) == "failed"
+
+
+def test_next_shift_resends_a_callout_whose_copy_for_itself_has_failed():
+    simulation = create_command_district()
+    (day, night), handheld = simulation.coordinators, simulation.handhelds[0]
+    for node in night, handheld:
+        simulation.crash_node(node)
+    send_group_message = GroupService(day.node.messenger).send_group_message
+    callout = call_node(day, send_group_message, None, "Muster", is_callout=True, expiry_s=30)
+    simulation.advance_time(400)
+    simulation.restart_node(night)
+    simulation.advance_time(30)
+    groups, notice_id = GroupService(night.node.messenger), get_notice(callout.message).notice_id
+    call_node(night, groups.resend_group_message, notice_id)
+    simulation.restart_node(handheld)
+    simulation.wait_until(lambda: groups.get_group_message(notice_id).proven_count == 2, 300)
