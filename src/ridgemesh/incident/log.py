@@ -20,6 +20,7 @@ from ridgemesh.incident.log_entries import (
     LogEntry,
     MessageEntry,
     OpaqueEntry,
+    OrderEntry,
     OutcomeEntry,
     compute_message_key,
     list_outcome_keys,
@@ -41,8 +42,8 @@ from ridgemesh.messaging.store.conversations import dismiss_urgent_message
 from ridgemesh.messaging.store.inbox_order import (
     PROMPT_AGE_S_MAX,
     WrittenOrder,
-    compute_order_columns,
-    is_duplicate,
+    raise_order_keys,
+    save_inbox_message,
 )
 from ridgemesh.messaging.store.incidents import Incident, save_incident
 from ridgemesh.messaging.store.log_rows import EMPTY_DIGEST, EMPTY_PREFIX, LogPosition, LogRow
@@ -131,6 +132,9 @@ class IncidentLog:
 
     def request_replica(self, message_id: bytes) -> None:
         self.unreplicated_keys.append(compute_message_key(message_id))
+
+    def append_order(self, message_id: bytes, key: int, fix_key: int) -> None:
+        self.append_entry(OrderEntry(message_id, key, fix_key))
 
     def merge_entries(
         self, bodies: Sequence[bytes], utc_s: float, clock_offset_s: float
@@ -243,6 +247,8 @@ class IncidentLog:
                 return self._apply_outcome(entry, utc_s, clock_offset_s)
             case ContactEntry():
                 self._save_contact(entry.address, entry.heard_at_s, utc_s, clock_offset_s)
+            case OrderEntry():
+                raise_order_keys(self._store, *entry)
             case IncidentEntry():
                 save_incident(self._store, Incident(*entry, archived_at_s=None))
             case OpaqueEntry():
@@ -307,13 +313,8 @@ class IncidentLog:
         is_out_of_order = has_later_reception(store, entry.author, entry.saved_at_s - clock_offset_s)
         is_prompt = entry.is_prompt and not is_out_of_order
         order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), is_prompt)
-        if is_duplicate(store, message, order):
-            return []
-        return [
-            store.add_inbox_message(
-                message, is_replicated=True, **compute_order_columns(store, message, order)
-            )
-        ]
+        saved_message = save_inbox_message(store, message, order, is_replicated=True)
+        return [saved_message] if saved_message else []
 
     def _apply_outcome(self, entry: OutcomeEntry, utc_s: float, clock_offset_s: float) -> list[_Message]:
         """The two sides of a partition can log different outcomes. In any order, a delivery prevails."""

@@ -8,9 +8,10 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.bls import Statement
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
+from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
-_MESSAGE_TYPE, _OUTCOME_TYPE, _CONTACT_TYPE, _INCIDENT_TYPE, _ARCHIVED_TYPE = range(5)
+_MESSAGE_TYPE, _OUTCOME_TYPE, _CONTACT_TYPE, _INCIDENT_TYPE, _ARCHIVED_TYPE, _ORDER_TYPE = range(6)
 _KEY_BYTES = 16
 _TIME_S_MAX = 2**33
 
@@ -91,6 +92,20 @@ class ArchivedEntry(NamedTuple):
         return pack_value([_ARCHIVED_TYPE, self.key])
 
 
+class OrderEntry(NamedTuple):
+    """The later order keys that the sender of a message gave it, because it had lost its earlier keys."""
+
+    message_id: bytes
+    key: int
+    fix_key: int
+
+    def compute_key(self) -> bytes:
+        return OpaqueEntry(self.encode()).compute_key()  # The key that earlier releases give it.
+
+    def encode(self) -> bytes:
+        return pack_value([_ORDER_TYPE, *self])
+
+
 class OpaqueEntry(NamedTuple):
     """An entry that this release cannot parse. It is kept so that the logs converge."""
 
@@ -103,7 +118,7 @@ class OpaqueEntry(NamedTuple):
         return self.body
 
 
-LogEntry = MessageEntry | OutcomeEntry | ContactEntry | IncidentEntry | ArchivedEntry
+LogEntry = MessageEntry | OutcomeEntry | ContactEntry | IncidentEntry | ArchivedEntry | OrderEntry
 
 
 def compute_message_key(message_id: bytes) -> bytes:
@@ -134,6 +149,9 @@ def parse_entry(data: bytes) -> LogEntry:
         case [code, bytes(key), str(name), float(start_s), bytes(opener), float(end_s), bytes(closer)]:
             if code == _INCIDENT_TYPE and _is_time(start_s, end_s):
                 return IncidentEntry(key, name, start_s, opener, end_s, closer)
+        case [code, bytes(message_id), int(order_key), int(fix_key)]:
+            if code == _ORDER_TYPE and all(0 <= k <= ORDER_KEY_COUNT // 2 for k in (order_key, fix_key)):
+                return OrderEntry(message_id, order_key, fix_key)
         case [code, bytes(key)]:
             if code == _ARCHIVED_TYPE and len(key) == _KEY_BYTES:
                 return ArchivedEntry(key)

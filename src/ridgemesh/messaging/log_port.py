@@ -24,6 +24,9 @@ class IncidentLogPort(Protocol):
     def request_replica(self, message_id: bytes) -> None:
         """Hold the next proof until another coordinator, if one is online, has saved this message."""
 
+    def append_order(self, message_id: bytes, key: int, fix_key: int) -> None:
+        """Log that the sender of a shared message has raised its order keys."""
+
     def is_archived(self, message: InboxMessage) -> bool:
         """Return whether `message` was received before and then archived, so that it must not be saved."""
 
