@@ -359,10 +359,13 @@ class Boundary:
 
     def _receive_peer_message(self, peer: int, message_type: int, content: bytes, now_s: float) -> None:
         if message_type <= MessageType.RESTARTED:
+            claim_count = self.whitelist.restored_claim_count
             try:
                 self._replicator.receive_message(peer, message_type, content, now_s)
             except StorageError:
                 self.whitelist.storage_error_count += 1
+            if self.whitelist.restored_claim_count != claim_count and self.phase is not Phase.CATCHING_UP:
+                self._attachments.send_all_observations(False, now_s)  # The replica has missed the survey.
             self._outbound.release_held_packets(now_s)
             self._advance_phase(now_s)
         elif message_type == MessageType.RADIO:

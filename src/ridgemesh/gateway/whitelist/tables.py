@@ -102,6 +102,7 @@ class Whitelist:
         self.queue_region = remote_table.region
         self.next_tick_s = now_s + TICK_S
         self.storage_error_count = 0
+        self.restored_claim_count = 0  # Handhelds that a stored record, and not the radio, has attached.
         self._journal = journal
         self._own_short_address = own_short_address
         self._replicate_records = replicate_records
@@ -296,9 +297,14 @@ class Whitelist:
         if value is not None and record.kind == EntryKind.LOCAL:
             # The radio knows better than any replica where a handheld is, but not whom it wrote to earlier.
             contact_flag = (value | merged_value) & LocalEntry(has_outsider_contact=True).encode()
-            merged_value = contact_flag | (value if LocalEntry.decode(value).is_heard else merged_value)
+            # Either record can be stale. The survey corrects a wrong claim, but no wrong concession.
+            entry = LocalEntry.decode(value)
+            is_kept = entry.is_heard or entry.is_attached > LocalEntry.decode(merged_value).is_attached
+            merged_value = contact_flag | (value if is_kept else merged_value)
         merged = layout.create_record(record.kind, record.key, merged_value)
         if merged == current:
             return None
         self._store_value(record.kind, record.key, merged_value)
+        if record.kind == EntryKind.LOCAL and LocalEntry.decode(merged_value & ~(value or 0)).is_attached:
+            self.restored_claim_count += 1
         return merged
