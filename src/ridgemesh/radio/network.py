@@ -342,7 +342,10 @@ class RadioNetwork:
         if now_s >= self._router.timer_s:
             self._forwarder.check_dropped_updates(now_s)
             self._forwarder.report_stalled_packets(now_s)
+            may_await_route = isinstance(self._router, RelayRouter) and self._router.is_recovering_routes
             packets = self._router.handle_timer(now_s)
+            if may_await_route:
+                self._link.update_timers(now_s)
         if self._router.parent != self._parent:
             self._follow_parent(now_s)
         for packet in packets:

@@ -394,8 +394,10 @@ class LinkLayer:
         exhausted_entries = []
         for entry in entries:
             self._release_entry(entry, due_s)
-            # The route may have changed since this attempt.
-            is_current = not entry.is_upward and entry.next_hop == self._routes.get_next_hop(entry)
+            next_hop = self._routes.get_next_hop(entry)  # The route may have changed since this attempt.
+            if not (next_hop or entry.is_upward):
+                continue  # It awaits a route.
+            is_current = not entry.is_upward and entry.next_hop == next_hop
             is_last_hop = is_current and self._context.is_handheld(entry.next_hop)
             is_broadcast = is_last_hop and is_broadcast_part(self.queue.read_packet(entry))
             if entry.attempt_count >= self._get_attempt_limit(entry, is_last_hop, is_broadcast):

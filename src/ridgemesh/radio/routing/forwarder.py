@@ -240,9 +240,13 @@ class Forwarder:
             )
 
     def report_stalled_packets(self, now_s: float) -> None:
-        """Have the handhelds behind a silent child paged, because they may be in range of another relay."""
+        """Page the handhelds that have no route, or are behind a silent child. Any relay may reach them."""
         neighbors = self._router.neighbors
         for entry in self._link.queue.list_entries():
+            if isinstance(self._router, RelayRouter) and not (
+                entry.is_upward or self._router.get_next_hop(entry)
+            ):
+                self._router.request_handheld_paging([entry.destination], now_s)
             child = None if entry.is_upward else neighbors.get_neighbor(entry.next_hop)
             if (
                 child

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable
 
-from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import Neighbor
@@ -38,6 +38,8 @@ _SOLICITATION_COUNT = 3
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
 _PAGING_FAILURE_COUNT = 3
+_ROUTE_RECOVERY_S = 240.0  # Leaves a waiting packet time for its other attempts before it expires.
+_UNROUTED_ATTEMPT_COUNT = 2
 
 
 class RelayRouter(Router):
@@ -57,6 +59,8 @@ class RelayRouter(Router):
         self._move_count, self._moved_s = 0.0, now_s  # Recent changes of the parent.
         self._first_report_s = now_s + _FIRST_REPORT_DELAY_S
         self._reporter = RelayReporter(context, self.neighbors, self.handheld_routes, self.tree)
+        self.is_recovering_routes = True  # The relays below may not have reported since the start.
+        self._recovery_start_s = now_s
         self.timer_s = now_s
         self.solicitor.start_soliciting(ANY_RELAY, _SOLICITATION_COUNT, now_s + context.draw_delay_s(0, 2))
 
@@ -74,6 +78,8 @@ class RelayRouter(Router):
 
     def set_uplink_available(self, is_available: bool, now_s: float) -> None:
         self.has_own_uplink = is_available
+        if is_available:
+            self.is_recovering_routes, self._recovery_start_s = True, now_s
         self.beacons.set_uplink_available(is_available)
         self._update_parent(now_s)
 
@@ -331,12 +337,23 @@ class RelayRouter(Router):
         return record.relay if record else destination * self._context.is_relay(destination)
 
     def get_next_hop(self, entry: QueueEntry) -> int:
-        """A destination without a route may be in range."""
+        """A destination without a route may be in range.
+
+        If it does not answer, an outsider's packet awaits the routes, because no outbox repeats it.
+        """
         if entry.is_upward:
             return self.parent
         if entry.relay == self._context.own_address or entry.destination == NEARBY_ADDRESS:
             return entry.destination
-        return next(iter(self.tree.find_path(entry.relay)[1:]), entry.destination)
+        if path := self.tree.find_path(entry.relay):
+            return path[1]
+        awaits_route = (
+            self.is_recovering_routes
+            and entry.source == UPLINK_ADDRESS
+            and entry.kind != PacketKind.PROOF
+            and entry.attempt_count >= _UNROUTED_ATTEMPT_COUNT
+        )
+        return 0 if awaits_route else entry.destination
 
     def is_further_along(self, node: int, entry: QueueEntry) -> bool:
         if not entry.is_upward:
@@ -411,6 +428,7 @@ class RelayRouter(Router):
 
     def handle_timer(self, now_s: float) -> list[Packet]:
         context = self._context
+        self.is_recovering_routes = now_s < self._recovery_start_s + _ROUTE_RECOVERY_S * context.time_scale
         self.neighbors.remove_silent_neighbors(now_s)
         self._check_children(now_s)
         if self.has_own_uplink:
