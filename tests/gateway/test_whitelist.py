@@ -128,12 +128,12 @@ def test_packet_is_not_acknowledged_without_uplink():
     assert not gateway.deliver_packet(Packet(PacketKind.MESSAGE, handheld, COORDINATOR, b"text"))
 
 
-def test_flash_failure_refuses_new_mentions():
+def test_flash_failure_refuses_new_mentions_of_outsiders():
     rig, gateway, handheld = create_attached_rig()
-    gateway.flash.is_failing = True
-    gateway.deliver_packet(Packet(PacketKind.MESSAGE, handheld, COORDINATOR, b"text"))
+    gateway.flash.is_failing, address = True, rig.random.randbytes(16)
+    gateway.deliver_payload(handheld, payloads.OutboundData(address, bytes(96)))
     rig.advance_time(2)
-    assert count_coordinator_packets(gateway) == 0
+    assert address not in [packet.destination for packet in gateway.sent_packets]
     assert gateway.list_payloads(payloads.Refusal)[0].reason == payloads.RefusalReason.STORAGE_FAILED
     rig.assert_reachable(handheld)
 

@@ -91,6 +91,8 @@ class GatewayNode(RouterNode):
 
     def handle_timer(self, now_s: float) -> None:
         self.boundary.handle_timer(now_s)
+        self._health.has_flash_failed = self.boundary.whitelist.has_flash_failed
+        self.radio.set_uplink_degraded(self._health.has_flash_failed)
         self.updates.handle_timer(now_s)
         if now_s >= self._report_due_s:
             self._send_report(now_s)

@@ -214,6 +214,10 @@ class RadioNetwork:
             self._forwarder.deliver_waiting_packets(now_s)
         self._follow_parent(now_s)
 
+    def set_uplink_degraded(self, is_degraded: bool) -> None:
+        """With `is_degraded`, advertise a cost at which the nodes that can reach another tree prefer it."""
+        self._get_relay_router().is_uplink_degraded = is_degraded
+
     def has_route(self, short_address: int) -> bool:
         return self._get_relay_router().has_route(short_address)
 

@@ -202,7 +202,9 @@ class OutboundForwarder:
         # The roster bounds members' addresses. Strangers cause accepted links, which have their own limit.
         has_quota = is_contact or packet.kind == PacketKind.GATEWAY_CONTROL
         quota_address = handheld.address if has_quota else None
-        has_new_entry = self._whitelist.record_mentions(mentions, quota_address, packet.is_emergency, now_s)
+        has_new_entry = self._whitelist.record_mentions(
+            mentions, quota_address, packet.is_emergency, now_s, packet.kind not in MEMBER_KINDS
+        )
         if (
             has_new_entry
             and self._is_online()

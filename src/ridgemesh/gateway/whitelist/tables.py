@@ -17,7 +17,12 @@ from ridgemesh.gateway.whitelist.entries import (
     Record,
     ReplyEntry,
 )
-from ridgemesh.gateway.whitelist.hash_table import HashTable, LendingHashTable, compute_table_bytes
+from ridgemesh.gateway.whitelist.hash_table import (
+    BUCKET_COUNT,
+    HashTable,
+    LendingHashTable,
+    compute_table_bytes,
+)
 from ridgemesh.gateway.whitelist.journal import Journal
 
 # These are indexed by EntryKind. Capacities apply to the default budget; the reserve comes on top.
@@ -102,6 +107,7 @@ class Whitelist:
         self.queue_region = remote_table.region
         self.next_tick_s = now_s + TICK_S
         self.storage_error_count = 0
+        self.has_flash_failed = False  # Flash may lack entries until a tick has written them all.
         self.restored_claim_count = 0  # Handhelds that a stored record, and not the radio, has attached.
         self._journal = journal
         self._own_short_address = own_short_address
@@ -161,18 +167,24 @@ class Whitelist:
         ]
 
     def record_mentions(
-        self, mentions: Sequence[Mention], quota_address: bytes | None, is_emergency: bool, now_s: float
+        self,
+        mentions: Sequence[Mention],
+        quota_address: bytes | None,
+        is_emergency: bool,
+        now_s: float,
+        is_for_outsider: bool = False,
     ) -> bool:
         """Store all of `mentions`, or none and raise `MentionRefusedError`. Return whether any is new.
 
-        New entries count against the quota of the handheld at `quota_address`.
+        New entries count against the quota of the handheld at `quota_address`. Failed flash refuses only
+        routine packets for outsiders: members repeat their replies if a restart loses an entry.
         """
         new_kinds = [kind for kind, key, _ in mentions if self.tables[kind].get_value(key) is None]
         for kind in new_kinds:
             self._check_capacity(kind, mentions[0].key, is_emergency, now_s)
         if new_kinds and quota_address is not None:
             self._charge_quota(quota_address, new_kinds, mentions[0].key, is_emergency, now_s)
-        self._store_mentions(mentions, bool(new_kinds), now_s)
+        self._store_mentions(mentions, bool(new_kinds) and is_for_outsider and not is_emergency, now_s)
         return bool(new_kinds)
 
     def update_entry(self, kind: EntryKind, key: bytes, entry: LocalEntry | ReplyEntry, now_s: float) -> None:
@@ -201,7 +213,11 @@ class Whitelist:
         try:
             self._journal.advance_tick()
         except StorageError:
-            self.storage_error_count += 1
+            self._record_write_error()
+        if self.has_flash_failed:
+            self.has_flash_failed = not all(
+                map(self._write_records, map(self.list_records, range(BUCKET_COUNT)))
+            )
 
     def get_status(self) -> dict[str, Any]:
         return {
@@ -279,9 +295,13 @@ class Whitelist:
             if records:
                 self._journal.write_records(self._own_short_address, records)
         except StorageError:
-            self.storage_error_count += 1
+            self._record_write_error()
             return False
         return True
+
+    def _record_write_error(self) -> None:
+        self.storage_error_count += 1
+        self.has_flash_failed = True
 
     def _merge_record(self, record: Record) -> Record | None:
         """Apply `record` to its table, and return the result if the entry changed."""

@@ -20,6 +20,7 @@ AIRTIME_STEPS_PER_PERCENT = 4
 
 _LINK = struct.Struct(">HHb")  # short address and `_FLAG` if lost, seconds since its last frame, margin
 _FLAG = 0x8000
+_FLASH_FAILED_FLAG = 0x80
 _BATTERY_PERCENT_CODE_MAX = 101
 _ANSWER_LINK_COUNT = 8
 _LINK_SILENCE_MAX_S = 600
@@ -32,10 +33,18 @@ class HealthReport(NamedTuple):
     uptime_minutes: int
     handheld_count: int
     airtime_steps: int
-    queue_percent: int
+    queue_code: int  # The percentage in use, and `_FLASH_FAILED_FLAG`.
     drop_count: int
     parent_margin_db: int
     battery_code: int  # 0: unknown; 1 to 101: the percentage plus 1; above that, millivolts.
+
+    @property
+    def queue_percent(self) -> int:
+        return self.queue_code % _FLASH_FAILED_FLAG
+
+    @property
+    def has_flash_failed(self) -> bool:
+        return self.queue_code >= _FLASH_FAILED_FLAG
 
     def get_battery(self) -> dict[str, float | None]:
         code, is_voltage = self.battery_code, self.battery_code > _BATTERY_PERCENT_CODE_MAX
@@ -93,6 +102,7 @@ def split_requester(payload: bytes) -> tuple[int, bytes]:
 
 class HealthSampler:
     def __init__(self, modem: ModemPort, now_s: float) -> None:
+        self.has_flash_failed = False
         self._modem = modem
         self._booted_at_s = self._sampled_at_s = now_s
         self._airtime_s = 0.0
@@ -104,7 +114,8 @@ class HealthSampler:
         values = (
             radio_status["handheld_count"],
             round(airtime_percent * AIRTIME_STEPS_PER_PERCENT),
-            100 * radio_status["queued_bytes"] // radio_status["queue_capacity_bytes"],
+            100 * radio_status["queued_bytes"] // radio_status["queue_capacity_bytes"]
+            + _FLASH_FAILED_FLAG * self.has_flash_failed,
             radio_status["packets_dropped"] - self._drop_count,
         )
         self._sampled_at_s = now_s

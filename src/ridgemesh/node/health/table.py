@@ -140,6 +140,8 @@ class HealthTable:
             return "no_uplink"  # A gateway hears its radio, but its reports do not arrive.
         if self._is_behind_failure(address, now_s):
             return "unconfirmed"
+        if address in self._reports and self._reports[address][0].has_flash_failed:
+            return "storage_failed"
         is_congested = (
             address in self._reports and self._reports[address][0].queue_percent >= _CONGESTED_QUEUE_PERCENT
         )

@@ -34,6 +34,7 @@ _HOLD_DOWN_MAX_S = 165.0
 _RELAY_CHECK_INTERVAL_S = 5.0
 _COST_PER_HANDHELD = 0.01  # Of a root, so that the trees take equal shares of the handhelds between them.
 _ROOT_COST_MEMORY_S = 300.0
+_DEGRADED_ROOT_COST = 10.0
 _SOLICITATION_COUNT = 3
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
@@ -51,7 +52,7 @@ class RelayRouter(Router):
         self.tree = RelayTree(context)
         self.beacons = BeaconSchedule(context, self.neighbors, now_s)
         self._last_hops = LastHopMonitor(context)
-        self.has_own_uplink = self._is_dense = False
+        self.has_own_uplink = self.is_uplink_degraded = self._is_dense = False
         self._root_cost = 0.0
         self.path_version = context.random.getrandbits(8)
         self._path_id = self._get_path_id(context.own_address)
@@ -85,7 +86,8 @@ class RelayRouter(Router):
 
     def create_advertisement(self, congestion_level: float, now_s: float) -> Advertisement:
         parent = self.neighbors.get_neighbor(self.parent)
-        cost = self.compute_path_cost(parent, now_s) if parent else self._root_cost
+        root_cost = self._root_cost + _DEGRADED_ROOT_COST * self.is_uplink_degraded
+        cost = self.compute_path_cost(parent, now_s) if parent else root_cost
         return Advertisement(self.has_uplink, cost, congestion_level, self.neighbors.interference)
 
     def create_beacon(self, now_s: float) -> Beacon:

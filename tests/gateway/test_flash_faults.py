@@ -1,0 +1,43 @@
+"""A gateway whose flash fails or is damaged."""
+
+from support.gateway_rig import Rig
+from support.simulation import create_chain, create_simulation
+from support.traffic import assert_delivered, assert_two_way_contact
+
+from ridgemesh.gateway.whitelist.entries import TICK_S
+
+
+def start_district_with_failed_flash(**options):
+    simulation = create_simulation(startup_s=1, **options)
+    simulation.gateways[0].host.flash.is_failing = True
+    simulation.advance_time(TICK_S + 100)
+    return simulation
+
+
+def test_members_stay_in_contact_through_a_gateway_with_failed_flash():
+    simulation = start_district_with_failed_flash()
+    handheld, coordinator = simulation.handhelds[0], simulation.coordinators[0]
+    assert_two_way_contact(simulation, handheld, coordinator, priority="emergency")
+    assert_two_way_contact(simulation, handheld, coordinator)
+    (record,) = coordinator.node.health.table.list_records(coordinator.host.now_s)
+    assert (record["state"], record["report"]["queue_percent"]) == ("storage_failed", 0)
+
+
+def test_handheld_prefers_a_distant_gateway_to_one_with_failed_flash():
+    links = create_chain("gateway0", "handheld0", "relay0", "gateway1")
+    simulation = start_district_with_failed_flash(links=links, outsider_count=1)
+    assert_delivered(simulation, simulation.handhelds[0], simulation.outsiders[0])
+
+
+def test_entries_reach_flash_once_it_works_again():
+    rig = Rig(gateway_count=1)
+    (gateway,), handheld = rig.gateways, rig.handhelds[0]
+    gateway.flash.is_failing = True
+    gateway.attach_handheld(handheld)
+    rig.advance_time(12)
+    gateway.flash.is_failing = False
+    rig.advance_time(TICK_S)
+    gateway.crash_node()
+    gateway.start_node()
+    rig.advance_time(12)
+    rig.assert_reachable(handheld)
