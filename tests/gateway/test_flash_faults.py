@@ -1,9 +1,14 @@
 """A gateway whose flash fails or is damaged."""
 
+from contextlib import closing
+
+import pytest
 from support.gateway_rig import Rig
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, assert_two_way_contact
 
+from ridgemesh.core.ports import FLASH_SIZE_BYTES
+from ridgemesh.daemon.flash import FileFlash
 from ridgemesh.gateway.whitelist.entries import TICK_S
 
 
@@ -41,3 +46,10 @@ def test_entries_reach_flash_once_it_works_again():
     gateway.start_node()
     rig.advance_time(12)
     rig.assert_reachable(handheld)
+
+
+@pytest.mark.parametrize("size_bytes", [1_000_000, FLASH_SIZE_BYTES + 4096])
+def test_flash_file_of_another_size_opens_with_its_content(tmp_path, size_bytes):
+    (path := tmp_path / "flash.bin").write_bytes(b"x" * size_bytes)
+    with closing(FileFlash(path)) as flash:
+        assert flash.read(0, FLASH_SIZE_BYTES).count(b"x") == min(size_bytes, FLASH_SIZE_BYTES)

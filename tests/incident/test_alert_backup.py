@@ -7,14 +7,15 @@ import pytest
 from support.membership import revoke_node
 from support.simulation import call_node, create_simulation
 
-from ridgemesh.core.arena import Arena
-from ridgemesh.gateway.alert_cache import ALERT_BYTES_MAX, COPY_LIFETIME_S, AlertCache
-from ridgemesh.gateway.whitelist.hash_table import HashTable
+from ridgemesh.gateway.alert_cache import ALERT_COUNT_MAX, COPY_LIFETIME_TICKS, AlertCache
+from ridgemesh.gateway.whitelist.journal import Journal
 from ridgemesh.incident.alert_backup import REFRESH_INTERVAL_S
+from ridgemesh.incident.messages import DATA_BYTES_MAX
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import Location, get_notice
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.positions import Position
+from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 
 def create_district(**options):
@@ -112,39 +113,59 @@ def test_gateway_and_revoked_coordinator_cannot_read_a_copy():
     revoke_node(simulation, night)
     simulation.advance_time(300)
     send_proven_alert(simulation, simulation.handhelds[0])
-    (copy,) = gateway.node.boundary._alerts._load_copies(gateway.host.now_s)
+    (copy,) = gateway.node.boundary._alerts._read_copies()
     assert simulation.handhelds[0].address not in copy.content
     night.node._alert_backup.receive_copy(copy.content)
     assert (len(list_alerts(day)), list_alerts(night)) == (1, [])
 
 
+def test_copy_survives_a_restart_of_its_gateway_while_no_coordinator_runs():
+    simulation = create_district()
+    (gateway,), night = simulation.gateways, simulation.coordinators[1]
+    send_proven_alert(simulation, simulation.handhelds[0])
+    assert change_shift(simulation, gateway) == []
+    simulation.advance_time(300)  # The coordinator's requests have ended.
+    simulation.restart_node(gateway)
+    simulation.wait_until(lambda: list_alerts(night), 20)
+
+
+def test_gateway_that_missed_the_removals_loses_its_copy_when_it_returns():
+    simulation = create_district()
+    notice_id = send_proven_alert(simulation, simulation.handhelds[0])
+    simulation.apply_event("uplink_outage", node="gateway0", duration_s=300)
+    call_service(simulation.coordinators[0], SosService.close_alert, notice_id)
+    simulation.advance_time(330 + REFRESH_INTERVAL_S)
+    assert change_shift(simulation) == []
+
+
 class CacheRig:
     def __init__(self):
-        self.table, self._channel = HashTable(Arena(65_536), "remote", 1200, 8), Mock()
-        self.cache = AlertCache(self.table, self._channel)
+        self.flash, self._channel = SimulatedFlash(), Mock(**{"send_message.return_value": True})
+        self.journal = Journal(self.flash, 1, b"")
+        self.cache = AlertCache(self.flash, self.journal, self._channel)
 
-    def list_copies(self, now_s=0):
+    def list_copies(self):
         self._channel.reset_mock()
-        self.cache.receive_message(1, b"", now_s)
+        self.cache.receive_message(1, b"", 0)
         return [call.args[2] for call in self._channel.send_message.call_args_list]
 
 
 def test_cache_keeps_the_newest_copies_until_they_expire():
-    rig, copies = CacheRig(), [bytes([index]) * 190 for index in range(1, 60)]
+    rig, copies = CacheRig(), [bytes([index]) * DATA_BYTES_MAX for index in range(1, 160)]
     for content in *copies, copies[-1], copies[-2][:6]:
         rig.cache.receive_message(1, content, 0)
-    assert rig.list_copies(COPY_LIFETIME_S - 1) == [*copies[-ALERT_BYTES_MAX // 200 : -2], copies[-1]]
-    assert rig.list_copies(COPY_LIFETIME_S) == []
-
-
-def test_whitelist_overwrites_the_cache_and_the_cache_no_address():
-    rig, random = CacheRig(), Random(1)
-    addresses = [random.randbytes(16) for _ in range(1200)]
-    for address in addresses:
-        rig.table.set_value(address, 1)
-        rig.cache.receive_message(1, address * 5, 0)
-        assert all(content == content[:16] * 5 for content in rig.list_copies())
-    assert rig.list_copies() == [] and all(map(rig.table.get_value, addresses))
-    for address in addresses:
-        rig.table.remove_key(address)
+    rig.flash.lose_power(Random(1))
+    for _ in range(COPY_LIFETIME_TICKS):
+        assert rig.list_copies() == [*copies[-ALERT_COUNT_MAX:-2], copies[-1]]
+        rig.journal.advance_tick()
     assert rig.list_copies() == []
+
+
+def test_refreshes_keep_a_copy_with_one_renewal_an_hour():
+    rig, content = CacheRig(), bytes(range(100))
+    for _ in range(10 * 12):
+        rig.cache.receive_message(1, content, 0)
+        rig.journal.advance_tick()
+        assert rig.list_copies() == [content]
+    assert rig.cache.written_bytes <= 10 * 2 * 400
+    assert not any(rig.flash.data[8192:1_000_000])  # The records and announces.

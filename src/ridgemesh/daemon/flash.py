@@ -1,6 +1,7 @@
 """A gateway's flash storage, backed by a file."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 from ridgemesh.core.errors import StorageError
@@ -17,9 +18,9 @@ class FileFlash:
             self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         try:
             size_bytes = os.fstat(self._descriptor).st_size
-            if size_bytes > FLASH_SIZE_BYTES:
-                raise StorageError(f"{path} has {size_bytes} bytes, expected {FLASH_SIZE_BYTES}")
-            self.write(size_bytes, bytes(FLASH_SIZE_BYTES - size_bytes))
+            if size_bytes < FLASH_SIZE_BYTES:  # Any excess is ignored, since every record has a checksum.
+                with suppress(StorageError):  # On a full disk, only the writes beyond the end fail.
+                    self.write(size_bytes, bytes(FLASH_SIZE_BYTES - size_bytes))
             # A killed predecessor's unsynced writes are readable, so the node will treat them as durable.
             self.sync()
             sync_directory(path.parent)

@@ -2,7 +2,8 @@
 
 import math
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from enum import StrEnum
 from hashlib import sha256
 from random import Random
@@ -101,6 +102,7 @@ class Boundary:
             arena, identity, short_address, roster, district_key, self._session, random, now_s
         )
         self._pacer = AnnouncePacer(self._session, self.channel, now_s)
+        self._alerts = AlertCache(flash, self._journal, self.channel)
         self._create_whitelist(arena, radio_bytes, now_s)
         self._create_forwarders(arena, radio_parameters, now_s)
 
@@ -129,7 +131,6 @@ class Boundary:
         attachments = self._attachments = Attachments(whitelist, channel, cache, radio)
         first_ids = FirstIdCache(whitelist.tables[EntryKind.REMOTE])
         aggregator = ProofAggregator(channel.roster, attachments, first_ids, radio_parameters.mtu_bytes)
-        self._alerts = AlertCache(whitelist.tables[EntryKind.REMOTE], channel)
         backlog = self.backlog = RadioBacklog(arena, attachments, radio_parameters)
         router = self._router = DeliveryRouter(
             arena, channel, attachments, backlog, cache, hold_queue, aggregator, random
@@ -186,6 +187,7 @@ class Boundary:
             self._router.dispatcher.timer_s,
             self._peer_query_end_s,
             self._boots.timer_s,
+            self._alerts.timer_s,
             self.whitelist.next_tick_s,
         )
 
@@ -203,6 +205,7 @@ class Boundary:
             self._outbound.handle_expired_delivery(packet, now_s)
         self._attachments.handle_timer(now_s)
         self._paths.handle_timer(now_s)
+        self._alerts.handle_timer(now_s)
         if now_s >= self.whitelist.next_tick_s:
             self._advance_tick(now_s)
 
@@ -226,11 +229,20 @@ class Boundary:
                 "announces_requested": self._paths.request_count,
             },
             "flash": {
-                "written_bytes": self._journal.written_bytes + self._announces.written_bytes,
+                "written_bytes": self._journal.written_bytes
+                + self._announces.written_bytes
+                + self._alerts.written_bytes,
                 "syncs": self._journal.sync_count,
                 "errors": self.whitelist.storage_error_count,
             },
         }
+
+    @contextmanager
+    def _count_storage_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except StorageError:
+            self.whitelist.storage_error_count += 1
 
     def _is_online(self) -> bool:
         return self.phase is Phase.ONLINE
@@ -289,6 +301,7 @@ class Boundary:
             if self._session.connection_count > 1:  # A restart erases which proofs have arrived.
                 self._outbound.report_lost_connection(now_s)
             self._paths.start_sweeps(now_s)
+            self._alerts.offer_copies(now_s)
         else:
             self._paths.stop_sweeps(now_s)
 
@@ -338,7 +351,8 @@ class Boundary:
         elif message_type == MessageType.TRACE and sender.role is Role.COORDINATOR:
             self._node.answer_trace_request(sender.short_address, content, now_s)
         elif message_type == MessageType.ALERT_COPY and sender.role is Role.COORDINATOR:
-            self._alerts.receive_message(sender.short_address, content, now_s)
+            with self._count_storage_errors():
+                self._alerts.receive_message(sender.short_address, content, now_s)
         elif sender.role is Role.GATEWAY:
             self._receive_peer_message(sender.short_address, message_type, content, now_s)
         else:
@@ -360,10 +374,8 @@ class Boundary:
     def _receive_peer_message(self, peer: int, message_type: int, content: bytes, now_s: float) -> None:
         if message_type <= MessageType.RESTARTED:
             claim_count = self.whitelist.restored_claim_count
-            try:
+            with self._count_storage_errors():
                 self._replicator.receive_message(peer, message_type, content, now_s)
-            except StorageError:
-                self.whitelist.storage_error_count += 1
             if self.whitelist.restored_claim_count != claim_count and self.phase is not Phase.CATCHING_UP:
                 self._attachments.send_all_observations(False, now_s)  # The replica has missed the survey.
             self._outbound.release_held_packets(now_s)

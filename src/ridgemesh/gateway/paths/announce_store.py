@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from ridgemesh.backbone.announce import Announce, assemble_announce, encode_app_data
 from ridgemesh.core.errors import StorageError
-from ridgemesh.core.ports import FLASH_SIZE_BYTES, Flash
+from ridgemesh.core.ports import Flash
 from ridgemesh.crypto.roster import Member
 from ridgemesh.gateway.whitelist.journal import (
     CHECKSUM_BYTES,
@@ -15,9 +15,11 @@ from ridgemesh.gateway.whitelist.journal import (
     has_valid_checksum,
 )
 
+ANNOUNCES_END_OFFSET = 1_000_000
+
 _SLOT = struct.Struct(">8sI?64s")  # address prefix, then a `StoredAnnounce`
 _SLOT_BYTES = _SLOT.size + CHECKSUM_BYTES
-_SLOT_COUNT = (FLASH_SIZE_BYTES - JOURNAL_END_OFFSET) // _SLOT_BYTES
+_SLOT_COUNT = (ANNOUNCES_END_OFFSET - JOURNAL_END_OFFSET) // _SLOT_BYTES
 _WAY_COUNT = 3
 
 

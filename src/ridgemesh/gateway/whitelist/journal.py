@@ -64,6 +64,10 @@ class Journal:
         self._hash_key = blake2s(secret, person=b"journal").digest()
         self._tick_count = max(map(self._read_tick_count, _HEADER_OFFSETS))
 
+    @property
+    def tick_count(self) -> int:
+        return self._tick_count
+
     def advance_tick(self) -> None:
         self._tick_count += 1
         header = _HEADER.pack(_MAGIC, FORMAT_VERSION, self._tick_count)
@@ -102,7 +106,10 @@ class Journal:
         return OWN_BUCKET_COUNT + int.from_bytes(digest) % REPLICA_BUCKET_COUNT
 
     def _read_tick_count(self, offset: int) -> int:
-        data = self._flash.read(offset, _HEADER.size + CHECKSUM_BYTES)
+        try:
+            data = self._flash.read(offset, _HEADER.size + CHECKSUM_BYTES)
+        except StorageError:
+            return 0
         magic, version, tick_count = _HEADER.unpack_from(data)
         if magic != _MAGIC or not has_valid_checksum(data):
             return 0
