@@ -20,3 +20,19 @@ def test_restarted_gateway_keeps_the_packet_until_it_has_the_route(chain, is_all
         gateway.radio.stop_retries(packet)
     mesh.advance_time(240)
     assert packet in handheld.packets
+
+
+def test_packets_for_an_absent_handheld_hold_no_other_message_back():
+    mesh = create_settled_mesh("g0-h1 g0-h2", loss=0)
+    for name in "g0", "h2":
+        mesh[name].power_off()
+    mesh["g0"].boot()
+    for index in range(12):
+        payload = bytes([index]) * 100
+        mesh["g0"].send_packet(
+            Packet(PacketKind.OUTSIDER_DATA, UPLINK_ADDRESS, mesh["h2"].short_address, payload)
+        )
+    mesh.advance_time(60)
+    assert mesh.transfer_payload("h1", "g0", timeout_s=60)
+    mesh.advance_time(300)
+    assert mesh["g0"].radio.get_status(mesh["g0"].get_time_s())["packets_dropped"] == 12

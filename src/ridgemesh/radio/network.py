@@ -131,7 +131,7 @@ class RadioNetwork:
 
     @property
     def queued_bytes(self) -> int:
-        return self._link.queue.measure_backlog_bytes()
+        return self._link.queue.measure_backlog_bytes(self._link.awaits_route)
 
     @property
     def queue_capacity_bytes(self) -> int:

@@ -188,6 +188,10 @@ class LinkLayer:
     def list_entries(self, state: EntryState) -> list[QueueEntry]:
         return [entry for entry in self.queue.list_entries() if entry.state == state]
 
+    def awaits_route(self, entry: QueueEntry) -> bool:
+        """Such a downward packet uses no airtime, so it is no backlog that holds others back."""
+        return bool(entry.attempt_count) and not (entry.is_upward or self._routes.get_next_hop(entry))
+
     def list_sendable_entries(self, now_s: float) -> list[QueueEntry]:
         """Return the waiting entries that have a route, with their next hops."""
         return [
@@ -394,10 +398,10 @@ class LinkLayer:
         exhausted_entries = []
         for entry in entries:
             self._release_entry(entry, due_s)
-            next_hop = self._routes.get_next_hop(entry)  # The route may have changed since this attempt.
-            if not (next_hop or entry.is_upward):
-                continue  # It awaits a route.
-            is_current = not entry.is_upward and entry.next_hop == next_hop
+            if self.awaits_route(entry):
+                continue
+            # The route may have changed since this attempt.
+            is_current = not entry.is_upward and entry.next_hop == self._routes.get_next_hop(entry)
             is_last_hop = is_current and self._context.is_handheld(entry.next_hop)
             is_broadcast = is_last_hop and is_broadcast_part(self.queue.read_packet(entry))
             if entry.attempt_count >= self._get_attempt_limit(entry, is_last_hop, is_broadcast):

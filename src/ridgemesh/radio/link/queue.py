@@ -1,7 +1,7 @@
 """Packets of varying size, packed in order of arrival into one arena buffer."""
 
 import struct
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from enum import IntEnum
 from functools import partial
 from hashlib import blake2s
@@ -110,10 +110,10 @@ class PacketQueue:
         size_bytes = sum(_HEADER.size + len(packet.payload) for packet in packets)
         return self.used_bytes + size_bytes <= self._region.limit_bytes * capacity_share
 
-    def measure_backlog_bytes(self) -> int:
+    def measure_backlog_bytes(self, is_excluded: Callable[[QueueEntry], bool]) -> int:
         """Return the bytes of the packets that are unacknowledged. The others give way to any new packet."""
         entries = (entry for entry in self.list_entries() if entry.state < EntryState.RETAINED)
-        return sum(_HEADER.size + entry.payload_bytes for entry in entries)
+        return sum(_HEADER.size + entry.payload_bytes for entry in entries if not is_excluded(entry))
 
     def append_hop(self, hop: Hop, now_s: float, delay_s: float = 0.0, frame_id: bytes = b"") -> None:
         """Append the packet of `hop`, for which there must be room."""

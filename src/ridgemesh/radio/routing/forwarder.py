@@ -71,7 +71,10 @@ class Forwarder:
         limit_bytes = _RELAY_BACKLOG_BYTES_MAX if self._router.parent else _GATEWAY_BACKLOG_BYTES_MAX
         duty_share = min(self._context.parameters.duty_cycle_percent / _FULL_BACKLOG_DUTY_PERCENT, 1)
         limit_bytes = round((limit_bytes + extra_bytes) * duty_share)
-        return queue.used_bytes < limit_bytes or queue.measure_backlog_bytes() < limit_bytes
+        return (
+            queue.used_bytes < limit_bytes
+            or queue.measure_backlog_bytes(self._link.awaits_route) < limit_bytes
+        )
 
     def send_packets(self, packets: list[Packet], is_upward: bool, now_s: float) -> bool:
         """Queue all of `packets`, which enter the radio network here, or none."""
@@ -243,9 +246,7 @@ class Forwarder:
         """Page the handhelds that have no route, or are behind a silent child. Any relay may reach them."""
         neighbors = self._router.neighbors
         for entry in self._link.queue.list_entries():
-            if isinstance(self._router, RelayRouter) and not (
-                entry.is_upward or self._router.get_next_hop(entry)
-            ):
+            if isinstance(self._router, RelayRouter) and self._link.awaits_route(entry):
                 self._router.request_handheld_paging([entry.destination], now_s)
             child = None if entry.is_upward else neighbors.get_neighbor(entry.next_hop)
             if (
