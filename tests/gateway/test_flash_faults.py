@@ -24,7 +24,7 @@ def test_members_stay_in_contact_through_a_gateway_with_failed_flash():
     handheld, coordinator = simulation.handhelds[0], simulation.coordinators[0]
     assert_two_way_contact(simulation, handheld, coordinator, priority="emergency")
     assert_two_way_contact(simulation, handheld, coordinator)
-    (record,) = coordinator.node.health.table.list_records(coordinator.host.now_s)
+    (record,) = coordinator.node.list_health_records(coordinator.host.now_s)
     assert (record["state"], record["report"]["queue_percent"]) == ("storage_failed", 0)
 
 

@@ -1,6 +1,6 @@
 """Replicas that are stale, incomplete or damaged."""
 
-from support.gateway_rig import create_attached_rig
+from support.gateway_rig import LATENCY_S, create_attached_rig
 
 
 def move_handheld(rig, handheld, gateway):
@@ -25,11 +25,15 @@ def test_stale_replica_does_not_detach_a_handheld():
     rig.assert_reachable_by_outsider(handheld)
 
 
-def test_stale_replica_that_arrives_after_the_survey_does_not_attach_a_handheld():
+def test_stale_replica_that_arrives_after_the_survey_is_corrected_at_once():
     rig, gateway, handheld = create_attached_rig(gateway_count=4)
     rig.gateways[1].crash_node()
     move_handheld(rig, handheld, rig.gateways[2])
     restart_gateway(rig, gateway)
-    restart_gateway(rig, rig.gateways[1])
-    assert gateway.boundary.get_status()["handhelds"]["attached"] == 0
+    rig.gateways[1].start_node()
+    attached_s = 0
+    for _ in range(150):
+        rig.advance_time(LATENCY_S)
+        attached_s += LATENCY_S * gateway.boundary.get_status()["handhelds"]["attached"]
+    assert attached_s < 1
     rig.assert_reachable_by_outsider(handheld)
