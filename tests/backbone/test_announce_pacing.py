@@ -2,7 +2,9 @@
 
 import socket
 import time
+from bisect import bisect
 from contextlib import closing, suppress
+from random import Random
 from unittest.mock import Mock
 
 import pytest
@@ -11,6 +13,7 @@ from support.gateway_rig import HubClient, Rig
 from support.stock import LOOPBACK_HOST
 
 from ridgemesh.backbone.hub.ingress import IngressLimiter
+from ridgemesh.backbone.pacing import SLOT_INTERVAL_S
 
 
 class DownstreamLimiter(HubClient):
@@ -85,9 +88,29 @@ def test_cold_start_does_not_trip_a_downstream_limiter(handheld_count, crashed_c
         gateway.crash_node()
     downstream = DownstreamLimiter(rig)
     addresses = power_on_handhelds(rig, rig.gateways[crashed_count:])
-    rig.advance_time(60 + 1.4 * handheld_count)
+    rig.advance_time(60 + 1.86 * handheld_count)
     assert addresses <= downstream.addresses
     assert downstream.limiter.held_count == 0
+
+
+def simulate_stock_hub(arrival_times_s, random):
+    """Return the times of a busy hub's rebroadcasts and of their repetitions, which fall on its ticks."""
+    ticks_s = [random.random()]
+    while ticks_s[-1] < arrival_times_s[-1] + 10:
+        ticks_s.append(ticks_s[-1] + random.uniform(1, 1.1))
+    times_s = sorted(ticks_s[bisect(ticks_s, at_s + random.uniform(0, 0.5))] for at_s in arrival_times_s)
+    return times_s, [ticks_s[bisect(ticks_s, at_s + 5.5)] for at_s in times_s]
+
+
+def test_slots_do_not_trip_a_client_at_any_phase_of_two_hubs():
+    packet, tripped_seeds = Mock(), []
+    for seed in range(100):
+        random, limiter = Random(seed), IngressLimiter(0)
+        slots_s = [0] + [4 + index * SLOT_INTERVAL_S + random.uniform(0, 0.2) for index in range(631)]
+        times_s, repetitions_s = simulate_stock_hub(simulate_stock_hub(slots_s, random)[0], random)
+        if not all(limiter.admit_announce(packet, False, at_s) for at_s in sorted(times_s + repetitions_s)):
+            tripped_seeds.append(seed)
+    assert tripped_seeds == []
 
 
 def test_unpaced_replays_after_a_hub_restart_are_not_held_downstream():
@@ -112,6 +135,6 @@ def test_default_client_behind_a_second_stock_hub_learns_every_path(stock, monke
         monkeypatch.setattr(gateway_rig, "Coordinator", lambda *_: Mock())  # Its announce is not paced.
         rig = Rig(gateway_count=12, handheld_count=handheld_count)
         addresses = power_on_handhelds(rig, rig.gateways)
-        rig.advance_time(45 + 1.35 * handheld_count)
+        rig.advance_time(50 + 1.81 * handheld_count)
         addresses |= {gateway.address for gateway in rig.gateways}
         assert [address for address in addresses if not client.report_path(address)["has_path"]] == []

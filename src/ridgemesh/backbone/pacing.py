@@ -12,9 +12,10 @@ from ridgemesh.backbone.member_channel import MemberChannel, MessageType
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.crypto.roster import Role
 
-# 600 handhelds and 32 other nodes take 14.1 minutes. A stock hub repeats an announce after 6 s, which at
-# this interval is midway between two slots. journal/announce-pacing.md has the measurements.
-SLOT_INTERVAL_S = 1.34
+# A stock hub rebroadcasts in ticks of 1 s after a delay of up to 0.5 s, and repeats each announce, so three
+# in two ticks can trip a client. Two intervals must exceed 3.5 s to prevent that behind a second hub.
+# 600 handhelds and 32 other nodes take 19 minutes. See journal/bug-16-1-announce-pacing.md.
+SLOT_INTERVAL_S = 1.8
 
 # Two announces in one tick of a hub trip a limiter that has no earlier sample.
 _FIRST_SLOT_INTERVAL_S = 4.0
