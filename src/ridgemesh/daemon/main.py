@@ -28,11 +28,10 @@ def run_daemon(directory: Path, fallback_hub: TcpAddress | None = None) -> None:
             node = replace(node, config=replace(node.config, hubs=(*node.config.hubs, fallback_hub)))
         if not node.config.has_cot_tls:
             _import_asyncio_without_tls()
-        import asyncio
-
         from ridgemesh.daemon.service import serve_nodes
+        from ridgemesh.daemon.tasks import run_coroutine
 
-        asyncio.run(serve_nodes([node]))
+        run_coroutine(serve_nodes([node]))
     except (InputError, StorageError) as error:
         print(f"Error: {error}", file=sys.stderr)
         sys.exit(ERROR_EXIT_CODE)

@@ -5,6 +5,8 @@ import signal
 from collections.abc import Coroutine, Iterable
 from typing import Any
 
+from ridgemesh.daemon.resolver import ResolverEventLoop
+
 
 async def wait_for_first(awaitables: Iterable[Coroutine[Any, Any, Any] | asyncio.Future[Any]]) -> None:
     """Wait until one of `awaitables` ends, cancel the others, and raise its exception if it has one."""
@@ -26,6 +28,12 @@ async def wait_for_stop_signal() -> None:
     await stop_requested.wait()
 
 
+def run_coroutine(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Run `coroutine` in a new event loop that tolerates slow name servers."""
+    with asyncio.Runner(loop_factory=ResolverEventLoop) as runner:
+        runner.run(coroutine)
+
+
 def run_until_stop_signal(coroutine: Coroutine[Any, Any, None]) -> None:
     """Run `coroutine` in a new event loop, and cancel it at SIGINT or SIGTERM."""
-    asyncio.run(wait_for_first([wait_for_stop_signal(), coroutine]))
+    run_coroutine(wait_for_first([wait_for_stop_signal(), coroutine]))
