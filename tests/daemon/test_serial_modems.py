@@ -19,7 +19,7 @@ from support.serial_devices import MeshCore, RNode, SerialTnc
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.daemon.devices import lora_modem, meshcore
+from ridgemesh.daemon.devices import lora_modem, meshcore, rnode
 from ridgemesh.daemon.devices.encapsulation import create_encapsulation
 from ridgemesh.daemon.devices.factory import create_modem
 from ridgemesh.daemon.driver import NodeDriver
@@ -68,7 +68,7 @@ def run_with_driver(tmp_path, monkeypatch):
     return lambda *arguments: asyncio.run(run_check(*arguments))
 
 
-def test_rnode_is_configured_and_again_after_its_reset(tmp_path, run_with_driver):
+def test_rnode_is_configured_and_again_after_its_reset(tmp_path, run_with_driver, monkeypatch):
     def check_modem(modem, node, transmit_frame):
         assert modem.parameters.bitrate_bps == pytest.approx(976.56, abs=0.01)
         with RNode(tmp_path / "tty", {0x01: (869_524_963).to_bytes(4)}) as device:
@@ -86,7 +86,31 @@ def test_rnode_is_configured_and_again_after_its_reset(tmp_path, run_with_driver
             wait_until(lambda: device.commands[-1] == SETUP_COMMANDS[-1])
             assert device.commands == [*SETUP_COMMANDS, (0, b"out\xc0"), *SETUP_COMMANDS]
 
+    monkeypatch.setattr(rnode, "POLL_INTERVAL_S", TIMEOUT_S)
     run_with_driver("rnode", check_modem)
+
+
+@pytest.mark.parametrize(
+    "apply_fault",
+    [
+        pytest.param(lambda device: device.applied_settings.clear(), id="unreported_restart"),
+        pytest.param(
+            lambda device: device.send_to_host(0x01, (915_000_000).to_bytes(4)), id="other_frequency"
+        ),
+    ],
+)
+def test_rnode_that_lost_its_settings_is_configured_again(
+    tmp_path, run_with_driver, monkeypatch, apply_fault
+):
+    def check_modem(modem, node, transmit_frame):
+        wait_until(lambda: modem.is_connected)
+        apply_fault(device)
+        wait_until(lambda: device.commands.count(SETUP_COMMANDS[-1]) == 2 and modem.is_connected)
+        assert device.applied_settings == dict(SETUP_COMMANDS)
+
+    monkeypatch.setattr(rnode, "POLL_INTERVAL_S", 0.05, raising=False)
+    with RNode(tmp_path / "tty") as device:
+        run_with_driver("rnode", check_modem)
 
 
 @pytest.mark.parametrize(

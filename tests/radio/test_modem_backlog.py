@@ -83,6 +83,21 @@ def test_modem_with_ready_needs_no_confirmation():
     assert not modem.needs_confirmation(times_s[-1])
 
 
+@pytest.mark.parametrize(("ready_count", "expected_timeout_count"), [(1, 1), (1000, 20)])
+def test_node_stops_waiting_for_ready_that_no_longer_comes(ready_count, expected_timeout_count):
+    modem, _ = transmit_frames([])
+    for _ in range(ready_count):
+        modem.finish_frame(True)
+    now_s, timeout_count = 0, 0
+    for frame in [FRAMES[0]] * 40:
+        modem.transmit_frame(frame, 127, 0, now_s)
+        timeout_count += modem.timeout_s > now_s + 5
+        now_s = modem.timeout_s
+        modem.finish_frame(False)
+        modem.confirm_frames([get_frame_id(frame)], now_s)
+    assert timeout_count == expected_timeout_count
+
+
 @pytest.mark.parametrize(("frame_index", "delay_max_s"), [(-1, 0), (-2, 1)])
 def test_ack_confirms_its_frame_and_all_earlier_ones(frame_index, delay_max_s):
     frames = FRAMES[:QUEUE_FRAMES_MAX]

@@ -67,7 +67,9 @@ class RNode(SerialTnc):
         self._is_tnc_mode = is_tnc_mode
 
     def handle_command(self, command, payload):
-        if command:
+        if (command, payload) == (0x06, b"\xff"):
+            self.send_to_host(command, self.applied_settings.get(command, b"\x00"))
+        elif command:
             self._is_tnc_mode &= (command, payload) != (0x06, b"\x00")
             if not self._is_tnc_mode:
                 self.applied_settings[command] = payload

@@ -14,11 +14,14 @@ from ridgemesh.node.modem_settings import RNODE_MTU_BYTES, describe_lora_modem
 BOOT_DELAY_S = 2.0  # Opening the port resets many boards.
 RESPONSE_TIMEOUT_S = 3.0
 
+_UNANSWERED_POLL_COUNT_MAX = 3
+
 
 class LoraModem(KissModem):
     """Counts as connected, and so transmits, only after the device has confirmed every setting."""
 
     firmware_name: str
+    _unanswered_poll_count = 0
 
     def __init__(self, address: ModemAddress, parameters: RadioParameters, driver: NodeDriver) -> None:
         super().__init__(address, parameters, driver)
@@ -62,6 +65,20 @@ class LoraModem(KissModem):
                 f"no {self.firmware_name} response to {names} within {RESPONSE_TIMEOUT_S} s"
             ) from None
         return responses
+
+    async def _poll_device(self, request: bytes, interval_s: float, queued_frame_count: int) -> None:
+        """Return only by raising `TimeoutError`. A host that was paused has missed at most one answer.
+
+        The device need not answer while it transmits up to `queued_frame_count` frames.
+        """
+        transmission_s = queued_frame_count * self.parameters.get_airtime_s(self.parameters.mtu_bytes)
+        count_max = _UNANSWERED_POLL_COUNT_MAX + int(transmission_s / interval_s)
+        self._unanswered_poll_count = 0
+        while self._unanswered_poll_count < count_max:
+            self._unanswered_poll_count += 1
+            self._write_bytes(request)
+            await asyncio.sleep(interval_s)
+        raise TimeoutError(f"{self.firmware_name} modem has not responded for {count_max * interval_s:g} s")
 
     def _compute_margin_db(self, snr_byte: bytes, rssi_dbm: int | None) -> float:
         snr_db = int.from_bytes(snr_byte, signed=True) / SIGNAL_UNITS_PER_DB

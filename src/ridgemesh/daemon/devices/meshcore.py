@@ -16,8 +16,6 @@ RADIO_FORMAT = struct.Struct("<IIBB")  # Frequency, bandwidth, spreading factor 
 POLL_INTERVAL_S = 5.0
 SIGNAL_REPORT_TIMEOUT_S = 0.05
 
-_UNANSWERED_POLL_COUNT_MAX = 3
-
 _logger = logging.getLogger(__name__)
 
 
@@ -58,7 +56,6 @@ class MeshCoreModem(LoraModem):
     """Polls the settings, because the firmware reports no restart and then has none."""
 
     firmware_name = "MeshCore"
-    _unanswered_poll_count = 0
     _held_frame: tuple[bytes, asyncio.TimerHandle] | None = None  # It waits for its signal report.
 
     def _encode_request(self, command: int, data: bytes) -> bytes:
@@ -107,20 +104,9 @@ class MeshCoreModem(LoraModem):
                 raise OSError(f"MeshCore modem reports {name}={actual}, expected {expected}")
 
     async def _receive_frames(self, reader: asyncio.StreamReader) -> None:
-        await wait_for_first([super()._receive_frames(reader), self._poll_device()])
-
-    async def _poll_device(self) -> None:
-        """Return only by raising `TimeoutError`. A host that was paused has missed at most one answer."""
-        frame_s = self.parameters.get_airtime_s(self.parameters.mtu_bytes)
-        count_max = _UNANSWERED_POLL_COUNT_MAX + int(frame_s / POLL_INTERVAL_S)
-        self._unanswered_poll_count = 0
-        while self._unanswered_poll_count < count_max:
-            self._unanswered_poll_count += 1
-            self._write_bytes(
-                encode_hardware_frame(Subcommand.GET_RADIO) + encode_hardware_frame(Subcommand.GET_BATTERY)
-            )
-            await asyncio.sleep(POLL_INTERVAL_S)
-        raise TimeoutError(f"MeshCore modem has not responded for {count_max * POLL_INTERVAL_S:g} s")
+        request = encode_hardware_frame(Subcommand.GET_RADIO) + encode_hardware_frame(Subcommand.GET_BATTERY)
+        polling = self._poll_device(request, POLL_INTERVAL_S, queued_frame_count=1)
+        await wait_for_first([super()._receive_frames(reader), polling])
 
     def _handle_frame(self, command: int, payload: bytes) -> None:
         if command == KissCommand.DATA:

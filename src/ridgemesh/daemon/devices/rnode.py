@@ -9,13 +9,17 @@ from enum import IntEnum
 from ridgemesh.core.lora import LoraSettings
 from ridgemesh.daemon.devices.kiss import KissCommand, encode_kiss_frame
 from ridgemesh.daemon.devices.lora_modem import LoraModem
+from ridgemesh.daemon.tasks import wait_for_first
 
 DETECT_REQUEST = b"\x73"
 DETECT_RESPONSE = b"\x46"
 RADIO_OFF = b"\x00"
 RADIO_ON = b"\x01"
+RADIO_STATE_QUERY = b"\xff"
 RSSI_OFFSET_DB = 157
+POLL_INTERVAL_S = 5.0
 
+_QUEUED_FRAME_COUNT_MAX = 32  # What a node writes in 6 minutes of busy channel. They leave back to back.
 _FIRMWARE_VERSION_MIN = (1, 52)
 _FREQUENCY_TOLERANCE_HZ = 100
 _ERROR_NAMES = {
@@ -59,7 +63,15 @@ def _check_error_frame(command: int, payload: bytes) -> None:
         raise OSError(f"RNode reports error 0x{payload.hex()}: {_ERROR_NAMES.get(payload, 'unknown')}")
 
 
+def _check_setting(command: IntEnum, request: bytes, response: bytes) -> None:
+    expected, actual = int.from_bytes(request), int.from_bytes(response)
+    if abs(actual - expected) > _FREQUENCY_TOLERANCE_HZ * (command is RNodeCommand.FREQUENCY_HZ):
+        raise OSError(f"RNode reports {command.name.lower()}={actual}, expected {expected}")
+
+
 class RNodeModem(LoraModem):
+    """Polls the radio's state, because the firmware reports a restart only once."""
+
     firmware_name = "RNode"
     _rssi_dbm: int | None = None  # Of the next frame, which the RSSI and then the SNR precede.
 
@@ -90,15 +102,23 @@ class RNodeModem(LoraModem):
         requests = encode_rnode_settings(self._lora) | {RNodeCommand.RADIO_STATE: RADIO_ON}
         responses = await self._exchange_commands(reader, writer, requests)
         for command, request in requests.items():
-            expected, actual = int.from_bytes(request), int.from_bytes(responses[command])
-            if abs(actual - expected) > _FREQUENCY_TOLERANCE_HZ * (command is RNodeCommand.FREQUENCY_HZ):
-                raise OSError(f"RNode reports {command.name.lower()}={actual}, expected {expected}")
+            _check_setting(command, request, responses[command])
+
+    async def _receive_frames(self, reader: asyncio.StreamReader) -> None:
+        await wait_for_first([super()._receive_frames(reader), self._poll_radio_state()])
+
+    async def _poll_radio_state(self) -> None:
+        await asyncio.sleep(POLL_INTERVAL_S)  # The set-up has just confirmed the state.
+        request = encode_kiss_frame(RNodeCommand.RADIO_STATE, RADIO_STATE_QUERY)
+        await self._poll_device(request, POLL_INTERVAL_S, _QUEUED_FRAME_COUNT_MAX)
 
     def _handle_frame(self, command: int, payload: bytes) -> None:
         _check_error_frame(command, payload)
         if command == RNodeCommand.RESET or (command, payload) == (RNodeCommand.RADIO_STATE, RADIO_OFF):
             raise ConnectionResetError("RNode restarted or switched its radio off")
-        if command == RNodeCommand.RSSI and len(payload) == 1:
+        if command == RNodeCommand.RADIO_STATE:
+            self._unanswered_poll_count = 0
+        elif command == RNodeCommand.RSSI and len(payload) == 1:
             self._rssi_dbm = payload[0] - RSSI_OFFSET_DB
         elif command == KissCommand.SIGNAL_REPORT and len(payload) == 1:
             self._margin_db = self._compute_margin_db(payload, self._rssi_dbm)
@@ -107,3 +127,6 @@ class RNodeModem(LoraModem):
         elif command == KissCommand.DATA:
             self._rssi_dbm = None
             super()._handle_frame(command, payload)
+        elif RNodeCommand.FREQUENCY_HZ <= command <= RNodeCommand.CODING_RATE:
+            setting = RNodeCommand(command)
+            _check_setting(setting, encode_rnode_settings(self._lora)[setting], payload)

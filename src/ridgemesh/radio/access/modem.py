@@ -18,6 +18,8 @@ from ridgemesh.radio.wire.frame import Frame, get_frame_id, is_update_frame
 
 _SENSE_SLOT_MARGIN_S = 0.01
 _READY_TIMEOUT_S = 15.0
+# Each READY lets the node wait for one more that does not come, so line noise costs a single timeout.
+_READY_CREDIT_MAX = 20
 _ACCESS_DELAY_ESTIMATE_S = 0.2  # Of a clear channel, for a modem that sends no READY.
 _UNCONFIRMED_COUNT_MAX = 8  # A TNC drops what exceeds its queue of 8 frames.
 _UNCONFIRMED_FREE_COUNT = 2  # Acknowledgements are delayed, and some frames get none.
@@ -45,7 +47,7 @@ class Modem:
         self._port = port
         self.limiter = limiter
         self._persistence: int | None = None
-        self._reports_ready = False
+        self._ready_credit = 0
         self._airtime_share, self._sent_s = 0.0, -math.inf
         self._unconfirmed_frames: tuple[tuple[bytes, float], ...] = ()  # Ids and times, the newest first.
         self._estimated_end_s = math.inf
@@ -55,6 +57,10 @@ class Modem:
         self._deferral = None if context.parameters.is_persistence_honored else Deferral(context)
         self._congested_end_s = self._deferral_end_s = -math.inf  # Neither delays an emergency.
         self._get_emergency_due_s = get_emergency_due_s
+
+    @property
+    def _reports_ready(self) -> bool:
+        return self._ready_credit > 0
 
     @property
     def timeout_s(self) -> float:
@@ -172,4 +178,6 @@ class Modem:
         """Handle READY, or the end of the wait for it."""
         self._timeout_s = self._estimated_end_s = math.inf
         if is_reported:
-            self._reports_ready, self._unconfirmed_frames = True, ()
+            self._ready_credit, self._unconfirmed_frames = min(self._ready_credit + 1, _READY_CREDIT_MAX), ()
+        elif self._ready_credit:
+            self._ready_credit -= 1

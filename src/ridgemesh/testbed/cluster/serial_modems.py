@@ -29,6 +29,7 @@ from ridgemesh.daemon.devices.rnode import (
     DETECT_REQUEST,
     DETECT_RESPONSE,
     RADIO_ON,
+    RADIO_STATE_QUERY,
     RSSI_OFFSET_DB,
     RNodeCommand,
     encode_rnode_settings,
@@ -169,7 +170,7 @@ class RNodeServer(SerialModemServer):
             if self._is_radio_on:
                 self.modem.transmit_frame(data)
             return
-        if command == RNodeCommand.RADIO_STATE:
+        if command == RNodeCommand.RADIO_STATE and data != RADIO_STATE_QUERY:
             self._is_radio_on = data == RADIO_ON
         answers: dict[int, bytes] = {
             **{int(key): value for key, value in encode_rnode_settings(LORA_SETTINGS).items()},
