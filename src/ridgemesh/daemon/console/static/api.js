@@ -1,13 +1,14 @@
 // The node's HTTP API. The token travels in a header, never in a cookie, so no other site can use it.
 
 const REQUEST_TIMEOUT_MS = 20_000;
-const STREAM_TIMEOUT_MS = 40_000; // The node sends a keepalive every 15 s.
-const RECONNECT_DELAY_MS = 2_000;
 
 export class AuthenticationError extends Error {}
 
 /** The node refused a request, and would refuse it again. */
 export class RefusalError extends Error {}
+
+/** A request that changes something got no response, so the node may have executed it or may still do so. */
+export class UnknownOutcomeError extends Error {}
 
 export function saveToken(token) {
   localStorage.setItem("token", token.trim());
@@ -21,7 +22,7 @@ export async function sendRequest(path, options = {}) {
   const headers = { Authorization: `Bearer ${encodeURIComponent(localStorage.getItem("token"))}` };
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const response = await fetch(`/api/v1${path}`, { headers, signal, ...options }).catch((cause) => {
-    throw new Error("No connection to the node.", { cause });
+    throw new (options.method === "POST" ? UnknownOutcomeError : Error)("No connection to the node.", { cause });
   });
   if (response.status === 401) throw new AuthenticationError("The token is not valid.");
   if (!response.ok) throw new (response.status < 500 ? RefusalError : Error)((await response.json()).error);
@@ -40,22 +41,4 @@ export async function postJson(path, body = {}) {
 
 export function requestRefresh() {
   dispatchEvent(new Event("refresh"));
-}
-
-/** Request a refresh whenever the event stream delivers data, reconnecting forever. */
-export async function watchEvents() {
-  for (;;) {
-    const controller = new AbortController();
-    try {
-      const reader = (await sendRequest("/events", { signal: controller.signal })).body.getReader();
-      for (let isDone = false; !isDone; requestRefresh()) {
-        const timer = setTimeout(() => controller.abort(), STREAM_TIMEOUT_MS);
-        isDone = (await reader.read()).done;
-        clearTimeout(timer);
-      }
-    } catch {
-      // Polling continues without the stream and reports a lost connection.
-    }
-    await waitForDelay(RECONNECT_DELAY_MS);
-  }
 }

@@ -18,6 +18,7 @@ import { discardUnsavedAlert, listUnsavedAlerts } from "./sos_queue.js";
 
 const HEADING_HEIGHT_PX = 32;
 const CLOSURE_BANNER_LIFETIME_S = 3600;
+const UNSAVED_BANNER_DELAY_MS = 1500;
 
 const area = document.querySelector("#banners");
 const moreButton = document.querySelector("#more-banners");
@@ -43,9 +44,14 @@ function createAlarmBanner(alert) {
   return createBanner("alarm", `SOS from ${formatName(alert)}`, content, ...createAlertActions(alert));
 }
 
+const isAlertDelayed = ({ error, queuedAtMs }) => error || Date.now() - queuedAtMs > UNSAVED_BANNER_DELAY_MS;
+
 function createUnsavedBanner(entry) {
-  const discardAlert = () => confirm("Stop trying to send this SOS?") && discardUnsavedAlert(entry);
-  const content = [createElement("p", {}, `${entry.error} Keep this page open; it keeps trying.`)];
+  const discardAlert = () =>
+    confirm("Stop trying to send this SOS? An earlier try can still arrive. If the SOS then appears, cancel it.") &&
+    discardUnsavedAlert(entry);
+  const reason = entry.error ?? "The node has not responded.";
+  const content = [createElement("p", {}, `${reason} Keep this page open; it keeps trying.`)];
   const button = createButton("button", "Discard", discardAlert);
   return createBanner("danger", "Your SOS has not reached this node yet", content, button);
 }
@@ -89,7 +95,7 @@ function listBanners(state) {
     ...alerts.filter(isAlertRecent).map(describeUndeliveredUpdate),
   ].filter(Boolean);
   return [
-    [createUnsavedBanner, listUnsavedAlerts().filter(({ error }) => error)],
+    [createUnsavedBanner, listUnsavedAlerts().filter(isAlertDelayed)],
     [createAlarmBanner, openAlerts],
     [createUrgentBanner, urgentMessages.filter((message) => message.is_emergency)],
     [createStatusBanner, statuses.filter(([tone]) => tone === "danger")],

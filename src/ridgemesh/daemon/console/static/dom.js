@@ -1,6 +1,6 @@
 // Element construction. Strings always become text nodes, so no message is ever parsed as HTML.
 
-import { requestRefresh } from "./api.js";
+import { requestRefresh, UnknownOutcomeError } from "./api.js";
 import { formatAge } from "./format.js";
 
 const declarations = new WeakMap();
@@ -98,7 +98,12 @@ export function renderTruncatedList(container, items, createRow, getId) {
 
 export function showError(error) {
   const dialog = document.querySelector("#error-dialog");
-  dialog.querySelector("p").textContent = error.message;
+  const [heading, note] =
+    error instanceof UnknownOutcomeError
+      ? ["The result is unknown", " It may have carried out this request, or may still do so."]
+      : ["That did not work", ""];
+  dialog.querySelector("h2").textContent = heading;
+  dialog.querySelector("p").textContent = error.message + note;
   dialog.querySelector("button").onclick = () => dialog.close();
   dialog.showModal();
 }

@@ -3,6 +3,8 @@
 import { postJson } from "./api.js";
 import { createButton } from "./dom.js";
 
+const newestDrafts = new Map(); // By storage key. A view that is opened again has new controls.
+
 const getProperty = (control) => (control.type === "checkbox" ? "checked" : "value");
 export const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
@@ -15,7 +17,7 @@ export function saveItem(storageKey, value) {
 }
 
 /**
- * `controls` maps names to form controls, whose present values are the defaults; one is named `text`.
+ * `controls` maps names to form controls, whose present values are the defaults.
  * The idempotency key is stored with the values and replaced at each edit, so only a retry reuses it.
  */
 export class Draft {
@@ -28,33 +30,39 @@ export class Draft {
     this.#storageKey = `draft:${name}`;
     this.#controls = controls;
     this.#defaults = this.#readValues();
-    const saved = JSON.parse(localStorage.getItem(this.#storageKey));
+    newestDrafts.set(this.#storageKey, this);
+    const saved = this.#loadDraft();
     this.#idempotencyKey = saved?.idempotencyKey ?? generateKey();
     this.#writeValues({ ...this.#defaults, ...saved?.values });
     for (const control of Object.values(controls)) control.addEventListener("input", () => this.#renewKey());
   }
 
-  /** Post `body`, and on success reset the controls. */
-  async submit(path, body) {
-    const submittedText = this.#controls.text.value;
+  /** Post `body` with the idempotency key, and on success reset the draft. */
+  submit(path, body) {
+    return this.postRequest(path, { ...body, idempotency_key: this.#idempotencyKey });
+  }
+
+  /** Post `body`. On success reset the draft, unless it was edited meanwhile, in any view or tab. */
+  async postRequest(path, body) {
+    const submittedKey = this.#idempotencyKey;
     this.#saveValues();
-    const result = await postJson(path, { ...body, idempotency_key: this.#idempotencyKey });
-    this.reset(submittedText);
+    const result = await postJson(path, body);
+    const draft = newestDrafts.get(this.#storageKey);
+    if (draft.#idempotencyKey === submittedKey) draft.reset();
     return result;
   }
 
-  /** Restore the defaults, but keep what was typed in addition to `submittedText`. */
-  reset(submittedText) {
-    const { text } = this.#controls;
-    this.#writeValues({ ...this.#defaults, text: text.value.replace(submittedText, "") });
-    this.#renewKey();
-    if (!text.value) localStorage.removeItem(this.#storageKey);
+  /** Restore the defaults. A stored draft with another key belongs to another tab, and stays. */
+  reset() {
+    if (this.#loadDraft()?.idempotencyKey === this.#idempotencyKey) localStorage.removeItem(this.#storageKey);
+    this.#idempotencyKey = generateKey();
+    this.#writeValues(this.#defaults);
   }
 
   /** Return a button that discards the draft and goes to the URL fragment `route`. */
   createCancelButton(route) {
     return createButton("button", "Cancel", () => {
-      this.reset(this.#controls.text.value);
+      this.reset();
       location.hash = route;
     });
   }
@@ -62,6 +70,10 @@ export class Draft {
   #renewKey() {
     this.#idempotencyKey = generateKey();
     this.#saveValues();
+  }
+
+  #loadDraft() {
+    return JSON.parse(localStorage.getItem(this.#storageKey));
   }
 
   #saveValues() {

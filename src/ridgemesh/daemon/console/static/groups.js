@@ -34,6 +34,7 @@ const CATEGORY_TITLES = {
   coming: "Coming",
   missing: "Missing",
   deferred: "Confirmation not due yet",
+  standby: "Not confirmed yet",
   reached: "Reached",
   unavailable: "Not available",
 };
@@ -41,20 +42,30 @@ const CATEGORY_TITLES = {
 function getCategory(delivery) {
   if (delivery.answer) return delivery.answer.is_coming ? "coming" : "unavailable";
   if (delivery.proven_at_s) return "reached";
+  if (delivery.pending_reason === "standby") return "standby"; // Only its sender knows when the proof is due.
   return delivery.pending_reason === "proof_deferred" ? "deferred" : "missing";
 }
 
-function createComposer(members) {
+/** Return the label and the value of each choice of recipients. */
+function listTargets(members) {
   const teamSizes = new Map();
   for (const { team } of members) if (team) teamSizes.set(team, (teamSizes.get(team) ?? 0) + 1);
   const teams = [...teamSizes.keys()].sort(compareNames);
-  const target = createElement(
-    "select",
-    { required: "", "aria-label": "Recipients" },
-    new Option("Choose the recipients", ""),
-    new Option(`Everyone (${members.length})`, JSON.stringify({ is_to_everyone: true })),
-    ...teams.map((team) => new Option(`${team} (${teamSizes.get(team)})`, JSON.stringify({ team }))),
-  );
+  return [
+    ["Choose the recipients", ""],
+    [`Everyone (${members.length})`, JSON.stringify({ is_to_everyone: true })],
+    ...teams.map((team) => [`${team} (${teamSizes.get(team)})`, JSON.stringify({ team })]),
+  ];
+}
+
+function createComposer(state) {
+  const target = createElement("select", { required: "", "aria-label": "Recipients" });
+  const renderTargets = () => {
+    const { value } = target;
+    renderList(target, listTargets(state.members), (item) => new Option(...item));
+    if (target.value !== value) target.value = value;
+  };
+  renderTargets();
   const text = createElement("textarea", {
     rows: 4,
     required: "",
@@ -82,7 +93,7 @@ function createComposer(members) {
   );
   return {
     elements: [createDetailToolbar("#groups", "New call-out"), createElement("div.scroll", {}, form)],
-    refreshView() {},
+    refreshView: renderTargets,
   };
 }
 
@@ -244,7 +255,7 @@ async function fetchGroups() {
 function createDetail(selection, state) {
   if (selection.startsWith(RECEIVED_PREFIX))
     return createReceivedDetail(selection.slice(RECEIVED_PREFIX.length));
-  return selection && selection !== "new" ? createProgress(selection, state) : createComposer(state.members);
+  return selection && selection !== "new" ? createProgress(selection, state) : createComposer(state);
 }
 
 export function createView(selection, state) {

@@ -41,8 +41,7 @@ function createOpeningForm() {
   const draft = new Draft("incident", { text, start });
   const openIncident = async () => {
     const openedAtS = start.value ? new Date(start.value).getTime() / 1000 : null;
-    const incident = await postJson("/incidents", { name: text.value, opened_at_s: openedAtS });
-    draft.reset(text.value);
+    const incident = await draft.postRequest("/incidents", { name: text.value, opened_at_s: openedAtS });
     location.hash = `incidents/${incident.incident_id}`;
   };
   const form = createForm(
@@ -104,9 +103,10 @@ function createTimeline(incidentId) {
   function createSummary(incident) {
     const closeIncident = () =>
       confirm(`Close ${incident.name} for all coordinators?`) && postJson(`${path}/close`);
+    const getFileStem = () => incident.name + (search.value ? ` (only matches of ${search.value})` : "");
     const createDownloadButton = (label, format) =>
       createButton("button", label, () =>
-        downloadFile(`${path}/timeline/${format}?${getQuery()}`, `${incident.name}.${format}`),
+        downloadFile(`${path}/timeline/${format}?${getQuery()}`, `${getFileStem()}.${format}`),
       );
     return createElement(
       "div.card.stack",

@@ -5,9 +5,10 @@
 // a time, so an older response never overwrites a newer one.
 
 import { startAlarm } from "./alarm.js";
-import { AuthenticationError, getJson, requestRefresh, saveToken, waitForDelay, watchEvents } from "./api.js";
+import { AuthenticationError, getJson, requestRefresh, saveToken, waitForDelay } from "./api.js";
 import { renderBanners } from "./banners.js";
 import { createChip, createElement, createForm, renderList, updateAges } from "./dom.js";
+import { watchEvents } from "./events.js";
 import { countNewFailures, fetchFailures } from "./failures.js";
 import { compareNames, formatName, setNodeTime } from "./format.js";
 import * as groups from "./groups.js";
@@ -22,6 +23,7 @@ import { renderWarnings } from "./warnings.js";
 
 const VIEW_MODULES = new Map(Object.entries({ messages, map, teams, groups, incidents, network, sos }));
 const POLL_INTERVAL_MS = 3000; // Pending reasons and overdue states change without an event.
+const BANNER_INTERVAL_MS = 1000; // A node that does not respond blocks the refresh loop.
 
 const state = {};
 const main = document.querySelector("main");
@@ -108,6 +110,7 @@ async function refreshState() {
     membersVersion,
     teams: teamList.teams,
     ownAssignment: teamList.own_assignment,
+    ownTeam: teamList.own_team,
   });
   setNodeTime(status.daemon.utc_s);
   await network.refreshFaults(status);
@@ -196,5 +199,6 @@ addEventListener("hashchange", () => {
 });
 startAlarm(isAlarmActive);
 retryUnsavedAlerts();
+setInterval(() => renderBanners(state), BANNER_INTERVAL_MS);
 runRefreshLoop();
 watchEvents();

@@ -106,7 +106,7 @@ export function createView(selection, state) {
     }
     const location = ownPosition.getBrowserLocation(); // An SOS never waits for a fix.
     const submission = submitAlert({ text: text.value, location, fix_time_s: location && getNodeTimeS() });
-    draft.reset(text.value);
+    draft.reset();
     hint.textContent = DEFAULT_HINT;
     await submission;
   }

@@ -1,21 +1,33 @@
 // The form with which a coordinator forms, changes or disbands a team of the day.
 
-import { postJson } from "./api.js";
+import { getJson } from "./api.js";
 import { createButton, createElement, createForm, createSearchInput, renderTruncatedList } from "./dom.js";
 import { Draft } from "./drafts.js";
 import { matchesQuery, normalizeName } from "./format.js";
 
+const listAddresses = (members, team) =>
+  members.filter((member) => member.role === "handheld" && member.team === team?.name).map(({ address }) => address);
+
+/** Return the team `name` as the node has it now, with its members' `addresses`, or undefined. */
+async function fetchTeam(name) {
+  const [{ teams }, { members }] = await Promise.all(["/teams", "/members"].map(getJson));
+  return teams
+    .filter((team) => normalizeName(team.name) === normalizeName(name))
+    .sort((left, right) => (right.name === name) - (left.name === name))
+    .map((team) => ({ ...team, addresses: listAddresses(members, team) }))
+    .find((team) => team.addresses.length);
+}
+
 /** `team` is undefined for a new one. */
 export function createTeamEditor(team, state) {
   const handhelds = state.members.filter(({ role }) => role === "handheld");
-  const initialAddresses = handhelds
-    .filter((member) => team && member.team === team.name)
-    .map(({ address }) => address);
+  const initialAddresses = listAddresses(handhelds, team);
   const name = createElement("input", { required: "", placeholder: "Team name", "aria-label": "Team name" });
   const text = createElement("textarea", { rows: 3, placeholder: "Assignment", "aria-label": "Assignment" });
   const addresses = createElement("input", { type: "hidden", value: initialAddresses.join(" ") });
   Object.assign(name, { value: team?.name ?? "", readOnly: Boolean(team) });
   text.value = team?.assignment ?? "";
+  const initialAssignment = text.value; // The control normalizes line breaks.
   // A draft belongs to one version of the team, so that it never reverts another coordinator's change.
   const draft = new Draft(`team:${team?.name}:${team?.assigned_at_s}`, { name, text, addresses });
   const listSelected = () => addresses.value.split(" ").filter(Boolean);
@@ -50,17 +62,28 @@ export function createTeamEditor(team, state) {
   }
 
   async function submitChange(path, body) {
-    await postJson(path, { name: name.value, ...body });
-    draft.reset(text.value);
+    await draft.postRequest(path, { name: name.value, ...body });
     location.hash = "teams";
   }
 
-  function saveTeam() {
-    const existing =
-      !team && handhelds.find((member) => normalizeName(member.team) === normalizeName(name.value));
-    if (existing?.team && !confirm(`Replace the members and the assignment of ${existing.team}?`))
+  /** Apply only this form's edits, because another coordinator may have changed the team since it opened. */
+  async function saveTeam() {
+    const current = await fetchTeam(name.value);
+    const [selected, assignment] = [listSelected(), text.value];
+    const submitAll = () => submitChange("/teams", { members: selected, assignment });
+    if (!team)
+      return (!current || confirm(`Replace the members and the assignment of ${current.name}?`)) && submitAll();
+    if (!current || (team.assigned_at_s && !current.assigned_at_s))
+      return confirm(`${team.name} was disbanded while this form was open. Form it again?`) && submitAll();
+    const isEdited = assignment !== initialAssignment;
+    const hasConflict = isEdited && ![team.assignment, assignment].includes(current.assignment);
+    if (hasConflict && !confirm(`The assignment has changed to “${current.assignment}”. Replace it with yours?`))
       return null;
-    return submitChange("/teams", { members: listSelected(), assignment: text.value });
+    const members = [
+      ...current.addresses.filter((address) => selected.includes(address) || !initialAddresses.includes(address)),
+      ...selected.filter((address) => !initialAddresses.includes(address) && !current.addresses.includes(address)),
+    ];
+    return submitChange("/teams", { members, ...(isEdited && { assignment }) });
   }
 
   const disbandTeam = () =>

@@ -56,7 +56,8 @@ function createSummary(team) {
   const { tone, label } = STATES[team.state];
   const untoldCount = team.members.filter((member) => member.assignment_status in ASSIGNMENT_CHIPS).length;
   const sosNames = team.members.filter((member) => member.has_sos).map((member) => member.call_sign);
-  const memberCount = `${team.member_count} member${team.member_count === 1 ? "" : "s"}`;
+  const count = team.member_count + Boolean(team.ownCallSign); // The node counts only the others.
+  const memberCount = `${count} member${count === 1 ? "" : "s"}`;
   return createElement(
     "summary",
     {},
@@ -102,6 +103,7 @@ function createTeamList(state) {
       "details.card",
       { toggle },
       createSummary(team),
+      team.ownCallSign && createElement("div.row", {}, createElement("strong", {}, `${team.ownCallSign} (you)`)),
       ...team.members.map(createMemberRow),
       isCoordinator && team.members[0]?.team && createElement("div.stack", {}, editLink),
     );
@@ -117,7 +119,11 @@ function createTeamList(state) {
     }
     const getRank = (team) => (team.name === state.ownAssignment?.notice.team ? -1 : STATES[team.state].rank);
     const teams = state.teams
-      .map((team) => ({ ...team, members: membersByTeam.get(team.name) ?? [] }))
+      .map((team) => ({
+        ...team,
+        members: membersByTeam.get(team.name) ?? [],
+        ownCallSign: team.name === state.ownTeam && state.status.call_sign,
+      }))
       .filter((team) =>
         matchesQuery(search.value, team.name, ...team.members.map((member) => member.call_sign)),
       )

@@ -4,6 +4,8 @@ import { requestRefresh } from "./api.js";
 import { createButton, createElement, renderList } from "./dom.js";
 import { createNetworkWarning } from "./network.js";
 
+const getOutageOccurrence = (daemon) => `alone:${daemon.process_id}`;
+
 /** A warning with an `occurrence` can be dismissed until that value changes. */
 function listWarnings({ membership, messages, radio, daemon, incident_log: log }) {
   const logState = daemon.is_hub_connected && log?.state; // Otherwise the header says "No hub".
@@ -20,7 +22,7 @@ function listWarnings({ membership, messages, radio, daemon, incident_log: log }
     },
     logState === "alone" && {
       text: "No other coordinator answers. Anything that only they received is missing here.",
-      occurrence: `alone:${daemon.process_id}`,
+      occurrence: getOutageOccurrence(daemon),
     },
     messages.database_recoveries && {
       text:
@@ -55,6 +57,8 @@ function createWarningBanner({ text, occurrence, tone = occurrence ? "warning" :
 }
 
 export function renderWarnings(status) {
+  if (status.incident_log?.state === "current")
+    localStorage.removeItem(`dismissed:${getOutageOccurrence(status.daemon)}`);
   const container = document.querySelector("#warnings");
   renderList(container, listWarnings(status), createWarningBanner, (warning) => warning.occurrence);
 }
