@@ -65,6 +65,11 @@ class SteadyClock:
         """Return the steady time since the stored time `utc_s`, which is at most its true age."""
         return max(0.0, self.get_steady_s() - (utc_s - clock_offset_s))
 
+    def estimate_age_s(self, utc_s: float, clock_offset_s: float) -> float:
+        """Return `measure_age_s`, plus the time without power as far as the wall clock shows it."""
+        wall_age_s = self._get_utc_s() - self.convert_time_s(utc_s, clock_offset_s)
+        return max(self.measure_age_s(utc_s, clock_offset_s), wall_age_s)
+
     def convert_time_s(self, utc_s: float, clock_offset_s: float) -> float:
         """Return the stored time `utc_s`, corrected for the known steps of the wall clock since then."""
         step_s = self.get_offset_s() - clock_offset_s

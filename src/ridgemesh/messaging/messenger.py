@@ -19,7 +19,12 @@ from ridgemesh.messaging.delivery.flows import Transfer
 from ridgemesh.messaging.delivery.member_receiver import MemberReceiver
 from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.delivery.outbox import Outbox
-from ridgemesh.messaging.delivery.records import CREATED_AT_S_MAX, FragmentStatusRecord, MessageRecord
+from ridgemesh.messaging.delivery.records import (
+    CREATED_AT_S_MAX,
+    FragmentStatusRecord,
+    MessageRecord,
+    OrderStatusRecord,
+)
 from ridgemesh.messaging.delivery.replies import ReplyQueue
 from ridgemesh.messaging.lxmf.outsiders import LxmfEndpoint
 from ridgemesh.messaging.model import (
@@ -257,6 +262,8 @@ class Messenger:
             self._rejected_count += 1
         elif isinstance(record, FragmentStatusRecord):
             self._members.receive_fragment_status(sender, record, now_s)
+        elif isinstance(record, OrderStatusRecord):
+            self._members.receive_order_status(sender, record, now_s)
 
     def _handle_delivery_timers(self, now_s: float) -> None:
         for proof in self.broadcasts.handle_timer(now_s):

@@ -24,6 +24,7 @@ from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.aggregate_proofs import ProofSigner
 from ridgemesh.messaging.delivery.inbox import accept_record
+from ridgemesh.messaging.delivery.order_recovery import create_order_status
 from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.delivery.records import (
     MessageRecord,
@@ -32,6 +33,7 @@ from ridgemesh.messaging.delivery.records import (
     parse_message_record,
 )
 from ridgemesh.messaging.delivery.repairs import REPAIR_INTERVAL_S
+from ridgemesh.messaging.delivery.replies import create_record_packet
 from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice, NoticeKind, OutboxMessage
 from ridgemesh.radio.broadcast import (
     BROADCAST_BYTES_MAX,
@@ -189,6 +191,8 @@ class Broadcaster:
             # The proof is held for minutes, in which the author's shift may end.
             destination = COMMAND_ADDRESS if is_from_command else sender.short_address
             packet = Packet(PacketKind.PROOF, context.short_address, destination, proof)
+            if status := create_order_status(context, message_id):
+                packet = create_record_packet(context, sender, status, False)
             self._held_proofs.append(_HeldProof(now_s + _compute_delay_s(message_id, window_s), packet))
             self._update_timer()
         self._accepted_payload = payload

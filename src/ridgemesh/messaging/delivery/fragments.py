@@ -30,7 +30,7 @@ class AttemptPlanner:
 
     def __init__(self, id_prefix: bytes, plaintext: bytes, is_emergency: bool, round_number: int) -> None:
         self._id_prefix = id_prefix
-        self._plaintext = plaintext
+        self.plaintext = plaintext
         self._is_emergency = is_emergency
         self._round_number = round_number
         self._envelope_bytes = TAG_BYTES + len(plaintext)
@@ -49,7 +49,7 @@ class AttemptPlanner:
             return [encode_record(QueryRecord(self._id_prefix, self._round_number))]
         if self._fragment_count:
             return self._create_fragments()
-        return [set_variant(self._plaintext, self._round_number if self._is_emergency else requests_ed25519)]
+        return [set_variant(self.plaintext, self._round_number if self._is_emergency else requests_ed25519)]
 
     def is_status_current(self, status: FragmentStatusRecord) -> bool:
         """Return whether `status` answers an unanswered attempt: a round trip can outlast several."""
@@ -78,7 +78,7 @@ class AttemptPlanner:
         self._send_counts.update(indexes)
         records = []
         for index in indexes:
-            data = self._plaintext[index * FRAGMENT_DATA_BYTES : (index + 1) * FRAGMENT_DATA_BYTES]
+            data = self.plaintext[index * FRAGMENT_DATA_BYTES : (index + 1) * FRAGMENT_DATA_BYTES]
             fragment = FragmentRecord(
                 self._id_prefix, self._round_number, index == indexes[-1], index, count, data
             )

@@ -16,6 +16,7 @@ from ridgemesh.messaging.delivery.aggregate_proofs import ProofSigner
 from ridgemesh.messaging.delivery.command_keys import CommandKeys
 from ridgemesh.messaging.delivery.fragments import ReassemblyTable
 from ridgemesh.messaging.delivery.inbox import accept_record
+from ridgemesh.messaging.delivery.order_recovery import create_order_status, save_order_keys
 from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.delivery.records import (
     FragmentRecord,
@@ -24,12 +25,12 @@ from ridgemesh.messaging.delivery.records import (
     QueryRecord,
     Record,
     encode_canonical_message,
-    encode_record,
     parse_message_record,
     parse_record,
     split_envelope_header,
 )
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice
+from ridgemesh.messaging.delivery.replies import create_record_packet
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, is_position_report
 
 
 class ReceiveResult(NamedTuple):
@@ -51,6 +52,7 @@ class _Reception(NamedTuple):
     record: Record
     is_from_command: bool
     is_repetition: bool
+    order_keys: tuple[int, ...] | None
 
 
 class MemberReceiver:
@@ -104,7 +106,7 @@ class MemberReceiver:
         is_for_other_coordinator = packet.destination == COMMAND_ADDRESS and self._command_keys.is_key_missing
         if is_for_other_coordinator or not self._abbreviator.acquire_rejection(sender.address, now_s):
             return None
-        return self._create_record_packet(sender, REJECTION, False)
+        return create_record_packet(self._context, sender, REJECTION, False)
 
     def _parse_envelope(
         self,
@@ -124,7 +126,17 @@ class MemberReceiver:
         elif header.salt:
             key = key.replace_salt(header.salt)
         record = parse_record(encoded_record)
-        return _Reception(packet, sender, author, key, label, record, is_from_command, header.is_repetition)
+        return _Reception(
+            packet,
+            sender,
+            author,
+            key,
+            label,
+            record,
+            is_from_command,
+            header.is_repetition,
+            header.order_keys,
+        )
 
     def _receive_record(self, reception: _Reception, now_s: float) -> Packet | None:
         """Return the reply to a message, fragment or query, if one is due."""
@@ -137,7 +149,7 @@ class MemberReceiver:
                 message_id, is_new = self._save_message(reception, record, b"", now_s)
                 is_routine = not (record.is_emergency or record.variant)
                 allows_bls = is_new or (is_routine and reception.label is Label.PROMPT)
-                return self._create_proof_packet(
+                return self._confirm_order(reception, message_id) or self._create_proof_packet(
                     reception, message_id, allows_bls, record.variant, record.is_emergency
                 )
             case FragmentRecord() | QueryRecord():
@@ -161,14 +173,14 @@ class MemberReceiver:
         if not requests_reply:
             return None
         if message_id:
-            return self._create_proof_packet(
+            return self._confirm_order(reception, message_id) or self._create_proof_packet(
                 reception, message_id, is_new, record.round_number, packet.is_emergency
             )
         reassembly = self._reassemblies.get_reassembly(sender.short_address, record.id_prefix)
         status = FragmentStatusRecord(
             record.id_prefix, record.round_number, reassembly.received_mask if reassembly else 0
         )
-        return self._create_record_packet(sender, status, packet.is_emergency)
+        return create_record_packet(self._context, sender, status, packet.is_emergency)
 
     def _save_reassembly(
         self, reception: _Reception, id_prefix: bytes, now_s: float
@@ -187,7 +199,7 @@ class MemberReceiver:
         self, reception: _Reception, record: MessageRecord, id_prefix: bytes, now_s: float
     ) -> tuple[bytes, bool]:
         """Return the message's id, and whether it was new."""
-        packet, sender, author, key, label, _, is_from_command, _ = reception
+        packet, sender, author, key, label, _, is_from_command, *_ = reception
         message_id = compute_message_id(key, encode_canonical_message(record), label)
         if not message_id.startswith(id_prefix):
             raise MalformedPacketError(f"fragments with {id_prefix=} form message {message_id.hex()}")
@@ -201,12 +213,19 @@ class MemberReceiver:
             self._handle_notice(record.content, now_s)
         return message_id, is_new
 
-    def _create_record_packet(self, recipient: Member, record: Record, is_emergency: bool) -> Packet:
-        key = self._context.get_pairwise_keys(recipient.address).send_key
-        envelope = key.encrypt_envelope(encode_record(record), Label.PROMPT)
-        return Packet(
-            PacketKind.MESSAGE, self._context.short_address, recipient.short_address, envelope, is_emergency
-        )
+    def _confirm_order(self, reception: _Reception, message_id: bytes) -> Packet | None:
+        """Apply the sender's final order keys, or return the request for them if they are needed."""
+        context, record, packet = self._context, reception.record, reception.packet
+        if reception.order_keys:
+            save_order_keys(context, message_id, packet.destination == COMMAND_ADDRESS, *reception.order_keys)
+            return None
+        # A backlog of positions is sent newest first, and would otherwise take two round trips for each.
+        is_report = isinstance(record, MessageRecord) and is_position_report(record)
+        is_backlog = is_report and reception.label is Label.DELAYED and reception.order_keys is None
+        if is_backlog or reception.label is Label.UNSALTED:
+            return None
+        status = create_order_status(context, message_id)
+        return status and create_record_packet(context, reception.sender, status, packet.is_emergency)
 
     def _create_proof_packet(
         self, reception: _Reception, message_id: bytes, allows_bls: bool, variant: int, is_emergency: bool

@@ -17,6 +17,7 @@ from ridgemesh.messaging.delivery.aggregate_proofs import AggregateMatcher
 from ridgemesh.messaging.delivery.command_keys import CommandKeys
 from ridgemesh.messaging.delivery.fragments import AttemptPlanner
 from ridgemesh.messaging.delivery.inbox import accept_record
+from ridgemesh.messaging.delivery.order_recovery import raise_pending_keys
 from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.delivery.proof_matching import ProofMatcher
 from ridgemesh.messaging.delivery.record_factory import RecordFactory
@@ -27,12 +28,14 @@ from ridgemesh.messaging.delivery.records import (
     EnvelopeHeader,
     FragmentStatusRecord,
     MessageRecord,
+    OrderStatusRecord,
     encode_canonical_message,
     encode_record,
     parse_message_record,
 )
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, OutboxMessage, PendingReason, is_position_report
 from ridgemesh.messaging.store.messages import EncodedMessage
+from ridgemesh.messaging.store.outbox_order import has_proven_fix
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 
@@ -48,6 +51,7 @@ class MemberTransfer:
         self.message = message
         self.salt = salt  # That of the id of a message to `command`.
         self.unanswered_count = 0
+        self.is_order_requested = False  # The recipient has answered with an `OrderStatusRecord`.
         self._sender = sender
 
     @property
@@ -142,7 +146,7 @@ class MemberSender:
         # Without a command key, a coordinator cannot tell a wrong expansion from another's envelope.
         is_rejectable = not (message.recipient == COMMAND_RECIPIENT and self.command_keys.is_key_missing)
         envelopes = []
-        for key, header in self._list_attempt_keys(transfer):
+        for key, header in self._list_attempt_keys(transfer, self._get_order_keys(transfer, label)):
             can_abbreviate = label is Label.PROMPT and is_rejectable and not header
             if can_abbreviate and (form := self._abbreviator.abbreviate_record(message, records[0], now_s)):
                 envelopes.append(key.encrypt_abbreviation(records[0], form))
@@ -191,34 +195,66 @@ class MemberSender:
             return self.command_keys.list_send_keys(search_index)
         return [self._context.get_pairwise_keys(recipient).send_key]
 
-    def _list_attempt_keys(self, transfer: MemberTransfer) -> list[tuple[MessageKey, bytes]]:
+    def _get_order_keys(self, transfer: MemberTransfer, label: Label) -> tuple[int, ...] | None:
+        """Return the `order_keys` of the next attempt's `EnvelopeHeader`."""
+        store = self._context.store
+        message = store.get_outbox_message(transfer.message.message_id)
+        if message is None or label is Label.UNSALTED:
+            return None
+        record = parse_message_record(transfer.planner.plaintext)
+        key, fix_key = message.order_key or 0, message.fix_order_key or 0
+        is_raised = key > record.get_order_key() or fix_key > (record.get_fix_order_key() or 0)
+        if is_raised or transfer.is_order_requested:
+            return key, fix_key
+        if label is Label.PROMPT or not is_position_report(message):
+            return None
+        has_later_fix = fix_key < store.get_last_order_key("fix_order_key")
+        return None if has_later_fix and has_proven_fix(store, message.recipient) else ()
+
+    def _list_attempt_keys(
+        self, transfer: MemberTransfer, order_keys: tuple[int, ...] | None
+    ) -> list[tuple[MessageKey, bytes]]:
         """Return each key for the next attempt, with the encoded header that its envelopes need."""
-        context, message = self._context, transfer.message
+        context, message, header = self._context, transfer.message, EnvelopeHeader(order_keys=order_keys)
         if message.is_shared and message.recipient != COMMAND_RECIPIENT:
             assert context.roster is not None
             author = context.roster.find_record(context.get_author(message))
             assert author is not None  # `can_address` precedes each attempt.
-            header = EnvelopeHeader(0 if author.address == context.identity.address else author.short_address)
+            if author.address != context.identity.address:
+                header = header._replace(author=author.short_address)
             recipient = context.roster.read_record(transfer.destination)
             return [(self.command_keys.get_outbound_key(recipient), header.encode())]
         search_index = transfer.unanswered_count - (not message.is_emergency)
         keys = self._list_send_keys(message.recipient, search_index if search_index >= 0 else None)
-        salt_header = EnvelopeHeader(salt=transfer.salt or b"").encode()
-        return [(key, b"" if key.salt == transfer.salt else salt_header) for key in keys]
+        salt_header = header._replace(salt=transfer.salt or b"")
+        return [(key, (header if key.salt == transfer.salt else salt_header).encode()) for key in keys]
+
+    def receive_order_status(self, sender: Member, status: OrderStatusRecord, now_s: float) -> None:
+        for transfer in self._find_transfers(sender, status.id_prefix):
+            if not transfer.is_order_requested:
+                raise_pending_keys(self._context, transfer.message.recipient, status)
+                self.records.reload_keys()
+                transfer.is_order_requested = True
+                self._outbox.release_group_copies(sender.address, now_s)
+                self._outbox.continue_transfer(transfer.message.message_id, True, now_s)
+
+    def _find_transfers(self, recipient: Member, id_prefix: bytes) -> list[MemberTransfer]:
+        return [
+            transfer
+            for message, transfer in self._outbox.find_transfers((id_prefix,))
+            if isinstance(transfer, MemberTransfer)
+            and message.recipient in list_recipient_addresses(recipient)
+        ]
 
     def receive_fragment_status(self, sender: Member, status: FragmentStatusRecord, now_s: float) -> None:
         for address in list_recipient_addresses(sender) if status == REJECTION else ():
             if self._abbreviator.suspend_abbreviations(address, now_s):
                 self._outbox.restart_attempts(address, now_s)
-        for message, transfer in self._outbox.find_transfers((status.id_prefix,)):
-            if (
-                message.recipient in list_recipient_addresses(sender)
-                and isinstance(transfer, MemberTransfer)
-                and transfer.planner.is_status_current(status)
-            ):
+        for transfer in self._find_transfers(sender, status.id_prefix):
+            if transfer.planner.is_status_current(status):
                 transfer.unanswered_count = 0
                 if self.command_keys.is_key_missing:  # The next fragments are then for this coordinator.
                     self._context.record_contact(sender.address, self._context.get_utc_s(), is_shared=True)
                 self._outbox.continue_transfer(
-                    message.message_id, transfer.planner.apply_status(status), now_s
+                    transfer.message.message_id, transfer.planner.apply_status(status), now_s
                 )

@@ -34,7 +34,7 @@ class RecordFactory:
         created_at_s = _round_time_s(self._context.get_utc_s())
         record = MessageRecord(created_at_s, 0, is_emergency, content, is_point=isinstance(content, Location))
         if self._context.incident_log:  # The record also follows those of other coordinators.
-            self._last_key = max(self._last_key, self._context.store.get_last_order_key("order_key"))
+            self.reload_keys()
         key = self._draw_key(max(created_at_s, self._last_key // SEQUENCE_COUNT + 1))
         # The first key is always random, so that a sender that was restored from a backup repeats no id.
         if self._has_drawn_key and key // SEQUENCE_COUNT > created_at_s:
@@ -88,6 +88,11 @@ class RecordFactory:
     def reserve_keys(self, record: MessageRecord) -> None:
         """Make later keys exceed those of `record`, whose sequence may have been advanced for a new id."""
         self._last_fix_key = max(self._last_fix_key, record.get_fix_order_key() or -1)
+
+    def reload_keys(self) -> None:
+        store = self._context.store
+        self._last_key = max(self._last_key, store.get_last_order_key("order_key"))
+        self._last_fix_key = max(self._last_fix_key, store.get_last_order_key("fix_order_key"))
 
     def is_prompt(self, message: OutboxMessage) -> bool:
         """Return whether neither the clock nor a later message shows `message` to be old."""

@@ -1,9 +1,10 @@
-"""The plaintext of member envelopes: messages, fragments, queries and fragment statuses.
+"""The plaintext of member envelopes: messages, fragments, queries and statuses.
 
 The top three bits of a record's first byte give its type. docs/internals/messaging.md has the layouts.
 """
 
 import struct
+from collections.abc import Iterable
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -52,7 +53,7 @@ _CONTROL_HEADER = struct.Struct(f">B{ID_PREFIX_BYTES}s")  # type 3, flag 1, roun
 _NOTICE_HEADER = struct.Struct(f">B{NOTICE_ID_BYTES}s")  # kind 4, compressed 1, team 1, location 2 bits; id
 _FIX_AGE_BYTES = 3
 _NOTICE_OVERHEAD_BYTES_MAX = _NOTICE_HEADER.size + WIDE_LOCATION.size + _FIX_AGE_BYTES + 1 + NAME_BYTES_MAX
-_ENVELOPE_HEADER_CODE = 0xF0  # type 3, one 1, zero 1, repetition 1, has salt 1, has author 1 bits
+_ENVELOPE_HEADER_CODE = 0xF0  # type 3, one 1, has order 1, repetition 1, has salt 1, has author 1 bits
 _ORDER_KEY_BYTES = 6
 # type 3, zero 1, variant 1, point 1, has fix order key 1, has order key 1 bits; the keys
 _EXTENSION_BYTES_MAX = 1 + 2 * _ORDER_KEY_BYTES
@@ -142,7 +143,22 @@ class FragmentStatusRecord(NamedTuple):
     received_mask: int
 
 
-Record = MessageRecord | FragmentRecord | QueryRecord | FragmentStatusRecord
+class KeyAge(NamedTuple):
+    """An order key, and the time since the message with that key was received."""
+
+    key: int = 0
+    age_s: int = 0
+
+
+class OrderStatusRecord(NamedTuple):
+    """States that a message is saved far below its sender's newest order key, fix order key, or both."""
+
+    id_prefix: bytes
+    round_number: int
+    newest_keys: tuple[KeyAge, ...]
+
+
+Record = MessageRecord | FragmentRecord | QueryRecord | FragmentStatusRecord | OrderStatusRecord
 
 
 class EnvelopeHeader(NamedTuple):
@@ -151,22 +167,44 @@ class EnvelopeHeader(NamedTuple):
     author: int = 0  # The short address of the author of a message from `command`, if another transmits it.
     salt: bytes = b""  # That of the id of a message to `command`, if it is not the envelope key's.
     is_repetition: bool = False  # The sender needs no proof.
+    # The final order key and fix order key, after an `OrderStatusRecord`. With no keys, it requests one.
+    order_keys: tuple[int, ...] | None = None
 
     def encode(self) -> bytes:
-        flags = sum(bool(value) << index for index, value in enumerate(self))
+        fields = self.author, self.salt, self.is_repetition, self.order_keys is not None
+        flags = sum(bool(value) << index for index, value in enumerate(fields))
         author = self.author.to_bytes(2) if self.author else b""
-        return bytes([_ENVELOPE_HEADER_CODE | flags]) + author + self.salt if flags else b""
+        keys = b"" if self.order_keys is None else bytes([len(self.order_keys)]) + _pack_keys(self.order_keys)
+        return bytes([_ENVELOPE_HEADER_CODE | flags]) + author + self.salt + keys if flags else b""
 
 
 def split_envelope_header(plaintext: bytes) -> tuple[EnvelopeHeader, bytes]:
-    """Return the header and the encoded record, which is empty if `plaintext` is truncated."""
-    if not plaintext or plaintext[0] & 0xF8 != _ENVELOPE_HEADER_CODE:
+    """Return the header and the encoded record, which is empty if the header is truncated or invalid."""
+    if not plaintext or plaintext[0] < _ENVELOPE_HEADER_CODE:
         return EnvelopeHeader(), plaintext
     flags = plaintext[0]
     salt_start = 1 + 2 * (flags & 1)
     salt_end = salt_start + KEY_BYTES * (flags >> 1 & 1)
     author = int.from_bytes(plaintext[1:salt_start])
-    return EnvelopeHeader(author, plaintext[salt_start:salt_end], bool(flags & 4)), plaintext[salt_end:]
+    header, body = (
+        EnvelopeHeader(author, plaintext[salt_start:salt_end], bool(flags & 4)),
+        plaintext[salt_end:],
+    )
+    if not (flags & 8 and body):
+        return header, body
+    keys_end = 1 + body[0] * _ORDER_KEY_BYTES
+    keys = _unpack_keys(body[1:keys_end])
+    is_valid = body[0] in (0, 2) and all(key < ORDER_KEY_COUNT for key in keys)
+    return header._replace(order_keys=keys), body[keys_end:] if is_valid else b""
+
+
+def _pack_keys(values: Iterable[int]) -> bytes:
+    return b"".join(value.to_bytes(_ORDER_KEY_BYTES) for value in values)
+
+
+def _unpack_keys(data: bytes) -> tuple[int, ...]:
+    starts = range(0, len(data), _ORDER_KEY_BYTES)
+    return tuple(int.from_bytes(data[start : start + _ORDER_KEY_BYTES]) for start in starts)
 
 
 def encode_canonical_message(message: MessageRecord) -> bytes:
@@ -201,6 +239,8 @@ def encode_record(record: Record) -> bytes:
             body = bytes([record.fragment_index, record.fragment_count]) + record.data
         case QueryRecord():
             flags, body = _RecordType.QUERY << 5, b""
+        case OrderStatusRecord():
+            flags, body = _RecordType.QUERY << 5 | 1 << 4, b"".join(map(_pack_keys, record.newest_keys))
         case FragmentStatusRecord():
             flags = _RecordType.FRAGMENT_STATUS << 5
             body = record.received_mask.to_bytes((record.received_mask.bit_length() + 7) // 8)
@@ -250,7 +290,7 @@ def _encode_shortest_message(message: MessageRecord) -> bytes:
 def _encode_extension(message: MessageRecord) -> bytes:
     keys = message.order_key, message.fix_order_key
     flags = message.is_point << 2 | sum(1 << index for index, key in enumerate(keys) if key is not None)
-    encoded_keys = b"".join(key.to_bytes(_ORDER_KEY_BYTES) for key in keys if key is not None)
+    encoded_keys = _pack_keys(key for key in keys if key is not None)
     return bytes([_RecordType.EXTENSION << 5 | flags]) + encoded_keys if flags else b""
 
 
@@ -337,6 +377,9 @@ def _parse_notice(body: bytes) -> Notice:
 def _parse_control_record(record_type: _RecordType, plaintext: bytes) -> Record:
     flags, id_prefix = _CONTROL_HEADER.unpack_from(plaintext)
     round_number, body = flags % ROUND_COUNT, plaintext[_CONTROL_HEADER.size :]
+    if record_type is _RecordType.QUERY and flags >> 4 & 1:
+        key, age_s, fix_key, fix_age_s = _unpack_keys(body)
+        return OrderStatusRecord(id_prefix, round_number, (KeyAge(key, age_s), KeyAge(fix_key, fix_age_s)))
     if record_type is _RecordType.QUERY:
         return QueryRecord(id_prefix, round_number)
     if record_type is _RecordType.FRAGMENT_STATUS:

@@ -2,12 +2,23 @@
 
 import math
 
-from ridgemesh.core.radio_packet import Packet
+from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.crypto.envelope import Label
+from ridgemesh.crypto.roster import Member
 from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.delivery.records import Record, encode_record
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 
 _REPLY_COUNT_MAX = 256
 _REPLY_LIFETIME_S = 60.0
+
+
+def create_record_packet(
+    context: MessagingContext, recipient: Member, record: Record, is_emergency: bool
+) -> Packet:
+    key = context.get_pairwise_keys(recipient.address).send_key
+    envelope = key.encrypt_envelope(encode_record(record), Label.PROMPT)
+    return Packet(PacketKind.MESSAGE, context.short_address, recipient.short_address, envelope, is_emergency)
 
 
 class ReplyQueue:

@@ -1,8 +1,10 @@
 """Where an arriving message belongs among the earlier ones of its sender.
 
 A sender has two streams, each ordered by its own keys: the fixes of its position, and everything else.
-An SOS with a position is in both. A stored key is the sender's key plus a multiple of `_EPOCH_KEYS`, which
-rises when the sender has lost its database and its keys restart from a lower value.
+An SOS with a position is in both. A member that has lost its database raises its own keys, as
+`delivery/order_recovery.py` describes. An outsider has only its clock. A stored key is therefore the sender's
+key plus a multiple of `_EPOCH_KEYS`, which rises when that clock is set back to agree with this node's.
+Earlier releases also raised it for members.
 """
 
 from typing import Any, NamedTuple
@@ -21,8 +23,8 @@ from ridgemesh.messaging.model import (
 from ridgemesh.messaging.store.messages import MessageStore
 
 PROMPT_AGE_S_MAX = 600
-# A prompt message cannot have been overtaken by one that was written this much later.
-_RESTART_GAP_KEYS = 3 * PROMPT_AGE_S_MAX * SEQUENCE_COUNT
+# A message that follows a key this much higher was overtaken, or else its sender has lost that key.
+RESTART_GAP_KEYS = 3 * PROMPT_AGE_S_MAX * SEQUENCE_COUNT
 _EPOCH_KEYS = ORDER_KEY_COUNT
 _STORED_KEY_MAX = 2**63 - 1
 _UNASSIGNED_KEY_ERROR = 2 * SEQUENCE_COUNT  # The key of a row from schema 2 is within 2 s of its creation.
@@ -131,32 +133,59 @@ def _has_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOr
         return _find_notice_copy(store, message, order) is not None
     if isinstance(content, Location) or not order.is_key_unique:
         return False
-    key = _add_epoch(store, message.sender, "order_key", order.key, False)
+    value: bytes | int
     if isinstance(content, Answer):
-        clause = "WHERE notice_kind = 'answer' AND notice_id = ? AND +sender = ? AND order_key = ?"
-        return bool(store.select_inbox(clause, content.callout_prefix, message.sender, key))
-    clause = (
-        f"WHERE sender = ?1 AND NOT is_report AND order_key BETWEEN ?2 - {_UNASSIGNED_KEY_ERROR} AND ?2"
-        " AND coalesce(assigned_order_key, ?2) = ?2 AND created_at_s = ?3"
+        selection, value = "notice_kind = 'answer' AND notice_id = ? AND +sender = ?", content.callout_prefix
+    else:
+        selection = "order_key >= ? AND sender = ? AND NOT is_report"
+        value = min(order.key, int(message.created_at_s) * SEQUENCE_COUNT) - _UNASSIGNED_KEY_ERROR
+    # Neither an epoch nor `raise_order_keys` changes the sequence of a key.
+    copies = store.select_inbox(
+        f"WHERE {selection} AND created_at_s = ? AND coalesce((assigned_order_key - ?) % ?, 0) = 0",
+        *(value, message.sender, message.created_at_s, order.key, SEQUENCE_COUNT),
     )
-    copies = store.select_inbox(clause, message.sender, key, message.created_at_s)
     return any(copy.content == content for copy in copies)
 
 
 def compute_order_columns(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> dict[str, Any]:
     """Return the inbox columns that sort the new `message`."""
     columns: dict[str, Any] = {"is_prompt": order.is_prompt}
-    sender = message.sender
+    sender, is_clock_correct = message.sender, order.is_prompt and not order.is_key_unique
     if order.fix_key is not None:
-        fix_key = _add_epoch(store, sender, "fix_order_key", order.fix_key, order.is_prompt)
+        fix_key = _add_epoch(store, sender, "fix_order_key", order.fix_key, is_clock_correct)
         columns["assigned_fix_order_key"] = fix_key
         columns["assigned_fixed_at_s"] = _compute_fix_time_s(store, message, fix_key)
     if is_position_report(message):
         stream, key = "fix_order_key", fix_key
     else:
-        stream, key = "order_key", _add_epoch(store, sender, "order_key", order.key, order.is_prompt)
+        stream, key = "order_key", _add_epoch(store, sender, "order_key", order.key, is_clock_correct)
     successor = _find_neighbor(store, sender, stream, key, is_successor=True)
     return columns | {"assigned_order_key": key, "successor_row_id": successor and successor.list_row_id}
+
+
+class NewestKey(NamedTuple):
+    key: int
+    received_at_s: float
+    clock_offset_s: float
+
+
+def list_conflicting_keys(store: MessageStore, message_id: bytes) -> list[NewestKey | None]:
+    """Return each stream's newest key, if it arrived before `message_id` and is far above that message's.
+
+    Any distance counts for a key that is ahead of its time, because the sender's clock will not catch up.
+    """
+    query = (
+        "SELECT newest.{stream} % ?1, newest.received_at_s, newest.clock_offset_s FROM inbox AS saved"
+        " CROSS JOIN inbox AS newest ON newest.row_id = (SELECT row_id FROM inbox WHERE sender = saved.sender"
+        " AND {condition} ORDER BY {stream} DESC, row_id DESC LIMIT 1) WHERE saved.message_id = ?2"
+        " AND newest.row_id < saved.row_id AND newest.{stream} - saved.{stream}"
+        " > iif(saved.{stream} % ?1 / ?4 > saved.created_at_s, 0, ?3)"
+        " AND EXISTS (SELECT 1 FROM inbox WHERE row_id = saved.row_id AND {condition})"
+    )
+    queries = (query.format(stream=stream, condition=condition) for stream, condition in _STREAMS.items())
+    parameters = _EPOCH_KEYS, message_id, RESTART_GAP_KEYS, SEQUENCE_COUNT
+    results = (store.execute_statement(query, *parameters) for query in queries)
+    return [NewestKey(*rows[0]) if rows else None for rows in results]
 
 
 def raise_order_keys(store: MessageStore, message_id: bytes, key: int, fix_key: int) -> bool:
@@ -226,10 +255,10 @@ def _find_neighbor(
     return _Neighbor(*rows[0]) if rows else None
 
 
-def _add_epoch(store: MessageStore, sender: bytes, stream: str, key: int, is_prompt: bool) -> int:
+def _add_epoch(store: MessageStore, sender: bytes, stream: str, key: int, is_clock_correct: bool) -> int:
     newest = _find_neighbor(store, sender, stream, _STORED_KEY_MAX, is_successor=False)
     epoch, newest_key = divmod(max(newest.key, 0) if newest else 0, _EPOCH_KEYS)
-    epoch += is_prompt and newest_key - key > _RESTART_GAP_KEYS
+    epoch += is_clock_correct and newest_key - key > RESTART_GAP_KEYS
     return min(epoch * _EPOCH_KEYS + key, _STORED_KEY_MAX)
 
 

@@ -1,0 +1,23 @@
+# A countermanded order was listed as the newest
+
+**Found by.** The tester of delivery, a model, on real processes.
+
+**Symptom.** With one coordinator's clock an hour fast, a handheld listed "Enter the gully" after the newer "Do NOT enter the gully", and
+showed a resend twice.
+
+**Cause.** The recipient guessed that a sender had lost its database whenever a message labelled prompt was 30 minutes below the newest key,
+and started a new epoch with it. The label can be stale when it is computed, or become so in transit.
+
+**Fix.** A recipient starts no epoch for a member any more. It reports its newest key and that key's age. The sender raises its own pending
+keys only if it does not have that key, and wrote them after the key arrived. Resends are recognized in any epoch. A pair that an earlier
+release has already reversed stays so, because a false epoch cannot be told from a true one.
+
+Two options were rejected on paper. Refreshing the label leaves every attempt that is already in transit. A database id in the first
+messages costs bytes at each first contact, has no meaning for the several authors of `command`, and makes the order depend on the order in
+which a log is merged.
+
+**Test.** `tests/messaging/test_order_recovery.py`: `test_countermand_from_a_fast_clock_stays_newest_and_a_resend_is_shown_once`, simulated.
+It fails at f8f1a7b.
+
+**Cost.** A protocol change: a new record, envelope header field and log entry. A text that arrives over 30 minutes behind its sender's
+newest takes one more round trip for its proof, with 39 bytes for the status and 14 more for the attempt. It is shown at once.

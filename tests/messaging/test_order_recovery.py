@@ -1,0 +1,170 @@
+"""Only a sender that has lost its order keys moves a message above those that its recipient has."""
+
+from unittest.mock import Mock, patch
+
+import pytest
+from support.messaging import MemberNetwork
+
+from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.crypto.roster import Role
+from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
+from ridgemesh.messaging.notices import resend_message
+from ridgemesh.messaging.store.conversations import list_conversation_messages
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.log_rows import EMPTY_PREFIX
+from ridgemesh.messaging.store.positions import Position, list_newest_positions, list_track
+
+DAY_S = 86_400
+GROUP_KEYS = Mock(get_confidential_group_key=lambda: bytes(32), list_group_keys=lambda: [bytes(32)])
+
+
+@pytest.fixture
+def network():
+    network = MemberNetwork(4, overrides={index: {"role": Role.COORDINATOR} for index in (2, 3)})
+    for endpoint in network.endpoints:
+        endpoint.reboot_host()
+    network.advance_time(10)
+    return network
+
+
+def list_texts(endpoint, peer):
+    messages = reversed(list_conversation_messages(endpoint.store, peer))
+    return [(message.content, message.is_late) for message in messages]
+
+
+def copy_log(source, destination):
+    log = source.messenger.log
+    bodies = log.read_batch(EMPTY_PREFIX, log.read_head(), 10**6).bodies
+    clock_offset_s = destination.messenger.context.clock.get_offset_s()
+    destination.messenger.log.merge_entries(bodies, destination.get_utc_s(), clock_offset_s)
+
+
+def lose_database(endpoint, clock_error_s):
+    endpoint.database, endpoint.clock_error_s = open_database(":memory:"), clock_error_s
+    endpoint.reboot_host()
+    endpoint.network.advance_time(3)
+
+
+def delay_next_attempt(network, duration_s=20):
+    network.get_delays_s = lambda packet: [duration_s]
+    network.advance_time(1)
+    network.get_delays_s = lambda packet: [2]
+
+
+def test_countermand_from_a_fast_clock_stays_newest_and_a_resend_is_shown_once(network, recipient):
+    base, post = network.endpoints[2:]
+    post.clock_error_s = 3600
+    failure = base.send_message(recipient, "Leave the hut", expiry_s=1)
+    network.advance_time(10)
+    base.send_message(recipient, "Enter the gully")
+    delay_next_attempt(network)
+    copy_log(base, post)
+    post.send_message(recipient, "Do NOT enter the gully")
+    network.advance_time(60)
+    resend_message(base.messenger, base.store.get_outbox_message(failure.message_id), network.now_s)
+    network.advance_time(60)
+    assert list_texts(recipient, COMMAND_RECIPIENT) == [
+        ("Leave the hut", False),
+        ("Enter the gully", True),
+        ("Do NOT enter the gully", False),
+    ]
+    assert all(message.proof for message in base.store.list_outbox())
+
+
+def test_attempts_in_transit_during_a_forward_clock_step_stay_older(network, sender, recipient):
+    for content in "All fine here", Location(46.1, 7):
+        sender.send_message(recipient, content)
+    delay_next_attempt(network)
+    sender.clock_error_s = 3600
+    position = Position(sender.identity.address, Location(46.2, 7), sender.get_utc_s())
+    service = SosService(sender.messenger)
+    alert = service.send_alert(position, network.now_s, recipients=[recipient.identity.address])
+    network.advance_time(60)
+    texts = list_texts(recipient, sender.identity.address)
+    assert texts == [("All fine here", True), (alert.message.content, False)]
+    assert list_newest_positions(recipient.store)[0].location.lat == 46.2
+    assert len(sender.list_event_contents("delivered")) == 3
+
+
+def test_repeated_broadcast_stays_older_than_its_countermand(network, recipient):
+    base = network.endpoints[2]
+    for endpoint in base, recipient:
+        object.__setattr__(endpoint.messenger.context, "group_keys", GROUP_KEYS)
+    network.drop_packets(lambda packet: True)
+    with patch("ridgemesh.messaging.delivery.broadcasts.HANDHELD_COUNT_MIN", 1):
+        group = GroupService(base.messenger).send_group_message(None, "Enter", network.now_s)
+    (broadcast,) = (packet for packet in network.list_packets(base) if packet.kind is PacketKind.GROUP)
+    network.advance_time(4200)
+    network.drop_packets(lambda packet: False)
+    base.send_message(recipient, "Do NOT enter")
+    network.advance_time(10)
+    recipient.receive_packet(broadcast, network.now_s)
+    assert list_texts(recipient, COMMAND_RECIPIENT) == [
+        (group.message.content, True),
+        ("Do NOT enter", False),
+    ]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_backlog_of_a_sender_with_a_new_database_and_a_slow_clock_is_newest(network, sender, seed):
+    random, (base, post), address = network.random, network.endpoints[2:], sender.identity.address
+    random.seed(seed)
+    post.is_online = False
+    for index in range(5):
+        if index == 1:
+            lose_database(sender, -DAY_S)
+            sender.has_route = False
+        for content in str(index) * (1 + 300 * (seed % 2)), Location(index, 7):
+            sender.messenger.send_message(COMMAND_RECIPIENT, content, network.now_s, expiry_s=DAY_S)
+        network.advance_time(700)
+    sender.has_route = True
+    network.drop_packets(lambda packet: random.random() < 0.3)
+    for _ in range(3):
+        network.advance_time(random.uniform(1, 20))
+        sender.restart_messenger()
+    network.advance_time(7200)
+    copy_log(base, post)
+    assert len(sender.list_event_contents("delivered")) == 10
+    for coordinator in base, post:
+        assert [text[0] for text, _ in list_texts(coordinator, address)] == list("01234")
+        inbox = coordinator.store.list_inbox(after_row_id=0, is_written_order=True)
+        assert [m.content[0] for m in inbox if isinstance(m.content, str)] == list("01234")
+        assert [point.location.lat for point in list_track(coordinator.store, address)] == list(range(5))
+        assert list_newest_positions(coordinator.store)[0].location.lat == 4
+
+
+def test_sender_with_a_new_database_follows_the_keys_of_each_recipient(network, sender, recipient):
+    recipients = [recipient, network.endpoints[2]]
+    for lat in 46, 47:
+        for endpoint in recipients:
+            sender.send_message(endpoint, Location(lat, 7))
+            network.advance_time(60)
+        assert [list_newest_positions(e.store)[0].location.lat for e in recipients] == [lat, lat]
+        lose_database(sender, -DAY_S)
+
+
+def test_next_shift_without_the_log_of_a_fast_clock_writes_the_newest_order(network, recipient):
+    base, post = network.endpoints[2:]
+    base.clock_error_s = 3600
+    for coordinator, text in (base, "Enter"), (post, "Return"), (post, "Rest"):
+        coordinator.send_message(recipient, text)
+        network.advance_time(60)
+    assert list_texts(recipient, COMMAND_RECIPIENT) == [("Enter", False), ("Return", False), ("Rest", False)]
+
+
+def test_pending_message_of_a_restored_backup_stays_older(network, sender, recipient):
+    sender.has_route = False
+    sender.send_message(recipient, "Send the helicopter", expiry_s=3600)
+    backup = open_database(":memory:")
+    sender.database.backup(backup)
+    network.advance_time(4000)
+    sender.has_route = True
+    sender.send_message(recipient, "Cancel the helicopter")
+    network.advance_time(60)
+    sender.database = backup
+    sender.reboot_host()
+    network.advance_time(60)
+    texts = list_texts(recipient, sender.identity.address)
+    assert texts == [("Send the helicopter", True), ("Cancel the helicopter", False)]
