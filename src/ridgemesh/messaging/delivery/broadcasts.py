@@ -49,7 +49,7 @@ HANDHELD_COUNT_MIN = 10
 REPEAT_INTERVAL_S = 600.0
 REPEAT_UNPROVEN_COUNT_MIN = int(REPEAT_INTERVAL_S / REPAIR_INTERVAL_S)
 
-_NEARBY_KINDS = (NoticeKind.SOS, NoticeKind.SOS_CANCEL)
+_NEARBY_KINDS = (NoticeKind.SOS, NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE)
 _REPEAT_INTERVAL_GROWTH = 2
 _UNVERIFIED_COUNT_MAX = 16
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
@@ -143,7 +143,7 @@ class Broadcaster:
         return Broadcast(packet, window_s, frozenset(member.address for member in handhelds), group_key)
 
     def send_nearby(self, record: MessageRecord, now_s: float) -> bool:
-        """Send an SOS or its cancellation to the handhelds in range, which return no proof.
+        """Send an SOS or its end to the handhelds in range, which return no proof.
 
         It uses the oldest accepted key, which all of them have, even if a revoked member has it too.
         """

@@ -231,6 +231,8 @@ class MemberReceiver:
         self, reception: _Reception, message_id: bytes, allows_bls: bool, variant: int, is_emergency: bool
     ) -> Packet:
         sender, key, label = reception.sender, reception.id_key, reception.label
+        if reception.packet.destination == COMMAND_ADDRESS and self._context.incident_log:
+            self._context.incident_log.request_replica(message_id)
         # A share reveals its id prefix, which would confirm a guess at the content if it were unsalted.
         if allows_bls and label is not Label.UNSALTED:
             proof = self._proof_signer.create_shortest_proof(sender, message_id, variant)
