@@ -127,6 +127,10 @@ class NodeService:
         NodeApi(server, partial(self._collect_status, context), mailbox, self._broker)
         register_membership_routes(server, self._driver)
         register_operations_routes(server, self._driver, context.roster, self._provisioned.layout.sites)
+        if mailbox and (replica := cast("EndpointNode", self._driver.node).replica):
+            from ridgemesh.daemon.api.replication import wait_for_replica
+
+            server.after_request(partial(wait_for_replica, replica.commits))
         return server
 
     async def _start_server(self, server: HttpServer, resources: ExitStack) -> int:
