@@ -2,10 +2,12 @@
 
 import json
 import time
+from unittest.mock import Mock
 
 import pytest
 from support.processes import provision_member, wait_until
 
+from ridgemesh.core.errors import StorageError
 from ridgemesh.daemon.devices.gpsd import Fix, PositionTracker, parse_fix
 from ridgemesh.messaging.model import Location
 from ridgemesh.node.config import TcpAddress
@@ -33,7 +35,7 @@ def test_altitude_requires_a_3d_fix():
         encode_report(lat=0, lon=0),
         encode_report(lat=None),
         encode_report(lat=float("nan")),
-        encode_report(time=None),
+        encode_report(time="12:26"),
         encode_report(**{"class": "SKY"}),
         b"[]",
         b"\xff",
@@ -41,6 +43,11 @@ def test_altitude_requires_a_3d_fix():
 )
 def test_report_without_a_position_and_time_is_no_fix(line):
     assert parse_fix(line) is None
+
+
+def test_fix_of_a_receiver_that_sends_no_date_has_the_system_time(monkeypatch):
+    monkeypatch.setattr(time, "time", lambda: 1000)
+    assert parse_fix(encode_report(time=None)) == Fix(Location(46.5, 7.25), 1000)
 
 
 def test_one_fix_is_sent_per_interval_and_an_old_fix_does_not_expire(
@@ -62,7 +69,7 @@ def test_one_fix_is_sent_per_interval_and_an_old_fix_does_not_expire(
     wait_until(lambda: [message["status"] for message in sender.list_outbox()] == ["delivered"])
 
 
-def test_report_for_an_unknown_recipient_goes_to_command(tmp_path, create_listener, start_node):
+def test_report_for_an_unknown_recipient_goes_to_nobody_else(tmp_path, create_listener, start_node):
     gpsd = create_listener()
     gpsd.listen()
     settings = {"gpsd": TcpAddress(*gpsd.getsockname()), "report_to": "bsae"}
@@ -71,19 +78,29 @@ def test_report_for_an_unknown_recipient_goes_to_command(tmp_path, create_listen
     )
     with gpsd.accept()[0] as connection:
         connection.sendall(encode_report())
-        assert [message["call_sign"] for message in wait_until(client.list_outbox)] == ["command"]
-    assert "'bsae' is not a known call sign" in client.get_status()["daemon"]["gpsd"]["report_error"]
+        error = wait_until(lambda: client.get_status()["daemon"]["gpsd"]["report_error"])
+    assert "'bsae' is not a known call sign" in error
+    assert client.list_outbox() == []
 
 
-@pytest.mark.parametrize(
-    ("clock_offset_s", "expected_age_s"), [(600, 600), (-3600, 0), (10**8, 0), (-(10**9), 0)]
-)
-def test_fix_for_an_sos_is_comparable_with_the_system_clock(monkeypatch, clock_offset_s, expected_age_s):
-    monkeypatch.setattr(time, "time", lambda: REPORT_TIME_S + clock_offset_s)
-    monkeypatch.setattr(time, "monotonic", lambda: 50)
+def test_report_that_was_not_saved_is_soon_sent_to_the_same_recipient():
+    send_message = Mock(side_effect=[StorageError("disk I/O error"), None])
+    tracker = PositionTracker(TcpAddress("127.0.0.1", 1), "bravo", 600, send_message, lambda: 0, 1800)
+    for now_s in range(60):
+        tracker._handle_fix(Fix(Location(46.5, 7.25), now_s), now_s)
+    requests = [call.args[0] for call in send_message.call_args_list]
+    assert [(request["to"], request["fix_time_s"]) for request in requests] == [("bravo", 0), ("bravo", 10)]
+
+
+@pytest.mark.parametrize("age_s", [0, 600, 25 * 3600])
+@pytest.mark.parametrize("clock_offset_s", [0, 600, -3600, 10**8, -(10**9)])
+def test_fix_for_an_sos_is_comparable_with_the_system_clock(monkeypatch, clock_offset_s, age_s):
+    monkeypatch.setattr(time, "time", lambda: REPORT_TIME_S + clock_offset_s + age_s)
+    monkeypatch.setattr(time, "monotonic", lambda: 50)  # It stops during a suspension.
+    monkeypatch.setattr(time, "clock_gettime", lambda clock_id: 50 + age_s)
     tracker = PositionTracker(TcpAddress("127.0.0.1", 1), None, 600, [].append, lambda: 0, 1800)
     tracker._handle_fix(parse_fix(encode_report()), 50)
-    assert time.time() - tracker.get_fix().time_s == expected_age_s
+    assert time.time() - tracker.get_fix().time_s == age_s
 
 
 @pytest.mark.parametrize(

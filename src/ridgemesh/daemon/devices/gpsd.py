@@ -11,14 +11,15 @@ from datetime import datetime
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.daemon.host import get_uptime_s
 from ridgemesh.daemon.reconnect import Reconnector, open_tcp_streams
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
+from ridgemesh.messaging.model import Location
 from ridgemesh.node.config import TcpAddress
 
 LINE_BYTES_MAX = 65_536
 
 _WATCH_COMMAND = b'?WATCH={"enable":true,"json":true};\n'
-_CLOCK_ERROR_S_MIN = 86_400  # gpsd does not report a fix that is this old.
+_STORAGE_RETRY_S = 10.0
 _MODE_2D = 2
 _MODE_3D = 3
 _IDLE_LEVEL = 1.0
@@ -33,7 +34,10 @@ class Fix(NamedTuple):
 
 
 def parse_fix(line: bytes) -> Fix | None:
-    """Return the fix in a gpsd report, or None if it has no valid position with a time."""
+    """Return the fix in a gpsd report, or None if it has no valid position.
+
+    gpsd omits the time if the receiver sends no date. Such a fix has the system time.
+    """
     try:
         report = json.loads(line)
         # Some receivers claim a fix at 0, 0 before they have one.
@@ -42,7 +46,8 @@ def parse_fix(line: bytes) -> Fix | None:
         altitude_m = report.get("altMSL", report.get("alt", 0)) if report["mode"] == _MODE_3D else 0
         accuracy_m = report.get("eph", math.hypot(report.get("epx", 0), report.get("epy", 0)))
         location = Location(report["lat"], report["lon"], altitude_m, math.ceil(accuracy_m))
-        return Fix(location, datetime.fromisoformat(report["time"]).timestamp())
+        time_s = datetime.fromisoformat(report["time"]).timestamp() if "time" in report else time.time()
+        return Fix(location, time_s)
     except (KeyError, TypeError, ValueError, OverflowError, RecursionError):
         return None
 
@@ -78,15 +83,12 @@ class PositionTracker:
         await self._connection.run_forever(self._serve_connection)
 
     def get_fix(self) -> Fix | None:
-        """Return `fix`, with the system time of its reception if the two clocks disagree."""
-        received_at_s = time.time() - (time.monotonic() - self._fix_received_s)
-        if self.fix and not 0 <= received_at_s - self.fix.time_s <= _CLOCK_ERROR_S_MIN:
-            return self.fix._replace(time_s=received_at_s)
-        return self.fix
+        """Return `fix` with the system time of its reception, so that its age needs no correct clock."""
+        return self.fix and self.fix._replace(time_s=time.time() - (get_uptime_s() - self._fix_received_s))
 
     def get_status(self) -> dict[str, object]:
         return self._connection.get_status() | {
-            "fix_age_s": round(time.monotonic() - self._fix_received_s, 1) if self.fix else None,
+            "fix_age_s": round(get_uptime_s() - self._fix_received_s, 1) if self.fix else None,
             "report_interval_s": round(self._compute_interval_s()),
             "report_count": self._report_count,
             "report_error": self._report_error,
@@ -103,7 +105,7 @@ class PositionTracker:
                 except ValueError as error:
                     raise OSError(f"a report exceeds {LINE_BYTES_MAX} bytes") from error
                 if fix is not None:
-                    self._handle_fix(fix, time.monotonic())
+                    self._handle_fix(fix, get_uptime_s())
 
     def _handle_fix(self, fix: Fix, now_s: float) -> None:
         previous_fix, self.fix = self.fix, fix
@@ -116,22 +118,21 @@ class PositionTracker:
         self._report_due_s = self._reported_s + self._compute_interval_s()
         if now_s >= self._report_due_s:
             self._reported_s, self._report_due_s = now_s, now_s + self._interval_s
-            self._send_report(fix)
+            self._send_report(fix, now_s)
 
     def _compute_interval_s(self) -> float:
         factor = math.exp2(max(0, self._get_congestion_level() - _IDLE_LEVEL))
         return min(factor * self._interval_s, self._interval_max_s)
 
-    def _send_report(self, fix: Fix) -> None:
+    def _send_report(self, fix: Fix, now_s: float) -> None:
         self._report_error = None
         request = {"location": asdict(fix.location), "fix_time_s": fix.time_s, "is_fix_current": True}
-        # If the configured recipient is unknown or revoked, the position still has to reach someone.
-        for recipient in self._recipient, COMMAND_RECIPIENT.hex():
-            try:
-                self._send_message(request | {"to": recipient})
-            except (InputError, StorageError) as error:
-                self._report_error = self._report_error or str(error)
-                _logger.error("cannot report the position to %s: %s", recipient, error)
-            else:
-                self._report_count += 1
-                return
+        try:
+            self._send_message(request | {"to": self._recipient})
+        except (InputError, StorageError) as error:
+            self._report_error = str(error)
+            _logger.error("cannot report the position to %s: %s", self._recipient, error)
+            if isinstance(error, StorageError):
+                self._reported_s, self._report_due_s = -math.inf, now_s + _STORAGE_RETRY_S
+        else:
+            self._report_count += 1
