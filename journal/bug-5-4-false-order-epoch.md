@@ -20,4 +20,6 @@ which a log is merged.
 It fails at f8f1a7b.
 
 **Cost.** A protocol change: a new record, envelope header field and log entry. A text that arrives over 30 minutes behind its sender's
-newest takes one more round trip for its proof, with 39 bytes for the status and 14 more for the attempt. It is shown at once.
+newest is shown at once, but its proof takes one more round trip, with a status of 39 bytes. The first version paid that for every late
+resend, which `test_resend_keeps_its_date_and_is_shown_once` caught. A sender that holds the proof of a later message now confirms its
+keys in advance, in 2 bytes.

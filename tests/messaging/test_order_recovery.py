@@ -168,3 +168,15 @@ def test_pending_message_of_a_restored_backup_stays_older(network, sender, recip
     network.advance_time(60)
     texts = list_texts(recipient, sender.identity.address)
     assert texts == [("Send the helicopter", True), ("Cancel the helicopter", False)]
+
+
+def test_failed_resend_is_sent_again_after_the_clock_was_set_back(network, recipient):
+    base, recipient.is_online = network.endpoints[2], False
+    message = base.send_message(recipient, "Return", expiry_s=60)
+    base.clock_error_s = -3600
+    for _ in range(2):
+        network.advance_time(70)
+        message = resend_message(
+            base.messenger, base.store.get_outbox_message(message.message_id), network.now_s
+        )
+        assert message.status == "pending"

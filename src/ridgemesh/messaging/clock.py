@@ -22,6 +22,8 @@ from ridgemesh.messaging.store.messages import MessageStore
 CHECKPOINT_INTERVAL_S = 60.0  # A power loss discards at most this much steady time.
 
 _CLOCK_STEP_MIN_S = 2.0
+# A host with no battery-backed clock resumes at the time of its shutdown, up to this long after a checkpoint.
+_SHUTDOWN_DURATION_S_MAX = 2 * CHECKPOINT_INTERVAL_S
 
 
 class HostPort(Protocol):
@@ -69,6 +71,12 @@ class SteadyClock:
         """Return `measure_age_s`, plus the time without power as far as the wall clock shows it."""
         wall_age_s = self._get_utc_s() - self.convert_time_s(utc_s, clock_offset_s)
         return max(self.measure_age_s(utc_s, clock_offset_s), wall_age_s)
+
+    def is_age_unknown(self, utc_s: float, clock_offset_s: float) -> bool:
+        """Return whether the host was off since `utc_s`, and the wall clock shows no time for that."""
+        unmeasured_s = self._boot_start_s - self._boot_origin_s + _SHUTDOWN_DURATION_S_MAX
+        is_before_boot = utc_s - clock_offset_s <= self._boot_start_s
+        return is_before_boot and self.get_offset_s() - clock_offset_s <= unmeasured_s
 
     def convert_time_s(self, utc_s: float, clock_offset_s: float) -> float:
         """Return the stored time `utc_s`, corrected for the known steps of the wall clock since then."""

@@ -15,6 +15,7 @@ from ridgemesh.messaging.clock import HostPort, SteadyClock
 from ridgemesh.messaging.log_port import IncidentLogPort
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
+    FIX_AGE_S_MAX,
     InboxMessage,
     MessageEvent,
     OutboxMessage,
@@ -114,11 +115,14 @@ class MessagingContext:
         return message.expires_at_s - message.created_at_s - age_s
 
     def find_own_position(self) -> Position | None:
-        """Return the newest fix of itself that this device has sent."""
+        """Return the newest fix of itself that this device has sent. An unknown age is `FIX_AGE_S_MAX`."""
         fix = find_last_sent_fix(self.store)
         if fix is None:
             return None
-        fixed_at_s = self.clock.convert_time_s(fix.fixed_at_s, fix.clock_offset_s)
+        if self.clock.is_age_unknown(fix.created_at_s, fix.clock_offset_s) or fix.fix_age_s >= FIX_AGE_S_MAX:
+            fixed_at_s = self.get_utc_s() - FIX_AGE_S_MAX
+        else:
+            fixed_at_s = self.clock.convert_time_s(fix.created_at_s, fix.clock_offset_s) - fix.fix_age_s
         return Position(self.identity.address, fix.location, fixed_at_s)
 
     def record_contact(self, address: bytes, heard_at_s: float, is_shared: bool) -> None:

@@ -40,6 +40,8 @@ from ridgemesh.messaging.model import (
     NoticeKind,
     OutboxMessage,
     PendingReason,
+    RequestKey,
+    get_request_hash,
 )
 from ridgemesh.messaging.sharing import is_message_shared
 from ridgemesh.messaging.store.messages import LOST_MESSAGE_COUNTER, RECOVERY_COUNTER, EncodedMessage
@@ -97,7 +99,7 @@ class Messenger:
         `is_direct` sends an LXMF message over a link; the member envelope ignores it.
         A call that repeats `idempotency_key` returns the first call's message in its current state.
         A location's `fix_time_s`, in Unix time, replaces the creation time that the recipient sees.
-        `is_fix_current` makes that fix the newest, even if an earlier one has a later time.
+        `is_fix_current` states that the fix is of this moment, even if this node's clock disagrees.
         `is_point` marks a location as a point of interest, and not this device's position.
         `is_private` decides whether a coordinator's message to a member stays out of the incident log.
         A resend names its `original`, whose time and order a member then sees.
@@ -124,13 +126,20 @@ class Messenger:
         else:
             record = position or self._create_record(content, is_emergency, original)
             record, (message_id,) = self._members.assign_message_ids([recipient], record)
-            encoded = self._members.encode_message(message_id, record)
-        encoded = encoded._replace(is_point=is_point, clock_offset_s=self._clock.get_offset_s())
+            encoded = self._members.encode_message(message_id, record, [recipient])
+        encoded = encoded._replace(
+            is_point=is_point,
+            clock_offset_s=self._clock.get_offset_s(),
+            request_hash=get_request_hash(idempotency_key),
+        )
         if previous := self._find_previous_message(idempotency_key, recipient, encoded.content, is_emergency):
             return previous
         encoded = encoded._replace(is_shared=is_message_shared(self.context, recipient, encoded, is_private))
+        fix_age_s = (
+            0 if is_fix_current or not fix_time_s else max(0, round(encoded.created_at_s - fix_time_s))
+        )
         message = self._submit_message(
-            encoded, recipient, expiry_s, is_emergency, idempotency_key, fix_time_s, now_s
+            encoded, recipient, expiry_s, is_emergency, idempotency_key, fix_age_s, now_s
         )
         if is_own_marker:
             self._outbox.complete_message(
@@ -186,6 +195,19 @@ class Messenger:
         _validate_options(expiry_s, idempotency_key)
         record = self._members.records.create_record(notice, False)
         self.fanout.start_group_notice(members, record, expiry_s, idempotency_key, now_s)
+
+    def find_repeated_message(self, idempotency_key: RequestKey) -> OutboxMessage | None:
+        """Return the message that the same request created, or raise `InputError` if another request did.
+
+        A message from before schema 6 has no hash, so its submission compares the content instead.
+        """
+        _validate_options(DEFAULT_EXPIRY_S, idempotency_key)
+        previous = self.store.find_by_idempotency_key(idempotency_key)
+        if previous is None or previous.request_hash is None:
+            return None
+        if previous.request_hash != idempotency_key.request_hash:
+            raise InputError(f"{idempotency_key=} was already used for a different message")
+        return previous
 
     def get_pending_reason(self, message_id: bytes) -> PendingReason | None:
         """Return why the message is still pending, or None if it is not."""
@@ -325,12 +347,11 @@ class Messenger:
         expiry_s: float,
         is_emergency: bool,
         idempotency_key: str | None,
-        fix_time_s: float | None,
+        fix_age_s: int,
         now_s: float,
     ) -> OutboxMessage:
         """Commit the outbox row with its log entry, and schedule the attempts."""
         expires_at_s = encoded.created_at_s + expiry_s
-        fix_age_s = 0 if fix_time_s is None else max(0, round(encoded.created_at_s - fix_time_s))
         with self.store.open_transaction():
             message = self.store.add_outbox_message(
                 encoded, recipient, expires_at_s, is_emergency, idempotency_key, fix_age_s

@@ -15,7 +15,7 @@ EXPIRY_S_MAX = 366 * 86_400
 DEFAULT_EXPIRY_S = 3600
 ALTITUDE_M_MAX = 1_000_000
 ACCURACY_M_MAX = 1_000_000
-FIX_AGE_S_MAX = 2**24 - 1
+FIX_AGE_S_MAX = 2**24 - 1  # It also stands for an unknown age.
 CALLOUT_PREFIX_BYTES = 4
 ARRIVAL_DELAY_S_MAX = 48 * 3600
 # The address of all coordinators, of which any one proves a message. No key pair has it.
@@ -115,6 +115,21 @@ class _Message(Protocol):
 def is_position_report(message: _Message) -> bool:
     """Return whether `message` is only a fix of its sender, as opposed to a point of interest."""
     return isinstance(message.content, Location) and not message.is_point
+
+
+class RequestKey(str):
+    """An idempotency key, with the hash of the whole request that a client sent with it."""
+
+    request_hash: bytes
+
+    def __new__(cls, key: str, request: bytes) -> "RequestKey":
+        instance = super().__new__(cls, key)
+        instance.request_hash = sha256(request).digest()
+        return instance
+
+
+def get_request_hash(idempotency_key: str | None) -> bytes | None:
+    return idempotency_key.request_hash if isinstance(idempotency_key, RequestKey) else None
 
 
 class MessageStatus(StrEnum):

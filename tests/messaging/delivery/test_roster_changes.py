@@ -10,6 +10,7 @@ from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, create_member
 from ridgemesh.crypto.roster_changes import encode_addition, sign_change, sign_command_key
 from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
 
 @pytest.fixture
@@ -56,3 +57,13 @@ def test_sos_reaches_the_replacement_of_the_only_coordinator_after_a_restart(net
     add_member(network, "post", Role.COORDINATOR)
     network.advance_time(10)
     assert sender.get_message_status(alert.message) == "delivered"
+
+
+def test_message_under_the_command_key_of_an_abandoned_fork_is_delivered(network, sender):
+    common_roster = bytes(network.roster)
+    network.revoke_member(add_member(network, "guest", Role.COORDINATOR))
+    message = sender.messenger.send_message(COMMAND_RECIPIENT, "Glove found", network.now_s)
+    network.roster.replace_data(common_roster)
+    sender.restart_messenger()
+    network.advance_time(60)
+    assert sender.get_message_status(message) == "delivered"

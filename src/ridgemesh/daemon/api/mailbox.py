@@ -1,5 +1,6 @@
 """Translation between the API's JSON objects and an endpoint's messenger."""
 
+import json
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import fields
@@ -31,6 +32,7 @@ from ridgemesh.messaging.model import (
     Notice,
     OutboxMessage,
     PendingReason,
+    RequestKey,
 )
 from ridgemesh.node.names import format_call_sign, resolve_address
 
@@ -144,6 +146,8 @@ class Mailbox:
     def send_message(self, request: Mapping[str, Any]) -> OutboxRecord:
         """Commit a `SendRequest`, whose field types have been checked, to the outbox."""
         values = dict(request)
+        if previous := self.resolve_idempotency_key("outbox", values):
+            return self.format_outbox_message(previous)
         if "to" not in values or ("text" in values) == ("location" in values):
             raise InputError("a message requires 'to' and exactly one of 'text' and 'location'")
         recipient = resolve_address(values.pop("to"), self._roster)
@@ -153,6 +157,18 @@ class Mailbox:
             return self.format_outbox_message(
                 self.messenger.send_message(recipient, content, now_s, **values)
             )
+
+    def resolve_idempotency_key(self, route: str, values: dict[str, Any]) -> OutboxMessage | None:
+        """Return the first message of a repeated request, or else bind the key in `values` to the request.
+
+        Call it before any validation that depends on the node's state, which may have changed since then.
+        """
+        if (key := values.get("idempotency_key")) is None:
+            return None
+        key = values["idempotency_key"] = RequestKey(
+            key, json.dumps([route, values], sort_keys=True).encode()
+        )
+        return self.messenger.find_repeated_message(key)
 
     @contextmanager
     def open_submission(self) -> Iterator[float]:

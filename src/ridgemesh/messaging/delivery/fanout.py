@@ -16,7 +16,7 @@ from ridgemesh.messaging.delivery.broadcasts import Broadcast, Broadcaster
 from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.delivery.records import MessageRecord, parse_message_record
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, OutboxMessage
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, OutboxMessage, get_request_hash
 from ridgemesh.messaging.sharing import is_group_shared
 from ridgemesh.messaging.store.fanouts import StoredFanout, add_fanout, delete_fanout, list_fanouts
 
@@ -147,8 +147,11 @@ class NoticeFanout:
             (message_id, recipient, submission.is_shared or recipient == COMMAND_RECIPIENT)
             for message_id, recipient in zip(message_ids, recipients, strict=True)
         )
-        encoded = self._members.encode_message(first_id, record)._replace(
-            created_at_s=created_at_s, clock_offset_s=submission.clock_offset_s, is_shared=is_shared
+        encoded = self._members.encode_message(first_id, record, recipients)._replace(
+            created_at_s=created_at_s,
+            clock_offset_s=submission.clock_offset_s,
+            is_shared=is_shared,
+            request_hash=get_request_hash(idempotency_key),
         )
         notice_id = _get_notice(record).notice_id
         with store.open_transaction():

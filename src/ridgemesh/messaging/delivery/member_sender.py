@@ -25,6 +25,7 @@ from ridgemesh.messaging.delivery.records import (
     ID_PREFIX_BYTES,
     ROUND_COUNT,
     SEQUENCE_COUNT,
+    UNCHANGED_KEYS,
     EnvelopeHeader,
     FragmentStatusRecord,
     MessageRecord,
@@ -35,7 +36,7 @@ from ridgemesh.messaging.delivery.records import (
 )
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, OutboxMessage, PendingReason, is_position_report
 from ridgemesh.messaging.store.messages import EncodedMessage
-from ridgemesh.messaging.store.outbox_order import has_proven_fix
+from ridgemesh.messaging.store.outbox_order import has_proven_key
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 
@@ -93,7 +94,9 @@ class MemberSender:
                 return record, message_ids
         raise InputError(f"more than {SEQUENCE_COUNT} identical messages to one recipient in one second")
 
-    def encode_message(self, message_id: bytes, record: MessageRecord) -> EncodedMessage:
+    def encode_message(
+        self, message_id: bytes, record: MessageRecord, recipients: Sequence[bytes]
+    ) -> EncodedMessage:
         """Return the outbox values that all copies of `record` share."""
         plaintext = encode_record(record)
         return EncodedMessage(
@@ -106,6 +109,9 @@ class MemberSender:
             order_key=None if is_position_report(record) else record.get_order_key(),
             fix_order_key=record.get_fix_order_key(),
             key_generation=0,
+            command_salt=self.command_keys.list_send_keys()[0].salt
+            if COMMAND_RECIPIENT in recipients
+            else None,
         )
 
     def create_transfer(self, message: OutboxMessage, plaintext: bytes) -> MemberTransfer:
@@ -119,7 +125,7 @@ class MemberSender:
         planner = AttemptPlanner(message_id[:ID_PREFIX_BYTES], plaintext, message.is_emergency, round_number)
         salt = None
         if message.recipient == COMMAND_RECIPIENT and plaintext:
-            salt = self.command_keys.find_salt(
+            salt = message.command_salt or self.command_keys.find_salt(
                 message, encode_canonical_message(parse_message_record(plaintext))
             )
         return MemberTransfer(self, message, planner, salt)
@@ -203,13 +209,19 @@ class MemberSender:
             return None
         record = parse_message_record(transfer.planner.plaintext)
         key, fix_key = message.order_key or 0, message.fix_order_key or 0
-        is_raised = key > record.get_order_key() or fix_key > (record.get_fix_order_key() or 0)
-        if is_raised or transfer.is_order_requested:
+        if key > record.get_order_key() or fix_key > (record.get_fix_order_key() or 0):
             return key, fix_key
-        if label is Label.PROMPT or not is_position_report(message):
+        if transfer.is_order_requested:
+            return UNCHANGED_KEYS
+        if label is Label.PROMPT:
             return None
-        has_later_fix = fix_key < store.get_last_order_key("fix_order_key")
-        return None if has_later_fix and has_proven_fix(store, message.recipient) else ()
+        if is_position_report(message):
+            is_newest = fix_key == store.get_last_order_key("fix_order_key")
+            return (
+                () if is_newest or not has_proven_key(store, "fix_order_key", message.recipient, 0) else None
+            )
+        is_overtaken = not fix_key and has_proven_key(store, "order_key", message.recipient, key)
+        return UNCHANGED_KEYS if is_overtaken else None
 
     def _list_attempt_keys(
         self, transfer: MemberTransfer, order_keys: tuple[int, ...] | None

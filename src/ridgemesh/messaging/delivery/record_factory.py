@@ -16,7 +16,6 @@ from ridgemesh.messaging.delivery.records import (
 )
 from ridgemesh.messaging.model import Content, Location, Notice, OutboxMessage
 from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
-from ridgemesh.messaging.store.positions import find_sent_fix_time_s
 
 _CURRENT_FIX_AGE_S_MAX = 2.0
 
@@ -43,7 +42,7 @@ class RecordFactory:
         if isinstance(content, Notice) and content.location:
             implied_key = record.get_fix_order_key()
             assert implied_key is not None
-            fix_key = self._advance_fix_key(implied_key, content.location)
+            fix_key = self._assign_fix_key(implied_key, content.location, content.fix_age_s)
             record = record._replace(fix_order_key=None if fix_key == implied_key else fix_key)
         return _set_order_key(record, key)
 
@@ -59,9 +58,8 @@ class RecordFactory:
         record = MessageRecord(_round_time_s(time_s), 0, is_emergency, location)
         is_short = encode_short_location(record, location) is not None
         key = record.get_order_key() if is_short else self._draw_key(record.created_at_s)
-        if key <= self._last_fix_key and not is_fix_current and self._is_before_last_fix(time_s):
-            return _set_order_key(record, key)
-        return _set_order_key(record, self._advance_fix_key(key, location))
+        age_s = 0 if is_fix_current else self._context.get_utc_s() - time_s
+        return _set_order_key(record, self._assign_fix_key(key, location, age_s))
 
     def repeat_record(self, message: OutboxMessage) -> MessageRecord:
         """Return a record with a new id, but with the time and the keys of `message`."""
@@ -104,19 +102,19 @@ class RecordFactory:
     def _draw_key(self, time_s: int) -> int:
         return time_s * SEQUENCE_COUNT + self._context.random.randrange(SEQUENCE_COUNT)
 
-    def _advance_fix_key(self, key: int, location: Location) -> int:
-        """Return the key of the newest fix. Its copies for several recipients share one."""
+    def _assign_fix_key(self, key: int, location: Location, age_s: float) -> int:
+        """Return the key of a fix, which its copies for several recipients share.
+
+        Ages decide whether it is the newest, because either fix's time may be from a wrong clock.
+        """
+        if age_s > _CURRENT_FIX_AGE_S_MAX and (last_fix := self._context.find_own_position()):
+            lag_s = age_s - (self._context.get_utc_s() - last_fix.fixed_at_s)
+            if lag_s > _CURRENT_FIX_AGE_S_MAX:
+                last_key = self._context.store.get_last_order_key("fix_order_key")
+                return key if key < last_key else max(0, last_key - round(lag_s) * SEQUENCE_COUNT)
         if (key, location) != (self._last_fix_key, self._last_fix):
             self._last_fix_key, self._last_fix = max(key, self._last_fix_key + 1), location
         return self._last_fix_key
-
-    def _is_before_last_fix(self, fix_time_s: float) -> bool:
-        """Return whether a caller submitted an older fix, as opposed to the clock having been set back."""
-        context = self._context
-        if abs(context.get_utc_s() - fix_time_s) <= _CURRENT_FIX_AGE_S_MAX:
-            return False
-        last_steady_s = find_sent_fix_time_s(context.store, self._last_fix_key)
-        return last_steady_s is not None and fix_time_s - context.clock.get_offset_s() < last_steady_s
 
 
 def _round_time_s(time_s: float) -> int:

@@ -47,6 +47,7 @@ ROUND_COUNT = 1 << 4
 ORDER_KEY_COUNT = 1 << 44  # Twice what creation times and sequences can express.
 ID_PREFIX_BYTES = 6
 CREATED_AT_S_MAX = 2**32 - 1
+UNCHANGED_KEYS = (0, 0)  # As an `EnvelopeHeader`'s `order_keys`, it confirms those of the record.
 
 _MESSAGE_HEADER = struct.Struct(">HI")  # type 3, emergency 1, variant 1, sequence 11 bits; creation time
 _CONTROL_HEADER = struct.Struct(f">B{ID_PREFIX_BYTES}s")  # type 3, flag 1, round 4 bits; message id prefix
@@ -55,6 +56,7 @@ _FIX_AGE_BYTES = 3
 _NOTICE_OVERHEAD_BYTES_MAX = _NOTICE_HEADER.size + WIDE_LOCATION.size + _FIX_AGE_BYTES + 1 + NAME_BYTES_MAX
 _ENVELOPE_HEADER_CODE = 0xF0  # type 3, one 1, has order 1, repetition 1, has salt 1, has author 1 bits
 _ORDER_KEY_BYTES = 6
+_UNCHANGED_KEYS_CODE = 0xFF  # In place of the count of keys.
 # type 3, zero 1, variant 1, point 1, has fix order key 1, has order key 1 bits; the keys
 _EXTENSION_BYTES_MAX = 1 + 2 * _ORDER_KEY_BYTES
 _MESSAGE_BYTES_MAX = _EXTENSION_BYTES_MAX + _MESSAGE_HEADER.size + _NOTICE_OVERHEAD_BYTES_MAX + TEXT_BYTES_MAX
@@ -174,7 +176,11 @@ class EnvelopeHeader(NamedTuple):
         fields = self.author, self.salt, self.is_repetition, self.order_keys is not None
         flags = sum(bool(value) << index for index, value in enumerate(fields))
         author = self.author.to_bytes(2) if self.author else b""
-        keys = b"" if self.order_keys is None else bytes([len(self.order_keys)]) + _pack_keys(self.order_keys)
+        keys = b""
+        if self.order_keys == UNCHANGED_KEYS:
+            keys = bytes([_UNCHANGED_KEYS_CODE])
+        elif self.order_keys is not None:
+            keys = bytes([len(self.order_keys)]) + _pack_keys(self.order_keys)
         return bytes([_ENVELOPE_HEADER_CODE | flags]) + author + self.salt + keys if flags else b""
 
 
@@ -192,6 +198,8 @@ def split_envelope_header(plaintext: bytes) -> tuple[EnvelopeHeader, bytes]:
     )
     if not (flags & 8 and body):
         return header, body
+    if body[0] == _UNCHANGED_KEYS_CODE:
+        return header._replace(order_keys=UNCHANGED_KEYS), body[1:]
     keys_end = 1 + body[0] * _ORDER_KEY_BYTES
     keys = _unpack_keys(body[1:keys_end])
     is_valid = body[0] in (0, 2) and all(key < ORDER_KEY_COUNT for key in keys)

@@ -3,6 +3,7 @@
 import heapq
 import math
 from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple
 
 from ridgemesh.backbone.announce import Announce
@@ -31,7 +32,7 @@ from ridgemesh.messaging.lxmf.parts import PartAssembler, parse_part
 from ridgemesh.messaging.lxmf.peer_keys import PeerKeys
 from ridgemesh.messaging.lxmf.reply_links import ReplyLinks
 from ridgemesh.messaging.lxmf.transfer import OutsiderTransfer, encode_transfer
-from ridgemesh.messaging.model import Content, OutboxMessage
+from ridgemesh.messaging.model import Content, Location, OutboxMessage
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.store.messages import EncodedMessage, Peer
 from ridgemesh.radio.translation import parse_path_announce
@@ -51,6 +52,18 @@ class _Reception(NamedTuple):
     received_at_s: float
     token_mode: TokenMode | None = None
     link: Link | None = None
+
+
+def _extract_sent_location(message: LxmfMessage, content: Content) -> Content:
+    """Keep an accuracy that exceeds the range of telemetry, because an SOS may use this position."""
+    sent = extract_content(message)
+    if (
+        isinstance(sent, Location)
+        and isinstance(content, Location)
+        and content.accuracy_m > sent.accuracy_m + 1
+    ):
+        return replace(sent, accuracy_m=content.accuracy_m)
+    return sent
 
 
 class LxmfEndpoint:
@@ -81,7 +94,7 @@ class LxmfEndpoint:
             message = parts[-1]
             if not context.store.has_outbox_message(message.message_id):
                 plaintext = encode_transfer(parts, is_direct)
-                content = content if isinstance(content, str) else extract_content(message)
+                content = content if isinstance(content, str) else _extract_sent_location(message, content)
                 return EncodedMessage(message.message_id, content, utc_s, True, plaintext)
 
     def create_transfer(self, message: OutboxMessage, plaintext: bytes) -> OutsiderTransfer:

@@ -239,6 +239,7 @@ class _Neighbor(NamedTuple):
     list_row_id: int
     fixed_at_s: float
     sender_fixed_at_s: float
+    is_report: bool
 
 
 def _find_neighbor(
@@ -246,7 +247,7 @@ def _find_neighbor(
 ) -> _Neighbor | None:
     operator, direction = (">", "ASC") if is_successor else ("<=", "DESC")
     rows = store.execute_statement(
-        f"SELECT {stream}, list_row_id, fixed_at_s, created_at_s - fix_age_s FROM inbox"
+        f"SELECT {stream}, list_row_id, fixed_at_s, created_at_s - fix_age_s, is_report FROM inbox"
         f" WHERE sender = ? AND {_STREAMS[stream]} AND {stream} {operator} ?"
         f" ORDER BY {stream} {direction}, row_id {direction} LIMIT 1",
         sender,
@@ -270,7 +271,9 @@ def _compute_fix_time_s(store: MessageStore, message: InboxMessage, fix_key: int
     is_plausible = 0 <= message.received_at_s - message.created_at_s <= EXPIRY_S_MAX
     time_s = sender_time_s if is_plausible else message.received_at_s - fix_age_s
     if successor := _find_neighbor(store, message.sender, "fix_order_key", fix_key, is_successor=True):
-        interval_s = successor.sender_fixed_at_s - sender_time_s
+        # A report has the time of the GPS receiver, and an SOS that of the sender's clock.
+        is_comparable = successor.is_report == is_position_report(message) or not is_plausible
+        interval_s = successor.sender_fixed_at_s - sender_time_s if is_comparable else 0
         time_s = min(time_s, successor.fixed_at_s - (interval_s if 0 < interval_s <= EXPIRY_S_MAX else 0))
     if predecessor := _find_neighbor(store, message.sender, "fix_order_key", fix_key, is_successor=False):
         time_s = max(time_s, min(predecessor.fixed_at_s, message.received_at_s))

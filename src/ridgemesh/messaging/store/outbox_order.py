@@ -17,9 +17,9 @@ def list_pending_in_order(store: MessageStore, stream: str, recipient: bytes) ->
     return store.select_outbox(clause, recipient)
 
 
-def has_proven_fix(store: MessageStore, recipient: bytes) -> bool:
+def has_proven_key(store: MessageStore, stream: str, recipient: bytes, above_key: int) -> bool:
     query = (
-        "SELECT 1 FROM outbox WHERE fix_order_key IS NOT NULL AND +recipient = ? AND signature IS NOT NULL"
-        " ORDER BY fix_order_key DESC LIMIT 1"
+        f"SELECT 1 FROM outbox WHERE {stream} > ? AND +recipient = ? AND signature IS NOT NULL"
+        f" ORDER BY {stream} DESC LIMIT 1"
     )
-    return bool(store.execute_statement(query, recipient))
+    return bool(store.execute_statement(query, above_key, recipient))

@@ -24,7 +24,8 @@ class Position(NamedTuple):
 
 class SentFix(NamedTuple):
     location: Location
-    fixed_at_s: float
+    fix_age_s: int  # When its message was saved.
+    created_at_s: float
     clock_offset_s: float
 
 
@@ -72,19 +73,12 @@ def find_newest_location(store: MessageStore, sender: bytes) -> Location | None:
 def find_last_sent_fix(store: MessageStore) -> SentFix | None:
     """Return the newest fix of itself that this device has sent. Its first outbox row has the fix's time."""
     rows = store.execute_statement(
-        f"SELECT clock_offset_s, {_POSITION_COLUMNS} FROM outbox WHERE fix_order_key IS NOT NULL"
-        " ORDER BY fix_order_key DESC, row_id LIMIT 1"
+        f"SELECT fix_age_s, created_at_s, clock_offset_s, {_POSITION_COLUMNS} FROM outbox"
+        " WHERE fix_order_key IS NOT NULL ORDER BY fix_order_key DESC, row_id LIMIT 1"
     )
     if not rows:
         return None
-    return SentFix(_parse_location(rows[0]), rows[0]["fixed_at_s"], rows[0]["clock_offset_s"])
-
-
-def find_sent_fix_time_s(store: MessageStore, fix_order_key: int) -> float | None:
-    """Return the steady time at which the outbox message with `fix_order_key` was written."""
-    query = "SELECT written_at_s - clock_offset_s FROM outbox WHERE fix_order_key = ?"
-    rows = store.execute_statement(query, fix_order_key)
-    return rows[0][0] if rows else None
+    return SentFix(_parse_location(rows[0]), *rows[0][:3])
 
 
 def list_fixes_since_proof(store: MessageStore, recipient: bytes, unproven_count_max: int) -> list[Location]:
