@@ -6,7 +6,8 @@ for all members, and a restart resumes with the next batch.
 
 import math
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import NamedTuple
 
 from ridgemesh.core.errors import StorageError
@@ -51,6 +52,7 @@ class NoticeFanout:
         self._outbox = outbox
         self._members = members
         self._broadcasts = broadcasts
+        self._uncommitted: list[tuple[_Submission, list[OutboxMessage], bytes]] | None = None
         self._submissions: deque[_Submission] = deque()
         for plaintext, recipients, created_at_s, expiry_s, offset_s in list_fanouts(self._store):
             start_s = now_s - context.clock.measure_age_s(created_at_s, offset_s)
@@ -59,6 +61,18 @@ class NoticeFanout:
             fields = record, recipients, created_at_s, offset_s, expiry_s, start_s, is_shared
             self._submissions.append(_Submission(*fields, is_stored=True))
         self.timer_s = now_s if self._submissions else math.inf
+
+    @contextmanager
+    def open_transaction(self) -> Iterator[None]:
+        """Commit the enclosed calls of `send_notice` together, and only then schedule their entries."""
+        uncommitted = self._uncommitted = []
+        try:
+            with self._store.open_transaction():
+                yield
+        finally:
+            self._uncommitted = None
+        for arguments in uncommitted:
+            self._schedule_entries(*arguments)
 
     def send_notice(
         self,
@@ -72,7 +86,10 @@ class NoticeFanout:
         """Create the entries of all `recipients` in one commit."""
         submission = self._create_submission(record, recipients, expiry_s, is_shared, now_s)
         messages, plaintext = self._save_entries(submission, len(recipients), idempotency_key)
-        self._schedule_entries(submission, messages, plaintext)
+        if self._uncommitted is None:
+            self._schedule_entries(submission, messages, plaintext)
+        else:
+            self._uncommitted.append((submission, messages, plaintext))
         return messages
 
     def start_group_notice(

@@ -56,7 +56,7 @@ def accept_record(
                 return False
             context.incident_log.append_reception(message, encode_record(record), order.is_prompt)
         saved_message = _save_message(context, message, order)
-        if saved_message and not is_to_command and order.is_prompt:
+        if saved_message and not is_to_command and (order.is_prompt or not is_from_command):
             context.record_contact(author, message.received_at_s, is_from_command)
     return _show_message(context, saved_message)
 
