@@ -20,6 +20,7 @@ const STATES = {
   silent: { rank: 0, tone: "danger", label: "Silent" },
   no_modem: { rank: 1, tone: "danger", label: "No radio" },
   no_uplink: { rank: 1, tone: "danger", label: "No uplink" },
+  storage_failed: { rank: 1, tone: "danger", label: "Disk failed" },
   unconfirmed: { rank: 2, tone: "warning", label: "Behind a failed node" },
   congested: { rank: 3, tone: "warning", label: "Congested" },
   up: { rank: 4, tone: "success", label: "Up" },
