@@ -17,6 +17,7 @@ ALTITUDE_M_MAX = 1_000_000
 ACCURACY_M_MAX = 1_000_000
 FIX_AGE_S_MAX = 2**24 - 1  # It also stands for an unknown age.
 CALLOUT_PREFIX_BYTES = 4
+PROMPT_DELAY_S_MAX = 1200  # From the writing of a prompt message to its reception.
 ARRIVAL_DELAY_S_MAX = 48 * 3600
 # The address of all coordinators, of which any one proves a message. No key pair has it.
 COMMAND_RECIPIENT = sha256(b"ridgemesh command").digest()[:16]
@@ -217,6 +218,19 @@ class InboxMessage:
     is_late: bool = False  # A message that the sender wrote later arrived first.
     clock_offset_s: float = 0
     author: bytes | None = None  # The coordinator that wrote it, if `sender` is `command`.
+    is_prompt: bool = False  # It was sent soon after it was written.
+
+    @property
+    def sent_at_s(self) -> float:
+        """`created_at_s`, or the reception if a clock is evidently wrong."""
+        is_plausible = 0 <= self.received_at_s - self.created_at_s <= EXPIRY_S_MAX
+        return self.created_at_s if is_plausible else self.received_at_s
+
+    @property
+    def written_at_s(self) -> float:
+        """`sent_at_s`, or the reception if the sender's clock is behind, as a prompt message shows."""
+        is_behind = self.is_prompt and self.received_at_s - self.sent_at_s > PROMPT_DELAY_S_MAX
+        return self.received_at_s if is_behind else self.sent_at_s
 
     @property
     def is_shared(self) -> bool:

@@ -267,12 +267,10 @@ def _compute_fix_time_s(store: MessageStore, message: InboxMessage, fix_key: int
     """Return the sender's time of the fix, limited by the reception and by the adjacent fixes."""
     fix_age_s = message.content.fix_age_s if isinstance(message.content, Notice) else 0
     sender_time_s = message.created_at_s - fix_age_s
-    # No message is retried for longer than `EXPIRY_S_MAX`, so a greater age means that a clock is wrong.
-    is_plausible = 0 <= message.received_at_s - message.created_at_s <= EXPIRY_S_MAX
-    time_s = sender_time_s if is_plausible else message.received_at_s - fix_age_s
+    time_s = message.sent_at_s - fix_age_s
     if successor := _find_neighbor(store, message.sender, "fix_order_key", fix_key, is_successor=True):
         # A report has the time of the GPS receiver, and an SOS that of the sender's clock.
-        is_comparable = successor.is_report == is_position_report(message) or not is_plausible
+        is_comparable = successor.is_report == is_position_report(message) or time_s != sender_time_s
         interval_s = successor.sender_fixed_at_s - sender_time_s if is_comparable else 0
         time_s = min(time_s, successor.fixed_at_s - (interval_s if 0 < interval_s <= EXPIRY_S_MAX else 0))
     if predecessor := _find_neighbor(store, message.sender, "fix_order_key", fix_key, is_successor=False):
