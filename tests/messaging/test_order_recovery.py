@@ -165,7 +165,7 @@ def test_pending_message_of_a_restored_backup_stays_older(network, sender, recip
     network.advance_time(60)
     sender.database = backup
     sender.reboot_host()
-    network.advance_time(60)
+    network.advance_time(180)  # It first awaits a second clock.
     texts = list_texts(recipient, sender.identity.address)
     assert texts == [("Send the helicopter", True), ("Cancel the helicopter", False)]
 

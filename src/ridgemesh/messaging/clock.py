@@ -75,13 +75,16 @@ class SteadyClock:
     def is_age_unknown(self, utc_s: float, clock_offset_s: float) -> bool:
         """Return whether the host was off since `utc_s`, and the wall clock shows no time for that."""
         unmeasured_s = self._boot_start_s - self._boot_origin_s + _SHUTDOWN_DURATION_S_MAX
-        is_before_boot = utc_s - clock_offset_s <= self._boot_start_s
-        return is_before_boot and self.get_offset_s() - clock_offset_s <= unmeasured_s
+        step_s = self.get_offset_s() - clock_offset_s
+        return self.is_before_boot(utc_s, clock_offset_s) and step_s <= unmeasured_s
+
+    def is_before_boot(self, utc_s: float, clock_offset_s: float) -> bool:
+        return utc_s - clock_offset_s <= self._boot_start_s
 
     def convert_time_s(self, utc_s: float, clock_offset_s: float) -> float:
         """Return the stored time `utc_s`, corrected for the known steps of the wall clock since then."""
         step_s = self.get_offset_s() - clock_offset_s
-        if utc_s - clock_offset_s <= self._boot_start_s:
+        if self.is_before_boot(utc_s, clock_offset_s):
             step_s = min(step_s, 0.0)  # The time without power looks like a forward step.
         return utc_s + (round(step_s) if abs(step_s) >= _CLOCK_STEP_MIN_S else 0)
 

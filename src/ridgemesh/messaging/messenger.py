@@ -234,6 +234,9 @@ class Messenger:
         self._outbox.release_group_copies(address, now_s)
         self._outbox.restart_attempts(address, now_s)
 
+    def confirm_clock(self, gps_time_s: float, now_s: float) -> None:
+        self._outbox.confirm_clock(gps_time_s, now_s)
+
     def record_hop_count(self, address: bytes, hop_count: int) -> None:
         self._outsiders.keys.record_hop_count(address, hop_count)
 

@@ -86,10 +86,7 @@ def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None
             record.update({"marker_kind": marker_kind, "location": format_location(point), "text": text})
         case Answer(_, delay_s):
             record["text"] = "Not available" if delay_s is None else f"Coming in {delay_s // 60} min"
-            written_at_s = (
-                message.written_at_s if isinstance(message, OutboxMessage) else message.created_at_s
-            )
-            record["answer"] = format_answer(written_at_s, delay_s)
+            record["answer"] = format_answer(message.written_at_s, delay_s)
         case Notice(kind, notice_id, text, location, fix_age_s, team):
             record["text"] = text
             record["notice"] = NoticeRecord(
@@ -154,6 +151,8 @@ class Mailbox:
         values["is_point"] = "location" in values and "fix_time_s" not in values
         content = values.pop("text") if "text" in values else parse_location(values.pop("location"))
         with self.open_submission() as now_s:
+            if values.pop("is_gps_time", False):
+                self.messenger.confirm_clock(values["fix_time_s"], now_s)
             return self.format_outbox_message(
                 self.messenger.send_message(recipient, content, now_s, **values)
             )

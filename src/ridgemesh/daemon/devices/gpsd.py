@@ -33,11 +33,12 @@ class Fix(NamedTuple):
     time_s: float  # Unix time, by the receiver's clock.
 
 
-def parse_fix(line: bytes) -> Fix | None:
-    """Return the fix in a gpsd report, or None if it has no valid position.
+class UndatedFix(Fix):
+    """gpsd omits the time if the receiver sends no date, so `time_s` is the system time."""
 
-    gpsd omits the time if the receiver sends no date. Such a fix has the system time.
-    """
+
+def parse_fix(line: bytes) -> Fix | None:
+    """Return the fix in a gpsd report, or None if it has no valid position."""
     try:
         report = json.loads(line)
         # Some receivers claim a fix at 0, 0 before they have one.
@@ -46,8 +47,9 @@ def parse_fix(line: bytes) -> Fix | None:
         altitude_m = report.get("altMSL", report.get("alt", 0)) if report["mode"] == _MODE_3D else 0
         accuracy_m = report.get("eph", math.hypot(report.get("epx", 0), report.get("epy", 0)))
         location = Location(report["lat"], report["lon"], altitude_m, math.ceil(accuracy_m))
-        time_s = datetime.fromisoformat(report["time"]).timestamp() if "time" in report else time.time()
-        return Fix(location, time_s)
+        if "time" not in report:
+            return UndatedFix(location, time.time())
+        return Fix(location, datetime.fromisoformat(report["time"]).timestamp())
     except (KeyError, TypeError, ValueError, OverflowError, RecursionError):
         return None
 
@@ -128,7 +130,9 @@ class PositionTracker:
         self._report_error = None
         request = {"location": asdict(fix.location), "fix_time_s": fix.time_s, "is_fix_current": True}
         try:
-            self._send_message(request | {"to": self._recipient})
+            self._send_message(
+                request | {"to": self._recipient, "is_gps_time": not isinstance(fix, UndatedFix)}
+            )
         except (InputError, StorageError) as error:
             self._report_error = str(error)
             _logger.error("cannot report the position to %s: %s", self._recipient, error)

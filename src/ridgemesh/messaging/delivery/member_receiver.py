@@ -207,6 +207,7 @@ class MemberReceiver:
         if is_new := accept_record(
             self._context, message_id, author.address, record, label, is_to_command, is_from_command
         ):
+            self._outbox.confirm_clock(record.created_at_s, now_s)
             for address in list_recipient_addresses(sender):
                 self._outbox.end_backoff(address, now_s)
         if isinstance(record.content, Notice):

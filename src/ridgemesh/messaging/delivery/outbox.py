@@ -18,6 +18,11 @@ from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.congestion import CongestionController
+from ridgemesh.messaging.delivery.downtime import (
+    CLOCK_TOLERANCE_S,
+    CONFIRMATION_TIMEOUT_S,
+    compute_wall_lifetime_s,
+)
 from ridgemesh.messaging.delivery.flows import (
     OVERFLOW_INTERVAL_S,
     PROBE_TIMEOUT_COUNT,
@@ -64,6 +69,9 @@ class Outbox:
         self._expiry_heap: list[tuple[float, bytes]] = []
         self._delay_heap: list[tuple[float, bytes]] = []
         self._repairs = RepairQueue()
+        self._held_flows: list[Flow] = []  # Of the messages that may have expired while the host was off.
+        self._hold_end_s = now_s + CONFIRMATION_TIMEOUT_S
+        self._is_clock_confirmed = False
         self._timer_s = self._dispatch_at_s = math.inf
         self._attempt_count = self._timeout_count = 0
 
@@ -113,6 +121,19 @@ class Outbox:
         if not entry.is_standby:
             heapq.heappush(self._expiry_heap, (entry.expiry_s, message.message_id))
             self._timer_s = min(self._timer_s, entry.expiry_s)
+
+    def confirm_clock(self, other_utc_s: float, now_s: float) -> None:
+        """Count the time without power if the wall clock agrees with another clock's `other_utc_s`."""
+        utc_s = self._context.get_utc_s()
+        if self._is_clock_confirmed or abs(other_utc_s - utc_s) > CLOCK_TOLERANCE_S:
+            return
+        self._is_clock_confirmed, self._hold_end_s = True, now_s
+        for message_id, entry in self._entries.items():
+            expiry_s = now_s + compute_wall_lifetime_s(self._context, entry.message, min(utc_s, other_utc_s))
+            if expiry_s < entry.expiry_s:
+                entry.expiry_s = expiry_s
+                heapq.heappush(self._expiry_heap, (expiry_s, message_id))
+        self._timer_s = min(self._timer_s, now_s)
 
     def list_shared_messages(self) -> list[OutboxMessage]:
         return [entry.message for entry in self._entries.values() if entry.message.is_shared]
@@ -240,6 +261,9 @@ class Outbox:
         if now_s < self._timer_s:
             return
         self._expire_messages(now_s)
+        while self._held_flows and now_s >= self._hold_end_s:
+            for entry in self._held_flows.pop(0).waiting:  # It is empty after an outcome or on standby.
+                self._release_entry(entry, now_s)
         self._release_due_repairs(now_s)
         for entry in [entry for entry in self._in_flight.values() if entry.deadline_s <= now_s]:
             if entry.is_queued:
@@ -255,6 +279,7 @@ class Outbox:
             self._expiry_heap[0][0] if self._expiry_heap else math.inf,
             self._delay_heap[0][0] if self._delay_heap else math.inf,
             self._repairs.timer_s,
+            self._hold_end_s if self._held_flows else math.inf,
             *(entry.deadline_s for entry in self._in_flight.values()),
         )
 
@@ -272,6 +297,11 @@ class Outbox:
         entry.flow.add_entry(entry)
 
     def _release_entry(self, entry: OutboxEntry, now_s: float) -> None:
+        if now_s < self._hold_end_s and self._must_await_clock(entry):
+            entry.flow.reason = PendingReason.QUEUED
+            self._held_flows.append(entry.flow)
+            self._timer_s = min(self._timer_s, now_s)
+            return
         flow_key = entry.flow.recipient, entry.flow.priority
         if flow_key not in self._flows:
             self._flows[flow_key] = Flow(*flow_key)
@@ -281,6 +311,12 @@ class Outbox:
         if entry.flow.priority is FlowPriority.SOS:
             entry.flow.resume_at_s = now_s
         self._request_dispatch(now_s)
+
+    def _must_await_clock(self, entry: OutboxEntry) -> bool:
+        """Return whether `entry` has expired by the wall clock, and can wait in case that clock is wrong."""
+        can_wait = entry.expiry_s > self._hold_end_s + CONFIRMATION_TIMEOUT_S
+        context = self._context
+        return can_wait and compute_wall_lifetime_s(context, entry.message, context.get_utc_s()) <= 0
 
     def _find_heard_time_s(self, entry: OutboxEntry, now_s: float) -> float:
         """Return when the recipient was last known to be reachable. An outsider is assumed to be."""

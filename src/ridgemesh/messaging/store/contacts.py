@@ -4,6 +4,9 @@ from typing import NamedTuple
 
 from ridgemesh.messaging.store.messages import MessageStore
 
+_OFFSET_TOLERANCE_S = 60
+_RECENT_ROW_COUNT = 100
+
 
 class LastReception(NamedTuple):
     """The times that the inbox has for one sender."""
@@ -36,6 +39,16 @@ def list_last_confirmations(store: MessageStore) -> list[LastConfirmation]:
         "SELECT address, confirmed_at_s, confirmed_offset_s FROM contacts WHERE confirmed_at_s IS NOT NULL"
     )
     return list(map(LastConfirmation._make, store.execute_statement(query)))
+
+
+def find_clock_lag_s(store: MessageStore, clock_offset_s: float) -> float:
+    """Return the most by which recent messages show the wall clock with `clock_offset_s` to be behind."""
+    query = (
+        "SELECT max(created_at_s - received_at_s) FROM inbox WHERE abs(clock_offset_s - ?) < ?"
+        " AND row_id > (SELECT max(row_id) FROM inbox) - ?"
+    )
+    (lag_s,) = store.execute_statement(query, clock_offset_s, _OFFSET_TOLERANCE_S, _RECENT_ROW_COUNT)[0]
+    return max(0.0, lag_s or 0.0)
 
 
 def find_contact_time_s(store: MessageStore, address: bytes) -> float | None:

@@ -1,0 +1,19 @@
+# A device that was off for a week sent a one-hour order
+
+**Found by.** The tester of command, a model, on real processes.
+
+**Symptom.** After a reboot, an author sent an order whose expiry had long passed.
+
+**Cause.** The steady clock does not count time without power, because one wall clock cannot tell that from an error.
+
+**Fix.** When a GPS report or a member's new message agrees with the wall clock, messages from before the boot expire by that clock. Stored
+receptions that show it to have been behind before the shutdown extend the lifetime by that much. A message that the wall clock says has
+expired waits up to 120 s after the start for such a confirmation. An SOS and its updates neither wait nor fail. The incident log also
+applies a logged failure to the author's own order.
+
+A device that hears no second clock in those 120 s still sends the message, with its original date. Waiting without a limit would block a
+valid message for a wrong clock.
+
+**Test.** `tests/messaging/delivery/test_downtime.py`, simulated. Its first test fails at f8f1a7b.
+
+**Cost.** A reboot that moves the clock past a message's expiry delays that message by up to 120 s.

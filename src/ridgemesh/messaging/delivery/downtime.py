@@ -1,0 +1,31 @@
+"""The time for which the host was off, which counts toward an expiry once a second clock confirms it.
+
+By its own wall clock, a node cannot tell a day without power from a clock that is now a day ahead.
+"""
+
+import math
+from contextlib import suppress
+
+from ridgemesh.core.errors import StorageError
+from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.model import Notice, NoticeKind, OutboxMessage
+from ridgemesh.messaging.store.contacts import find_clock_lag_s
+
+CONFIRMATION_TIMEOUT_S = 120.0  # After a start, a message that may have expired waits this long at most.
+CLOCK_TOLERANCE_S = 300.0
+
+_ALERT_KINDS = (NoticeKind.SOS, NoticeKind.SOS_ACK, NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE)
+
+
+def compute_wall_lifetime_s(context: MessagingContext, message: OutboxMessage, utc_s: float) -> float:
+    """Return the time from `utc_s` to the expiry of `message`, or infinity if no downtime counts for it."""
+    is_alert = isinstance(message.content, Notice) and message.content.kind in _ALERT_KINDS
+    if (
+        is_alert
+        or message.author
+        or not context.clock.is_before_boot(message.created_at_s, message.clock_offset_s)
+    ):
+        return math.inf
+    with suppress(StorageError):  # A clock that was behind before the shutdown must not shorten the lifetime.
+        return message.expires_at_s + find_clock_lag_s(context.store, message.clock_offset_s) - utc_s
+    return math.inf
