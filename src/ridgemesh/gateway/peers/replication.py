@@ -51,9 +51,10 @@ def _encode_batches(records: Sequence[Record]) -> list[bytes]:
 
 def _parse_records(data: bytes) -> list[Record]:
     records = list(map(Record._make, _RECORD.iter_unpack(data)))
-    if any(r.kind > EntryKind.LINK or r.lifetime_ticks > LOCAL_LIFETIME_TICKS for r in records):
-        raise MalformedPacketError("peer record has an invalid kind or lifetime")
-    return records
+    if any(record.kind > EntryKind.LINK for record in records):
+        raise MalformedPacketError("peer record has an invalid kind")
+    # A damaged flash header sets a peer's tick count back, which lengthens its lifetimes.
+    return [r._replace(lifetime_ticks=min(r.lifetime_ticks, LOCAL_LIFETIME_TICKS)) for r in records]
 
 
 class Replicator:
@@ -72,7 +73,8 @@ class Replicator:
         self._suspicion_time_s = self._catch_up_deadline_s = self._retry_time_s = math.inf
         self._retry_interval_s = _RETRY_MIN_S
         self._resync_time_s = math.inf
-        self._resync_bucket = 0
+        self._resync_sequence = 0  # The next step waits for its acknowledgements.
+        self._resync_bucket = self._resync_step_count = 0  # The next bucket, and the steps that remain.
         self._store_successors([_Successor(short_address) for short_address in successors])
 
     def handle_uplink_ready(self, now_s: float) -> None:
@@ -140,10 +142,17 @@ class Replicator:
         if now_s >= self._catch_up_deadline_s:
             self._finish_catch_up(now_s)
         if now_s >= self._resync_time_s:
-            buckets = range(self._resync_bucket, self._resync_bucket + _RESYNC_BUCKETS_PER_STEP)
-            self.replicate_records([r for b in buckets for r in self._whitelist.list_records(b)], now_s)
-            self._resync_bucket = buckets.stop
-            self._resync_time_s = now_s + _RESYNC_STEP_S if buckets.stop < BUCKET_COUNT else math.inf
+            if self.is_replicated(self._resync_sequence):  # More would overflow the uplink's buffer.
+                self._send_resync_step(now_s)
+            self._resync_time_s = now_s + _RESYNC_STEP_S if self._resync_step_count else math.inf
+
+    def _send_resync_step(self, now_s: float) -> None:
+        buckets = range(self._resync_bucket, self._resync_bucket + _RESYNC_BUCKETS_PER_STEP)
+        if records := [record for bucket in buckets for record in self._whitelist.list_records(bucket)]:
+            self.replicate_records(records, now_s)
+            self._resync_sequence = self.sequence if self._channel.session.is_ready else 0
+        self._resync_bucket = buckets.stop % BUCKET_COUNT
+        self._resync_step_count -= 1
 
     def _receive_successor_message(self, peer: int, message_type: int, content: bytes, now_s: float) -> None:
         successors = self._load_successors()
@@ -157,8 +166,12 @@ class Replicator:
         if message_type == MessageType.REPLICATE_ACK:
             sequence = int.from_bytes(content[:_SEQUENCE_BYTES])
             if successor.acknowledged_sequence < sequence <= self.sequence:
+                if sequence > successor.acknowledged_sequence + 1:  # An earlier message was lost.
+                    self._start_resync(now_s)
                 successor.acknowledged_sequence = sequence
-            successor.suspicion_time_s = math.inf
+            is_behind = successor.acknowledged_sequence < self.sequence
+            is_awaited = is_behind and successor in _select_recipients(successors)
+            successor.suspicion_time_s = now_s + _SUSPICION_TIMEOUT_S if is_awaited else math.inf
         elif message_type == MessageType.CATCH_UP_RECORDS:
             self._receive_page_message(successor, content, now_s)
         else:
@@ -212,8 +225,8 @@ class Replicator:
 
     def _start_resync(self, now_s: float) -> None:
         if self.is_caught_up:  # Before that, a stale disk would overwrite newer replicas.
-            self._resync_bucket = 0
-            self._resync_time_s = now_s + _RETRY_MIN_S
+            self._resync_step_count, self._resync_sequence = BUCKET_COUNT // _RESYNC_BUCKETS_PER_STEP, 0
+            self._resync_time_s = min(self._resync_time_s, now_s + _RETRY_MIN_S)
 
     def _load_successors(self) -> list[_Successor]:
         return [_Successor(*fields) for fields in _SUCCESSOR.iter_unpack(self._buffer) if fields[0]]
