@@ -322,6 +322,6 @@ def test_path_owner_knows_of_a_contact_through_another_gateway():
     for delay_s, is_expected in (1790, True), (320, False):
         rig.advance_time(delay_s)
         assert (
-            owner.boundary.whitelist.get_local(rig.identities[handheld].address).may_await_outsider
+            owner.boundary.whitelist.get_local(rig.identities[handheld].address).has_outsider_contact
             is is_expected
         )

@@ -409,5 +409,5 @@ class Boundary:
             self._paths.receive_path_owner(peer, handheld, entry, content, now_s)
         elif entry is not None and message_type == MessageType.PATH_TAKEN:
             self._paths.remove_reverse_path(handheld.address, entry, now_s)
-        elif entry is not None and message_type == MessageType.OUTSIDER_CONTACT:
+        elif message_type == MessageType.OUTSIDER_CONTACT:
             self._attachments.store_outsider_contact(handheld, entry, int.from_bytes(content[:2]), now_s)

@@ -147,7 +147,9 @@ class InboundForwarder:
         traffic_class = TrafficClass.ACCEPTED_LINK
         if entry.is_initiator:
             traffic_class = TrafficClass.REQUESTED
-        elif local_entry and local_entry.may_await_outsider:  # A stock client replies over a link of its own.
+        elif (
+            local_entry and local_entry.has_outsider_contact
+        ):  # A stock client replies over a link of its own.
             traffic_class = TrafficClass.ACCEPTED_LINK_AFTER_CONTACT
         # Only the handheld can authenticate a close, and a forged one must not shorten the entry.
         return self._send_payload(entry.handheld, create_link_payload(packet), traffic_class, now_s)
@@ -169,15 +171,15 @@ class InboundForwarder:
         if packet.context != Context.NONE or len(packet.body) not in (
             TOKEN_BODY_SIZES if is_data else _LINK_REQUEST_SIZES
         ):
-            if entry.may_await_outsider:
+            if entry.has_outsider_contact:
                 self.airtime.record_malformed_packet(handheld.short_address, now_s)
             return Verdict.MALFORMED
-        traffic_class = TrafficClass.DATA_AFTER_CONTACT if entry.may_await_outsider else TrafficClass.DATA
+        traffic_class = TrafficClass.DATA_AFTER_CONTACT if entry.has_outsider_contact else TrafficClass.DATA
         short_address, body = handheld.short_address, packet.body
         if not is_data:
             return self._send_payload(short_address, payloads.InboundLinkRequest(body), traffic_class, now_s)
         # The detector can mistake a new message for a retry, so it must not judge a possible reply.
-        is_unsolicited = not entry.may_await_outsider
+        is_unsolicited = not entry.has_outsider_contact
         if is_unsolicited and self.airtime.retries.is_retry(short_address, len(body), now_s):
             return Verdict.REPLAYED
         verdict = self._send_payload(

@@ -182,6 +182,8 @@ class PathStateMachine:
         is_lease_short = entry.lifetime_ticks - owner_lifetime_ticks >= LOCAL_REFRESH_TICKS
         if is_lease_short or server != self._channel.own_short_address:
             self._attachments.renew_lease(owner, server, handheld.short_address, entry, now_s)
+        if entry.has_outsider_contact:  # The owner may have missed every earlier report.
+            self._attachments.send_outsider_contact([owner], handheld.short_address, now_s)
         self._confirm_path(handheld.address, entry, owner, now_s)
 
     def receive_path_request(self, address: bytes, entry: LocalEntry, now_s: float) -> None:

@@ -64,6 +64,9 @@ class Attachments:
         short_address, cache = handheld.short_address, self._cache
         entry = self._whitelist.get_local(handheld.address) or LocalEntry()
         is_claim = not entry.is_attached
+        entry.has_outsider_contact |= (
+            is_claim and self._get_contact_age_s(short_address, now_s) <= _CONTACT_LIFETIME_S
+        )
         listing_relay = packet.source if packet.source != short_address else 0
         unanswered_s = cache.get_age_s(HandheldAttribute.UNANSWERED_MESSAGE, short_address, now_s, 0)
         if is_claim or entry.lifetime_ticks <= LOCAL_LIFETIME_TICKS - LOCAL_REFRESH_TICKS:
@@ -112,15 +115,21 @@ class Attachments:
     def record_outsider_contact(self, handheld: Member, entry: LocalEntry, now_s: float) -> None:
         """Tell the adjacent gateways too, because the outsider's reply goes to the owner of the hub path."""
         self.store_outsider_contact(handheld, entry, 0, now_s)
-        self._send_outsider_contact(self._channel.list_adjacent_gateways(), handheld.short_address, now_s)
+        peers = dict.fromkeys([*self._channel.list_adjacent_gateways(), entry.peer])
+        self.send_outsider_contact(list(filter(None, peers)), handheld.short_address, now_s)
 
-    def store_outsider_contact(self, handheld: Member, entry: LocalEntry, age_s: int, now_s: float) -> None:
-        if age_s <= self._cache.get_age_s(
-            HandheldAttribute.OUTSIDER_CONTACT, handheld.short_address, now_s, math.inf
-        ):
+    def store_outsider_contact(
+        self, handheld: Member, entry: LocalEntry | None, age_s: int, now_s: float
+    ) -> None:
+        """Without an `entry`, only the cache keeps the contact, in case the handheld attaches here."""
+        if age_s <= self._get_contact_age_s(handheld.short_address, now_s):
             self._cache.set_time(HandheldAttribute.OUTSIDER_CONTACT, handheld.short_address, now_s - age_s)
+        if entry:
             entry.has_outsider_contact = True
             self._update_entry(handheld.short_address, entry, now_s)
+
+    def _get_contact_age_s(self, handheld: int, now_s: float) -> float:
+        return self._cache.get_age_s(HandheldAttribute.OUTSIDER_CONTACT, handheld, now_s, math.inf)
 
     def expire_outsider_contacts(self, now_s: float) -> None:
         """A contact of unknown age, as after a restart, counts as made at `now_s`."""
@@ -181,7 +190,7 @@ class Attachments:
                 newer_observations.append(Observation(handheld, self._get_age_s(handheld, entry, now_s)))
             elif entry.is_attached or observation.is_recent or batch.lease_ticks:
                 if entry.is_attached and entry.has_outsider_contact:
-                    self._send_outsider_contact([peer], handheld, now_s)
+                    self.send_outsider_contact([peer], handheld, now_s)
                 entry.lifetime_ticks = max(entry.lifetime_ticks, min(batch.lease_ticks, LOCAL_LIFETIME_TICKS))
                 self.record_server(handheld, entry, peer, now_s)
                 if is_online:
@@ -237,9 +246,9 @@ class Attachments:
         for content in batch.encode_messages():
             self._channel.send_to_members(recipients, MessageType.OBSERVATIONS, content, now_s)
 
-    def _send_outsider_contact(self, peers: list[int], handheld: int, now_s: float) -> None:
-        age_s = min(
-            self._cache.get_age_s(HandheldAttribute.OUTSIDER_CONTACT, handheld, now_s, 0), _CONTACT_LIFETIME_S
-        )
+    def send_outsider_contact(self, peers: list[int], handheld: int, now_s: float) -> None:
+        age_s = self._cache.get_age_s(HandheldAttribute.OUTSIDER_CONTACT, handheld, now_s, 0)
+        if age_s > _CONTACT_LIFETIME_S:
+            return
         content = handheld.to_bytes(2) + int(age_s).to_bytes(2)
         self._channel.send_to_members(peers, MessageType.OUTSIDER_CONTACT, content, now_s)

@@ -109,11 +109,6 @@ class LocalEntry(_BitFields):
     request_count: int = 0
     quota_usage: int = 0
 
-    @property
-    def may_await_outsider(self) -> bool:
-        """The report of a contact through another gateway can be lost, so a moved handheld has one."""
-        return bool(self.has_outsider_contact or (self.peer and not self.is_attached))
-
 
 @dataclass
 class ReplyEntry(_BitFields):
