@@ -188,3 +188,15 @@ def test_announce_of_the_maximum_frame_size_does_not_disconnect_peers(hubs, link
     RawPeer(hubs[0]).send_packets(announce.to_packet())
     hubs[0].advance_time(3)
     assert [link.get_state() for link in links] == [PeerState.ACCEPTED] * 2
+
+
+def test_late_peer_gets_the_paths_of_members_and_requested_paths_first(hubs, monkeypatch):
+    monkeypatch.setattr("ridgemesh.backbone.hub.federation._BACKLOG_COUNT_PER_TICK", 1)
+    requester, coordinator = map(RawPeer, hubs)
+    coordinator.send_packets(create_tunnel_synthesis(hubs[0].create_identity(), hubs[0].random))
+    address = coordinator.register_identity().address
+    other_addresses = [RawPeer(hubs[1]).register_identity().address for _ in range(20)]
+    connect_hubs(hubs[0], [hubs, hubs[::-1]])
+    assert hubs[0].hub.get_path_connection(address) is not None
+    requester.send_packets(create_path_request(other_addresses[0], hubs[0].random))
+    assert requester.count_packets(context=Context.PATH_RESPONSE) == 1

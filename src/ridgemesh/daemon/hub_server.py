@@ -5,6 +5,7 @@ import itertools
 import socket
 from collections.abc import Sequence
 from functools import partial
+from hashlib import sha256
 from random import SystemRandom
 
 from ridgemesh.backbone.framing import FLAG
@@ -53,6 +54,10 @@ class HubServer:
 
     async def start_listening(self, address: TcpAddress) -> TcpAddress:
         """Return the bound address. Call `serve_forever` next."""
+        if address.port:
+            # Downstream hubs keep addressing the transport id of an announce, so a restart must keep it.
+            name = f"ridgemesh hub {socket.gethostname()} {address}"
+            self.hub.transport_id = sha256(name.encode()).digest()[:ADDRESS_BYTES]
         self._listener, bound_address = await open_listener(
             lambda: _ClientConnection(self, next(self._connection_ids)), address
         )

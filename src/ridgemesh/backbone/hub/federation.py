@@ -118,6 +118,9 @@ class Federation:
     def count_peers(self, state: PeerState = PeerState.ACCEPTED) -> int:
         return sum(peer.state is state for peer in self._peers.values())
 
+    def list_peer_connections(self) -> list[int]:
+        return [key for key, peer in self._peers.items() if peer.state is PeerState.ACCEPTED]
+
     def add_peer(self, connection_id: int, now_s: float) -> None:
         self._peers[connection_id] = _Peer(now_s + PEER_TIMEOUT_S)
         self._send_message(connection_id, _MessageType.HELLO, self._secret)
@@ -171,8 +174,8 @@ class Federation:
         for connection_id in self._subscribers:
             self._update_subscriber(connection_id, address, is_public)
 
-    def receive_message(self, connection_id: int, body: bytes, now_s: float) -> Path | None:
-        """Return a path whose announce the hub must rebroadcast, if any. May raise `MalformedPacketError`."""
+    def receive_message(self, connection_id: int, body: bytes, now_s: float) -> tuple[Path, bool] | None:
+        """Return any imported path, and whether to rebroadcast it. May raise `MalformedPacketError`."""
         peer, content = self._peers.get(connection_id), body[1:]
         try:
             match body[0]:
@@ -196,11 +199,19 @@ class Federation:
     def _receive_hello(self, connection_id: int, hub_id: bytes, now_s: float) -> None:
         is_listed = hub_id != self._hub_id and any(peer.hub_id == hub_id for peer in self._peers.values())
         if is_listed and connection_id not in self._subscribers:
-            self._subscribers[connection_id] = _Subscriber(hub_id, [*self._remote_paths, *self._table.paths])
+            backlog = sorted([*self._remote_paths, *self._table.paths], key=self._rank_backlog_address)
+            self._subscribers[connection_id] = _Subscriber(hub_id, backlog)
         if subscriber := self._subscribers.get(connection_id):
             subscriber.expires_at_s = now_s + PEER_TIMEOUT_S
         status = _STATUS.pack(self._hub_id, bool(subscriber), subscriber.update_count if subscriber else 0)
         self._send_message(connection_id, _MessageType.STATUS, status)
+
+    def _rank_backlog_address(self, address: bytes) -> tuple[int, float]:
+        """Export clients with a tunnel first, then gateways' handhelds, each by the time of the last use."""
+        if (path := self.select_path(address)) is None:
+            return 0, 0
+        is_client = path.tunnel_id is not None and path.next_hop == address
+        return is_client * (1 + (path.hop_count == 1)), path.expires_at_s
 
     def _receive_status(self, peer: _Peer, content: bytes, now_s: float) -> None:
         peer.hub_id, is_accepted, update_count = _STATUS.unpack(content)
@@ -213,7 +224,7 @@ class Federation:
         elif peer.state is not PeerState.REFUSED:
             peer.expires_at_s = now_s + PEER_TIMEOUT_S
 
-    def _import_path(self, connection_id: int, content: bytes, now_s: float) -> Path | None:
+    def _import_path(self, connection_id: int, content: bytes, now_s: float) -> tuple[Path, bool]:
         is_transit, is_public, tunnel_id = _PATH.unpack_from(content)
         packet = parse_packet(content[_PATH.size :])
         announce, address = parse_announce(packet), packet.destination
@@ -234,7 +245,7 @@ class Federation:
         # A gateway that fails over to this hub then restores all its paths with one packet.
         self._table.replicate_tunnel_path(replace(path, peer_link_count=0))
         self.export_path(address, is_public)
-        return path if is_public and is_newer else None
+        return path, is_public and is_newer
 
     def _remove_remote_path(self, connection_id: int, address: bytes) -> None:
         paths = self._remote_paths.get(address, {})

@@ -47,6 +47,9 @@ EXPIRY_CHECK_INTERVAL_S = 3600.0
 REBROADCAST_JITTER_S = 0.5
 PATH_RESPONSE_DELAY_S = 0.4
 PATH_REQUEST_INTERVAL_S = 20.0
+DISCOVERY_INTERVAL_S = 0.2  # Between the requests for unknown paths that one connection may cause.
+DISCOVERY_BURST_COUNT = 20
+DISCOVERY_COUNT_MAX = 4096
 REVERSE_LIFETIME_S = 1800.0
 LINK_SETUP_TIMEOUT_PER_HOP_S = 6.0
 LINK_IDLE_TIMEOUT_S = 900.0
@@ -71,6 +74,7 @@ class _Connection:
     limiter: IngressLimiter
     tunnel_id: bytes | None = None
     session_address: bytes | None = None
+    next_discovery_s: float = -math.inf
 
 
 @dataclass(slots=True)
@@ -120,6 +124,7 @@ class Hub:
         self._schedule = AnnounceSchedule()
         self._packet_hashes = DuplicateFilter(500_000)
         self._path_request_tags = DuplicateFilter(32_000)
+        self._discoveries: OrderedDict[bytes, set[int]] = OrderedDict()  # Requesters, by address.
         self._reverse_entries: OrderedDict[bytes, _ReverseEntry] = OrderedDict()
         self._links: OrderedDict[bytes, _LinkEntry] = OrderedDict()
         self._tick_at_s = self._sweep_at_s = self._cleanup_at_s = math.inf
@@ -240,8 +245,8 @@ class Hub:
                 self._report_minority(connection_id, now_s)
             return None
         if is_plain_data and packet.destination == FEDERATION_ADDRESS:
-            if path := self.federation.receive_message(connection_id, packet.body, now_s):
-                self._schedule_rebroadcast(path, now_s)
+            if imported := self.federation.receive_message(connection_id, packet.body, now_s):
+                self._report_path(*imported, now_s)
             return None
         return "no_path"
 
@@ -252,11 +257,46 @@ class Hub:
         self._path_request_tags.add(address + tag)
         path = self.federation.select_path(address)
         requester_transport_id = body[ADDRESS_BYTES : -len(tag)]
+        if path is None:
+            self._discover_path(connection_id, address, now_s)
         if path is None or path.next_hop == requester_transport_id:
             return "unanswered_path_request"
-        frame = self._encode_announce(path, is_path_response=True)
-        self._schedule.schedule_response(address, frame, now_s + PATH_RESPONSE_DELAY_S, connection_id)
+        self._schedule_response(connection_id, path, now_s)
         return None
+
+    def _discover_path(self, connection_id: int, address: bytes, now_s: float) -> None:
+        """Ask the peers, whose backlog may hold the path, and the stock clients.
+
+        Those open a tunnel and do not announce again, because a stock hub keeps tunnels across a restart.
+        """
+        connection = self._connections[connection_id]
+        if now_s < connection.next_discovery_s or address == connection.session_address:
+            return
+        earliest_s = now_s - DISCOVERY_BURST_COUNT * DISCOVERY_INTERVAL_S
+        connection.next_discovery_s = max(connection.next_discovery_s, earliest_s) + DISCOVERY_INTERVAL_S
+        recipients = [
+            key for key, other in self._connections.items() if other.tunnel_id and not other.session_address
+        ]
+        if not self.federation.has_connection(connection_id):
+            recipients += self.federation.list_peer_connections()
+        if recipients:
+            self._request_path(address, recipients, connection_id)
+            requesters = self._discoveries.get(address, set()) & self._connections.keys()
+            insert_bounded(self._discoveries, address, requesters | {connection_id}, DISCOVERY_COUNT_MAX)
+
+    def _report_path(self, path: Path, is_public: bool, now_s: float) -> None:
+        if is_public:
+            self._schedule_rebroadcast(path, now_s)
+        for connection_id in self._discoveries.pop(path.announce.address, ()):
+            self._schedule_response(connection_id, path, now_s)
+
+    def _schedule_response(self, connection_id: int, path: Path, now_s: float) -> None:
+        address = path.announce.address
+        if self.federation.has_connection(connection_id):
+            self.federation.export_path(address)
+        else:
+            frame = self._encode_announce(path, is_path_response=True)
+            self._schedule.schedule_response(address, frame, now_s + PATH_RESPONSE_DELAY_S, connection_id)
 
     def _receive_announce(self, connection_id: int, packet: BackbonePacket, now_s: float) -> str | None:
         if self.federation.has_connection(connection_id):
@@ -280,8 +320,7 @@ class Hub:
             return "stale_announce"
         is_public = packet.context != Context.PATH_RESPONSE
         self.federation.export_path(announce.address, is_public)
-        if is_public:
-            self._schedule_rebroadcast(path, now_s)
+        self._report_path(path, is_public, now_s)
         return None
 
     def _route_by_path(
