@@ -195,3 +195,16 @@ def test_empty_hub_list_leaves_session_disconnected():
         now_s=0,
     )
     assert (session.get_timer(), session.get_status()["state"]) == (math.inf, "disconnected")
+
+
+@pytest.mark.parametrize("working_index", [0, 2])
+def test_session_backs_off_from_leaving_a_minority_hub_for_hubs_that_hang(working_index):
+    hubs = [VirtualHarness(bytes([index]) * 16, peer_count=2) for index in range(3)]
+    for hub in hubs[1:]:
+        hubs[0].step_callbacks.append(lambda hub=hub: hub.advance_time(hubs[0].now_s - hub.now_s))
+    for hub in hubs[:working_index] + hubs[working_index + 1 :]:
+        hub.hub.receive_bytes = lambda *arguments: None
+    driver, samples = start_session(*hubs), []
+    hubs[0].step_callbacks.append(lambda: samples.append(driver.session.is_ready))
+    hubs[0].advance_time(900)
+    assert sum(samples) / len(samples) > 0.75

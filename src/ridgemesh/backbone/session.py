@@ -124,6 +124,7 @@ class UplinkSession:
         self._failback_s = now_s  # The earliest time for the next attempt.
         self._failback_hub_index = 0  # The target of the last attempt.
         self._penalty_ends_s: dict[int, float] = {}  # By hub index.
+        self._unresponsive_hub_indexes: set[int] = set()  # They accepted a connection, but did not answer.
         self._deadline_s = math.inf  # End of the backoff, connect or registration timeout, or next hub check.
         self._received_at_s = self._probed_at_s = self._announced_at_s = now_s
         self._next_announce_s = now_s
@@ -205,9 +206,11 @@ class UplinkSession:
         self.hub_id = hub_id
         self.state = UplinkState.READY
         self._backoff_s = BACKOFF_MIN_S
-        if self.hub_index <= self._failback_hub_index:
+        self._unresponsive_hub_indexes.discard(self.hub_index)
+        has_penalty = self._has_penalty(self.hub_index, now_s)
+        if self.hub_index <= self._failback_hub_index and not has_penalty:
             self._failback_interval_s = FAILBACK_MIN_S
-        if self.hub_index:
+        if self.hub_index or has_penalty:
             self._failback_s = now_s + self._failback_interval_s * self._random.uniform(0.75, 1)
         self._check_preferred_hubs(now_s)
         self._handle_ready(is_tunnel_restored, now_s)
@@ -272,21 +275,27 @@ class UplinkSession:
 
     def _check_preferred_hubs(self, now_s: float) -> None:
         """Keep the current connection unless a hub of higher priority has accepted a separate one."""
-        has_penalty = [
-            now_s < self._penalty_ends_s.get(index, now_s) for index in range(self._uplink.hub_count)
-        ]
+        has_penalty = [self._has_penalty(index, now_s) for index in range(self._uplink.hub_count)]
         indexes = sorted(range(len(has_penalty)), key=has_penalty.__getitem__)
         if self.hub_index == 0 and not has_penalty[0]:
             self._deadline_s = math.inf
             return
         self._deadline_s = now_s + HUB_CHECK_INTERVAL_S
         reachable_indexes = list(filter(self._uplink.poll_hub, indexes[: indexes.index(self.hub_index)]))
-        if reachable_indexes and (
-            now_s >= self._failback_s or has_penalty[self.hub_index] > has_penalty[reachable_indexes[0]]
-        ):
+        if now_s < self._failback_s:  # Only a penalty justifies an earlier move.
+            reachable_indexes = [
+                index
+                for index in reachable_indexes
+                if has_penalty[self.hub_index] > has_penalty[index]
+                and index not in self._unresponsive_hub_indexes
+            ]
+        if reachable_indexes:
             self._failback_interval_s = min(2 * self._failback_interval_s, FAILBACK_MAX_S)
             self.hub_index = self._failback_hub_index = reachable_indexes[0]
             self._open_connection(now_s)
+
+    def _has_penalty(self, hub_index: int, now_s: float) -> bool:
+        return now_s < self._penalty_ends_s.get(hub_index, now_s)
 
     def _get_probe_time_s(self) -> float:
         if self._probe_count:
@@ -294,6 +303,8 @@ class UplinkSession:
         return min(self._received_at_s + PROBE_IDLE_S, self._probed_at_s + PATH_CHECK_INTERVAL_S)
 
     def _schedule_connection(self, hub_index: int, now_s: float) -> None:
+        if self.state is UplinkState.REGISTERING:
+            self._unresponsive_hub_indexes.add(self.hub_index)
         self.hub_index = hub_index % self._uplink.hub_count
         self.state = UplinkState.DISCONNECTED
         self._deadline_s = now_s
