@@ -323,5 +323,5 @@ def test_path_owner_knows_of_a_contact_through_another_gateway():
         rig.advance_time(delay_s)
         assert (
             owner.boundary.whitelist.get_local(rig.identities[handheld].address).has_outsider_contact
-            is is_expected
+            == is_expected
         )
