@@ -10,7 +10,7 @@ challenger may have admitted an older one before it restarted.
 """
 
 import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from enum import IntEnum
 from random import Random
 from typing import NamedTuple
@@ -95,7 +95,6 @@ class MemberChannel:
         self.own_short_address = short_address
         self.roster = roster
         self._codec = DistrictCodec([district_key])
-        self.set_district_keys = self._codec.set_district_keys
         self._identity = identity
         self._send_packet = send_packet
         self._acquire_work = acquire_work
@@ -112,6 +111,11 @@ class MemberChannel:
                 ("peer_keys", key_count, PAIRWISE_KEY_BYTES),
             )
         )
+
+    def set_district_keys(self, district_keys: Sequence[bytes]) -> None:
+        """Call this after every change of the membership. A merge can give a short address a new owner."""
+        self._codec.set_district_keys(district_keys)
+        self._keys.clear()
 
     def send_message(self, recipient: int, message_type: MessageType, content: bytes, now_s: float) -> bool:
         """Send one datagram. Return False if there is no uplink, or `recipient` is no other member of it."""

@@ -34,6 +34,10 @@ class RecordCache:
             older_records = self._buffer[start:offset]
             self._buffer[start : offset + self._record_bytes] = bytes(self._record_bytes) + older_records
 
+    def clear(self) -> None:
+        start = self._get_start_offset()
+        self._buffer[start:] = bytes(len(self._buffer) - start)
+
     def list_keys(self) -> list[int]:
         offsets = range(self._get_start_offset(), len(self._buffer), self._record_bytes)
         return [
