@@ -8,7 +8,7 @@ from support.browser import PHONE, click_button, click_link, drop_responses
 from support.inboxes import add_inbox_messages
 from support.processes import wait_until
 
-from ridgemesh.messaging.model import Notice, NoticeKind
+from ridgemesh.messaging.model import Location, Notice, NoticeKind
 
 pytestmark = pytest.mark.browser
 
@@ -105,3 +105,16 @@ def test_click_survives_a_change_of_its_banner(start_node, open_console, tmp_pat
     with page.expect_response("**/acknowledge"):
         page.mouse.up()
     assert client.list_sos_alerts()[0]["state"] == "acknowledged"
+
+
+@pytest.mark.parametrize(
+    ("clock_error_s", "fix_age_s", "expected_text"),
+    [(7200, 3 * 3600, "fix 3 h ago"), (0, 2**24 - 1, "fix of unknown age")],
+)
+def test_sos_does_not_show_an_old_fix_as_newer(
+    start_node, open_console, tmp_path, clock_error_s, fix_age_s, expected_text
+):
+    _, client = start_node("Base")
+    notice = Notice(NoticeKind.SOS, location=Location(46.55832, 7.83521), fix_age_s=fix_age_s)
+    add_inbox_messages(tmp_path / "Base", [("Team 1", time.time(), notice)], clock_error_s)
+    assert expected_text in open_console(client).locator(".alarm").inner_text()

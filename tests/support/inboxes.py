@@ -11,7 +11,7 @@ from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.layout import NodeLayout
 
 
-def add_inbox_messages(directory, messages):
+def add_inbox_messages(directory, messages, clock_error_s=0):
     """Save each (call sign, Unix time, content) of `messages`, in one commit."""
     layout = NodeLayout(directory)
     layout.state_directory.mkdir(exist_ok=True)
@@ -22,5 +22,7 @@ def add_inbox_messages(directory, messages):
                 sender = create_identity(call_sign).address
                 is_emergency = isinstance(content, Notice) and content.kind is NoticeKind.SOS
                 store.add_inbox_message(
-                    InboxMessage(0, os.urandom(32), sender, content, time_s, time_s, is_emergency)
+                    InboxMessage(
+                        0, os.urandom(32), sender, content, time_s + clock_error_s, time_s, is_emergency
+                    )
                 )

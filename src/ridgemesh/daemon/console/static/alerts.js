@@ -6,6 +6,7 @@ import { createAge, createButton, createElement } from "./dom.js";
 import { formatName, getAgeS } from "./format.js";
 
 const ACKNOWLEDGED_ALERT_LIFETIME_S = 86_400;
+const UNKNOWN_FIX_AGE_S = 2 ** 24 - 1;
 
 /** An acknowledged alert stays current for a day, because its sender may never cancel it. */
 export function isAlertCurrent(alert) {
@@ -34,7 +35,8 @@ export function describeUndeliveredUpdate(alert) {
 
 export function createAlertPosition(alert) {
   if (!alert.location) return createElement("p", {}, "No position");
-  const age = createAge(alert.created_at_s - alert.fix_age_s);
+  const sentAtS = Math.min(alert.created_at_s, alert.received_at_s ?? Infinity); // Its clock may be fast.
+  const age = alert.fix_age_s === UNKNOWN_FIX_AGE_S ? "of unknown age" : createAge(sentAtS - alert.fix_age_s);
   return createElement("p", {}, `${formatCoordinates(alert.location)} · fix `, age);
 }
 
