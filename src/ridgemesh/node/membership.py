@@ -5,8 +5,10 @@ from dataclasses import dataclass, field
 from mmap import mmap
 from typing import Protocol
 
-from ridgemesh.crypto.key_chain import derive_earlier_key
+from ridgemesh.crypto.key_chain import KeyAges, derive_earlier_key
 from ridgemesh.crypto.roster import Roster
+
+_RECENT_EPOCH_COUNT = 3
 
 
 class MembershipStore(Protocol):
@@ -34,9 +36,12 @@ class Membership:
     store: MembershipStore | None = None  # The simulator keeps this object instead.
     # False until a peer says whether the district still uses keys before the provisioned `district_key`.
     is_key_age_known: bool = True
+    is_key_withheld: bool = False  # The roster was undone and may lack revocations, so no grant is given.
     is_revoked: bool = False
     # A later district key that a relay has pushed. It is not stored, and only decrypts group traffic.
     previewed_key: bytes = field(default=b"", repr=False)
+    key_ages: KeyAges = ()  # The stored `KeySchedule`. It is empty unless a key is being replaced.
+    send_epoch: int = 0  # That of the key to send with. `MembershipUpdater` sets it.
 
     @property
     def group_key(self) -> bytes:
@@ -50,6 +55,10 @@ class Membership:
         )
         return None if is_exposed else self.group_key
 
+    def get_nearby_group_key(self) -> bytes:
+        """Return the group key that every handheld has if it accepts this node's frames."""
+        return self._derive_group_key(self.derive_district_key(self.send_epoch))
+
     def list_group_keys(self) -> list[bytes]:
         """Return the keys to try on received group traffic, newest first."""
         return [
@@ -62,8 +71,16 @@ class Membership:
 
     def list_district_keys(self) -> list[bytes]:
         """Return the accepted keys, newest first."""
-        epoch_counts = range(self.key_epoch - self.base_epoch + 1)
-        return [derive_earlier_key(self.district_key, epoch_count) for epoch_count in epoch_counts]
+        return list(map(self.derive_district_key, self.list_accepted_epochs()))
+
+    def list_accepted_epochs(self) -> list[int]:
+        """Return them newest first. A recent one may have been published where this node did not hear it."""
+        recent_epochs = range(self.key_epoch - _RECENT_EPOCH_COUNT, self.key_epoch + 1)
+        epochs = {self.base_epoch, *dict(self.key_ages), *recent_epochs}
+        return sorted((epoch for epoch in epochs if epoch >= self.base_epoch), reverse=True)
+
+    def derive_district_key(self, epoch: int) -> bytes:
+        return derive_earlier_key(self.district_key, self.key_epoch - epoch)
 
     @property
     def call_sign(self) -> str:
