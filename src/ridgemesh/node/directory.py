@@ -11,7 +11,13 @@ from pathlib import Path
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import Identity
-from ridgemesh.crypto.key_chain import derive_earlier_key
+from ridgemesh.crypto.key_chain import (
+    UNKNOWN_EPOCH,
+    KeyAges,
+    derive_earlier_key,
+    encode_key_ages,
+    parse_key_ages,
+)
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.node.config import ENDPOINT_ROLES, NodeConfig
 from ridgemesh.node.config_file import format_config, parse_config
@@ -25,8 +31,7 @@ from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.membership import Membership
 
-_DISTRICT_KEY = struct.Struct(">32sHH")  # key, its epoch, oldest accepted epoch
-_UNKNOWN_EPOCH = 0xFFFF  # The offline authority cannot know which earlier keys are still in use.
+_DISTRICT_KEY = struct.Struct(">32sHH")  # key, its epoch, oldest accepted epoch. Key ages may follow.
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,13 +57,14 @@ def generate_api_token() -> bytes:
     return f"{os.urandom(32).hex()}\n".encode()
 
 
-def _format_district_key(key: bytes, epoch: int, base_epoch: int) -> bytes:
-    return format_key("district", _DISTRICT_KEY.pack(key, epoch, base_epoch)).encode()
+def _format_district_key(key: bytes, epoch: int, base_epoch: int, key_ages: KeyAges = ()) -> bytes:
+    data = _DISTRICT_KEY.pack(key, epoch, base_epoch) + encode_key_ages(key_ages)
+    return format_key("district", data).encode()
 
 
 def _format_provisioned_key(credentials: DistrictCredentials) -> bytes:
     epoch = credentials.key_epoch
-    return _format_district_key(credentials.district_key, epoch, _UNKNOWN_EPOCH if epoch else 0)
+    return _format_district_key(credentials.district_key, epoch, UNKNOWN_EPOCH if epoch else 0)
 
 
 def _map_file(path: Path) -> mmap.mmap:
@@ -77,9 +83,10 @@ class _DirectoryStore:
             write_private_file(self.layout.roster, data)
             return _map_file(self.layout.roster)
 
-    def save_district_key(self, key: bytes, epoch: int, base_epoch: int) -> None:
+    def save_district_key(self, key: bytes, epoch: int, base_epoch: int, key_ages: KeyAges = ()) -> None:
+        data = _format_district_key(key, epoch, base_epoch, key_ages)
         with convert_storage_errors(f"write {self.layout.district_key}"):
-            write_private_file(self.layout.district_key, _format_district_key(key, epoch, base_epoch))
+            write_private_file(self.layout.district_key, data)
 
     def save_revocation(self, update: bytes) -> None:
         with convert_storage_errors(f"write {self.layout.revocation}"):
@@ -185,11 +192,14 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity) -> Memb
             f"{layout.config}: role is {role.name.lower()!r}, but the roster lists "
             f"{member.call_sign!r} as {member.role.name.lower()!r}"
         )
-    district_key, key_epoch, base_epoch = _DISTRICT_KEY.unpack(read_key_file(layout.district_key, "district"))
+    key_data = read_key_file(layout.district_key, "district")
+    district_key, key_epoch, base_epoch = _DISTRICT_KEY.unpack_from(key_data)
+    key_ages = parse_key_ages(key_data[_DISTRICT_KEY.size :])
     if key_epoch > roster.key_epoch:
         # A restored roster lacks revocations, so the node must not pass the newer key on until it has them.
         district_key = derive_earlier_key(district_key, key_epoch - roster.key_epoch)
-        key_epoch = base_epoch = roster.key_epoch
+        key_epoch, base_epoch = roster.key_epoch, min(base_epoch, roster.key_epoch)
+        key_ages = tuple(item for item in key_ages if item[0] <= key_epoch)
     group_secret = read_key_file(layout.group_secret, "group") if role in ENDPOINT_ROLES else b""
     return Membership(
         roster,
@@ -199,6 +209,7 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity) -> Memb
         key_epoch,
         min(base_epoch, key_epoch),
         _DirectoryStore(layout),
-        is_key_age_known=base_epoch != _UNKNOWN_EPOCH,
+        is_key_age_known=base_epoch != UNKNOWN_EPOCH,
+        key_ages=key_ages,
         is_revoked=layout.revocation.exists(),
     )
