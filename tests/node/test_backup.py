@@ -56,7 +56,7 @@ def test_restore_over_the_same_node_keeps_its_settings_and_renames_its_old_state
     config.write_text(f"{config.read_text()}# Edited.\n")
     assert "base/state.replaced-1" in run_line("restore copy base")
     export = run_line("export --node base")
-    assert "46.25" in export and "47.25" not in export and config.read_text().endswith("# Edited.\n")
+    assert "46.25" in export and "47.25" in export and config.read_text().endswith("# Edited.\n")
     assert Path("base/state.replaced-1/messages.sqlite").exists()
 
 

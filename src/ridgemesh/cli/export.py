@@ -48,7 +48,7 @@ def command(
     until_s = math.inf if until is None else parse_time("--until", until)
     if since_s >= until_s:
         raise InputError(f"--since {since!r} is not before --until {until!r}")
-    node = load_node(directory)
+    node = load_node(directory, checks_modes=False)
     if not node.layout.database.exists():
         raise InputError(f"{directory} has no inbox: it is a relay or gateway, or has never run")
     roster = node.membership.roster if node.membership else None

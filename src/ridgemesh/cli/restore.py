@@ -12,10 +12,10 @@ def command(backup: Path, directory: Path) -> None:
     """Restore a node from the output of `ridgemesh backup`.
 
     DIRECTORY is absent or empty, or holds the same node, which must be stopped. That node keeps its
-    settings, roster and keys, and its messages are set aside.
+    messages, and gets those that it lacks. Its settings, roster and keys are replaced only if they are lost.
     """
     from ridgemesh.node.backup import restore_node
 
     if old_directory := restore_node(backup, directory):
-        click.echo(f"The messages from before the restore are in {old_directory}.")
+        click.echo(f"The backup was merged. The files from before the restore are in {old_directory}.")
     click.echo(f"Make sure that no other copy of this node is running, then run: ridgemesh run {directory}")

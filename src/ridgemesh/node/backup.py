@@ -2,15 +2,26 @@
 
 import os
 import shutil
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.messaging.store.snapshot import copy_database
-from ridgemesh.node.directory import load_node, lock_directory
-from ridgemesh.node.files import convert_storage_errors, stage_directory, sync_directory
-from ridgemesh.node.layout import NodeLayout
+from ridgemesh.node.directory import ProvisionedNode, load_node, load_roster, lock_directory
+from ridgemesh.node.files import (
+    convert_storage_errors,
+    create_work_directory,
+    read_text_file,
+    stage_directory,
+    sync_directory,
+    write_private_file,
+)
+from ridgemesh.node.key_files import read_key_file
+from ridgemesh.node.layout import NodeLayout, read_api_token
+from ridgemesh.node.recovery import merge_backup
 
 
 def back_up_node(directory: Path, destination: Path) -> None:
@@ -18,41 +29,102 @@ def back_up_node(directory: Path, destination: Path) -> None:
     layout = load_node(directory).layout
     _check_separation(directory, destination)
     with stage_directory(destination, verb="back up to") as staging_directory:
-        _copy_node(layout, NodeLayout(staging_directory))
+        _copy_node(layout, NodeLayout(staging_directory), checks_rows=True)
 
 
 def restore_node(backup_directory: Path, directory: Path) -> Path | None:
-    """Create `directory` from a backup, or replace the messages of the same stopped node in it.
+    """Create `directory` from a backup, or merge the backup into the same stopped node there.
 
-    In the second case the node keeps its newer roster and keys, and the result is the path of its old state.
+    In the second case the node keeps its messages and its intact files, and the result is the directory of
+    what was replaced.
     """
     backup, layout = NodeLayout(backup_directory), NodeLayout(directory)
     backup.check_provisioned()
     _check_separation(backup_directory, directory)
-    if not layout.config.exists():
-        with stage_directory(directory, verb="restore to") as staging_directory:
+    with convert_storage_errors(f"restore to {directory}"):
+        owner = next(path for path in (directory, *directory.absolute().parents) if path.exists()).stat()
+        if not (layout.config.exists() or layout.identity_key.exists()):
+            with stage_directory(directory, verb="restore to") as staging_directory:
+                _copy_node(backup, NodeLayout(staging_directory))
+                load_node(staging_directory)
+                _assign_owner([staging_directory], owner)
+            return None
+        with lock_directory(directory), create_work_directory(directory / ".restore") as staging_directory:
             _copy_node(backup, NodeLayout(staging_directory))
-            load_node(staging_directory)
-        return None
-    node = load_node(directory)
-    with (
-        lock_directory(directory),
-        convert_storage_errors(f"restore to {directory}"),
-        TemporaryDirectory(prefix=".restore.", dir=directory) as staging_path,
-    ):
-        staged = NodeLayout(Path(staging_path))
-        _copy_node(backup, staged)
-        if load_node(staged.directory).identity.address != node.identity.address:
-            raise InputError(f"{backup_directory} is the backup of another node than {directory}")
-        if not staged.database.exists():
-            raise InputError(f"{backup_directory} has no messages to restore")
-        old_directory = None
-        if layout.state_directory.exists():
-            candidates = (Path(f"{layout.state_directory}.replaced-{number}") for number in count(1))
-            old_directory = layout.state_directory.rename(next(p for p in candidates if not p.exists()))
-        staged.state_directory.rename(layout.state_directory)
-        sync_directory(directory)
-    return old_directory
+            staged = load_node(staging_directory)
+            _check_same_node(staged, layout, backup_directory)
+            return _merge_node(staged, layout, owner)
+
+
+def _check_same_node(backup: ProvisionedNode, layout: NodeLayout, backup_directory: Path) -> None:
+    try:
+        private_key = read_key_file(layout.identity_key, "identity", is_secret=False)
+    except InputError as error:
+        with suppress(InputError):
+            if read_api_token(layout) == read_api_token(backup.layout):  # Each node has its own.
+                return
+        raise InputError(
+            f"{layout.identity_key} is lost and the API tokens differ, so {backup_directory} may be the "
+            f"backup of another node; if it is not, copy its {layout.identity_key.name} there and repeat this"
+        ) from error
+    if private_key != backup.identity.private_key:
+        raise InputError(f"{backup_directory} is the backup of another node than {layout.directory}")
+
+
+def _list_lost_files(backup: NodeLayout, layout: NodeLayout) -> list[Path]:
+    """Return the provisioned files of `layout` that are missing or corrupt, and that `backup` has."""
+    read_key = partial(read_key_file, is_secret=False)
+    paths: list[Path] = []
+    readers: dict[Path, Callable[[Path], object]] = {
+        layout.config: read_text_file,
+        layout.identity_key: partial(read_key, kind="identity"),
+        layout.district_key: partial(read_key, kind="district"),
+        layout.group_secret: partial(read_key, kind="group"),
+        layout.authority_key: partial(read_key, kind="authority"),
+        layout.roster: lambda path: load_roster(
+            path, read_key((backup if layout.authority_key in paths else layout).authority_key, "authority")
+        ),
+    }
+    for path, read_file in readers.items():
+        try:
+            read_file(path)
+        except InputError:
+            paths.append(path)
+    return [path for path in paths if (backup.directory / path.name).exists()]
+
+
+def _merge_node(backup: ProvisionedNode, layout: NodeLayout, owner: os.stat_result) -> Path | None:
+    candidates = (Path(f"{layout.state_directory}.replaced-{number}") for number in count(1))
+    old_directory = next(path for path in candidates if not path.exists())
+    lost_paths = _list_lost_files(backup.layout, layout)
+    if not (lost_paths or backup.layout.database.exists()):
+        raise InputError("the backup has no messages to restore")
+    try:
+        for path in lost_paths:
+            with suppress(OSError):
+                data = path.read_bytes()
+                old_directory.mkdir(mode=0o700, exist_ok=True)
+                write_private_file(old_directory / path.name, data)
+            write_private_file(path, (backup.layout.directory / path.name).read_bytes())
+        if backup.layout.database.exists():
+            membership = load_node(layout.directory).membership
+            layout.state_directory.mkdir(mode=0o700, exist_ok=True)
+            paths = layout.database, backup.layout.database, old_directory / layout.database.name
+            merge_backup(*paths, backup.identity.address, membership.roster if membership else None)
+    finally:
+        _assign_owner([layout.state_directory, old_directory, *lost_paths], owner)
+    sync_directory(layout.directory)
+    return old_directory if old_directory.exists() else None
+
+
+def _assign_owner(paths: Sequence[Path], owner: os.stat_result) -> None:
+    """What root restores must belong to the user that runs the node."""
+    for top_path in paths if os.geteuid() == 0 and owner.st_uid != 0 else ():
+        with suppress(FileNotFoundError):
+            os.chown(top_path, owner.st_uid, owner.st_gid, follow_symlinks=False)
+            for _, directories, files, descriptor in os.fwalk(top_path):
+                for name in directories + files:
+                    os.chown(name, owner.st_uid, owner.st_gid, dir_fd=descriptor, follow_symlinks=False)
 
 
 def _check_separation(source: Path, destination: Path) -> None:
@@ -60,7 +132,7 @@ def _check_separation(source: Path, destination: Path) -> None:
         raise InputError(f"{destination} is inside {source}; choose a separate directory")
 
 
-def _copy_node(source: NodeLayout, target: NodeLayout) -> None:
+def _copy_node(source: NodeLayout, target: NodeLayout, checks_rows: bool = False) -> None:
     """A gateway's journal is left out, because it is soon stale and its peers have a copy."""
 
     def list_omitted_names(directory: str, names: list[str]) -> list[str]:
@@ -79,7 +151,7 @@ def _copy_node(source: NodeLayout, target: NodeLayout) -> None:
     if source.database.exists():
         target.state_directory.mkdir(mode=0o700)
         target.database.touch(0o600)
-        copy_database(source.database, target.database)
+        copy_database(source.database, target.database, checks_rows)
         sync_directory(target.state_directory)
     sync_directory(target.directory)
 

@@ -167,8 +167,11 @@ def lock_directory(directory: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
-def load_node(directory: Path) -> ProvisionedNode:
-    """Read and validate the provisioned files. Nothing is written."""
+def load_node(directory: Path, checks_modes: bool = True) -> ProvisionedNode:
+    """Read and validate the provisioned files. Nothing is written.
+
+    A command that uses no secret key turns `checks_modes` off, to read a backup on any file system.
+    """
     layout = NodeLayout(directory)
     layout.check_provisioned()
     config_text = read_text_file(layout.config)
@@ -176,12 +179,16 @@ def load_node(directory: Path) -> ProvisionedNode:
         config = parse_config(config_text)
     except InputError as error:
         raise InputError(f"{layout.config}: {error}") from error
-    identity = Identity(read_key_file(layout.identity_key, "identity"))
-    membership = None if config.role is Role.OUTSIDER else _load_membership(layout, config.role, identity)
+    identity = Identity(read_key_file(layout.identity_key, "identity", checks_modes))
+    membership = (
+        None
+        if config.role is Role.OUTSIDER
+        else _load_membership(layout, config.role, identity, checks_modes)
+    )
     return ProvisionedNode(layout, config, identity, membership)
 
 
-def _load_membership(layout: NodeLayout, role: Role, identity: Identity) -> Membership:
+def _load_membership(layout: NodeLayout, role: Role, identity: Identity, checks_modes: bool) -> Membership:
     authority_public_key = read_key_file(layout.authority_key, "authority", is_secret=False)
     roster = load_roster(layout.roster, authority_public_key)
     member = roster.find_member(identity.address)
@@ -192,7 +199,7 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity) -> Memb
             f"{layout.config}: role is {role.name.lower()!r}, but the roster lists "
             f"{member.call_sign!r} as {member.role.name.lower()!r}"
         )
-    key_data = read_key_file(layout.district_key, "district")
+    key_data = read_key_file(layout.district_key, "district", checks_modes)
     district_key, key_epoch, base_epoch = _DISTRICT_KEY.unpack_from(key_data)
     key_ages = parse_key_ages(key_data[_DISTRICT_KEY.size :])
     if key_epoch > roster.key_epoch:
@@ -200,7 +207,9 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity) -> Memb
         district_key = derive_earlier_key(district_key, key_epoch - roster.key_epoch)
         key_epoch, base_epoch = roster.key_epoch, min(base_epoch, roster.key_epoch)
         key_ages = tuple(item for item in key_ages if item[0] <= key_epoch)
-    group_secret = read_key_file(layout.group_secret, "group") if role in ENDPOINT_ROLES else b""
+    group_secret = (
+        read_key_file(layout.group_secret, "group", checks_modes) if role in ENDPOINT_ROLES else b""
+    )
     return Membership(
         roster,
         district_key,

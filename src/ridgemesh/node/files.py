@@ -1,11 +1,17 @@
 """Bounded reads and atomic writes, with errors that name the file."""
 
+import fcntl
 import os
+import signal
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from zlib import crc32
 
 from ridgemesh.core.errors import InputError, StorageError
+
+# Without these, no command takes an incomplete directory for a node or a district.
+_LAST_FILE_NAMES = "config.toml", "authority.key"
 
 
 @contextmanager
@@ -50,22 +56,64 @@ def create_private_file(path: Path, data: bytes) -> None:
 
 
 @contextmanager
+def create_work_directory(directory: Path) -> Iterator[Path]:
+    """Create the private `directory` for secrets, and remove it on exit, also after SIGTERM or SIGHUP.
+
+    What a killed process left there is removed first.
+    """
+    import shutil
+
+    def acquire_lock(resources: ExitStack) -> None:
+        resources.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    with ExitStack() as resources:
+        for number in signal.SIGTERM, signal.SIGHUP:
+            if signal.getsignal(number) == signal.SIG_DFL:
+                with suppress(ValueError):  # Only the main thread handles signals.
+                    signal.signal(number, signal.default_int_handler)
+                    resources.callback(signal.signal, number, signal.SIG_DFL)
+        with suppress(FileNotFoundError):
+            acquire_lock(resources)
+            shutil.rmtree(directory)
+        directory.mkdir(mode=0o700)
+        acquire_lock(resources)
+        resources.callback(shutil.rmtree, directory)
+        yield directory
+
+
+@contextmanager
 def stage_directory(directory: Path, is_durable: bool = True, verb: str = "provision") -> Iterator[Path]:
     """Yield a private directory that, on success, becomes `directory`, which must be absent or empty."""
-    import tempfile
-
     action = f"{verb} {directory}"
     with convert_storage_errors(action):
-        if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+        directory = Path(os.path.realpath(directory))
+        work_name = f".provision.{crc32(os.fsencode(directory.name)):08x}"
+        is_present = directory.exists()
+        if is_present and (not directory.is_dir() or set(os.listdir(directory)) - {work_name}):
             raise InputError(f"cannot {action}: it exists and is not an empty directory")
         directory.parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(prefix=".provision.", dir=directory.parent) as temporary_directory:
-            staging_directory = Path(temporary_directory) / "staging"
+        # A rename over these fails, or leaves the user's shell in a deleted directory.
+        is_kept = is_present and (
+            directory.samefile(os.curdir) or directory.is_mount() or not os.access(directory.parent, os.W_OK)
+        )
+        with create_work_directory(
+            (directory if is_kept else directory.parent) / work_name
+        ) as work_directory:
+            staging_directory = work_directory / "staging"
             staging_directory.mkdir(mode=0o700)
             yield staging_directory
-            staging_directory.rename(directory)
+            if is_kept:
+                with suppress(PermissionError):  # A file system without modes.
+                    directory.chmod(0o700)
+                for path in sorted(
+                    staging_directory.iterdir(), key=lambda path: path.name in _LAST_FILE_NAMES
+                ):
+                    path.rename(directory / path.name)
+            else:
+                staging_directory.rename(directory)
         if is_durable:
-            sync_directory(directory.parent)
+            sync_directory(work_directory.parent)
 
 
 def check_private_mode(path: Path, error_hint: str = "run chmod 600 on it") -> None:

@@ -9,7 +9,7 @@ from support.messaging import MemberNetwork
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Location, Notice, NoticeKind
-from ridgemesh.messaging.store import damage, log_rows, positions, salvage
+from ridgemesh.messaging.store import damage, log_rows, positions
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import DamagedRowError, MessageStore
 from ridgemesh.messaging.store.snapshot import has_damaged_snapshot
@@ -93,8 +93,7 @@ def test_rows_that_a_start_needs_are_checked_before_it(tmp_path, monkeypatch, se
         assert has_damaged_snapshot(path)
 
 
-def test_message_saved_after_a_long_unreadable_range_is_recovered(tmp_path, monkeypatch, recipient):
-    monkeypatch.setattr(salvage, "_UNREADABLE_ROW_COUNT_MAX", 5)
+def test_message_saved_after_a_long_unreadable_range_is_recovered(tmp_path, recipient):
     add_messages(recipient.store, [f"text {index:03}" for index in range(300)])
     data, path = recipient.database.serialize(), tmp_path / "messages"
     offset = data.index(b"text 150") // PAGE_BYTES * PAGE_BYTES

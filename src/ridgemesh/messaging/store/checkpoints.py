@@ -2,13 +2,16 @@
 
 from typing import NamedTuple
 
-from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.checksums import compute_row_checksum
+from ridgemesh.messaging.store.messages import DAMAGED_DETAILS_PREFIX, LOST_MESSAGE_TEXT, MessageStore
 
-_LAST_STEADY_TIME = """
+# The times of a row that a recovery has marked or substituted are not readings of the steady clock.
+_IS_AUTHENTIC = "NOT coalesce(text = ?1 OR instr(text, ?2) = 1, 0) ORDER BY row_id DESC"
+_LAST_STEADY_TIME = f"""
     SELECT max(steady_s) FROM (
         SELECT steady_s FROM clock
-        UNION ALL SELECT (SELECT received_at_s - clock_offset_s FROM inbox ORDER BY row_id DESC)
-        UNION ALL SELECT (SELECT created_at_s - clock_offset_s FROM outbox ORDER BY row_id DESC)
+        UNION ALL SELECT (SELECT received_at_s - clock_offset_s FROM inbox WHERE {_IS_AUTHENTIC})
+        UNION ALL SELECT (SELECT created_at_s - clock_offset_s FROM outbox WHERE {_IS_AUTHENTIC})
     )"""
 
 
@@ -25,9 +28,10 @@ def read_checkpoint(store: MessageStore) -> ClockCheckpoint | None:
 
 
 def write_checkpoint(store: MessageStore, checkpoint: ClockCheckpoint) -> None:
-    store.execute_statement("REPLACE INTO clock VALUES (0, ?, ?, ?, ?, NULL)", *checkpoint)
+    checksum = compute_row_checksum(*checkpoint[1:])
+    store.execute_statement("REPLACE INTO clock VALUES (0, ?, ?, ?, ?, ?)", *checkpoint, checksum)
 
 
 def read_last_steady_time_s(store: MessageStore) -> float:
     """Return the steady time of the checkpoint, which must exist, or of a later message."""
-    return float(store.execute_statement(_LAST_STEADY_TIME)[0][0])
+    return float(store.execute_statement(_LAST_STEADY_TIME, LOST_MESSAGE_TEXT, DAMAGED_DETAILS_PREFIX)[0][0])

@@ -15,6 +15,7 @@ MESSAGE_CHECKSUM_SQL = (
 # Positions and log entries that were saved before schema 5 have no checksum.
 HAS_MESSAGE_MISMATCH_SQL = f"iif(checksum IS NULL, 0, checksum != {MESSAGE_CHECKSUM_SQL})"
 HAS_LOG_MISMATCH_SQL = "iif(checksum IS NULL OR body = x'', 0, checksum != crc32(CAST(body AS BLOB)))"
+HAS_CLOCK_MISMATCH_SQL = "row_checksum != compute_row_checksum(boot_origin_s, boot_start_s, steady_s)"
 
 CHECKED_COLUMNS = "checksum, text, lat, lon, altitude_m, accuracy_m"
 

@@ -1,7 +1,7 @@
 """Detection of damage in a message database: in its pages, its schema, or the values of a row."""
 
 import sqlite3
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Mapping
 from contextlib import closing
 from functools import cache, lru_cache
 
@@ -11,6 +11,7 @@ from ridgemesh.core.errors import StorageError
 from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, parse_message_record
 from ridgemesh.messaging.model import Content
 from ridgemesh.messaging.store.checksums import (
+    HAS_CLOCK_MISMATCH_SQL,
     HAS_LOG_MISMATCH_SQL,
     HAS_MESSAGE_MISMATCH_SQL,
     format_row_checksum_sql,
@@ -30,8 +31,6 @@ from ridgemesh.messaging.store.messages import (
     is_corruption,
 )
 
-# A larger file gets the check that omits comparing indexes with tables, which takes linear time.
-_FULL_CHECK_PAGE_COUNT_MAX = 4096
 _UNDEFERRED_PAGE_COUNT_MAX = 1024  # Checking all of them takes about 0.3 s.
 _CONVERSATION_COUNT_MAX = 1000
 _IS_VALID_POSITION = (
@@ -58,9 +57,8 @@ _WORKING_ROWS = {
 }
 
 
-def find_damaged_definitions(database: sqlite3.Connection, schema_version: int) -> dict[bytes, bytes]:
-    """Return the SQL, by name, of each object of `schema_version` that `database` lacks or has altered."""
-    actual = _read_definitions(database)
+def _find_damaged_definitions(actual: Mapping[bytes, bytes], schema_version: int) -> dict[bytes, bytes]:
+    """Return the SQL, by name, of each object of `schema_version` that `actual` lacks or has altered."""
     return {
         name: sql
         for name, sql in _get_expected_definitions(schema_version).items()
@@ -79,19 +77,27 @@ def _read_definitions(database: sqlite3.Connection) -> dict[bytes, bytes]:
     return dict(database.execute(query))
 
 
+def is_from_later_release(version: int, definitions: Mapping[bytes, bytes]) -> bool:
+    """Every migration changes a definition, so without such a change, one bit of `version` has flipped."""
+    return version > SCHEMA_VERSION and not any(
+        (version ^ known).bit_count() == 1
+        and definitions.keys() == _get_expected_definitions(known).keys()
+        and not _find_damaged_definitions(definitions, known)
+        for known in range(1, SCHEMA_VERSION + 1)
+    )
+
+
 def has_structural_damage(database: sqlite3.Connection) -> bool:
-    """Check the pages and the schema of any version. A later release's database counts as intact."""
+    """Check the pages, indexes and schema of any version. A later release's database counts as intact."""
     try:
-        version = read_schema_version(database)
+        version, definitions = read_schema_version(database), _read_definitions(database)
         if version > SCHEMA_VERSION:
-            return False
-        (page_count,) = database.execute("PRAGMA page_count").fetchone()
-        check = "integrity_check" if page_count <= _FULL_CHECK_PAGE_COUNT_MAX else "quick_check"
+            return not is_from_later_release(version, definitions)
         rebuilt_names = {b"inbox", b"summarize_inbox"} if has_baseline_inbox(database) else set()
         return (
-            database.execute(f"PRAGMA {check}(1)").fetchall() != [("ok",)]
-            or (version <= 0 and bool(_read_definitions(database)))
-            or bool(find_damaged_definitions(database, version).keys() - rebuilt_names)
+            database.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]
+            or (version <= 0 and bool(definitions))
+            or bool(_find_damaged_definitions(definitions, version).keys() - rebuilt_names)
         )
     except (sqlite3.Error, UnicodeDecodeError) as error:
         if not is_damage(error):
@@ -111,7 +117,7 @@ def can_defer_check(database: sqlite3.Connection) -> bool:
             read_schema_version(database) == SCHEMA_VERSION
             and database.execute("PRAGMA page_count").fetchone()[0] > _UNDEFERRED_PAGE_COUNT_MAX
             and database.execute("PRAGMA locking_mode").fetchall() == [("normal",)]
-            and not find_damaged_definitions(database, SCHEMA_VERSION)
+            and not _find_damaged_definitions(_read_definitions(database), SCHEMA_VERSION)
             and database.execute("PRAGMA quick_check(sqlite_master)").fetchall() == [("ok",)]
             and not has_invalid_rows(database, _WORKING_ROWS)
         )
@@ -120,29 +126,38 @@ def can_defer_check(database: sqlite3.Connection) -> bool:
 
 
 def is_damage(error: Exception) -> bool:
-    """Return whether `error` follows from the file's content, and not from the disk or another process."""
+    """Return whether `error` follows from the file or its sectors, and not from a full disk or a lock."""
     if isinstance(error, StorageError):
         cause = error.__cause__
         return isinstance(error, DamagedRowError) or (isinstance(cause, Exception) and is_damage(cause))
-    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF  # A decoding error has none.
-    return is_corruption(error) or code in (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_TOOBIG)
+    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)  # A decoding error has none.
+    is_invalid_value = code & 0xFF in (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_TOOBIG)
+    return is_corruption(error) or is_invalid_value or code == sqlite3.SQLITE_IOERR_READ
 
 
-def generate_invalid_messages(
-    database: sqlite3.Connection, conditions: Mapping[str, str] = {}
-) -> Iterator[tuple[str, int]]:
-    """Yield the table and row id of each message that is unreadable or altered. The schema is current."""
-    store = MessageStore(database)
-    for table, is_valid in _IS_VALID_WITHOUT_PARSING.items():
-        is_intact = f"{_format_type_check(database, table)} AND NOT {HAS_MESSAGE_MISMATCH_SQL}"
-        is_intact += f" AND iif(row_checksum IS NULL, 1, row_checksum = {format_row_checksum_sql(table)})"
-        if table == "outbox":  # New keys continue from the greatest.
-            is_intact += f" AND max(coalesce(order_key, 0), coalesce(fix_order_key, 0)) < {ORDER_KEY_COUNT}"
-        query = f"SELECT row_id, {is_intact} AS is_intact FROM {table}"
-        query += f" WHERE {conditions.get(table, 1)} AND NOT (coalesce({is_valid}, 0) AND is_intact)"
-        for row_id, can_parse in database.execute(query):
-            if not (can_parse and _can_parse_message(store, table, row_id)):
-                yield table, row_id
+def create_message_check(database: sqlite3.Connection) -> Callable[[str, int], bool]:
+    """Return a function of a table and a row id that tells whether that message is readable and unaltered."""
+    queries = {
+        table: _format_message_query(database, table, "row_id = ?") for table in _IS_VALID_WITHOUT_PARSING
+    }
+    return lambda table, row_id: _are_messages_valid(database, table, queries[table], row_id)
+
+
+def _format_message_query(database: sqlite3.Connection, table: str, condition: str) -> str:
+    """Return the query for the rows of `condition` that SQL alone does not find valid."""
+    is_intact = f"{_format_type_check(database, table)} AND NOT {HAS_MESSAGE_MISMATCH_SQL}"
+    is_intact += f" AND iif(row_checksum IS NULL, 1, row_checksum = {format_row_checksum_sql(table)})"
+    if table == "outbox":  # New keys continue from the greatest.
+        is_intact += f" AND max(coalesce(order_key, 0), coalesce(fix_order_key, 0)) < {ORDER_KEY_COUNT}"
+    return (
+        f"SELECT row_id, {is_intact} AS is_intact FROM {table}"
+        f" WHERE {condition} AND NOT (coalesce({_IS_VALID_WITHOUT_PARSING[table]}, 0) AND is_intact)"
+    )
+
+
+def _are_messages_valid(database: sqlite3.Connection, table: str, query: str, *parameters: object) -> bool:
+    store, rows = MessageStore(database), database.execute(query, parameters)
+    return all(is_intact and _can_parse_message(store, table, row_id) for row_id, is_intact in rows)
 
 
 def has_invalid_rows(database: sqlite3.Connection, conditions: Mapping[str, str] = {}) -> bool:
@@ -156,7 +171,12 @@ def has_invalid_rows(database: sqlite3.Connection, conditions: Mapping[str, str]
             f"FROM incident_log WHERE {conditions.get('incident_log', 1)} AND {HAS_LOG_MISMATCH_SQL}"
         )
         has_invalid_row = any(database.execute(f"SELECT 1 {clause}").fetchall() for clause in clauses)
-        if has_invalid_row or any(generate_invalid_messages(database, conditions)):
+        if has_invalid_row or not all(
+            _are_messages_valid(
+                database, table, _format_message_query(database, table, conditions.get(table, "1"))
+            )
+            for table in _IS_VALID_WITHOUT_PARSING
+        ):
             return True
         list_conversations(MessageStore(database), limit=_CONVERSATION_COUNT_MAX)
         list_urgent_messages(MessageStore(database))
@@ -170,12 +190,12 @@ def has_invalid_rows(database: sqlite3.Connection, conditions: Mapping[str, str]
 
 
 def list_mistyped_row_clauses(database: sqlite3.Connection, conditions: Mapping[str, str] = {}) -> list[str]:
-    """Return a FROM and WHERE clause for each table but the inbox and outbox."""
+    """Return FROM and WHERE clauses for the invalid rows of each table but the inbox and outbox."""
     return [
         f"FROM {table} WHERE {conditions.get(table, 1)} AND NOT ({_format_type_check(database, table)})"
         for table in list_tables(database)
         if table not in _IS_VALID_WITHOUT_PARSING
-    ]
+    ] + [f"FROM clock WHERE {HAS_CLOCK_MISMATCH_SQL}"]
 
 
 def list_tables(database: sqlite3.Connection) -> list[str]:

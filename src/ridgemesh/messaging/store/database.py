@@ -4,6 +4,7 @@ import os
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from os import PathLike
 
 from ridgemesh.core.errors import InputError, StorageError
@@ -13,7 +14,23 @@ from ridgemesh.messaging.store.schema import MIGRATIONS
 SCHEMA_VERSION = len(MIGRATIONS)
 DatabaseError = sqlite3.Error  # Raised by the functions that take a connection and not a `MessageStore`.
 
-_SHARED_INDEX_ERRORS = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE)
+_NO_SPACE_ERRORS = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE, sqlite3.SQLITE_CANTOPEN)
+_RESERVED_BYTES = {".reserved-wal": 0, ".reserved-shm": 32 * 1024}
+
+
+class _ReservingConnection(sqlite3.Connection):
+    """SQLite deletes its log and shared index when it closes. Two files keep their inodes and their space."""
+
+    path: str | PathLike[str]
+
+    def close(self) -> None:
+        super().close()
+        for suffix, size_bytes in _RESERVED_BYTES.items() if os.path.exists(self.path) else ():
+            with (
+                suppress(OSError),
+                open(f"{self.path}{suffix}", "ab", opener=partial(os.open, mode=0o600)) as file,
+            ):
+                file.write(bytes(max(0, size_bytes - file.tell())))
 
 
 def _sync_log(path: str | PathLike[str]) -> None:
@@ -22,17 +39,34 @@ def _sync_log(path: str | PathLike[str]) -> None:
         os.fsync(log_file.fileno())
 
 
-def connect_database(path: str | PathLike[str]) -> sqlite3.Connection:
-    """Connect without an upgrade. On a disk too full for the shared WAL index, lock out other processes."""
-    _sync_log(path)
-    database = sqlite3.connect(path, isolation_level=None)
+def can_open_log(database: sqlite3.Connection) -> bool:
+    """Return False, and close `database`, if SQLite cannot create its write-ahead log or shared index."""
     try:
         database.execute("PRAGMA user_version")
     except sqlite3.Error as error:  # Any other error recurs with the caller's first statement.
-        if error.sqlite_errorcode in _SHARED_INDEX_ERRORS:
+        if error.sqlite_errorcode in _NO_SPACE_ERRORS:
             database.close()
-            database = sqlite3.connect(path, isolation_level=None)
-            database.execute("PRAGMA locking_mode=EXCLUSIVE")
+            return False
+    return True
+
+
+def connect_database(path: str | PathLike[str]) -> sqlite3.Connection:
+    """Connect without an upgrade. If even the reserved space is too small, lock out other processes."""
+
+    def create_connection() -> sqlite3.Connection:
+        database = sqlite3.connect(path, isolation_level=None, factory=_ReservingConnection)
+        database.path = path
+        return database
+
+    _sync_log(path)
+    if can_open_log(database := create_connection()):
+        return database
+    for suffix in _RESERVED_BYTES:
+        with suppress(OSError):
+            os.unlink(f"{path}{suffix}")
+    if not can_open_log(database := create_connection()):
+        database = create_connection()
+        database.execute("PRAGMA locking_mode=EXCLUSIVE")  # It needs no shared index.
     return database
 
 

@@ -3,7 +3,7 @@
 import sqlite3
 import struct
 from collections.abc import Iterator, Sequence, Sized
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import astuple, replace
 from operator import itemgetter
 from typing import Any, Literal, NamedTuple
@@ -37,9 +37,10 @@ RECOVERY_COUNTER = "database_recoveries"
 LOST_MESSAGE_COUNTER = "lost_outbox_messages"
 LOST_MESSAGE_TEXT = "[This message was lost to database damage, and may not have arrived. Write it again.]"
 DAMAGED_TEXT_PREFIX = "[Damaged on disk: the text or position may be wrong.] "
+DAMAGED_DETAILS_PREFIX = "[Damaged on disk: the sender, recipient, time or state may be wrong.] "
 UNUSED_PEER_COUNT_MAX = 512
+LOCATION_COLUMNS = ("lat", "lon", "altitude_m", "accuracy_m")
 
-_LOCATION_COLUMNS = ("lat", "lon", "altitude_m", "accuracy_m")
 _INBOX_COLUMNS = (
     "message_id",
     "sender",
@@ -477,8 +478,20 @@ class MessageStore:
             raise ConstraintError(f"message database failed: {error}") from error
         except sqlite3.Error as error:
             self.failure_count += 1
+            if getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_IOERR:
+                self._overwrite_failed_commit()
             error_hint = _DAMAGE_HINT if is_corruption(error) else ""
             raise StorageError(f"message database failed: {error}{error_hint}") from error
+
+    def _overwrite_failed_commit(self) -> None:
+        """After a failed sync the commit is still in the write-ahead log, and the next start would apply it.
+
+        The next commit takes its offset, even if that one is not synced either, so this makes an empty one.
+        """
+        if not self._database.in_transaction:
+            with suppress(sqlite3.Error):
+                (version,) = self._database.execute("PRAGMA user_version").fetchone()
+                self._database.execute(f"PRAGMA user_version={version}")
 
 
 def format_placeholders(values: Sized) -> str:
@@ -512,14 +525,14 @@ def _get_upper_bound(hash_prefix: bytes) -> bytes:
 def _encode_row_content(content: Content) -> dict[str, Any]:
     values = _encode_content(content)
     text = values.get("text", "").encode()
-    return values | {"checksum": compute_message_checksum(text, *map(values.get, _LOCATION_COLUMNS))}
+    return values | {"checksum": compute_message_checksum(text, *map(values.get, LOCATION_COLUMNS))}
 
 
 def _encode_content(content: Content) -> dict[str, Any]:
     if isinstance(content, str):
         return {"text": content}
     if isinstance(content, Location):
-        return dict(zip(_LOCATION_COLUMNS, astuple(content), strict=True))
+        return dict(zip(LOCATION_COLUMNS, astuple(content), strict=True))
     if isinstance(content, Marker):
         return _encode_content(content.location) | {
             "notice_kind": content.kind,
@@ -538,7 +551,7 @@ def _encode_content(content: Content) -> dict[str, Any]:
 
 
 def _parse_content(row: sqlite3.Row) -> Content:
-    location = None if row["lat"] is None else Location(*(row[name] for name in _LOCATION_COLUMNS))
+    location = None if row["lat"] is None else Location(*(row[name] for name in LOCATION_COLUMNS))
     text: str = row["text"]
     if row["notice_kind"] is None:
         return location or text

@@ -1,21 +1,26 @@
-"""Copies what is readable in a damaged message database to a new one, and records what the outbox lost."""
+"""Merges the readable rows of message databases into a new one, and records what the outbox lost."""
 
 import sqlite3
-from collections.abc import Callable, Collection, Iterator
-from contextlib import contextmanager, suppress
-from typing import Any, Protocol
+from bisect import bisect_right
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Protocol
 from zlib import crc32
 
-from ridgemesh.messaging.store.checksums import HAS_MESSAGE_MISMATCH_SQL, MESSAGE_CHECKSUM_SQL
-from ridgemesh.messaging.store.conversations import mark_read
+from ridgemesh.core.errors import InputError
+from ridgemesh.core.sizes import ADDRESS_BYTES
+from ridgemesh.messaging.store.checkpoints import ClockCheckpoint, read_checkpoint, write_checkpoint
 from ridgemesh.messaging.store.damage import (
-    find_damaged_definitions,
-    is_damage,
+    create_message_check,
+    is_from_later_release,
     list_mistyped_row_clauses,
     list_tables,
 )
-from ridgemesh.messaging.store.database import SCHEMA_VERSION, upgrade_schema
+from ridgemesh.messaging.store.database import upgrade_schema
 from ridgemesh.messaging.store.messages import (
+    DAMAGED_DETAILS_PREFIX,
     DAMAGED_TEXT_PREFIX,
     LOST_MESSAGE_COUNTER,
     LOST_MESSAGE_TEXT,
@@ -23,180 +28,318 @@ from ridgemesh.messaging.store.messages import (
     ConstraintError,
     EncodedMessage,
     MessageStore,
+    format_placeholders,
+)
+from ridgemesh.messaging.store.pages import PageReader
+from ridgemesh.messaging.store.row_repair import (
+    Row,
+    generate_marked_versions,
+    generate_rows,
+    has_altered_content,
+    has_altered_details,
+    mark_content,
 )
 
 # Triggers rebuild the summaries, and the log is replayed.
-_DERIVED_TABLES = ("contacts", "conversations", "sent_notices", "urgent_messages", "incident_log")
-_CHECKSUM_SCHEMA_VERSION = 5
-_UNREADABLE_ROW_COUNT_MAX = 50_000  # In a row. More than one interior page above the leaves can hide.
-
-
-@contextmanager
-def _ignore_damage() -> Iterator[None]:
-    try:
-        yield
-    except (sqlite3.Error, UnicodeDecodeError) as error:
-        if not is_damage(error):
-            raise
-
-
-def _mark_altered_texts(store: MessageStore) -> None:
-    """Keep a text that fails its checksum, with a warning: a sender with a proof will not repeat it."""
-    for table in "inbox", "outbox":
-        condition = f"WHERE typeof(text) = 'text' AND {HAS_MESSAGE_MISMATCH_SQL}"
-        store.execute_statement(f"UPDATE {table} SET text = ? || text {condition}", DAMAGED_TEXT_PREFIX)
-        store.execute_statement(f"UPDATE {table} SET checksum = {MESSAGE_CHECKSUM_SQL} {condition}")
+_DERIVED_TABLES = (
+    "contacts",
+    "conversations",
+    "sent_notices",
+    "urgent_messages",
+    "incident_log",
+    "logged_contacts",
+)
+_TIME_COLUMNS = {"inbox": "received_at_s", "outbox": "created_at_s"}
+_OUTCOME_COLUMNS = (
+    "status",
+    "plaintext",
+    "proven_at_s",
+    "signature",
+    "signed_bytes",
+    "public_key",
+    "signer",
+    "scheme",
+    "cosigned",
+)
+_CLOCK_SHIFT_MIN_S = 2.0
+_RECOUNT_UNREAD = """
+    UPDATE conversations SET unread_count = (
+        SELECT count(*) FROM inbox WHERE sender = address AND NOT is_report AND +row_id > read_row_id
+        AND inbox.is_shared = conversations.is_shared
+    )"""
 
 
 class RestorableLog(Protocol):
     def restore_entry(self, key: bytes, body: object, clock_offset_s: float) -> None: ...
 
 
+@dataclass
+class _Source:
+    pages: PageReader
+    # The new row id of each copied message, by table and old row id.
+    row_ids: dict[str, dict[int, int]] = field(default_factory=lambda: {"inbox": {}, "outbox": {}})
+    invalid_rows: list[tuple[str, Row]] = field(default_factory=list)
+    last_times_s: tuple[float, ...] = ()  # The steady time and the Unix time of its newest message.
+
+
 class Salvager:
-    """Reads `source`. `create_log` returns the incident log of the new database, for the replay."""
+    """Fills the empty `target` at the Unix time `saved_at_s`. `create_log` returns its incident log."""
 
     def __init__(
-        self, source: sqlite3.Connection, create_log: Callable[[MessageStore], RestorableLog]
+        self,
+        target: sqlite3.Connection,
+        create_log: Callable[[MessageStore], RestorableLog],
+        saved_at_s: float,
     ) -> None:
-        self._source = source
-        self._create_log = create_log
-        source.text_factory = lambda data: data.decode(errors="replace")
-        self._schema_version = SCHEMA_VERSION
-        with _ignore_damage():
-            self._repair_schema()
-
-    def copy_tables(self, target: sqlite3.Connection, invalid_rows: Collection[tuple[str, int]]) -> None:
-        """Fill the empty `target`, without the messages of `invalid_rows`, and upgrade its schema."""
-        store = MessageStore(target)
-        upgrade_schema(target, self._schema_version)
-        with store.open_transaction():
-            for table in list_tables(target):
-                if table not in _DERIVED_TABLES:
-                    self._copy_table(store, table, invalid_rows)
         upgrade_schema(target)
-        _mark_altered_texts(store)
+        self._target = target
+        self._store = MessageStore(target)
+        self._create_log = create_log
+        self._saved_at_s = saved_at_s
+        self._is_valid_message = create_message_check(target)
+        self._last_times_s: tuple[float, ...] = ()
+        self._has_marked_rows = False
 
-    def restore_derived_state(self, target: sqlite3.Connection, saved_at_s: float) -> None:
-        """`saved_at_s` is the Unix time that substitutes for lost messages get."""
-        store = MessageStore(target)
-        with store.open_transaction():
-            for clause in list_mistyped_row_clauses(target):
-                store.execute_statement(f"DELETE {clause}")
-            self._copy_read_state(store)
-            self._replay_incident_log(store)
-            self._record_lost_messages(store, saved_at_s)
-            store.advance_counter(RECOVERY_COUNTER, 1)
+    def merge_files(self, paths: Sequence[Path], is_damaged: bool) -> None:
+        """Copy the databases of one node at `paths`, oldest first. `is_damaged` counts as a recovery."""
+        store = self._store
+        names = {name for (name,) in store.execute_statement("SELECT name FROM sqlite_master")}
+        with ExitStack() as resources, store.open_transaction():
+            sources = [_Source(PageReader(path, names, resources)) for path in paths]
+            for path, source in zip(paths, sources, strict=True):
+                if is_from_later_release(source.pages.schema_version, source.pages.definitions):
+                    raise InputError(f"{path} has the schema version of a later release")
+                self._copy_source(source)
+            steady_s, utc_s = self._last_times_s or (self._saved_at_s, self._saved_at_s)
+            if self._last_times_s and read_checkpoint(store) is None:
+                # The steady clock would restart at UTC, and the stored lifetimes would end.
+                write_checkpoint(store, ClockCheckpoint("", 0.0, steady_s, steady_s))
+            for source in reversed(sources):
+                self._replay_incident_log(source, utc_s - steady_s)
+                self._copy_invalid_messages(source)
+            for source in sources:
+                self._copy_read_state(source)
+                self._record_lost_messages(source, self._saved_at_s - steady_s)
+            store.execute_statement(_RECOUNT_UNREAD)
+            # This counter is a row id of the log, which the replay has renumbered.
+            store.execute_statement("DELETE FROM counters WHERE name = 'log_replay_row_id'")
+            self._trim_fanouts()
+            if is_damaged or self._has_marked_rows:
+                store.advance_counter(RECOVERY_COUNTER, 1)
 
-    def _repair_schema(self) -> None:
-        """Restore altered definitions in a transaction that is never committed."""
-        source = self._source
-        source.execute("PRAGMA writable_schema=ON")  # SQLite then also accepts a truncated file.
-        # The version in the header may be damaged too.
-        candidates = {
-            number: find_damaged_definitions(source, number) for number in range(1, SCHEMA_VERSION + 1)
-        }
-        self._schema_version = min(candidates, key=lambda number: (len(candidates[number]), -number))
-        source.execute("BEGIN")
-        for name, sql in candidates[self._schema_version].items():
-            source.execute("UPDATE sqlite_master SET sql = ? WHERE name = ?", (sql.decode(), name.decode()))
-        source.execute("PRAGMA writable_schema=RESET")
-        source.execute("PRAGMA writable_schema=ON")
-
-    def _copy_table(self, store: MessageStore, table: str, invalid_rows: Collection[tuple[str, int]]) -> None:
-        names = [row["name"] for row in store.execute_statement(f"PRAGMA table_info({table})")]
-        columns = ", ".join(names)
-        statement = f"INSERT OR IGNORE INTO {table} ({columns}) VALUES ({', '.join('?' * len(names))})"
-        for row in self._read_rows(table, names):
-            if (table, row[0]) not in invalid_rows:
+    def _copy_source(self, source: _Source) -> None:
+        store = self._store
+        if self._last_times_s:
+            self._shift_steady_times(source)
+        for table in _TIME_COLUMNS:
+            for row in generate_rows(source.pages, table):
+                self._copy_message(source, table, row)
+        if source.last_times_s:  # Its steady clock continues.
+            store.execute_statement("DELETE FROM clock")
+        skipped_tables = [*_TIME_COLUMNS, *_DERIVED_TABLES]
+        skipped_tables += ["clock"] * (bool(self._last_times_s) and not source.last_times_s)
+        self._last_times_s = source.last_times_s or self._last_times_s
+        for table in list_tables(self._target):
+            for row in () if table in skipped_tables else generate_rows(source.pages, table):
+                if table != "counters" or row["value"] > store.get_counter(row["name"]):
+                    with suppress(ConstraintError):
+                        self._write_row(f"REPLACE INTO {table}", row)
+        for row in generate_rows(source.pages, "contacts"):
+            if row["address"] and row["confirmed_at_s"] and not _has_read_state_in_contacts(source):
                 with suppress(ConstraintError):
-                    store.execute_statement(statement, *row)
+                    store.record_contact(row["address"], row["confirmed_at_s"], row["confirmed_offset_s"])
+        for clause in list_mistyped_row_clauses(self._target):
+            store.execute_statement(f"DELETE {clause}")
 
-    def _copy_read_state(self, store: MessageStore) -> None:
-        for peer, row_id in self._read_rows("contacts", ["address", "read_row_id"]):
-            mark_read(store, peer, row_id)  # Up to schema 3.
-        for peer, is_shared, row_id in self._read_rows(
-            "conversations", ["address", "is_shared", "read_row_id"]
+    def _shift_steady_times(self, source: _Source) -> None:
+        """Move the copied rows to the steady clock of `source`, which differs if its node lost its disk.
+
+        The time between the two newest messages counts only as far as both kinds of clock confirm it.
+        """
+        for table in _TIME_COLUMNS:
+            for row in generate_rows(source.pages, table):
+                if not has_altered_details(table, row):
+                    _record_time(source, table, row)
+        if source.last_times_s:
+            steady_s, wall_s = (
+                new - old for new, old in zip(source.last_times_s, self._last_times_s, strict=True)
+            )
+            shift_s = steady_s - max(0.0, min(steady_s, wall_s))
+            for table, assignments in {
+                **dict.fromkeys(("inbox", "outbox", "fanouts"), "clock_offset_s = clock_offset_s - ?1"),
+                "conversations": "active_at_s = active_at_s + ?1",
+                "contacts": "heard_offset_s = heard_offset_s - ?1,"
+                " confirmed_offset_s = confirmed_offset_s - ?1, received_steady_s = received_steady_s + ?1",
+            }.items():
+                if abs(shift_s) >= _CLOCK_SHIFT_MIN_S:
+                    self._store.execute_statement(f"UPDATE {table} SET {assignments}", shift_s)
+
+    def _copy_message(self, source: _Source, table: str, row: Row) -> None:
+        is_altered = has_altered_content(row)
+        has_text = isinstance(row["text"], str)
+        if not has_altered_details(table, row) and self._merge_message(
+            source, table, mark_content(row) if is_altered and has_text else row
         ):
-            mark_read(store, peer, row_id, bool(is_shared))
-        with _ignore_damage():  # Without the whole list, every urgent message is shown again.
-            undismissed = set(self._source.execute("SELECT row_id FROM urgent_messages"))
+            self._has_marked_rows |= is_altered
+            _record_time(source, table, row)
+        else:
+            self._has_marked_rows = True
+            if has_text:
+                source.invalid_rows.append((table, row))
+
+    def _copy_invalid_messages(self, source: _Source) -> None:
+        """Keep the text of each invalid row that neither the log nor another source has supplied."""
+        for table, row in source.invalid_rows:
+            if row["row_id"] in source.row_ids[table] or self._find_message(table, row):
+                continue
+            for version in generate_marked_versions(table, row, self._saved_at_s):
+                if self._merge_message(source, table, version):
+                    if version.get("status") != row.get("status"):
+                        self._store.advance_counter(LOST_MESSAGE_COUNTER, 1)
+                    break
+
+    def _find_message(self, table: str, row: Row) -> Row | None:
+        condition, names = "message_id = ?", ["message_id"]
+        if table == "inbox":  # A better copy of a notice takes over its row, with another id.
+            names += ["row_id", "sender", "notice_kind", "notice_id", "author"]
+            condition += " OR (row_id, sender, notice_kind, notice_id) = (?, ?, ?, ?) AND author IS ?"
+        query = f"SELECT {', '.join(row)} FROM {table} WHERE {condition}"
+        return next(map(dict, self._store.execute_statement(query, *map(row.get, names))), None)
+
+    def _merge_message(self, source: _Source, table: str, row: Row) -> bool:
+        """Save `row`, under its row id if that is free. Return False if the result would be invalid."""
+        store, row_ids, merged = self._store, source.row_ids[table], row
+        if successor_row_id := row.get("successor_row_id"):
+            merged = row | {"successor_row_id": row_ids.get(successor_row_id, successor_row_id)}
+        with suppress(ConstraintError), store.open_transaction():
+            if saved := self._find_message(table, row):
+                merged = _merge_versions(saved, merged)
+                for name in [table, "urgent_messages"] if table == "inbox" else [table]:
+                    store.execute_statement(f"DELETE FROM {name} WHERE row_id = ?", saved["row_id"])
+            elif store.execute_statement(f"SELECT 1 FROM {table} WHERE row_id = ?", row["row_id"]):
+                merged = merged | {"row_id": None}
+            if key := merged.get("idempotency_key"):  # A node that lost its disk can have used it again.
+                store.execute_statement(
+                    "UPDATE outbox SET idempotency_key = NULL WHERE idempotency_key = ?", key
+                )
+            self._write_row(f"INSERT INTO {table}", merged | {"row_checksum": None})
+            ((row_id,),) = store.execute_statement("SELECT last_insert_rowid()")
+            if not self._is_valid_message(table, row_id):
+                raise ConstraintError(f"{row_id=} of {table} is invalid")
+            row_ids[row["row_id"]] = row_id
+            return True
+        return False
+
+    def _write_row(self, command: str, row: Row) -> None:
+        self._store.execute_statement(
+            f"{command} ({', '.join(row)}) VALUES ({format_placeholders(row)})", *row.values()
+        )
+
+    def _copy_read_state(self, source: _Source) -> None:
+        store, pages, row_ids = self._store, source.pages, source.row_ids["inbox"]
+        marks = [
+            (row["read_row_id"], row["address"], row["is_shared"])
+            for row in generate_rows(pages, "conversations")
+        ]
+        if _has_read_state_in_contacts(source):
+            records = pages.generate_records("contacts", has_row_ids=False, includes_orphans=False)
+            marks = [(values[4], values[0], None) for _, classes, values in records if classes[4:5] == "i"]
+        old_row_ids = sorted(row_ids)
+        for row_id, *conversation in marks:
+            if count := bisect_right(old_row_ids, row_id):
+                store.execute_statement(
+                    "UPDATE conversations SET read_row_id = max(read_row_id, ?)"
+                    " WHERE address = ? AND is_shared = coalesce(?, is_shared)",
+                    row_ids[old_row_ids[count - 1]],
+                    *conversation,
+                )
+        if pages.is_tree_complete("urgent_messages"):  # Otherwise, every urgent message is shown again.
+            undismissed = {row["row_id"] for row in generate_rows(pages, "urgent_messages")}
+            dismissed = {new for old, new in row_ids.items() if old not in undismissed}
             for (row_id,) in store.execute_statement("SELECT row_id FROM urgent_messages"):
-                if (row_id,) not in undismissed:
+                if row_id in dismissed:
                     store.execute_statement("DELETE FROM urgent_messages WHERE row_id = ?", row_id)
 
-    def _replay_incident_log(self, store: MessageStore) -> None:
+    def _replay_incident_log(self, source: _Source, clock_offset_s: float) -> None:
         """Restore the messages of the readable entries. The digests are new, so peers supply the rest."""
-        log = self._create_log(store)
-        offsets = store.execute_statement("SELECT clock_offset_s FROM inbox ORDER BY row_id DESC LIMIT 1")
-        checksum_column = "checksum" if self._schema_version >= _CHECKSUM_SCHEMA_VERSION else "NULL"
-        for _, key, body, checksum in self._read_rows(
-            "incident_log", ["row_id", "key", "body", checksum_column]
-        ):
-            if not (body and isinstance(body, bytes)) or checksum in (None, crc32(body)):
-                log.restore_entry(key, body, offsets[0][0] if offsets else 0.0)
+        log = self._create_log(self._store)
+        for row in generate_rows(source.pages, "incident_log"):
+            if not row["body"] or row["checksum"] in (None, crc32(row["body"])):
+                log.restore_entry(row["key"], row["body"], clock_offset_s)
 
-    def _record_lost_messages(self, store: MessageStore, saved_at_s: float) -> None:
+    def _trim_fanouts(self) -> None:
+        """An earlier copy of a fan-out names recipients that have their outbox rows by now."""
+        store = self._store
+        store.execute_statement(
+            "DELETE FROM fanouts WHERE rowid NOT IN (SELECT max(rowid) FROM fanouts GROUP BY notice_id)"
+        )
+        for notice_id, data in store.execute_statement("SELECT notice_id, recipients FROM fanouts"):
+            query = "SELECT recipient FROM outbox WHERE notice_kind IS NOT NULL AND notice_id = ?"
+            saved = {recipient for (recipient,) in store.execute_statement(query, notice_id)}
+            recipients = (data[start : start + ADDRESS_BYTES] for start in range(0, len(data), ADDRESS_BYTES))
+            remainder = b"".join(recipient for recipient in recipients if recipient not in saved)
+            store.execute_statement(
+                "UPDATE fanouts SET recipients = ? WHERE notice_id = ?", remainder, notice_id
+            )
+        store.execute_statement("DELETE FROM fanouts WHERE recipients = x''")
+
+    def _record_lost_messages(self, source: _Source, clock_offset_s: float) -> None:
         """Count the outbox rows that only an index still names. A pending text gets a failed substitute."""
-        message_ids = self._read_outbox_index("sqlite_autoindex_outbox_1", "message_id")
-        statuses = self._read_outbox_index("outbox_by_status", "status")
-        recipients = self._read_outbox_index("outbox_texts", "recipient")
-        copied_row_ids = {row_id for (row_id,) in store.execute_statement("SELECT row_id FROM outbox")}
+        store = self._store
+        message_ids = _read_lost_keys(source, "sqlite_autoindex_outbox_1")
+        statuses = _read_lost_keys(source, "outbox_by_status")
+        recipients = _read_lost_keys(source, "outbox_texts")
         for row_id in sorted({*message_ids, *statuses}):
             message_id, recipient = message_ids.get(row_id), recipients.get(row_id)
-            if store.has_outbox_message(message_id) if message_id else row_id in copied_row_ids:
+            if message_id and store.has_outbox_message(message_id):
                 continue
             store.advance_counter(LOST_MESSAGE_COUNTER, 1)
-            is_identified = isinstance(message_id, bytes) and isinstance(recipient, bytes)
-            if is_identified and statuses.get(row_id) not in ("delivered", "received"):
-                assert message_id is not None and recipient is not None
-                encoded = EncodedMessage(message_id, LOST_MESSAGE_TEXT, saved_at_s, False, b"")
+            if message_id and recipient and statuses.get(row_id) not in (b"delivered", b"received"):
+                encoded = EncodedMessage(
+                    message_id, LOST_MESSAGE_TEXT, self._saved_at_s, False, b"", clock_offset_s=clock_offset_s
+                )
                 store.add_outbox_message(encoded, recipient, encoded.created_at_s, False, None)
                 store.mark_failed(message_id)
 
-    def _read_outbox_index(self, index: str, column: str) -> dict[int, Any]:
-        """Return `column` by row id, without reading the table."""
-        with _ignore_damage():
-            for (definition,) in self._source.execute(
-                "SELECT sql FROM sqlite_master WHERE name = ?", [index]
-            ):
-                condition = (definition or "").partition("WHERE")[2] or "1"
-                query = f"SELECT {column}, row_id FROM outbox INDEXED BY {index} WHERE {condition}"
-                return {row_id: value for value, row_id in self._scan_from_both_ends(query)}
-        return {}
 
-    def _read_rows(self, table: str, names: list[str]) -> Iterator[tuple[Any, ...]]:
-        """Yield every readable row, some twice. The first column must be the table's key."""
-        query = f"SELECT {', '.join(names)} FROM {table} NOT INDEXED"
-        if names[0] != "row_id":
-            yield from self._scan_from_both_ends(query)
-            return
-        row_id, is_defined = 0, False
-        with _ignore_damage():
-            is_defined = not self._source.execute(f"{query} LIMIT 0").fetchall()
-            for row in self._source.execute(query):
-                row_id = min(row[0], row_id + _UNREADABLE_ROW_COUNT_MAX)
-                yield row
-            return
-        failure_count = 0  # A scan ends at the first damaged page, so each later id is looked up.
-        while is_defined and (failure_count := failure_count + 1) <= _UNREADABLE_ROW_COUNT_MAX:
-            row_id += 1
-            with _ignore_damage():
-                rows = self._source.execute(f"{query} WHERE row_id >= ? LIMIT 1", [row_id]).fetchall()
-                if not rows:
-                    return
-                if rows[0][0] >= row_id:
-                    row_id, failure_count = rows[0][0], 0
-                yield rows[0]
-        # A node can save new rows before it finds the damage, and the last page leads to those.
-        first_row_id = None
-        with _ignore_damage():
-            for row in self._source.execute(f"{query} WHERE row_id > ? ORDER BY row_id DESC", [row_id]):
-                first_row_id = row[0]
-        with _ignore_damage():
-            yield from self._source.execute(f"{query} WHERE row_id >= ?", [first_row_id])
+def _has_read_state_in_contacts(source: _Source) -> bool:
+    return b"read_row_id" in source.pages.definitions.get(b"contacts", b"")  # Up to schema 3.
 
-    def _scan_from_both_ends(self, query: str) -> Iterator[tuple[Any, ...]]:
-        for direction in "ASC", "DESC":
-            with _ignore_damage():
-                yield from self._source.execute(f"{query} ORDER BY 1 {direction}")
-                return
+
+def _read_lost_keys(source: _Source, index: str) -> dict[int, bytes]:
+    """Return the first column of an index of the outbox, by row id, for the rows that were not copied."""
+    return {
+        values[-1]: values[0]
+        for _, classes, values in source.pages.generate_records(
+            index, has_row_ids=False, includes_orphans=False
+        )
+        if classes[0] in "bt" and classes[-1] == "i" and values[-1] not in source.row_ids["outbox"]
+    }
+
+
+def _is_marked(row: Row) -> bool:
+    return str(row["text"]).startswith((DAMAGED_TEXT_PREFIX, DAMAGED_DETAILS_PREFIX, LOST_MESSAGE_TEXT))
+
+
+def _record_time(source: _Source, table: str, row: Row) -> None:
+    if not str(row["text"]).startswith((DAMAGED_DETAILS_PREFIX, LOST_MESSAGE_TEXT)):
+        with suppress(TypeError):
+            utc_s = row[_TIME_COLUMNS[table]]
+            source.last_times_s = max(source.last_times_s, (utc_s - row["clock_offset_s"], utc_s))
+
+
+def _merge_versions(earlier: Row, later: Row) -> Row:
+    """Return the later version's content unless only the earlier is intact, with the better outcome."""
+    merged = earlier if _is_marked(later) and not _is_marked(earlier) else later
+    if "status" in merged and later["text"] != LOST_MESSAGE_TEXT:
+        best = max(merged, later, earlier, key=_rank_outcome)
+        merged = merged | {name: best[name] for name in _OUTCOME_COLUMNS}
+    return merged | {"row_id": earlier["row_id"]}
+
+
+def _rank_outcome(row: Row) -> tuple[bool, ...]:
+    return (
+        row["status"] in ("delivered", "received"),
+        row["signature"] is not None,
+        row["status"] != "pending",
+    )

@@ -11,20 +11,54 @@ from ridgemesh.messaging.store.checksums import register_checksum_functions
 from ridgemesh.messaging.store.damage import has_invalid_rows, has_structural_damage
 from ridgemesh.messaging.store.database import (
     SCHEMA_VERSION,
+    can_open_log,
     check_schema_version,
     read_schema_version,
     upgrade_schema,
 )
+from ridgemesh.messaging.store.wal import get_wal_size_bytes, read_wal
+
+
+def get_replacement_path(path: Path) -> Path:
+    """Return where a complete new file waits while it replaces the database at `path` and its log."""
+    return Path(f"{path}.replacement")
+
+
+def _connect_reader(path: Path) -> sqlite3.Connection:
+    """SQLite cannot create its shared index on a full or read-only disk. A running node already has one."""
+
+    def create_connection(option: str) -> sqlite3.Connection:
+        return sqlite3.connect(f"{path.resolve().as_uri()}?{option}", isolation_level=None, uri=True)
+
+    if os.access(path.parent, os.W_OK) or get_wal_size_bytes(path):
+        if can_open_log(database := create_connection("mode=rw")):
+            return database
+        database = create_connection("mode=rw")
+        database.execute("PRAGMA locking_mode=EXCLUSIVE")
+        if get_wal_size_bytes(path) or can_open_log(database):
+            return database
+    return create_connection("immutable=1")
+
+
+def _create_damage_error(path: Path) -> InputError:
+    return InputError(f"{path} is damaged; starting a node on it recovers what is readable")
+
+
+def _check_log(path: Path) -> None:
+    """Refuse a log that a connection would cut short and delete. A node's write can spoil one reading."""
+    try:
+        is_damaged = (damage := read_wal(path).damage) and damage == read_wal(path).damage
+    except OSError as error:
+        raise StorageError(f"cannot read {path}: {error}") from error
+    if is_damaged or get_replacement_path(path).exists():
+        raise _create_damage_error(path)
 
 
 @contextmanager
 def open_snapshot(path: Path) -> Iterator[sqlite3.Connection]:
     """Yield the database as of one commit, in its own schema version. Its content is not changed."""
-    # SQLite cannot create its shared index on read-only media, where no node can be running.
-    is_immutable = not os.access(path.parent, os.W_OK) and not Path(f"{path}-wal").exists()
-    uri = f"{path.resolve().as_uri()}?{'immutable=1' if is_immutable else 'mode=rw'}"
     try:
-        with closing(sqlite3.connect(uri, isolation_level=None, uri=True)) as database:
+        with closing(_connect_reader(path)) as database:
             database.executescript("PRAGMA query_only=ON; BEGIN;")
             check_schema_version(database, path)
             yield database
@@ -34,7 +68,11 @@ def open_snapshot(path: Path) -> Iterator[sqlite3.Connection]:
 
 @contextmanager
 def open_current_snapshot(path: Path) -> Iterator[sqlite3.Connection]:
-    """Do the same in the current schema. An older one is upgraded in a temporary copy."""
+    """Do the same in the current schema. An older one is upgraded in a temporary copy.
+
+    The node's own process may not call this: see `read_wal`.
+    """
+    _check_log(path)
     with open_snapshot(path) as database, ExitStack() as resources:
         if read_schema_version(database) == SCHEMA_VERSION:
             yield database
@@ -52,12 +90,16 @@ def has_damaged_snapshot(path: Path) -> bool:
         return has_structural_damage(database) or has_invalid_rows(database)
 
 
-def copy_database(source_path: Path, target_path: Path) -> None:
-    """Write a snapshot to `target_path`. Raises `InputError` if its pages or its schema are damaged."""
+def copy_database(source_path: Path, target_path: Path, checks_rows: bool) -> None:
+    """Write a snapshot to `target_path`. Raises `InputError` if it is damaged."""
+    _check_log(source_path)
     with open_snapshot(source_path) as source, closing(sqlite3.connect(target_path)) as target:
         try:
             source.backup(target)
         except sqlite3.Error as error:
             raise StorageError(f"cannot copy {source_path}: {error}") from error
-        if has_structural_damage(target):
-            raise InputError(f"{source_path} is damaged; starting a node on it recovers what is readable")
+        register_checksum_functions(target)
+        if has_structural_damage(target) or (
+            checks_rows and read_schema_version(target) == SCHEMA_VERSION and has_invalid_rows(target)
+        ):
+            raise _create_damage_error(source_path)

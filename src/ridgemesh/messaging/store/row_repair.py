@@ -1,0 +1,195 @@
+"""Turns the records of a damaged file into rows of the current schema, and repairs or marks altered ones."""
+
+import math
+import struct
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing, suppress
+from functools import cache
+from typing import Any, NamedTuple
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
+from ridgemesh.messaging.store.checksums import (
+    ROW_CHECKSUM_COLUMNS,
+    compute_message_checksum,
+    compute_row_checksum,
+)
+from ridgemesh.messaging.store.damage import list_tables
+from ridgemesh.messaging.store.database import SCHEMA_VERSION, open_database, upgrade_schema
+from ridgemesh.messaging.store.messages import DAMAGED_DETAILS_PREFIX, DAMAGED_TEXT_PREFIX, LOCATION_COLUMNS
+from ridgemesh.messaging.store.pages import PageReader
+
+Row = dict[str, Any]
+
+_STORAGE_CLASSES = {"TEXT": "t", "BLOB": "b", "INTEGER": "ir", "REAL": "ir", "NUMERIC": "ir"}
+_DISTINCTIVE_COLUMN_COUNT_MIN = 3  # A shorter record outside its tree could be that of an index.
+_UNALTERED_COLUMNS = "row_id", "message_id", "sender", "recipient", "text", "is_emergency", "is_lxmf"
+_TIME_S_MAX = 2**33
+
+
+class _Column(NamedTuple):
+    name: str
+    kind: str
+    is_required: bool
+    default: object
+
+
+class _Table(NamedTuple):
+    columns: list[_Column]  # In stored order.
+    has_row_ids: bool
+    column_counts: set[int]  # In each schema version. Migrations append columns, and leave the rows alone.
+
+
+@cache
+def _get_tables() -> dict[str, _Table]:
+    tables: dict[str, _Table] = {}
+    with closing(open_database(":memory:", 0)) as model:
+        for version in range(1, SCHEMA_VERSION + 1):
+            upgrade_schema(model, version)
+            for table in list_tables(model):
+                columns = [
+                    _Column(
+                        name, kind, is_required, model.execute(f"SELECT {default or 'NULL'}").fetchone()[0]
+                    )
+                    for _, name, kind, is_required, default, _ in model.execute(
+                        "SELECT * FROM pragma_table_info(?) ORDER BY pk = 0, pk, cid", [table]
+                    )
+                ]
+                (sql,) = model.execute("SELECT sql FROM sqlite_master WHERE name = ?", [table]).fetchone()
+                counts = tables[table].column_counts if table in tables else set()
+                tables[table] = _Table(columns, "WITHOUT ROWID" not in sql, counts | {len(columns)})
+    return tables
+
+
+@cache
+def _matches_table(table: str, classes: str) -> bool:
+    """A message has so many columns that it is still recognizable with one value of a wrong class."""
+    columns, _, column_counts = _get_tables()[table]
+    mismatch_count = sum(
+        letter not in ("n" if name == "row_id" else _STORAGE_CLASSES[kind] + "n" * (not is_required))
+        for letter, (name, kind, is_required, _) in zip(classes, columns, strict=False)
+    )
+    return len(classes) in column_counts and mismatch_count <= (table in ROW_CHECKSUM_COLUMNS)
+
+
+def generate_rows(pages: PageReader, table: str) -> Iterator[Row]:
+    """Yield the rows of `table`. A message's altered bit is corrected where its checksum permits that."""
+    columns, has_row_ids, _ = _get_tables()[table]
+    defaults = {column.name: column.default for column in columns}
+    text_names = [column.name for column in columns if column.kind == "TEXT"]
+
+    def decode_texts(row: Row) -> Row:
+        return row | {
+            name: row[name].decode(errors="replace") for name in text_names if type(row[name]) is bytes
+        }
+
+    for record in pages.generate_records(table, has_row_ids, len(columns) >= _DISTINCTIVE_COLUMN_COUNT_MIN):
+        if not _matches_table(table, record.classes):
+            continue
+        stored = dict(zip(defaults, record.values, strict=False))
+        row = defaults | stored
+        if "row_id" in row:
+            row["row_id"] = record.row_id
+        if table == "outbox" and "members" not in stored:  # As the migration to schema 4 does.
+            row["is_shared"] = row["is_shared"] or int(row["recipient"] == COMMAND_RECIPIENT)
+            row["key_generation"] = 0 if row["author"] else row["key_generation"]
+        if table in ROW_CHECKSUM_COLUMNS:
+            # An altered record is never sent, and a position report is soon superseded.
+            names = (name for name in ROW_CHECKSUM_COLUMNS[table] if name != "plaintext")
+            _correct_bit(
+                row, "row_checksum", names, lambda r: _compute_details_checksum(table, decode_texts(r))
+            )
+            if row["text"] is not None or row["is_point"] or row["is_emergency"]:
+                _correct_bit(
+                    row, "checksum", LOCATION_COLUMNS, lambda r: _compute_content_checksum(decode_texts(r))
+                )
+        yield decode_texts(row)
+
+
+def has_altered_details(table: str, row: Row) -> bool:
+    return row["row_checksum"] not in (None, _compute_details_checksum(table, row))
+
+
+def has_altered_content(row: Row) -> bool:
+    return row["checksum"] not in (None, _compute_content_checksum(row))
+
+
+def mark_content(row: Row) -> Row:
+    """Keep a text that fails its checksum, with a warning: a sender with a proof will not repeat it."""
+    try:
+        Location(*(row[name] for name in LOCATION_COLUMNS))
+    except InputError:
+        order_column = "fix_order_key" if "fix_order_key" in row else "assigned_fix_order_key"
+        row = row | dict.fromkeys([*LOCATION_COLUMNS, order_column])
+        if row["is_point"]:  # Without its point, a marker is a text.
+            row |= {"is_point": 0, "notice_kind": None}
+    return _add_warning(row, DAMAGED_TEXT_PREFIX)
+
+
+def generate_marked_versions(table: str, row: Row, saved_at_s: float) -> Iterator[Row]:
+    """Yield replacements for an invalid `row` with a text, each of which keeps less of it.
+
+    A time that cannot be right becomes the Unix time `saved_at_s`.
+    """
+    row = mark_content(row) if has_altered_content(row) else _add_warning(row, DAMAGED_DETAILS_PREFIX)
+    for name, kind, _, default in _get_tables()[table].columns:
+        value = row[name]
+        is_plausible = value is None or (type(value) in (int, float) and math.fabs(value) < _TIME_S_MAX)
+        if kind != "BLOB" and name.endswith("_s") and not is_plausible:
+            row[name] = saved_at_s if name.endswith("_at_s") else default
+    if table == "outbox" and row["status"] not in ("delivered", "received"):
+        row |= {"status": "failed", "plaintext": None}
+    yield row
+    row = {
+        name: row[name] if name in (*_UNALTERED_COLUMNS, "status") or name.endswith("_s") else default
+        for name, _, _, default in _get_tables()[table].columns
+    }
+    yield _add_warning(row, "")
+
+
+def _add_warning(row: Row, prefix: str) -> Row:
+    row = row | {"text": prefix + row["text"]}
+    return row | {"checksum": _compute_content_checksum(row)}
+
+
+def _compute_details_checksum(table: str, row: Row) -> int:
+    return compute_row_checksum(*map(row.get, ROW_CHECKSUM_COLUMNS[table]))
+
+
+def _compute_content_checksum(row: Row) -> int:
+    """Return -1 if a value has a wrong type."""
+    with suppress(AttributeError, struct.error):
+        return compute_message_checksum((row["text"] or "").encode(), *map(row.get, LOCATION_COLUMNS))
+    return -1
+
+
+def _correct_bit(
+    row: Row, checksum_name: str, names: Iterable[str], compute_checksum: Callable[[Row], int]
+) -> None:
+    """Undo one flipped bit in the columns `names` or in their checksum, if that makes the two agree."""
+    expected = row[checksum_name]
+    if expected is None or (actual := compute_checksum(row)) == expected:
+        return
+    if actual in _generate_neighbors(expected):
+        row[checksum_name] = actual
+        return
+    for name in names:
+        for value in _generate_neighbors(row[name]):
+            if compute_checksum(row | {name: value}) == expected:
+                row[name] = value
+                return
+
+
+def _generate_neighbors(value: object) -> Iterator[object]:
+    """Yield the values whose stored form may differ from that of `value` in one bit."""
+    if isinstance(value, bytes):
+        number = int.from_bytes(value)
+        yield from ((number ^ 1 << bit).to_bytes(len(value)) for bit in range(8 * len(value)))
+    elif isinstance(value, float):
+        number = int.from_bytes(struct.pack(">d", value))
+        yield from (struct.unpack(">d", (number ^ 1 << bit).to_bytes(8))[0] for bit in range(64))
+    elif isinstance(value, int):
+        yield from (value ^ 1 << bit for bit in range(63))
+        yield from (value ^ -1 << sign_bit for sign_bit in range(7, 64, 8))
+    if value in (None, 0, 1, b""):  # These are stored in the record's header alone.
+        yield from (None, 0, 1, b"")

@@ -1,0 +1,122 @@
+"""Damage to one row, which must not alter it unnoticed or harm any other."""
+
+import struct
+
+import pytest
+
+from ridgemesh.core.errors import StorageError
+from ridgemesh.messaging.model import Location, Notice, NoticeKind
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import LOST_MESSAGE_TEXT, EncodedMessage, MessageStore
+from ridgemesh.node.recovery import prepare_database
+
+PAGE_BYTES = 4096
+YEAR_S = 365 * 86_400
+
+
+def edit_root_page(endpoint, table, edit_page):
+    (number,) = endpoint.database.execute(
+        "SELECT rootpage FROM sqlite_master WHERE name = ?", [table]
+    ).fetchone()
+    data, span = (
+        bytearray(endpoint.database.serialize()),
+        slice((number - 1) * PAGE_BYTES, number * PAGE_BYTES),
+    )
+    page = edit_page(bytes(data[span]))
+    assert page != data[span]
+    data[span] = page
+    return data
+
+
+def alter_value(endpoint, table, value, mask):
+    altered = (int.from_bytes(value) ^ mask).to_bytes(len(value))
+    return edit_root_page(endpoint, table, lambda page: page.replace(value, altered))
+
+
+def reboot_from_file(endpoint, tmp_path, data):
+    (path := tmp_path / "messages").write_bytes(data)
+    assert prepare_database(path)
+    endpoint.database = open_database(path)
+    endpoint.reboot_host()
+
+
+@pytest.mark.parametrize("damage", ["clock page", "clock value", "record", "outbox row", "old substitute"])
+def test_damage_elsewhere_leaves_a_pending_message_its_lifetime(tmp_path, network, sender, recipient, damage):
+    sender.has_route, sender.clock_error_s = False, -10 * YEAR_S
+    sender.reboot_host()
+    sender.clock_error_s = 0  # The steady clock is now behind, as after a time without power.
+    first, message = (sender.send_message(recipient, text) for text in ("Leaving the hut", "Subject found"))
+    match damage:
+        case "clock page":
+            reboot_from_file(sender, tmp_path, edit_root_page(sender, "clock", lambda _: bytes(PAGE_BYTES)))
+        case "clock value":
+            sender.database.execute("UPDATE clock SET steady_s = steady_s + 65536")
+            reboot_from_file(sender, tmp_path, sender.database.serialize())
+        case "record":
+            record = sender.store.get_plaintext(first.message_id)
+            reboot_from_file(sender, tmp_path, alter_value(sender, "outbox", record, 1 << 20))
+        case "outbox row":
+            data = sender.database.serialize()
+            offset = data.index(first.message_id + b"Leaving")
+            reboot_from_file(sender, tmp_path, data[: offset - 30] + bytes(30) + data[offset:])
+        case "old substitute":
+            encoded = EncodedMessage(bytes(32), LOST_MESSAGE_TEXT, sender.get_utc_s(), False, b"")
+            sender.store.add_outbox_message(encoded, bytes(16), encoded.created_at_s, False, None)
+            sender.store.mark_failed(encoded.message_id)
+            sender.reboot_host()
+    network.advance_time(3500)
+    assert sender.get_message_status(message) == "pending"
+    network.advance_time(200)
+    assert sender.get_message_status(message) == "failed"
+
+
+@pytest.mark.parametrize("table", ["inbox", "outbox"])
+@pytest.mark.parametrize("mask", [1 << 52, 3 << 52])
+def test_sos_with_a_latitude_out_of_range_is_kept_and_sent(tmp_path, network, sender, recipient, table, mask):
+    sos = Notice(NoticeKind.SOS, text="Fallen", location=Location(46.5, 7.8))
+    sender.has_route = table == "inbox"
+    sender.messenger.send_notice([recipient.identity.address], sos, network.now_s, 3600, True)
+    network.advance_time(30)
+    endpoint = recipient if table == "inbox" else sender
+    reboot_from_file(endpoint, tmp_path, alter_value(endpoint, table, struct.pack(">d", 46.5), mask))
+    sender.has_route = True
+    network.advance_time(60)
+
+    (message,) = endpoint.store.list_inbox() + endpoint.store.list_outbox()
+    if mask.bit_count() == 1:
+        assert message.content == sos
+    else:
+        assert (message.content.kind, message.content.location) == (NoticeKind.SOS, None)
+        assert message.content.text.startswith("[Damaged on disk") and message.content.text.endswith("Fallen")
+    assert recipient.list_event_contents("shown") == [sos]
+
+
+@pytest.mark.parametrize("column", ["sender", "message_id", "received_at_s"])
+@pytest.mark.parametrize("mask", [1 << 36, 3 << 36])
+def test_altered_column_is_corrected_or_marked(tmp_path, network, sender, recipient, column, mask):
+    network.advance_time(0.125)
+    sender.send_message(recipient, "Go left")
+    network.advance_time(30)
+    (original,) = recipient.store.list_inbox()
+    value = getattr(original, column)
+    data = alter_value(recipient, "inbox", value if type(value) is bytes else struct.pack(">d", value), mask)
+    recipient.database.deserialize(data)
+    with pytest.raises(StorageError, match="damaged"):
+        MessageStore(recipient.database).list_inbox()
+
+    reboot_from_file(recipient, tmp_path, data)
+    (message,) = recipient.store.list_inbox()
+    if mask.bit_count() == 1:
+        assert message == original
+    else:
+        assert message.content.startswith("[Damaged on disk: the sender") and message.content.endswith(
+            "Go left"
+        )
+
+
+def test_update_does_not_make_an_altered_row_valid(sender, recipient):
+    sender.has_route = False
+    message = sender.send_message(recipient, "Go left")
+    sender.database.deserialize(alter_value(sender, "outbox", recipient.identity.address, 1))
+    with pytest.raises(StorageError, match="damaged"):
+        sender.store.mark_failed(message.message_id)
