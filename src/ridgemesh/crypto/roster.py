@@ -256,6 +256,10 @@ class Roster:
         abandonments = map(self.read_abandonment, range(1, self._abandonment_count + 1))
         return [item for item in abandonments if number in (None, ABANDONMENT_RECORD.unpack(item)[0])]
 
+    def is_added_member(self, short_address: int) -> bool:
+        """Return whether the district's first roster lacks `short_address`."""
+        return short_address > len(self) - self._read_change_types().count(ChangeType.ADDITION)
+
     def has_revocation_since_key_replacement(self) -> bool:
         change_types = self._read_change_types()
         return change_types.rfind(ChangeType.REVOCATION) > change_types.rfind(ChangeType.KEY_REPLACEMENT)

@@ -17,7 +17,7 @@ class MembershipStore(Protocol):
     def save_roster(self, data: bytes) -> bytes | mmap:
         """Return a view of the stored `data`."""
 
-    def save_district_key(self, key: bytes, epoch: int, base_epoch: int) -> None: ...
+    def save_district_key(self, key: bytes, epoch: int, base_epoch: int, key_ages: KeyAges) -> None: ...
 
     def save_revocation(self, update: bytes) -> None:
         """Record that `update` revoked this node."""

@@ -21,21 +21,23 @@ from ridgemesh.backbone.member_codec import (
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.sizes import PUBLIC_KEY_BYTES
+from ridgemesh.crypto.identity import compute_address
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.crypto.roster_changes import UPDATE_BYTES_MAX, encode_revocation, get_update
 from ridgemesh.crypto.roster_format import ChangeType
 from ridgemesh.node.updates.address_probe import AddressProbe
-from ridgemesh.node.updates.messages import UpdateMessage, UpdateType, parse_message
+from ridgemesh.node.updates.messages import KeyPhase, UpdateMessage, UpdateType, parse_message
 from ridgemesh.node.updates.updater import MembershipUpdater
 
 _POLL_INTERVAL_S = 60.0
 _PUSH_DELAY_S = 1.0  # Merges a series of updates.
 _DELAY_MAX_S = 1.0
-_PEER_COUNT = 4  # Of each role. The gateways among them hold this gateway's whitelist replicas.
+_INTRODUCTION_ORIGIN = 0  # The sender's public key precedes the ciphertext.
 
 
 class BackboneDistributor:
-    """Contacts the next peers in roster order after a connection or a change, and all others in turn."""
+    """Contacts every peer after a connection or a change and once a minute, because any may be offline."""
 
     def __init__(self, updater: MembershipUpdater, session: UplinkSession) -> None:
         self._poll_due_s = math.inf
@@ -45,9 +47,10 @@ class BackboneDistributor:
         self._codec = DistrictCodec([updater.tag_key])
         self._roster = updater.membership.roster
         self._own_short_address = updater.membership.short_address
-        self._pushed_version = updater.version
+        self._pushed_state = self._get_state()
         self._pushed_number = self._roster.number
         self._poll_count = 0
+        self._is_added_member = self._roster.is_added_member(self._own_short_address)
         self._probe = AddressProbe(updater.alerts)
 
     @property
@@ -55,9 +58,7 @@ class BackboneDistributor:
         return min(self._poll_due_s, self._probe.due_s)
 
     def handle_uplink_ready(self, now_s: float) -> None:
-        self._contact_next_peers(Role.GATEWAY)
-        if self._roster.get_role(self._own_short_address) is Role.GATEWAY:  # It may be the only one.
-            self._contact_next_peers(Role.COORDINATOR)
+        self._contact_peers(self._updater.create_request())
         self._schedule_poll(now_s)
         self.handle_membership_change(now_s)
         self.send_alerts(now_s)
@@ -69,13 +70,13 @@ class BackboneDistributor:
         if now_s < self._poll_due_s:
             return
         self._schedule_poll(now_s)
-        if self._pushed_version != self._updater.version:
-            self._pushed_version = self._updater.version
+        if self._pushed_state != self._get_state():
+            self._pushed_state = self._get_state()
             self._contact_revoked_peers()
-            self._contact_next_peers(Role.GATEWAY)
-            self._contact_next_peers(Role.COORDINATOR)
+            self._contact_peers(self._updater.create_request())
         elif peers := self._list_peers(Role.GATEWAY) + self._list_peers(Role.COORDINATOR):
             self._poll_count = (self._poll_count + 1) % len(peers)
+            self._contact_peers(self._updater.create_advertisement())
             self._send_message(peers[-self._poll_count], self._updater.create_request())
 
     def record_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None:
@@ -91,32 +92,66 @@ class BackboneDistributor:
         decoded = self._codec.decode_body(self._identity.address, body)
         assert decoded is not None
         stamp, ciphertext = decoded
-        if stamp.body_type != BodyType.UPDATE or not 1 <= stamp.origin <= len(self._roster):
+        if stamp.body_type != BodyType.UPDATE or stamp.origin > len(self._roster):
+            return
+        if stamp.origin == _INTRODUCTION_ORIGIN:
+            with suppress(MalformedPacketError):
+                self._receive_introduction(stamp, ciphertext, now_s)
             return
         member = self._roster.read_record(stamp.origin)
         key = derive_pairwise_key(self._identity, member.public_key)
         with suppress(MalformedPacketError):
             message = parse_message(decrypt_message(key, self._identity.address, stamp, ciphertext))
             if member.is_revoked:
-                self._inform_revoked_peer(member, message, now_s)
+                if response := self._create_revocation_chunk(member, message, now_s):
+                    self._send_to_key(member.public_key, response)
             else:
                 self._receive_message(member.short_address, message, now_s)
 
-    def _inform_revoked_peer(self, peer: Member, request: UpdateMessage, now_s: float) -> None:
+    def _receive_introduction(self, stamp: Stamp, data: bytes, now_s: float) -> None:
+        """Exchange only signed updates, because any past member can send this with a key of its choice."""
+        updater, public_key = self._updater, data[:PUBLIC_KEY_BYTES]
+        key = derive_pairwise_key(self._identity, public_key)
+        message = parse_message(decrypt_message(key, self._identity.address, stamp, data[PUBLIC_KEY_BYTES:]))
+        if updater.is_forked(message):  # The sender's short address may name another member here.
+            if message.message_type == UpdateType.ADVERTISEMENT:
+                self._send_to_key(public_key, updater.create_conflict(message.version[0]))
+            return
+        member, reply = self._roster.find_record(compute_address(public_key)), None
+        if member is None:
+            if message.version[0] <= self._roster.number or updater.is_excluded:
+                return
+            if message.message_type == UpdateType.ADVERTISEMENT or (
+                message.message_type == UpdateType.UPDATE_CHUNK
+                and updater.receive_response(_INTRODUCTION_ORIGIN, message, now_s)
+            ):
+                reply = updater.create_request()
+        elif message.message_type == UpdateType.REQUEST and message.version[0] < self._roster.number:
+            reply = (
+                self._create_revocation_chunk(member, message, now_s)
+                if member.is_revoked
+                else updater.create_response(member.short_address, message, UPDATE_BYTES_MAX, now_s)
+            )
+        if reply:
+            is_newly_listed = member is None and self._roster.find_member(compute_address(public_key))
+            self._send_to_key(public_key, reply, is_introduction=not is_newly_listed)
+
+    def _create_revocation_chunk(
+        self, peer: Member, request: UpdateMessage, now_s: float
+    ) -> UpdateMessage | None:
         """Serve the updates up to the revocation of `peer`, so that it stops accepting messages."""
         if request.message_type != UpdateType.REQUEST or self._updater.is_forked(request):
-            return
+            return None
         revocation = encode_revocation(peer.short_address)
         updates = map(
             partial(get_update, self._roster), range(request.version[0] + 1, self._roster.number + 1)
         )
-        if any(update and update.startswith(revocation) for update in updates) and (
-            response := self._updater.create_response(peer.short_address, request, UPDATE_BYTES_MAX, now_s)
-        ):
-            self._send_to_member(peer, response)
+        if not any(update and update.startswith(revocation) for update in updates):
+            return None
+        return self._updater.create_response(peer.short_address, request, UPDATE_BYTES_MAX, now_s)
 
     def _receive_message(self, peer: int, message: UpdateMessage, now_s: float) -> None:
-        updater, has_progressed = self._updater, False
+        updater, may_request = self._updater, False
         match message.message_type:
             case UpdateType.PROBE if peer == self._own_short_address:
                 self._probe.receive_probe(message.payload, now_s)
@@ -124,11 +159,15 @@ class BackboneDistributor:
                 updater.alerts.receive_entries(message.payload, _DELAY_MAX_S, now_s, is_from_radio=False)
             case UpdateType.REQUEST:
                 self._receive_request(peer, message, now_s)
+            case UpdateType.ADVERTISEMENT:
+                may_request = not updater.is_forked(message)
             case UpdateType.CONFLICT:
-                has_progressed = updater.receive_conflict(message, now_s)
+                may_request = updater.receive_conflict(message, now_s)
             case _:
-                has_progressed = updater.receive_response(peer, message, now_s)
-        if has_progressed and updater.is_behind(message):
+                may_request = updater.receive_response(peer, message, now_s)
+        if message.message_type == UpdateType.KEY_GRANT:  # This node may know a greater age than the peer.
+            self._send_message(peer, updater.create_advertisement())
+        if may_request and updater.is_behind(message):
             self._send_message(peer, updater.create_request())
 
     def _receive_request(self, peer: int, request: UpdateMessage, now_s: float) -> None:
@@ -157,8 +196,11 @@ class BackboneDistributor:
         self._send_message(self._own_short_address, message)
 
     def handle_membership_change(self, now_s: float) -> None:
-        if self._pushed_version != self._updater.version:
+        if self._pushed_state != self._get_state():
             self._poll_due_s = now_s + _PUSH_DELAY_S
+
+    def _get_state(self) -> tuple[tuple[int, int], KeyPhase]:
+        return self._updater.version, self._updater.phase
 
     def _schedule_poll(self, now_s: float) -> None:
         self._poll_due_s = now_s + _POLL_INTERVAL_S if self._roster.number > 1 else math.inf
@@ -172,11 +214,16 @@ class BackboneDistributor:
             if update[0] == ChangeType.REVOCATION:
                 peer = self._roster.read_record(int.from_bytes(update[1:3]))
                 if peer.role in (Role.GATEWAY, Role.COORDINATOR):
-                    self._send_to_member(peer, self._updater.create_request())
+                    self._send_to_key(peer.public_key, self._updater.create_request())
 
-    def _contact_next_peers(self, role: Role) -> None:
-        for peer in self._list_peers(role)[:_PEER_COUNT]:
-            self._send_message(peer, self._updater.create_request())
+    def _contact_peers(self, message: UpdateMessage) -> None:
+        """An added member also introduces itself, because a peer's roster may list no running node."""
+        introduction = self._updater.create_advertisement()
+        for peer in self._list_peers(Role.GATEWAY) + self._list_peers(Role.COORDINATOR):
+            public_key = self._roster.read_record(peer).public_key
+            self._send_to_key(public_key, message)
+            if self._is_added_member:
+                self._send_to_key(public_key, introduction, is_introduction=True)
 
     def _list_peers(self, role: Role) -> list[int]:
         """Return the other members of `role`, starting after this node."""
@@ -185,13 +232,15 @@ class BackboneDistributor:
 
     def _send_message(self, peer: int, message: UpdateMessage) -> None:
         if member := self._roster.get_member(peer):
-            self._send_to_member(member, message)
+            self._send_to_key(member.public_key, message)
 
-    def _send_to_member(self, peer: Member, message: UpdateMessage) -> None:
+    def _send_to_key(self, public_key: bytes, message: UpdateMessage, is_introduction: bool = False) -> None:
         # A hub drops a packet that equals an earlier one, so the session id and the counter are random.
         session_id, counter = divmod(self._updater.random.getrandbits(64), UINT32_RANGE)
-        stamp = Stamp(self._own_short_address, session_id, counter, 0, body_type=BodyType.UPDATE)
-        key = derive_pairwise_key(self._identity, peer.public_key)
-        ciphertext = encrypt_message(key, peer.address, stamp, message.encode())
-        body = self._codec.encode_body(peer.address, stamp, ciphertext)
-        self._session.send_packet(BackbonePacket(PacketType.DATA, peer.address, body))
+        origin = _INTRODUCTION_ORIGIN if is_introduction else self._own_short_address
+        stamp = Stamp(origin, session_id, counter, 0, body_type=BodyType.UPDATE)
+        key, address = derive_pairwise_key(self._identity, public_key), compute_address(public_key)
+        ciphertext = encrypt_message(key, address, stamp, message.encode())
+        prefix = self._identity.public_key if is_introduction else b""
+        body = self._codec.encode_body(address, stamp, prefix + ciphertext)
+        self._session.send_packet(BackbonePacket(PacketType.DATA, address, body))

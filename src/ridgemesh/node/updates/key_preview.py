@@ -7,8 +7,9 @@ still requests the key. journal/key-replacement.md has the measurements.
 import math
 from collections.abc import Callable
 
+from ridgemesh.node.updates.key_schedule import KEY_SWITCH_AGE_S
 from ridgemesh.node.updates.messages import UpdateMessage
-from ridgemesh.node.updates.updater import KEY_SWITCH_AGE_S, MembershipUpdater
+from ridgemesh.node.updates.updater import MembershipUpdater
 
 _HANDHELDS_PER_FRAME = 2  # Fills the smallest MTU.
 _START_DELAY_S = 20.0  # Child relays fetch the key first.

@@ -16,6 +16,7 @@ PREVIEW = struct.Struct(f">H{KEY_BYTES}s")  # handheld, masked key
 CONFLICT_HEADER = struct.Struct(f">H{FINGERPRINT_BYTES}s")
 
 _HEADER = struct.Struct(f">BHH{FINGERPRINT_BYTES}s")
+_KEY_PHASE = struct.Struct(">4H")
 
 
 class UpdateType(IntEnum):
@@ -39,6 +40,31 @@ class UpdateMessage(NamedTuple):
 
     def encode(self) -> bytes:
         return _HEADER.pack(self.message_type, *self.version, self.fingerprint) + self.payload
+
+
+class KeyPhase(NamedTuple):
+    """The payload of an advertisement. After a restart, a node's own epochs can be above its schedule's."""
+
+    base_epoch: int  # The oldest that the node accepts.
+    scheduled_base_epoch: int
+    scheduled_send_epoch: int
+    send_epoch: int
+
+    def is_ahead_of(self, other: "KeyPhase") -> bool:
+        return (
+            self.scheduled_send_epoch > other.scheduled_send_epoch
+            or self.scheduled_base_epoch > other.scheduled_base_epoch
+        )
+
+    def encode(self) -> bytes:
+        """Return how far each other epoch is below `send_epoch`, without leading zeros, and then that."""
+        data = _KEY_PHASE.pack(*(self.send_epoch - epoch for epoch in self[:-1]), self.send_epoch)
+        return data[:-2].lstrip(b"\0") + data[-2:]
+
+
+def parse_key_phase(payload: bytes) -> KeyPhase:
+    *differences, send_epoch = _KEY_PHASE.unpack(payload[-_KEY_PHASE.size :].rjust(_KEY_PHASE.size, b"\0"))
+    return KeyPhase._make(send_epoch - difference for difference in (*differences, 0))
 
 
 def parse_message(data: bytes) -> UpdateMessage:

@@ -12,8 +12,15 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.updates.key_preview import KeyPreviewer
-from ridgemesh.node.updates.messages import UpdateMessage, UpdateType, parse_message
-from ridgemesh.node.updates.updater import KEY_SWITCH_AGE_S, MembershipUpdater
+from ridgemesh.node.updates.key_schedule import KEY_SWITCH_AGE_S
+from ridgemesh.node.updates.messages import (
+    KeyPhase,
+    UpdateMessage,
+    UpdateType,
+    parse_key_phase,
+    parse_message,
+)
+from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.wire.frame import TAG_BYTES, Frame, StandaloneType, encode_standalone_frame
 
@@ -23,6 +30,8 @@ _CHUNK_BYTES = 74  # Fills the smallest MTU.
 _ADVERTISEMENT_INTERVAL_MIN_S = 8.0
 _ADVERTISEMENT_INTERVAL_MAX_S = 300.0  # An idle handheld with an obsolete key waits for an advertisement.
 _TRANSITION_INTERVAL_S = 120.0  # The longest interval while the old key is still in use.
+_BOOT_INTERVAL_S = 30.0  # A handheld that starts during a transition sends with a key that others may lack.
+_ROUTER_SILENCE_MAX_S = 1200.0  # A handheld advertises once no router has done so for half to all of this.
 _TRIGGER_INTERVAL_S = 15.0  # Between advertisements that other nodes' frames cause.
 _RESPONSE_AIRTIME_SHARE = 0.3
 _ROUTER_WINDOW_S = 3.0
@@ -71,20 +80,26 @@ class RadioDistributor:
         self._parameters = context.radio_parameters
         self._time_scale = compute_time_scale(context.radio_parameters)
         self._is_handheld = context.role is Role.HANDHELD
-        self._advertised_version = (1, 0)
+        self._advertised_version, self._advertised_phase = (1, 0), updater.phase
         self._advertisement_interval_s = _ADVERTISEMENT_INTERVAL_MAX_S
         self._advertisement_due_s = self._request_due_s = self._response_due_s = math.inf
+        self._idle_due_s = math.inf  # A handheld's next advertisement, unless a neighbor needs one sooner.
+        self._router_expiry_s = -math.inf  # Until then, a router that is ahead counts as in range.
         self._alerts_due_s = math.inf
         self._trigger_allowed_s = self._response_allowed_s = self._alerts_allowed_s = now_s
         self._newest_version = self._advertised_version
         self._router_priority_end_s = -math.inf
         self._server = _NO_ADDRESS
         self._server_margin_db = 0.0
-        self._is_key_obsolete = False  # A neighbor sends with a key that this node lacks.
+        self._is_request_urgent = False  # This node and a neighbor may refuse each other's frames.
         self._request_count = 0  # Since the last useful response.
         self._pending_request: tuple[int, UpdateMessage] | None = None
         if not self._is_handheld:
             self.handle_membership_change(now_s)
+        elif updater.version != self._advertised_version:  # No other node may have this version yet.
+            self._advertised_version = updater.version
+            interval_s = _BOOT_INTERVAL_S if self._membership.key_ages else _ADVERTISEMENT_INTERVAL_MAX_S
+            self._restart_advertisements(interval_s, now_s)
 
     def take_frame(self, now_s: float) -> bytes | None:
         message: UpdateMessage | None
@@ -120,19 +135,38 @@ class RadioDistributor:
             self._receive_conflict(frame.sender, message, is_addressed, margin_db or 0.0, now_s)
         elif updater.is_forked(message):
             self._receive_forked_message(frame.sender, message, is_addressed, now_s)
-        elif updater.is_behind(message):
+        elif updater.is_behind(message) or (is_addressed and message.message_type == UpdateType.KEY_GRANT):
             self._receive_newer_message(frame.sender, message, is_addressed, margin_db or 0.0, now_s)
-        elif message.version == updater.version:
-            if self._is_handheld:  # Another node in range serves this version.
-                self._advertisement_due_s = math.inf
-        elif message.message_type == UpdateType.ADVERTISEMENT:
+        elif message.message_type == UpdateType.ADVERTISEMENT and updater.is_ahead(message):
             self.handle_stale_neighbor(frame.sender, now_s)
         elif message.message_type == UpdateType.REQUEST and is_addressed:
             self._schedule_response(frame.sender, message, now_s)
+        elif message.version == updater.version:
+            self._receive_equal_message(frame.sender, message, now_s)
         if self._is_handheld:
             self._yield_to_routers(frame.sender, int.from_bytes(body[:_ADDRESS_BYTES]), message, now_s)
         self._update_due_time()
         return is_addressed
+
+    def _receive_equal_message(self, sender: int, message: UpdateMessage, now_s: float) -> None:
+        if sender == self._server and message.message_type == UpdateType.ADVERTISEMENT:
+            self._stop_requests()  # This node's own timer has reached the server's phase.
+        if self._is_handheld and self._idle_due_s < math.inf:  # Another node in range serves this version.
+            self._advertisement_due_s = self._idle_due_s
+            if self._membership.roster.get_role(sender) in ROUTER_ROLES:
+                self._advertisement_interval_s = _ADVERTISEMENT_INTERVAL_MAX_S
+                self._restart_advertisements(_ROUTER_SILENCE_MAX_S, now_s)
+
+    def _stop_requests(self) -> None:
+        self._server, self._request_due_s, self._is_request_urgent = _NO_ADDRESS, math.inf, False
+
+    def _has_common_keys(self, phase: KeyPhase) -> bool:
+        """Return whether this node and a neighbor in `phase` surely accept each other's frames."""
+        membership = self._membership
+        return (
+            phase.send_epoch in membership.list_accepted_epochs()
+            and phase.base_epoch <= membership.send_epoch <= phase.send_epoch
+        )
 
     def _yield_to_routers(self, sender: int, target: int, message: UpdateMessage, now_s: float) -> None:
         """Delay expedited requests while relays fetch a version for their subtrees, or send previews."""
@@ -149,8 +183,11 @@ class RadioDistributor:
             self._request_due_s = self._router_priority_end_s + self._draw_delay_s(0, _EXPEDITED_WINDOW_S)
 
     def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
-        roster = self._membership.roster
-        if roster.number > 1 and roster.get_role(sender) and not self._updater.is_excluded:
+        if self._membership.roster.get_role(sender):
+            self.schedule_advertisement(now_s)
+
+    def schedule_advertisement(self, now_s: float) -> None:
+        if self._membership.roster.number > 1 and not self._updater.is_excluded:
             delay_s = (
                 self._draw_delay_s(10, 60) if self._is_handheld else self._draw_delay_s(0, _ROUTER_WINDOW_S)
             )
@@ -219,6 +256,8 @@ class RadioDistributor:
         self, sender: int, message: UpdateMessage, is_addressed: bool, margin_db: float, now_s: float
     ) -> None:
         updater = self._updater
+        if self._membership.roster.get_role(sender) in ROUTER_ROLES:
+            self._router_expiry_s = now_s + _ADVERTISEMENT_INTERVAL_MAX_S * self._time_scale
         if not self._server or margin_db > self._server_margin_db:
             self._server, self._server_margin_db = sender, margin_db
         # Every node in range uses a chunk, whichever of them asked for it.
@@ -228,17 +267,22 @@ class RadioDistributor:
         if message.message_type == UpdateType.KEY_PREVIEW and updater.receive_preview(sender, message, now_s):
             self._request_count, self._request_due_s = 0, math.inf
         if not updater.is_behind(message):
-            self._server, self._request_due_s, self._is_key_obsolete = _NO_ADDRESS, math.inf, False
+            self._stop_requests()
             return
         is_advertisement = message.message_type == UpdateType.ADVERTISEMENT
+        # Requests are spread for the sake of a router's cell, which this handheld may have left.
+        is_without_router = self._is_handheld and now_s >= self._router_expiry_s
+        is_unlisted = sender > len(self._membership.roster)
         if (
             is_advertisement
-            and not self._is_key_obsolete
-            and not self._membership.base_epoch
-            <= int.from_bytes(message.payload)
-            <= self._membership.key_epoch
+            and not self._is_request_urgent
+            and (
+                is_without_router
+                or is_unlisted
+                or not self._has_common_keys(parse_key_phase(message.payload))
+            )
         ):
-            self._is_key_obsolete, self._request_due_s = True, math.inf
+            self._is_request_urgent, self._request_due_s = True, math.inf
         if self._request_due_s == math.inf:
             window_s = _ROUTER_WINDOW_S if is_addressed else self._compute_window_s(now_s)
             self._request_due_s = now_s + self._draw_delay_s(0, window_s) + self._draw_request_backoff_s()
@@ -252,19 +296,20 @@ class RadioDistributor:
             self._server, self._request_due_s = _NO_ADDRESS, math.inf
         return self._updater.create_request()
 
-    def _take_advertisement(self, now_s: float) -> UpdateMessage:
+    def _take_advertisement(self, now_s: float) -> UpdateMessage | None:
+        if self._is_handheld and self._updater.is_excluded:
+            self._advertisement_due_s = self._idle_due_s = math.inf
+            return None
         interval_s = min(2 * self._advertisement_interval_s, _ADVERTISEMENT_INTERVAL_MAX_S)
         self._advertisement_interval_s = interval_s
-        is_last = self._is_handheld and interval_s == _ADVERTISEMENT_INTERVAL_MAX_S
-        if self._updater.send_epoch < self._membership.key_epoch:
+        if self._updater.phase.scheduled_send_epoch < self._membership.key_epoch:
             interval_s = min(interval_s, _TRANSITION_INTERVAL_S)
         backoff_s = self._draw_backoff_s()
-        self._advertisement_due_s = (
-            math.inf if is_last else now_s + self._draw_delay_s(interval_s / 2, interval_s) + backoff_s
-        )
+        self._advertisement_due_s = now_s + self._draw_delay_s(interval_s / 2, interval_s) + backoff_s
+        if self._is_handheld:
+            self._advertisement_due_s = self._idle_due_s = max(self._advertisement_due_s, self._idle_due_s)
         self._trigger_allowed_s = now_s + _TRIGGER_INTERVAL_S * self._time_scale + backoff_s
-        payload = self._updater.send_epoch.to_bytes(2)
-        return self._updater.create_message(UpdateType.ADVERTISEMENT, payload)
+        return self._updater.create_advertisement()
 
     def handle_membership_change(self, now_s: float) -> None:
         self._previewer.schedule_previews(now_s)
@@ -274,17 +319,28 @@ class RadioDistributor:
             due_s = start_s + self._draw_delay_s(0, _EXPEDITED_WINDOW_S) + self._draw_request_backoff_s()
             self._request_due_s = min(self._request_due_s, due_s)
             self._update_due_time()
-        is_new = self._updater.version != self._advertised_version
-        self._advertised_version = self._updater.version
-        # A handheld advertises only an update that was published on it.
-        if is_new and not (self._is_handheld and self._server):
+        updater = self._updater
+        is_new = updater.version != self._advertised_version
+        if not self._is_handheld:
+            is_new |= updater.phase != self._advertised_phase
+        self._advertised_version, self._advertised_phase = updater.version, updater.phase
+        if not is_new:
+            return
+        # A handheld advertises at once only an update that was published on it.
+        if not (self._is_handheld and self._server):
             self._advertisement_interval_s = _ADVERTISEMENT_INTERVAL_MIN_S
-            delay_s = self._draw_delay_s(_ADVERTISEMENT_INTERVAL_MIN_S / 2, _ADVERTISEMENT_INTERVAL_MIN_S)
-            self._advertisement_due_s = now_s + delay_s
-            self._update_due_time()
+            self._restart_advertisements(_ADVERTISEMENT_INTERVAL_MIN_S, now_s)
+        elif now_s >= self._router_expiry_s:
+            self._restart_advertisements(_ADVERTISEMENT_INTERVAL_MAX_S, now_s)
+        else:
+            self._restart_advertisements(_ROUTER_SILENCE_MAX_S, now_s)
+
+    def _restart_advertisements(self, interval_s: float, now_s: float) -> None:
+        self._advertisement_due_s = self._idle_due_s = now_s + self._draw_delay_s(interval_s / 2, interval_s)
+        self._update_due_time()
 
     def _compute_window_s(self, now_s: float) -> float:
-        if self._is_handheld and not self._is_key_obsolete:
+        if self._is_handheld and not self._is_request_urgent:
             # It can still exchange messages, and every other handheld has the same request to make.
             window_s = min(len(self._membership.roster) * _WINDOW_PER_MEMBER_S, _WINDOW_MAX_S)
             window_s = _HANDHELD_WINDOW_MIN_S + window_s * (_RETRY_WINDOW_SHARE if self._request_count else 1)

@@ -4,11 +4,20 @@ import hmac
 import math
 import struct
 from collections.abc import Iterable
+from copy import deepcopy
 from typing import Any, Protocol
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
-from ridgemesh.crypto.key_chain import KeyGrant, derive_earlier_key, mask_key, unwrap_grant, wrap_grant
+from ridgemesh.crypto.key_chain import (
+    UNKNOWN_EPOCH,
+    KeyAges,
+    KeyGrant,
+    derive_earlier_key,
+    mask_key,
+    unwrap_grant,
+    wrap_grant,
+)
 from ridgemesh.crypto.roster_changes import (
     UPDATE_BYTES_MAX,
     apply_update,
@@ -16,24 +25,29 @@ from ridgemesh.crypto.roster_changes import (
     get_update,
     undo_changes,
 )
+from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.updates.alerts import AlertTable
+from ridgemesh.node.updates.key_schedule import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S, KeySchedule
 from ridgemesh.node.updates.messages import (
     CHUNK_HEADER,
     CONFLICT_HEADER,
     NONCE_BYTES,
     PREVIEW,
     REQUEST,
+    KeyPhase,
     UpdateMessage,
     UpdateType,
+    parse_key_phase,
 )
 
-# Counted from the publication of a key. Nodes send with the old key while the new one spreads, and then
-# accept the old one for as long again, so that a node that restarted meanwhile needs no stored clock.
-KEY_SWITCH_AGE_S = 1800
-KEY_RETIREMENT_AGE_S = 2 * KEY_SWITCH_AGE_S
+_PREVIEW_EPOCH_COUNT_MAX = 3
+_CHECKPOINT_INTERVAL_S = 300.0  # A restart discards at most this much of a key's age.
 
-_OLD_KEY_COUNT_MAX = 3
+
+def _list_stored_ages(schedule: KeySchedule, now_s: float) -> KeyAges:
+    ages = schedule.list_ages(now_s)
+    return ages if len(ages) > 1 else ()
 
 
 class MembershipObserver(Protocol):
@@ -54,6 +68,9 @@ class MembershipUpdater:
 
     STATE_BYTES = UPDATE_BYTES_MAX + AlertTable.STATE_BYTES
 
+    phase: KeyPhase
+    timer_s: float
+
     def __init__(
         self, context: NodeContext, arena: Arena, observer: MembershipObserver, now_s: float
     ) -> None:
@@ -73,17 +90,21 @@ class MembershipUpdater:
         self._last_error: str | None = None
         first_key = derive_earlier_key(membership.district_key, membership.key_epoch)
         self.tag_key = hmac.digest(first_key, b"ridgemesh update tag 1", "sha256")
-        self._key_published_s = now_s - KEY_SWITCH_AGE_S
-        self.send_epoch = membership.key_epoch
-        if membership.base_epoch < membership.key_epoch:
-            self._key_timer_s = self._key_published_s + KEY_RETIREMENT_AGE_S
-        self.timer_s = self._key_timer_s
+        self._schedule = KeySchedule(min(dict(membership.key_ages), default=membership.base_epoch))
+        self._schedule.merge_ages((*membership.key_ages, (membership.key_epoch, 0)), now_s)
+        # The time before this start is unknown, so the keys before the stored one may be retired already.
+        # Only a router goes on sending with them, because its handhelds may still lack the stored one.
+        self._boot_epoch, self._boot_retirement_s = membership.key_epoch, now_s + KEY_SWITCH_AGE_S
+        self._send_epoch_min = 0 if context.role in ROUTER_ROLES else membership.key_epoch
+        self._checkpoint_due_s = now_s + _CHECKPOINT_INTERVAL_S
+        self._update_phase(now_s)
 
     @property
     def version(self) -> tuple[int, int]:
-        """A key of unknown age does not count, so the node requests a grant and gives none."""
+        """A key that is withheld or of unknown age does not count, so the node requests a grant."""
         membership = self.membership
-        return membership.roster.number, membership.key_epoch if membership.is_key_age_known else 0
+        has_key = membership.is_key_age_known and not membership.is_key_withheld
+        return membership.roster.number, membership.key_epoch if has_key else 0
 
     @property
     def is_excluded(self) -> bool:
@@ -92,8 +113,8 @@ class MembershipUpdater:
 
     def list_district_keys(self) -> list[bytes]:
         """Return the accepted keys, starting with the one to send with."""
-        keys = self.membership.list_district_keys()
-        return keys if self.send_epoch == self.membership.key_epoch else keys[::-1]
+        send_key = self.membership.derive_district_key(self.membership.send_epoch)
+        return [send_key, *(key for key in self.membership.list_district_keys() if key != send_key)]
 
     def compute_tag(self, data: bytes) -> bytes:
         """Return a tag that members of every epoch can verify. It excludes only strangers."""
@@ -109,10 +130,26 @@ class MembershipUpdater:
         self.expedited_until_s = -math.inf
 
     def get_key_age_s(self, now_s: float) -> float:
-        return now_s - self._key_published_s
+        return self._schedule.get_newest_age_s(now_s)
 
     def is_behind(self, message: UpdateMessage) -> bool:
-        return message.version > self.version and not self.is_excluded
+        """Return whether the sender has a roster, a key or a key's age that this node lacks."""
+        number, key_epoch = self.membership.roster.number, self.membership.key_epoch
+        if self.is_excluded or message.version[0] < number:
+            return False
+        if message.version > self.version and message.version >= (number, key_epoch):
+            return True
+        if message.message_type != UpdateType.ADVERTISEMENT:
+            return False
+        phase = parse_key_phase(message.payload)
+        return phase.send_epoch > key_epoch or (
+            message.version == (number, key_epoch) and phase.is_ahead_of(self.phase)
+        )
+
+    def is_ahead(self, advertisement: UpdateMessage) -> bool:
+        """Return whether the sender lacks something, given that this node is not behind it."""
+        phase = parse_key_phase(advertisement.payload)
+        return advertisement.version != self.version or self.phase.is_ahead_of(phase)
 
     def is_forked(self, message: UpdateMessage) -> bool:
         """Return whether the sender's roster is not newer than this node's, and is not in its history."""
@@ -120,6 +157,9 @@ class MembershipUpdater:
 
     def create_message(self, message_type: UpdateType, payload: bytes) -> UpdateMessage:
         return UpdateMessage(message_type, self.version, payload, self.membership.roster.get_fingerprint())
+
+    def create_advertisement(self) -> UpdateMessage:
+        return self.create_message(UpdateType.ADVERTISEMENT, self.phase.encode())
 
     def create_request(self) -> UpdateMessage:
         """Ask for the rest of the next update or, if there is none, for the newest key."""
@@ -133,7 +173,7 @@ class MembershipUpdater:
         """Return what `requester` lacks next, or None. Only a member that is not revoked gets a key."""
         membership, number = self.membership, request.version[0] + 1
         if self.is_forked(request):
-            return self._create_conflict(request.version[0])
+            return self.create_conflict(request.version[0])
         if request.message_type != UpdateType.REQUEST:
             return None
         offset, nonce = REQUEST.unpack(request.payload)
@@ -141,11 +181,14 @@ class MembershipUpdater:
             payload = CHUNK_HEADER.pack(number, offset, len(update)) + update[offset : offset + chunk_bytes]
             return self.create_message(UpdateType.UPDATE_CHUNK, payload)
         member = membership.roster.get_member(requester)
-        if member is None or request.version >= self.version:
+        has_key = membership.key_epoch > 0 and not membership.is_key_withheld
+        if (
+            member is None
+            or not has_key
+            or request.version > (membership.roster.number, membership.key_epoch)
+        ):
             return None
-        age_s = min(round(self.get_key_age_s(now_s)), KEY_RETIREMENT_AGE_S)
-        grant = KeyGrant(membership.district_key, membership.key_epoch, membership.base_epoch, age_s)
-        payload = wrap_grant(self.identity, member.public_key, grant, nonce)
+        payload = wrap_grant(self.identity, member.public_key, self._create_grant(now_s), nonce)
         return self.create_message(UpdateType.KEY_GRANT, payload)
 
     def create_preview(self, handhelds: Iterable[int]) -> UpdateMessage:
@@ -165,7 +208,7 @@ class MembershipUpdater:
         membership, epoch = self.membership, message.version[1]
         masked_key = dict(PREVIEW.iter_unpack(message.payload)).get(membership.short_address)
         member, epoch_count = membership.roster.get_member(sender), epoch - membership.key_epoch
-        if not (masked_key and member and 0 < epoch_count <= _OLD_KEY_COUNT_MAX):
+        if not (masked_key and member and 0 < epoch_count <= _PREVIEW_EPOCH_COUNT_MAX):
             return False
         key = mask_key(masked_key, epoch, self.identity, member.public_key)
         if key == membership.previewed_key or derive_earlier_key(key, epoch_count) != membership.district_key:
@@ -232,7 +275,7 @@ class MembershipUpdater:
             return False
         self._undone_signature = membership.roster.get_signature(common_roster.number + 1)
         self._replace_roster(bytes(common_roster))
-        membership.is_key_age_known = False  # The node lacks revocations now, so it must not grant its key.
+        membership.is_key_withheld = True
         self._handle_change(now_s)
         return True
 
@@ -240,30 +283,14 @@ class MembershipUpdater:
         """Apply this node's key from an update file, or raise as `apply_update` does."""
         authority_public_key = self.membership.roster.authority_public_key
         grant = unwrap_grant(self.identity, authority_public_key, wrapped_grant)
-        if grant.epoch == self.membership.key_epoch:
-            # The key that a node was provisioned with may be old. The second phase works at any age.
-            grant = grant._replace(age_s=KEY_SWITCH_AGE_S)
-        else:
-            grant = grant._replace(base_epoch=self.send_epoch)
-        self._apply_grant(grant, now_s)
+        # The file may have been published at another node long ago.
+        self._apply_grant(grant._replace(base_epoch=UNKNOWN_EPOCH), now_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
         self.alerts.remove_obsolete_entries(now_s)
-        if now_s < self._key_timer_s:
-            return
-        membership = self.membership
-        self.send_epoch = membership.key_epoch
-        self._key_timer_s = self._key_published_s + KEY_RETIREMENT_AGE_S
-        if now_s >= self._key_timer_s:
-            self._key_timer_s = math.inf
-            membership.base_epoch = membership.key_epoch
-            try:
-                self._save_key(membership.district_key, membership.key_epoch, membership.base_epoch)
-            except StorageError as error:  # The next start repeats the second half of the transition.
-                self._last_error = str(error)
-        self._handle_change(now_s)
+        self._advance_schedule(now_s)
 
     def get_status(self) -> dict[str, Any]:
         membership = self.membership
@@ -281,7 +308,7 @@ class MembershipUpdater:
     def _differs_from_history(self, number: int, fingerprint: bytes) -> bool:
         return self.membership.roster.get_fingerprint(number) not in (b"", fingerprint)
 
-    def _create_conflict(self, number: int) -> UpdateMessage:
+    def create_conflict(self, number: int) -> UpdateMessage:
         roster = self.membership.roster
         # Several abandoned histories can have a roster `number`. The peer's retries try the others.
         abandonment = self.random.choice(roster.list_abandonments(number) or [b""])
@@ -309,29 +336,91 @@ class MembershipUpdater:
             self.apply_update(bytes(self._buffer[:end]), now_s)
         return True
 
+    def _create_grant(self, now_s: float) -> KeyGrant:
+        key, epoch = self.membership.district_key, self.membership.key_epoch
+        if not self.membership.is_key_age_known:
+            return KeyGrant(key, epoch, UNKNOWN_EPOCH)
+        ages = self._schedule.list_ages(now_s)
+        return KeyGrant(key, epoch, ages[0][0], ages[-1][1], ages[1:-1])
+
     def _apply_grant(self, grant: KeyGrant, now_s: float) -> bool:
+        """Return whether `grant` had a key for this node, or changed its phase."""
         membership = self.membership
-        if not max(self.version[1] + 1, membership.key_epoch) <= grant.epoch <= membership.roster.key_epoch:
+        if not membership.key_epoch <= grant.epoch <= membership.roster.key_epoch:
             return False
         if derive_earlier_key(grant.key, grant.epoch - membership.key_epoch) != membership.district_key:
             raise MalformedPacketError(f"key of epoch {grant.epoch} is not in the authority's chain")
-        own_epoch = self.send_epoch if membership.is_key_age_known else 0
-        base_epoch = min(max(grant.base_epoch, own_epoch, grant.epoch - _OLD_KEY_COUNT_MAX), grant.epoch)
-        self._save_key(grant.key, grant.epoch, base_epoch)
+        is_age_known = membership.is_key_age_known or grant.base_epoch != UNKNOWN_EPOCH
+        schedule = self._merge_grant(grant, now_s) if is_age_known else KeySchedule(grant.epoch)
+        is_new = (grant.epoch, is_age_known) != (membership.key_epoch, membership.is_key_age_known)
+        if not (is_new or membership.is_key_withheld):
+            self._schedule = schedule
+            return self._advance_schedule(now_s)
+        base_epoch = schedule.find_epoch(KEY_RETIREMENT_AGE_S, now_s)
+        if membership.is_key_age_known:
+            base_epoch = max(base_epoch, membership.base_epoch)
+        ages = _list_stored_ages(schedule, now_s)
+        self._save_key(grant.key, grant.epoch, base_epoch if is_age_known else UNKNOWN_EPOCH, ages)
         membership.district_key, membership.key_epoch = grant.key, grant.epoch
-        membership.base_epoch = self.send_epoch = base_epoch
-        membership.is_key_age_known, membership.previewed_key = True, b""
-        self._key_published_s = now_s - grant.age_s
-        self._key_timer_s = self._key_published_s + KEY_SWITCH_AGE_S
+        membership.base_epoch, membership.key_ages = base_epoch, ages
+        if not membership.is_key_age_known:
+            self._boot_epoch = 0  # The provisioned key may have been published only just now.
+        membership.is_key_age_known, membership.is_key_withheld = is_age_known, False
+        membership.previewed_key = b""
+        self._schedule, self._send_epoch_min = schedule, 0
+        self._checkpoint_due_s = now_s + _CHECKPOINT_INTERVAL_S
+        self._update_phase(now_s)
         self._handle_change(now_s)
         return True
 
-    def _save_key(self, key: bytes, epoch: int, base_epoch: int) -> None:
+    def _merge_grant(self, grant: KeyGrant, now_s: float) -> KeySchedule:
+        ages = (*grant.intermediate_ages, (grant.epoch, grant.age_s))
+        if grant.base_epoch != UNKNOWN_EPOCH:
+            ages = ((grant.base_epoch, KEY_RETIREMENT_AGE_S), *ages)
+        if max(dict(ages)) > grant.epoch:
+            raise MalformedPacketError(f"grant of epoch {grant.epoch} has the age of a later key")
+        schedule = deepcopy(self._schedule) if self.membership.is_key_age_known else KeySchedule(0)
+        schedule.merge_ages(ages, now_s)
+        return schedule
+
+    def _advance_schedule(self, now_s: float) -> bool:
+        """Follow the schedule, even if it cannot be stored. Return whether the keys in use changed."""
+        membership, previous_phase = self.membership, self.phase
+        self._update_phase(now_s)
+        ages = _list_stored_ages(self._schedule, now_s)
+        is_changed = self.phase != previous_phase or dict(ages).keys() != dict(membership.key_ages).keys()
+        if is_changed or (ages and now_s >= self._checkpoint_due_s):
+            membership.key_ages, self._checkpoint_due_s = ages, now_s + _CHECKPOINT_INTERVAL_S
+            try:
+                self._save_key(membership.district_key, membership.key_epoch, membership.base_epoch, ages)
+            except StorageError as error:  # The next start resumes from the earlier ages.
+                self._last_error = str(error)
+        self._update_timer()
+        if is_changed:
+            self._handle_change(now_s)
+        return is_changed
+
+    def _update_phase(self, now_s: float) -> None:
+        membership, schedule = self.membership, self._schedule
+        schedule.remove_retired_epochs(now_s)
+        base_epoch = schedule.find_epoch(KEY_RETIREMENT_AGE_S, now_s)
+        send_epoch = schedule.find_epoch(KEY_SWITCH_AGE_S, now_s)
+        boot_epoch = self._boot_epoch if now_s >= self._boot_retirement_s else 0
+        membership.base_epoch = max(membership.base_epoch, base_epoch, boot_epoch)
+        membership.send_epoch = max(membership.base_epoch, send_epoch, self._send_epoch_min)
+        self.phase = KeyPhase(membership.base_epoch, base_epoch, send_epoch, membership.send_epoch)
+        self._key_timer_s = schedule.find_next_change_s(now_s)
+        if membership.base_epoch < self._boot_epoch:
+            self._key_timer_s = min(self._key_timer_s, self._boot_retirement_s)
+        self._update_timer()
+
+    def _save_key(self, key: bytes, epoch: int, base_epoch: int, key_ages: KeyAges) -> None:
         if self.membership.store:
-            self.membership.store.save_district_key(key, epoch, base_epoch)
+            self.membership.store.save_district_key(key, epoch, base_epoch, key_ages)
 
     def _update_timer(self) -> None:
-        self.timer_s = min(self._key_timer_s, self.alerts.expiry_s)
+        checkpoint_due_s = self._checkpoint_due_s if self.membership.key_ages else math.inf
+        self.timer_s = min(self._key_timer_s, checkpoint_due_s, self.alerts.expiry_s)
 
     def _handle_alert_change(self, now_s: float) -> None:
         self._update_timer()
