@@ -1,10 +1,12 @@
 """The `ridgemesh` command. A subcommand's module is imported only when it is used."""
 
+import signal
 from importlib import import_module
 from typing import Any
 
 import click
 
+from ridgemesh.cli.standard_output import discard_unwritable_output
 from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError, StorageError
 
 # Each name is a module of this package that defines a click command named `command`.
@@ -43,6 +45,8 @@ SUBCOMMAND_NAMES = (
     "roofline",
 )
 
+_SIGNAL_EXIT_CODE_BASE = 128
+
 
 class _CommandError(click.ClickException):
     exit_code = ERROR_EXIT_CODE
@@ -62,6 +66,14 @@ class _LazyGroup(click.Group):
         try:
             return super().invoke(ctx)
         except (InputError, StorageError) as error:
+            raise _CommandError(str(error)) from error
+        # For these, click would exit with 1, which means that a message failed.
+        except KeyboardInterrupt:
+            ctx.exit(_SIGNAL_EXIT_CODE_BASE + signal.SIGINT)
+        except OSError as error:
+            discard_unwritable_output()
+            if isinstance(error, BrokenPipeError):
+                ctx.exit(_SIGNAL_EXIT_CODE_BASE + signal.SIGPIPE)
             raise _CommandError(str(error)) from error
 
 

@@ -10,6 +10,7 @@ from ridgemesh.cli.locations import parse_location
 from ridgemesh.cli.node_options import expiry_option, json_option, node_option
 from ridgemesh.cli.number_range import NumberRange
 from ridgemesh.cli.output import format_outbox_message, print_record
+from ridgemesh.cli.standard_output import discard_unwritable_output
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.schema import SendRequest
@@ -73,6 +74,7 @@ def command(
       2  error
       3  still pending at --timeout
       4  received by a client outside the roster, which may not have saved it
+    130  interrupted; a saved message is still sent
     """
     if bool(words) == (location is not None):
         raise InputError("give either TEXT or --location")
@@ -94,5 +96,9 @@ def command(
     if should_wait or timeout_s is not None:
         message = client.wait_for_outcome(message, timeout_s)
         exit_code = WAIT_EXIT_CODES[MessageStatus(message["status"])]
-    print_record(message, format_outbox_message, as_json)
+    try:
+        print_record(message, format_outbox_message, as_json)
+    except OSError as error:  # The exit status still gives the outcome, so that nobody sends it again.
+        discard_unwritable_output()
+        click.echo(f"The message is {message['status']}, but cannot be printed: {error}", err=True)
     sys.exit(exit_code)

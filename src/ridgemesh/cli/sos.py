@@ -18,6 +18,7 @@ from ridgemesh.cli.output import (
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.incident_schema import SosRecord, SosRequest
+from ridgemesh.messaging.model import FIX_AGE_S_MAX
 
 
 def _format_state(alert: SosRecord) -> str:
@@ -33,15 +34,22 @@ def _print_warnings(client: NodeClient) -> None:
         click.echo(f"Warning: {warning}", err=True)
 
 
+def _format_fix_time(alert: SosRecord) -> str:
+    if alert["fix_age_s"] == FIX_AGE_S_MAX:
+        return "time of the fix unknown"
+    # A sender's fast clock must not make an old fix look new.
+    sent_at_s = min(alert["created_at_s"], alert["received_at_s"] or alert["created_at_s"])
+    return f"at {format_time(sent_at_s - alert['fix_age_s'])}"
+
+
 def _format_alert(alert: SosRecord) -> str:
     location = alert["location"]
-    fix_time = format_time(alert["created_at_s"] - alert["fix_age_s"])
     update_name = "cancellation" if alert["is_own"] else "acknowledgement"
     lines = [
         f"{format_time(alert['created_at_s'])}  SOS {alert['notice_id']} "
         f"from {format_peer(alert)}  {_format_state(alert)}",
         escape_text(alert["text"]),
-        f"{format_location(location)}, at {fix_time}" if location else "no position",
+        f"{format_location(location)}, {_format_fix_time(alert)}" if location else "no position",
         f"last heard at {format_time(alert['heard_at_s'])}" if alert["heard_at_s"] else "",
         *map(format_delivery, alert["deliveries"]),
         "also sent to the team and the handhelds in range" if alert["is_nearby_alerted"] else "",

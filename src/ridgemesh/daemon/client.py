@@ -1,9 +1,11 @@
 """A blocking client of a running node's local API."""
 
 import json
+import math
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from copy import copy
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from itertools import islice
@@ -274,14 +276,19 @@ class NodeClient:
 
         An unavailable node is an error only after the message's expiry, so it may restart meanwhile.
         """
-        start_s = time.monotonic()
+        deadline_s = math.inf if timeout_s is None else time.monotonic() + timeout_s
+        poller = copy(self)
         while message["status"] == MessageStatus.PENDING:
-            if timeout_s is not None and time.monotonic() - start_s >= timeout_s:
+            if (remaining_s := deadline_s - time.monotonic()) <= 0:
                 break
             time.sleep(POLL_INTERVAL_S)
             self._layout.check_provisioned()
+            if timeout_s is not None:
+                poller._timeout_s = min(
+                    remaining_s + POLL_INTERVAL_S, self._timeout_s or KEEPALIVE_INTERVAL_S
+                )
             try:
-                message = self.get_outbox_message(message["message_id"])
+                message = poller.get_outbox_message(message["message_id"])
             except NodeUnavailableError:
                 if time.time() > message["expires_at_s"]:
                     raise

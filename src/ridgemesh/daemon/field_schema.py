@@ -4,7 +4,7 @@ from typing import Any, NotRequired, TypedDict
 
 from ridgemesh.daemon.incident_schema import PeerRecord
 from ridgemesh.daemon.schema import InboxRecord, OutboxRecord
-from ridgemesh.node.validation import Number, Text
+from ridgemesh.node.validation import Names, Number, Text
 
 
 class MarkerRequest(TypedDict):
@@ -35,5 +35,5 @@ class ReceivedGroupRecord(InboxRecord):
 
 class TeamRequest(TypedDict):
     name: Text
-    members: NotRequired[list[Text]]
+    members: NotRequired[Names]
     assignment: NotRequired[Text]

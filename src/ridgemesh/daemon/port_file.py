@@ -7,6 +7,7 @@ Between runs the file is kept under another name. The next run finds the previou
 overwrites it in place, which needs no free space on the disk.
 """
 
+import errno
 import fcntl
 import os
 from contextlib import suppress
@@ -24,7 +25,8 @@ class PortFile:
 
     def __init__(self, path: Path, idle_path: Path) -> None:
         self._path = path
-        self._idle_path = idle_path
+        self._adjacent_path = path.with_name(idle_path.name)  # For an `idle_path` on another file system.
+        self._idle_path = self._adjacent_path if self._adjacent_path.exists() else idle_path
         self._descriptor: int | None = None
         self._withdraw_file()  # A killed node leaves it behind.
 
@@ -45,9 +47,13 @@ class PortFile:
             with suppress(OSError):  # A locked, empty file still tells clients that the node is running.
                 _write_port(descriptor, port)
             self._idle_path.replace(self._path)
-        except OSError:
+        except OSError as error:
             os.close(descriptor)
-            raise
+            if error.errno != errno.EXDEV or self._idle_path == self._adjacent_path:
+                raise
+            self._idle_path = self._adjacent_path
+            self.publish_port(port)
+            return
         self._descriptor = descriptor
         if not os.fstat(descriptor).st_size:
             _write_port(descriptor, port)

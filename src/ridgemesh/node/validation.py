@@ -13,6 +13,8 @@ from ridgemesh.core.errors import InputError
 # Python's JSON decoder admits lone surrogates, NaN and infinity.
 Text = Annotated[str, Meta(pattern="^[^\ud800-\udfff]*$", description="a string of valid Unicode")]
 Number = Annotated[float, Meta(ge=-sys.float_info.max, le=sys.float_info.max, description="a finite number")]
+# Each name costs a scan of the roster, during which the node does nothing else.
+Names = Annotated[list[Text], Meta(max_length=100, description="an array of at most 100 names")]
 
 _T = TypeVar("_T")
 

@@ -1,6 +1,8 @@
 """An HTTP server with limits on connections, request size and time. microdot has only a limit on bodies."""
 
 import asyncio
+import socket
+from contextlib import suppress
 from http import HTTPStatus
 from typing import Any, cast
 
@@ -13,6 +15,8 @@ CONNECTION_COUNT_MAX = 64
 REQUEST_HEAD_BYTES_MAX = 16_384
 REQUEST_TIMEOUT_S = 30
 
+_DISCARD_TIMEOUT_S = 2
+
 Request.max_content_length = Request.max_body_length = REQUEST_BODY_BYTES_MAX
 Request.max_readline = REQUEST_HEAD_BYTES_MAX
 
@@ -23,6 +27,15 @@ class ListenError(InputError):
 
 def create_error_response(status: HTTPStatus, message: str) -> Response:
     return Response(cast(Any, {"error": message}), status.value, reason=status.phrase)
+
+
+async def _discard_input(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    """Closing a socket with unread input resets it, and the client then loses the response."""
+    writer.write_eof()
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_DISCARD_TIMEOUT_S):
+            while await reader.read(REQUEST_BODY_BYTES_MAX):
+                pass
 
 
 class _RequestReader:
@@ -47,6 +60,8 @@ class BoundedServer(Microdot):
         super().__init__()
         self._listeners: list[asyncio.Server] = []
         self._timeouts: dict[asyncio.StreamWriter, asyncio.TimerHandle] = {}
+        self._served_count = 0
+        self._is_stopped = False
 
     async def start_listening(self, port: int, host: str = API_HOST, setting_name: str = "api_port") -> int:
         """Add a listener and return its bound port. An error names `setting_name`."""
@@ -61,6 +76,7 @@ class BoundedServer(Microdot):
         return int(listener.sockets[0].getsockname()[1])
 
     def stop_listening(self) -> None:
+        self._is_stopped = True
         for listener in self._listeners:
             listener.close()
         for writer in self._timeouts:
@@ -75,27 +91,44 @@ class BoundedServer(Microdot):
         )
 
     async def handle_request(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        is_served = self._served_count < CONNECTION_COUNT_MAX
+        self._served_count += is_served
         try:
             self.restart_timeout(writer)
-            if len(self._timeouts) > CONNECTION_COUNT_MAX:
-                message = f"the API has {CONNECTION_COUNT_MAX} open connections, which is its limit"
-                await create_error_response(HTTPStatus.SERVICE_UNAVAILABLE, message).write(writer)
-            else:
+            if is_served:
                 await self._answer_request(reader, writer)
+                return
+            message = f"the API has {CONNECTION_COUNT_MAX} open connections, which is its limit"
+            await create_error_response(HTTPStatus.SERVICE_UNAVAILABLE, message).write(writer)
+            if len(self._timeouts) <= 2 * CONNECTION_COUNT_MAX:
+                await _discard_input(reader, writer)
         except (OSError, asyncio.CancelledError):
             pass  # The client left, or the process is stopping.
         finally:
+            self._served_count -= is_served
             self._timeouts.pop(writer).cancel()
             writer.transport.abort()
 
     async def _answer_request(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Replaces microdot's `handle_request`, which prints a traceback for each malformed request."""
+        if hasattr(socket, "TCP_USER_TIMEOUT"):  # Writes to an unreachable client succeed for many minutes.
+            connection = writer.get_extra_info("socket")
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, REQUEST_TIMEOUT_S * 1000)
         limited_reader = cast(asyncio.StreamReader, _RequestReader(reader))
         try:
             request = await Request.create(self, limited_reader, writer, writer.get_extra_info("peername"))
         except (ValueError, IndexError, asyncio.IncompleteReadError):
             request = None  # `dispatch_request` answers with status 400.
-        response = await cast(Any, self).dispatch_request(request)
+        if self._is_stopped:  # The node's storage is closed.
+            return
+        is_chunked = request is not None and "Transfer-Encoding" in request.headers
+        if is_chunked:
+            message = "Transfer-Encoding is not supported; send the body with a Content-Length"
+            response = create_error_response(HTTPStatus.LENGTH_REQUIRED, message)
+        else:
+            response = await cast(Any, self).dispatch_request(request)
         await response.write(writer)
+        if request is None or is_chunked or request.content_length > REQUEST_BODY_BYTES_MAX:
+            await _discard_input(reader, writer)
         writer.close()
         await writer.wait_closed()

@@ -2,6 +2,7 @@
 
 import hmac
 import logging
+import re
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from typing import Any
@@ -10,14 +11,33 @@ from microdot import Request, Response
 
 from ridgemesh.core.errors import InputError, NotFoundError, StorageError
 from ridgemesh.daemon.api.bounded_server import REQUEST_HEAD_BYTES_MAX, BoundedServer, create_error_response
+from ridgemesh.daemon.api.request_schema import NoFields
 from ridgemesh.daemon.api.tokens import derive_metrics_token
+from ridgemesh.daemon.api.validation import parse_body, parse_query
 from ridgemesh.daemon.schema import API_PREFIX, REQUEST_BODY_BYTES_MAX, STATIC_PREFIX
 
 METRICS_PATH = f"{API_PREFIX}/metrics"
 
+# The handlers of these GET routes parse their query. Every other route of the API refuses one.
+_QUERY_PATH_PATTERN = re.compile(
+    "/(admission|conversations|coordinates|groups|inbox|markers|outbox|received-groups|sos"
+    "|(conversations|incidents|positions|tiles)/.+)"
+)
+_BODYLESS_PATH_PATTERN = re.compile("/(groups|markers|outbox|sos|urgent)/.+")  # Actions on one object.
+
 _Handler = Callable[..., Awaitable[object]]
 
 _logger = logging.getLogger(__name__)
+
+
+def _refuse_unused_input(request: Request) -> None:
+    path = request.path.removeprefix(API_PREFIX)
+    if path == request.path:
+        return
+    if request.method == "POST" or not _QUERY_PATH_PATTERN.fullmatch(path):
+        parse_query(request, NoFields)
+    if request.body and request.method == "POST" and _BODYLESS_PATH_PATTERN.fullmatch(path):
+        parse_body(request, NoFields)
 
 
 def _convert_errors(handler: _Handler) -> _Handler:
@@ -25,6 +45,7 @@ def _convert_errors(handler: _Handler) -> _Handler:
 
     async def handle_request(request: Request, **arguments: object) -> object:
         try:
+            _refuse_unused_input(request)
             return await handler(request, **arguments)
         except NotFoundError as error:
             return create_error_response(HTTPStatus.NOT_FOUND, str(error))

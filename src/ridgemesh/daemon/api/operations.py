@@ -1,5 +1,6 @@
 """The routes that explain a gateway's filter, list the health of relays and gateways, and trace a node."""
 
+import re
 from pathlib import Path
 from typing import Any
 
@@ -7,12 +8,14 @@ from microdot import Request
 
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.daemon.api.http_server import HttpServer
-from ridgemesh.daemon.api.request_schema import TraceRequest
+from ridgemesh.daemon.api.request_schema import AdmissionQuery, TraceRequest
 from ridgemesh.daemon.api.site_positions import SitePositions
-from ridgemesh.daemon.api.validation import get_query_parameters, parse_body
+from ridgemesh.daemon.api.validation import parse_body, parse_query
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.schema import API_PREFIX
 from ridgemesh.node.names import format_call_sign, resolve_address
+
+_PACKET_HASH_PATTERN = re.compile("<?([0-9a-fA-F]{32})[0-9a-fA-F]{32}>?")  # Its first half addresses a proof.
 
 
 def register_operations_routes(
@@ -21,7 +24,9 @@ def register_operations_routes(
     positions = SitePositions(sites_path)
 
     async def explain_admission(request: Request) -> dict[str, Any]:
-        address = resolve_address(get_query_parameters(request).get("address", ""), roster)
+        name = parse_query(request, AdmissionQuery)["address"]
+        match = _PACKET_HASH_PATTERN.fullmatch(name.strip())
+        address = resolve_address(match[1] if match else name, roster)
         return {"address": address.hex(), **driver.node.explain_admission(address, driver.get_time_s())}
 
     async def list_health_records(request: Request) -> dict[str, Any]:

@@ -11,6 +11,10 @@ Unsigned = Annotated[int, Meta(ge=0, le=2**63 - 1)]  # SQLite has no larger inte
 PageSize = Annotated[int, Meta(ge=1, le=PAGE_SIZE_MAX)]
 
 
+class NoFields(TypedDict):
+    pass
+
+
 class LocationFields(TypedDict, total=False):
     lat: Required[Number]
     lon: Required[Number]
@@ -74,6 +78,14 @@ class ConversationQuery(LimitQuery, total=False):
     before_inbox_row_id: Unsigned
     before_outbox_row_id: Unsigned
     is_private: bool
+
+
+class AdmissionQuery(TypedDict):
+    address: str
+
+
+class CoordinatesQuery(TypedDict):
+    text: str
 
 
 class SinceQuery(TypedDict, total=False):

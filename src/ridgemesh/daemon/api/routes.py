@@ -109,6 +109,8 @@ class NodeApi:
                 yield ": subscribed\n\n"
                 while not subscription.is_exhausted:
                     event = await subscription.wait_for_event(KEEPALIVE_INTERVAL_S)
+                    if event is None and subscription.is_exhausted:
+                        return
                     self._server.restart_timeout(writer)
                     yield (
                         f"data: {json.dumps(mailbox.format_event(event))}\n\n" if event else ": keepalive\n\n"

@@ -51,4 +51,5 @@ def _check_names(values: Mapping[str, Any], values_type: type, noun: str) -> Non
     for name in values:
         if name not in values_type.__annotations__:
             valid_names = ", ".join(values_type.__annotations__)
-            raise InputError(f"unknown {noun} {name!r:.80}, expected one of {valid_names}")
+            expected = f"one of {valid_names}" if valid_names else "none"
+            raise InputError(f"unknown {noun} {name!r:.80}, expected {expected}")

@@ -1,0 +1,12 @@
+"""Handling of a standard output that is full or closed."""
+
+import os
+import sys
+
+
+def discard_unwritable_output() -> None:
+    """Keep the interpreter's last flush from failing, which would replace the exit status."""
+    try:
+        sys.stdout.flush()
+    except OSError:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
