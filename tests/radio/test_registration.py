@@ -1,5 +1,6 @@
 """Only traffic that reaches an online gateway counts as a handheld's registration."""
 
+import pytest
 from support.gateway_rig import create_attached_rig
 from support.radio_mesh import create_settled_mesh
 from support.simulation import create_chain, create_simulation
@@ -7,6 +8,7 @@ from support.traffic import assert_delivered
 
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.gateway.whitelist.entries import LOCAL_LIFETIME_TICKS
+from ridgemesh.radio.wire.frame import Frame, get_frame_id
 
 
 def count_updates(gateway, handheld):
@@ -53,3 +55,18 @@ def test_listing_renews_the_lease_of_an_attached_handheld():
     gateway.deliver_packet(listing)
     gateway.boundary.whitelist.advance_tick(gateway.now_s)
     rig.assert_reachable(handheld)
+
+
+@pytest.mark.parametrize(("age_s", "is_queued"), [(60, False), (80, True)])
+def test_acknowledgement_matches_only_a_recent_frame(age_s, is_queued):
+    mesh = create_settled_mesh("g0-h1", loss=0)
+    gateway, handheld = mesh["g0"], mesh["h1"]
+    gateway.power_off()
+    update = Packet(
+        PacketKind.ATTACH, handheld.short_address, UPLINK_ADDRESS, handheld.short_address.to_bytes(2)
+    )
+    handheld.send_packet(update)
+    mesh.advance_time(10)
+    link, now_s = handheld.radio._link, handheld.get_time_s() + age_s - 10
+    link.receive_feedback(Frame(gateway.short_address, (), [get_frame_id(mesh.frames[-1][1])]), now_s, now_s)
+    assert handheld.radio.is_queued(update) == is_queued

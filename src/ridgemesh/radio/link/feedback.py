@@ -9,7 +9,7 @@ from ridgemesh.radio.tables import RecordList
 INDICATION_COPY_COUNT = 3
 
 _CAPACITY = 14
-_ACK_LIFETIME_S = 70.0  # Two beacons of a quiet relay. By then, a sender that has missed it has tried again.
+ACK_LIFETIME_S = 70.0  # Two beacons of a quiet relay. By then, a sender that has missed it has tried again.
 _CELL_ACK_COPY_COUNT = 2
 _ACK_COPY_COUNT = 3  # A lost acknowledgement costs a whole frame, and a copy 2 bytes.
 
@@ -36,7 +36,7 @@ class Feedback:
         self._acks = RecordList(context.arena, "radio_acks", _CAPACITY, "H2sB", _Ack)
         self._indications = RecordList(context.arena, "radio_indications", _CAPACITY, "BB", _Indication)
         self._is_handheld = context.is_handheld
-        self._ack_lifetime_s = _ACK_LIFETIME_S * context.time_scale
+        self._ack_lifetime_s = ACK_LIFETIME_S * context.time_scale
         self.due_s = self._expiry_s = math.inf
 
     def add_ack(self, neighbor: int, frame_id: bytes, due_s: float, now_s: float) -> None:

@@ -23,7 +23,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import is_link_fragment
-from ridgemesh.radio.link.feedback import INDICATION_COPY_COUNT, Feedback, create_indication
+from ridgemesh.radio.link.feedback import ACK_LIFETIME_S, INDICATION_COPY_COUNT, Feedback, create_indication
 from ridgemesh.radio.link.queue import (
     AWAITS_PROOF_FLAG,
     FRAME_IDS_BYTES,
@@ -100,8 +100,7 @@ class Timing(Protocol):
     def draw_proof_timeout_s(self, is_emergency: bool, now_s: float) -> float: ...
 
 
-def _has_frame_id(entry: QueueEntry, frame_ids: Sequence[bytes]) -> bool:
-    own_ids = entry.frame_ids
+def _has_frame_id(own_ids: bytes, frame_ids: Sequence[bytes]) -> bool:
     return any(own_ids[index : index + ACK_BYTES] in frame_ids for index in range(0, len(own_ids), ACK_BYTES))
 
 
@@ -224,10 +223,16 @@ class LinkLayer:
                     state=EntryState.IN_MODEM,
                     due_s=math.inf,
                     attempt_count=min(entry.attempt_count + 1, _ATTEMPT_COUNT_MAX),
-                    frame_ids=(entry.frame_ids + frame_id)[-FRAME_IDS_BYTES:],
+                    frame_ids=(self._get_recent_frame_ids(entry, now_s) + frame_id)[-FRAME_IDS_BYTES:],
                 )
             )
         self.update_timers(now_s)
+
+    def _get_recent_frame_ids(self, entry: QueueEntry, now_s: float) -> bytes:
+        """An id has 16 bits, so during a long backoff, the acknowledgement of another frame could match."""
+        stamps = entry.queued_stamp, entry.sent_stamp if entry.attempt_count else entry.queued_stamp
+        age_s = min(compute_age_s(stamp, now_s) for stamp in stamps) / self._context.time_scale
+        return b"" if entry.state == EntryState.WAITING and age_s > ACK_LIFETIME_S else entry.frame_ids
 
     def handle_frame_end(self, now_s: float) -> None:
         """Start the timeouts of the packets that were in the modem."""
@@ -263,7 +268,7 @@ class LinkLayer:
             if entry.state >= EntryState.RETAINED or not (entry.frame_ids or entry.is_upward):
                 continue
             is_taken = (entry.digest, entry.attempt_id) in forwarded or (
-                frame.acks and _has_frame_id(entry, frame.acks)
+                frame.acks and _has_frame_id(self._get_recent_frame_ids(entry, now_s), frame.acks)
             )
             is_taken = is_taken and (sender == entry.next_hop or not entry.flags & REPEATED_FLAG)
             if is_taken and self._routes.is_further_along(sender, entry):
