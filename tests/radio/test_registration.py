@@ -4,7 +4,7 @@ import pytest
 from support.gateway_rig import create_attached_rig
 from support.radio_mesh import create_settled_mesh
 from support.simulation import create_chain, create_simulation
-from support.traffic import assert_delivered
+from support.traffic import assert_delivered, is_proven, reboot_nodes
 
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.gateway.whitelist.entries import LOCAL_LIFETIME_TICKS
@@ -70,3 +70,22 @@ def test_acknowledgement_matches_only_a_recent_frame(age_s, is_queued):
     link, now_s = handheld.radio._link, handheld.get_time_s() + age_s - 10
     link.receive_feedback(Frame(gateway.short_address, (), [get_frame_id(mesh.frames[-1][1])]), now_s, now_s)
     assert handheld.radio.is_queued(update) == is_queued
+
+
+@pytest.mark.parametrize("relay_count", [0, 1])
+def test_lone_gateway_with_an_empty_disk_soon_learns_of_an_outsider_contact(relay_count):
+    simulation = create_simulation(relay_count=relay_count, handheld_count=1, outsider_count=1, startup_s=300)
+    (gateway,), (handheld,) = simulation.gateways, simulation.handhelds
+    assert_delivered(simulation, handheld, simulation.outsiders[0])
+    simulation.advance_time(60)
+    reboot_nodes(simulation, [gateway], disk="empty")
+    simulation.advance_time(40)
+    assert gateway.node.boundary.whitelist.get_local(handheld.address).has_outsider_contact
+
+
+def test_message_that_waited_for_a_paused_gateway_is_sent_again_at_once():
+    simulation = create_simulation(handheld_count=1)
+    (handheld,), (coordinator,) = simulation.handhelds, simulation.coordinators
+    simulation.apply_event("pause", node="gateway0", duration_s=55)
+    message_id = coordinator.send_text(handheld.address, "Return to base")
+    simulation.wait_until(lambda: is_proven(coordinator, message_id), 55 + 5)

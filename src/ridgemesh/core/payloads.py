@@ -3,6 +3,7 @@
 A handheld sends them to `UPLINK_ADDRESS` and receives them from it. docs/internals/lxmf.md has the layouts.
 """
 
+from contextlib import suppress
 from enum import IntEnum
 from typing import Any, NamedTuple
 
@@ -246,3 +247,11 @@ def _parse_fields(layout: _Layout, data: bytes) -> list[Any]:
     if offset != len(data):
         raise MalformedPacketError(f"{layout.kind.name} payload has {len(data)} bytes, expected {offset}")
     return values
+
+
+def is_outsider_contact(packet: Packet) -> bool:
+    """Return whether a handheld's `packet` is a message or a link request for an outsider."""
+    with suppress(MalformedPacketError):
+        if packet.kind is PacketKind.LINK:
+            return isinstance(parse_payload(packet), OutboundLinkRequest)
+    return packet.kind is PacketKind.OUTSIDER_DATA

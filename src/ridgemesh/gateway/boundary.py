@@ -13,7 +13,7 @@ from ridgemesh.backbone.member_channel import Message, MessageType
 from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_tunnel_synthesis, parse_packet
 from ridgemesh.backbone.replay import Rejection
-from ridgemesh.backbone.session import UplinkSession
+from ridgemesh.backbone.session import SILENCE_TIMEOUT_S, UplinkSession
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.core.ports import Flash, RadioParameters, UplinkPort
@@ -85,6 +85,7 @@ class Boundary:
         self._identity = identity
         self._random = random
         self._peer_query_end_s = math.inf
+        self._received_s = now_s
         self._journal = Journal(flash, short_address, identity.private_key)
         self._announces = AnnounceStore(flash)
         self._boots = BootCounter(flash, now_s)
@@ -174,6 +175,10 @@ class Boundary:
 
     def receive_uplink_bytes(self, data: bytes, now_s: float) -> None:
         self._session.record_activity(now_s)
+        if self._is_online() and now_s > self._received_s + SILENCE_TIMEOUT_S:
+            # After a pause, packets that waited in the socket look like replays, so have them resent.
+            self._attachments.send_all_observations(True, now_s)
+        self._received_s = now_s
         self._filter.receive_bytes(data, now_s)
 
     def get_timer(self) -> float:

@@ -91,6 +91,9 @@ class Attachments:
             cache.remove_attribute(HandheldAttribute.SERVING_GATEWAY, short_address)
             claim = AttachmentBatch([Observation(short_address, age_s)], listing_relay=listing_relay)
             self._send_batch(self._channel.list_adjacent_gateways(), claim, now_s)
+        reports_contact = (packet.kind, packet.payload) == (PacketKind.ATTACH, 2 * short_address.to_bytes(2))
+        if reports_contact and not entry.has_outsider_contact:
+            self.record_outsider_contact(handheld, entry, now_s)
         return entry
 
     def record_transmitted_message(self, handheld: int, entry: LocalEntry, now_s: float) -> None:

@@ -22,6 +22,7 @@ _HANDHELD_CHECK_INTERVAL_S = 15.0
 _UPDATE_LINK_COST = 25.0  # An idle handheld stays with a relay until the link costs more than this.
 _UPDATE_GAIN_MIN = 10.0
 _REFRESH_INTERVAL_S = 7200.0  # Renews the gateway's lease.
+_CONTACT_LIFETIME_S = 1800.0
 _UPDATE_WINDOW_S = 10.0
 _UPDATE_WINDOW_PER_MEMBER_S = 1.0  # When every handheld has the same reason for an update.
 _UPDATE_WINDOW_MAX_S = 600.0
@@ -68,6 +69,7 @@ class HandheldRouter(Router):
         )
         self._tree_size = handheld_count / max(gateway_count, 1)
         self._update_due_s = math.inf
+        self.outsider_contact_s = -math.inf  # When it last wrote to an outsider, who may reply only once.
         self._registered_s = self._appearance_s = self._uplink_heard_s = self._paging_allowed_s = -math.inf
 
     @property
@@ -157,6 +159,15 @@ class HandheldRouter(Router):
             has_restarted = beacon.uptime_s + UPTIME_STEP_S < min(now_s - self._registered_s, UPTIME_MAX_S)
             if sender == self.registered_relay and has_restarted:
                 self._schedule_update(self._compute_shared_window_s(), now_s)
+                self._report_contact(now_s)
+
+    def _has_contact(self, now_s: float) -> bool:
+        return now_s < self.outsider_contact_s + _CONTACT_LIFETIME_S
+
+    def _report_contact(self, now_s: float) -> None:
+        """The gateway may have lost its whitelist, and would then drop the outsider's reply."""
+        if self._has_contact(now_s):
+            self._schedule_update(_UPDATE_WINDOW_S, now_s)
 
     def _answer_paging_request(self, relay: int, now_s: float) -> None:
         """A dense district's beacons are too rare to show that the registered relay is out of range."""
@@ -200,6 +211,8 @@ class HandheldRouter(Router):
         ):
             self.select_relay(now_s)
             self._has_new_route |= self.has_uplink or not previous.has_uplink
+            if self.has_uplink:
+                self._report_contact(now_s)
 
     def take_route_change(self) -> bool:
         """Return whether the route of earlier packets has been replaced since the last call."""
@@ -288,7 +301,7 @@ class HandheldRouter(Router):
             self.record_registration(best, now_s)
             # Only an acknowledgement postpones the repetition.
             self._update_due_s = now_s + _UPDATE_WINDOW_MAX_S / 2 * context.time_scale
-            payload = encode_addresses([context.own_address])
+            payload = encode_addresses([context.own_address] * (1 + self._has_contact(now_s)))
             packets.append(self._create_control_packet(PacketKind.ATTACH, payload, now_s))
         check_s = now_s + context.draw_delay_s(
             0.5 * _HANDHELD_CHECK_INTERVAL_S, 1.5 * _HANDHELD_CHECK_INTERVAL_S
