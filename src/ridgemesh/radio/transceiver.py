@@ -111,7 +111,7 @@ class Transceiver:
             kinds = {entry.kind for entry in link.queue.list_entries()}
             router.select_relay(now_s, PacketKind.FRAGMENT in kinds)
             if now_s >= max(router.peer_time.due_s, router.budget.ready_s):
-                frame = frame._replace(beacon=router.peer_time.take_beacon(now_s))
+                frame = frame._replace(beacon=router.peer_time.take_beacon(router.parent, now_s))
         else:
             is_due = now_s >= max(min(router.beacons.early_s, router.beacons.due_s), router.budget.ready_s)
             frame = frame._replace(
@@ -215,6 +215,8 @@ class Transceiver:
             self.rejected_count += 1
             if self._updates and (beacon or solicitation):
                 self._updates.handle_stale_neighbor(frame.sender, now_s)
+            if role is Role.HANDHELD and isinstance(self._router, HandheldRouter):
+                self._router.observe_unverified_frame(frame, now_s)
             return None
         self.received_count += 1
         if solicitation:

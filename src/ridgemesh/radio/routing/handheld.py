@@ -161,6 +161,11 @@ class HandheldRouter(Router):
                 self._schedule_update(self._compute_shared_window_s(), now_s)
                 self._report_contact(now_s)
 
+    def observe_unverified_frame(self, frame: Frame, now_s: float) -> None:
+        """Without a relay, ask for the time of a handheld that seems to have a packet for this one."""
+        if not self.parent and any(hop.packet.destination == self._context.own_address for hop in frame.hops):
+            self.peer_time.request_beacon(frame.sender, now_s)
+
     def _has_contact(self, now_s: float) -> bool:
         return now_s < self.outsider_contact_s + _CONTACT_LIFETIME_S
 
@@ -221,8 +226,7 @@ class HandheldRouter(Router):
 
     def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
         if solicitation.target == self._context.own_address:
-            if not self.parent:
-                self.peer_time.answer_solicitation(solicitation.nonce, now_s)
+            self.peer_time.answer_solicitation(solicitation.nonce, now_s)
         elif not self._context.is_relay(solicitation.target) and self._search_target == ANY_RELAY:
             self.solicitor.defer_solicitation(now_s)
 

@@ -1,7 +1,8 @@
-"""Mesh time between handhelds that hear no relay.
+"""Mesh time for a handheld that hears no relay.
 
 A handheld names the recipient of a waiting packet in its solicitations, and that one answers with a beacon.
 As between relays, the older timebase wins, and only a beacon that echoes a recent nonce changes a clock.
+A handheld that has a relay must keep that relay's timebase, so its beacon always wins.
 """
 
 import math
@@ -32,23 +33,27 @@ class PeerTime:
     def evaluate_timebase(self, sender: int, beacon: Beacon, now_s: float) -> bool:
         """Return whether to adopt the timebase of another handheld's `beacon`, which may be a recording."""
         is_answer = self._solicitor.is_answer(beacon, now_s)
-        if not self._context.clock.is_superseded_by(beacon.timebase_id, beacon.mesh_time_s, now_s):
+        clock = self._context.clock
+        if not (beacon.root or clock.is_superseded_by(beacon.timebase_id, beacon.mesh_time_s, now_s)):
             if is_answer:  # The sender will join this node's timebase.
                 self._schedule_beacon(now_s)
             return False
         if is_answer:
             self._solicitor.stop_soliciting()
         else:
-            due_s = now_s + self._context.draw_delay_s(*_DELAY_S)
-            self._solicitor.start_soliciting(sender, _SOLICITATION_COUNT, due_s)
+            self.request_beacon(sender, now_s)
         return is_answer
+
+    def request_beacon(self, sender: int, now_s: float) -> None:
+        due_s = now_s + self._context.draw_delay_s(*_DELAY_S)
+        self._solicitor.start_soliciting(sender, _SOLICITATION_COUNT, due_s)
 
     def _schedule_beacon(self, now_s: float) -> None:
         self.due_s = min(self.due_s, now_s + self._context.draw_delay_s(*_DELAY_S))
 
-    def take_beacon(self, now_s: float) -> Beacon:
+    def take_beacon(self, relay: int, now_s: float) -> Beacon:
         clock, nonces = self._context.clock, self._nonces
         self._nonces, self.due_s = (), math.inf
         return Beacon(
-            clock.timebase_id, clock.get_mesh_time_s(now_s), 0, INTERVAL_MAX_S, 0, 0, b"", (), nonces
+            clock.timebase_id, clock.get_mesh_time_s(now_s), 0, INTERVAL_MAX_S, 0, relay, b"", (), nonces
         )
