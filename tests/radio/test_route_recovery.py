@@ -2,6 +2,8 @@
 
 import pytest
 from support.radio_mesh import create_settled_mesh
+from support.simulation import create_simulation
+from support.traffic import assert_delivered, reboot_nodes, wait_until_online
 
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 
@@ -36,3 +38,18 @@ def test_packets_for_an_absent_handheld_hold_no_other_message_back():
     assert mesh.transfer_payload("h1", "g0", timeout_s=60)
     mesh.advance_time(300)
     assert mesh["g0"].radio.get_status(mesh["g0"].get_time_s())["packets_dropped"] == 12
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_replies_that_are_sent_once_reach_a_handheld_behind_relays_after_a_restart(seed):
+    simulation = create_simulation(seed, relay_count=2, gateway_count=2, handheld_count=1, outsider_count=1)
+    (handheld,), (outsider,), gateway = simulation.handhelds, simulation.outsiders, simulation.gateways[0]
+    assert_delivered(simulation, handheld, outsider)
+    simulation.advance_time(60)
+    reboot_nodes(simulation, [gateway])
+    wait_until_online(simulation, gateway)
+    for index in range(3):
+        outsider.send_text(handheld.address, f"Reply {index}: the road is closed at the bridge")
+        simulation.advance_time(10)
+    simulation.crash_node(outsider)
+    simulation.wait_until(lambda: len(handheld.list_inbox_contents()) == 3, 180)

@@ -43,7 +43,10 @@ class GatewayNode(RouterNode):
         self.updates = BackboneDistributor(self.updater, self.boundary.channel.session)
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         self._retransmissions = RetransmissionLimiter(
-            self.boundary.airtime_limits, context.radio_parameters, self.radio.stop_retries
+            self.boundary.airtime_limits,
+            context.radio_parameters,
+            self.radio.stop_retries,
+            self.radio.awaits_route,
         )
 
     def create_radio(self, channel: PeerChannel, queue_region: Region, now_s: float) -> RadioNetwork:

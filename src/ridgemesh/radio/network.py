@@ -197,6 +197,10 @@ class RadioNetwork:
         self._link.cancel_entries(old_entries)
         return True
 
+    def awaits_route(self, packet: Packet) -> bool:
+        """Return whether the transmitted `packet` gets no further attempt until its route is known."""
+        return any(map(self._link.awaits_route, self._find_entries(packet)))
+
     def stop_retries(self, packet: Packet) -> None:
         self._link.stop_retries(self._find_entries(packet))
 

@@ -40,7 +40,6 @@ _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
 _PAGING_FAILURE_COUNT = 3
 _ROUTE_RECOVERY_S = 240.0  # Leaves a waiting packet time for its other attempts before it expires.
-_UNROUTED_ATTEMPT_COUNT = 2
 
 
 class RelayRouter(Router):
@@ -353,7 +352,7 @@ class RelayRouter(Router):
             self.is_recovering_routes
             and entry.source == UPLINK_ADDRESS
             and entry.kind != PacketKind.PROOF
-            and entry.attempt_count >= _UNROUTED_ATTEMPT_COUNT
+            and entry.attempt_count > 0
         )
         return 0 if awaits_route else entry.destination
 
