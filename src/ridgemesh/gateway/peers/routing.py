@@ -5,6 +5,7 @@ from random import Random
 from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.bls import BLS_SIGNATURE_BYTES
 from ridgemesh.crypto.proof import parse_signed_share
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.forwarding.aggregation import ProofAggregator
@@ -127,7 +128,9 @@ class DeliveryRouter:
     def _accept_delivery(self, delivery: Delivery, entry: LocalEntry, now_s: float) -> Verdict:
         packet, accepted_ids = delivery.packet, self._accepted_ids
         self.dispatcher.record_serving_gateway(packet.source, delivery.origin)
-        if packet.kind == PacketKind.PROOF and not delivery.flags & DeliveryFlag.ALTERNATIVE:
+        # A bare BLS signature names no message, and the sender of a broadcast has hundreds of candidates.
+        is_identified = packet.kind == PacketKind.PROOF and len(packet.payload) != BLS_SIGNATURE_BYTES
+        if is_identified and not delivery.flags & DeliveryFlag.ALTERNATIVE:
             packet = packet._replace(source=UPLINK_ADDRESS)  # The handheld knows who has to sign it.
         if delivery.delivery_id not in accepted_ids:
             is_from_coordinator = self._channel.roster.get_role(delivery.origin) is Role.COORDINATOR
