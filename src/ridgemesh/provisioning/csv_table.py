@@ -6,6 +6,7 @@ import math
 import re
 import unicodedata
 from collections.abc import Callable, Collection, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -18,6 +19,7 @@ from ridgemesh.node.names import normalize_name
 FILE_BYTES_MAX = 16 * 2**20
 
 _HEADER_LINE_MAX = 1000
+_HEADER_LENGTH_MAX = 2**15
 _COLUMN_COUNT_MAX = 1000
 _DELIMITERS = ",;\t|"
 _ENCODINGS = ["utf_8", "utf_16", "cp1252"]  # In order of priority.
@@ -85,11 +87,15 @@ def _parse_header(cells: list[str], table_format: TableFormat) -> list[str]:
 def _find_records(text: str, table_format: TableFormat) -> Iterator[tuple[int, list[str]]]:
     """Return the records from the header on."""
     lines = io.StringIO(text, newline=None).readlines()
+    text, offset = "".join(lines), 0
     for line_index, line in enumerate(lines[:_HEADER_LINE_MAX]):
+        header_text = text[offset : offset + _HEADER_LENGTH_MAX]  # A quoted heading can span several lines.
+        offset += len(line)
         for delimiter in _DELIMITERS:
-            cells = line.split(delimiter, _COLUMN_COUNT_MAX)[:_COLUMN_COUNT_MAX]
-            if table_format.is_header(set(_parse_header(cells, table_format))):
-                return _read_records(lines, line_index, delimiter)
+            with suppress(csv.Error):
+                cells = next(csv.reader(io.StringIO(header_text), delimiter=delimiter, skipinitialspace=True))
+                if table_format.is_header(set(_parse_header(cells[:_COLUMN_COUNT_MAX], table_format))):
+                    return _read_records(lines, line_index, delimiter)
     raise InputError(table_format.missing_header_error)
 
 

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import unicodedata
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -33,11 +34,13 @@ from ridgemesh.node.files import (
     create_private_file,
     read_text_file,
     stage_directory,
+    sync_directory,
     write_private_file,
 )
 from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.names import normalize_name, resolve_address
+from ridgemesh.provisioning.airtime import check_duty_cycle
 from ridgemesh.provisioning.merge import MergeResult, merge_rosters
 from ridgemesh.provisioning.recipients import check_report_recipient
 from ridgemesh.provisioning.spreadsheet import RosterRow
@@ -65,6 +68,7 @@ class DistrictLayout:
         self.settings = directory / "settings.toml"
         self.update_file = directory / "district.update"
         self.nodes_directory = directory / "nodes"
+        self.additions_directory = directory / ".additions"
 
 
 class PendingMember(NamedTuple):
@@ -126,10 +130,13 @@ class District:
             roster = Roster(data, self._authority.public_key)
         roles = sorted({member.role for member in identities})
         configs = {role: self._read_config(role, roster) for role in roles}
-        self._commit_roster(roster)
-        # The roster goes first: a failure may leave a member to revoke, never two rosters with one number.
-        with convert_storage_errors(f"write to {self.layout.nodes_directory}"):
-            directories = self._write_nodes(identities, configs)
+        # A listed member's key must be on disk, and no node may have a roster that was not committed.
+        try:
+            with convert_storage_errors(f"write to {self.layout.directory}"):
+                directories = self._write_nodes(identities, configs, roster)
+            self._commit_roster(roster)
+        finally:
+            _settle_additions(self.layout)
         return [(member, directories.get(member)) for member in members]
 
     def replace_key(self, revoked_names: Sequence[str] = ()) -> list[Member]:
@@ -193,6 +200,7 @@ class District:
         try:
             config = parse_shared_config(read_text_file(self.layout.settings), role)
             check_report_recipient(config, roster)
+            check_duty_cycle(config)
             return config
         except InputError as error:
             raise InputError(f"{self.layout.settings.name}: {error}") from error
@@ -217,28 +225,31 @@ class District:
         self.roster = roster
 
     def _write_nodes(
-        self, identities: dict[Member, Identity], configs: dict[Role, NodeConfig]
+        self, identities: dict[Member, Identity], configs: dict[Role, NodeConfig], roster: Roster
     ) -> dict[Member, Path]:
-        authority, epoch = self._authority, self.roster.key_epoch
+        """Stage the node directories, and return the paths that `_settle_additions` gives them."""
+        if not identities:
+            return {}
+        authority, epoch = self._authority, roster.key_epoch
+        staged = DistrictLayout(self.layout.additions_directory)
+        staged.directory.mkdir(mode=0o700)
+        write_private_file(staged.roster, bytes(roster))
         credentials = DistrictCredentials(
             authority.public_key,
             derive_district_key(authority, epoch),
-            bytes(self.roster),
+            bytes(roster),
             derive_group_secret(authority),
             epoch,
         )
         directories = {}
         for member, identity in identities.items():
             directory = directories[member] = self._select_directory(member)
-            with stage_directory(directory, is_durable=False) as staging_directory:
-                layout = NodeLayout(staging_directory)
-                for path, data in format_node_files(
-                    layout, configs[member.role], identity, credentials
-                ).items():
-                    if path != layout.roster or not self._link_roster(path):
-                        create_private_file(path, data)
-        if directories:
-            os.sync()  # One flush instead of two for each file.
+            layout = NodeLayout(staged.nodes_directory / directory.name)
+            layout.directory.mkdir(mode=0o700, parents=True)
+            for path, data in format_node_files(layout, configs[member.role], identity, credentials).items():
+                if path != layout.roster or not _link_roster(path, staged.roster):
+                    create_private_file(path, data)
+        os.sync()  # One flush instead of two for each file.
         return directories
 
     def _select_directory(self, member: Member) -> Path:
@@ -247,17 +258,34 @@ class District:
             unicodedata.normalize("NFKD", member.call_sign.casefold()).encode("ascii", "ignore").decode()
         )
         name = "-".join(re.findall("[a-z0-9]+", ascii_name)) or member.role.name.lower()
-        while (self.layout.nodes_directory / name).exists():
+        layouts = self.layout, DistrictLayout(self.layout.additions_directory)
+        while any((layout.nodes_directory / name).exists() for layout in layouts):
             name += f"_{member.short_address}"
         return self.layout.nodes_directory / name
 
-    def _link_roster(self, path: Path) -> bool:
-        """Hard-link the roster if the file system can: copies take 13 GB at 6,600 members."""
-        try:
-            path.hardlink_to(self.layout.roster)
-        except OSError:
-            return False
-        return True
+
+def _link_roster(path: Path, roster_path: Path) -> bool:
+    """Hard-link the roster if the file system can: copies take 13 GB at 6,600 members."""
+    try:
+        path.hardlink_to(roster_path)
+    except OSError:
+        return False
+    return True
+
+
+def _settle_additions(layout: DistrictLayout) -> None:
+    """Move the staged node directories into place if their roster was committed, and else delete them."""
+    staged = DistrictLayout(layout.additions_directory)
+    if not staged.directory.exists():
+        return
+    with convert_storage_errors(f"write to {layout.nodes_directory}"):
+        paths = staged.roster, layout.roster
+        if all(map(Path.exists, paths)) and staged.roster.read_bytes() == layout.roster.read_bytes():
+            layout.nodes_directory.mkdir(exist_ok=True)
+            for directory in list(staged.nodes_directory.glob("*")):
+                directory.rename(layout.nodes_directory / directory.name)
+            sync_directory(layout.nodes_directory)
+        shutil.rmtree(staged.directory)
 
 
 def create_district(directory: Path, rows: Sequence[RosterRow], settings: str) -> Roster:
@@ -279,4 +307,5 @@ def open_district(directory: Path) -> Iterator[District]:
     layout = DistrictLayout(directory)
     authority = Identity(read_key_file(layout.authority_key, _KEY_KIND))
     with lock_directory(directory):
+        _settle_additions(layout)
         yield District(layout, authority, load_roster(layout.roster, authority.public_key))
