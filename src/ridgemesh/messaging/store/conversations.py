@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from itertools import chain, islice
 from typing import NamedTuple
 
+from ridgemesh.core.errors import NotFoundError
 from ridgemesh.messaging.model import InboxMessage, OutboxMessage
 from ridgemesh.messaging.store.messages import PAGE_SIZE_DEFAULT, MessageStore, format_placeholders
 
@@ -33,7 +34,7 @@ def _get_utc_s(message: InboxMessage | OutboxMessage) -> float:
 
 
 def list_conversations(
-    store: MessageStore, *, limit: int = PAGE_SIZE_DEFAULT, offset: int = 0
+    store: MessageStore, *, limit: int = PAGE_SIZE_DEFAULT, offset: int = 0, excluded_peer: bytes = b""
 ) -> list[Conversation]:
     """Return one page: conversations with unread messages first, then the most recently active.
 
@@ -41,9 +42,10 @@ def list_conversations(
     """
     rows = store.execute_statement(
         "SELECT address, is_shared, unread_count FROM conversations LEFT JOIN contacts USING (address)"
-        " ORDER BY unread_count > 0 DESC,"
+        " WHERE address != ? ORDER BY unread_count > 0 DESC,"
         " unread_count > 0 AND NOT is_contacted AND address IN (SELECT address FROM peers),"
         " active_at_s DESC, address, is_shared LIMIT ? OFFSET ?",
+        excluded_peer,
         limit,
         offset,
     )
@@ -138,6 +140,8 @@ def list_urgent_messages(store: MessageStore) -> list[InboxMessage]:
 
 
 def dismiss_urgent_message(store: MessageStore, message_id: bytes) -> None:
+    if not store.execute_statement("SELECT 1 FROM inbox WHERE message_id = ?", message_id):
+        raise NotFoundError(f"the inbox has no message {message_id.hex():.80}")
     statement = "DELETE FROM urgent_messages WHERE row_id = (SELECT row_id FROM inbox WHERE message_id = ?)"
     store.execute_statement(statement, message_id)
 
