@@ -145,12 +145,12 @@ class Broadcaster:
     def send_nearby(self, record: MessageRecord, now_s: float) -> bool:
         """Send an SOS or its end to the handhelds in range, which return no proof.
 
-        It uses the oldest accepted key, which all of them have, even if a revoked member has it too.
+        It uses the key epoch of this node's frames, even if a revoked member has it too.
         """
         context = self._context
         if context.group_keys is None:
             return False
-        envelope = self._create_envelope(record, 0, context.group_keys.list_group_keys()[-1])
+        envelope = self._create_envelope(record, 0, context.group_keys.get_nearby_group_key())
         payload = encode_broadcast_header(GROUP_EVERYONE) + envelope
         packet = Packet(PacketKind.GROUP, context.short_address, NEARBY_ADDRESS, payload, True)
         return context.offer_packet(packet, now_s)
