@@ -7,9 +7,9 @@ from ridgemesh.incident.sos import SosService
 WEEK_S = 7 * 86_400
 
 
-def submit_messages(sender, recipient):
+def submit_messages(sender, recipient, expiry_s=3600):
     sender.has_route = False
-    order = sender.send_message(recipient, "Cross the river now")
+    order = sender.send_message(recipient, "Cross the river now", expiry_s=expiry_s)
     options = {"recipients": [recipient.identity.address]}
     return order, SosService(sender.messenger).send_alert(None, sender.network.now_s, **options).message
 
@@ -21,10 +21,13 @@ def cycle_power(sender, duration_s, clock_error_s):
     sender.network.advance_time(30)
 
 
+@pytest.mark.parametrize("expiry_s", [90, 3600])
 @pytest.mark.parametrize("source", ["member", "gps"])
-def test_order_fails_unsent_after_a_week_without_power_but_an_sos_leaves(network, sender, recipient, source):
+def test_order_fails_unsent_after_a_week_without_power_but_an_sos_leaves(
+    network, sender, recipient, source, expiry_s
+):
     sender.reboot_host()
-    order, alert = submit_messages(sender, recipient)
+    order, alert = submit_messages(sender, recipient, expiry_s)
     cycle_power(sender, WEEK_S, 0)
     assert recipient.list_event_contents("shown") == [alert.content]
     if source == "gps":

@@ -69,8 +69,9 @@ class Outbox:
         self._expiry_heap: list[tuple[float, bytes]] = []
         self._delay_heap: list[tuple[float, bytes]] = []
         self._repairs = RepairQueue()
-        self._held_flows: list[Flow] = []  # Of the messages that may have expired while the host was off.
-        self._hold_end_s = now_s + CONFIRMATION_TIMEOUT_S
+        # The end of the wait of each message that may have expired while the host was off.
+        self._hold_ends_s: dict[Flow, float] = {}
+        self._started_at_s = now_s
         self._is_clock_confirmed = False
         self._timer_s = self._dispatch_at_s = math.inf
         self._attempt_count = self._timeout_count = 0
@@ -127,7 +128,7 @@ class Outbox:
         utc_s = self._context.get_utc_s()
         if self._is_clock_confirmed or abs(other_utc_s - utc_s) > CLOCK_TOLERANCE_S:
             return
-        self._is_clock_confirmed, self._hold_end_s = True, now_s
+        self._is_clock_confirmed, self._hold_ends_s = True, dict.fromkeys(self._hold_ends_s, now_s)
         for message_id, entry in self._entries.items():
             expiry_s = now_s + compute_wall_lifetime_s(self._context, entry.message, min(utc_s, other_utc_s))
             if expiry_s < entry.expiry_s:
@@ -261,8 +262,9 @@ class Outbox:
         if now_s < self._timer_s:
             return
         self._expire_messages(now_s)
-        while self._held_flows and now_s >= self._hold_end_s:
-            for entry in self._held_flows.pop(0).waiting:  # It is empty after an outcome or on standby.
+        for flow in [flow for flow, end_s in self._hold_ends_s.items() if end_s <= now_s]:
+            del self._hold_ends_s[flow]
+            for entry in flow.waiting:  # It is empty after an outcome or on standby.
                 self._release_entry(entry, now_s)
         self._release_due_repairs(now_s)
         for entry in [entry for entry in self._in_flight.values() if entry.deadline_s <= now_s]:
@@ -279,7 +281,7 @@ class Outbox:
             self._expiry_heap[0][0] if self._expiry_heap else math.inf,
             self._delay_heap[0][0] if self._delay_heap else math.inf,
             self._repairs.timer_s,
-            self._hold_end_s if self._held_flows else math.inf,
+            *self._hold_ends_s.values(),
             *(entry.deadline_s for entry in self._in_flight.values()),
         )
 
@@ -297,9 +299,11 @@ class Outbox:
         entry.flow.add_entry(entry)
 
     def _release_entry(self, entry: OutboxEntry, now_s: float) -> None:
-        if now_s < self._hold_end_s and self._must_await_clock(entry):
+        # The wall clock may be wrong, so half of the remaining lifetime is left for attempts.
+        hold_s = min(CONFIRMATION_TIMEOUT_S, (entry.expiry_s - self._started_at_s) / 2)
+        if now_s < self._started_at_s + hold_s and self._must_await_clock(entry):
             entry.flow.reason = PendingReason.QUEUED
-            self._held_flows.append(entry.flow)
+            self._hold_ends_s[entry.flow] = self._started_at_s + hold_s
             self._timer_s = min(self._timer_s, now_s)
             return
         flow_key = entry.flow.recipient, entry.flow.priority
@@ -313,10 +317,8 @@ class Outbox:
         self._request_dispatch(now_s)
 
     def _must_await_clock(self, entry: OutboxEntry) -> bool:
-        """Return whether `entry` has expired by the wall clock, and can wait in case that clock is wrong."""
-        can_wait = entry.expiry_s > self._hold_end_s + CONFIRMATION_TIMEOUT_S
-        context = self._context
-        return can_wait and compute_wall_lifetime_s(context, entry.message, context.get_utc_s()) <= 0
+        lifetime_s = compute_wall_lifetime_s(self._context, entry.message, self._context.get_utc_s())
+        return lifetime_s <= 0 and not self._is_clock_confirmed
 
     def _find_heard_time_s(self, entry: OutboxEntry, now_s: float) -> float:
         """Return when the recipient was last known to be reachable. An outsider is assumed to be."""
