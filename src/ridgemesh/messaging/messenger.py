@@ -171,7 +171,8 @@ class Messenger:
             return []
         for recipient in recipients:
             # A member that was revoked during an SOS must not block its acknowledgement or cancellation.
-            if not self.context.is_revoked(recipient) and self._validate_recipient(recipient):
+            is_exempt = self.context.is_revoked(recipient) or self._can_await_coordinator(recipient, notice)
+            if not is_exempt and self._validate_recipient(recipient):
                 raise InputError(
                     f"recipient {recipient.hex()} is outside the roster and can get only messages"
                 )
@@ -308,6 +309,11 @@ class Messenger:
         is_removal = isinstance(content, Notice) and content.kind is NoticeKind.MARKER_REMOVAL
         is_logged = recipient == COMMAND_RECIPIENT and self.context.incident_log is not None
         return is_logged and (is_removal or isinstance(content, Marker))
+
+    def _can_await_coordinator(self, recipient: bytes, notice: Notice) -> bool:
+        """While the roster has no coordinator, a handheld's SOS to `command` still alerts those nearby."""
+        is_alert = notice.kind is NoticeKind.SOS and self.context.profile.is_radio
+        return recipient == COMMAND_RECIPIENT and (is_alert or notice.kind is NoticeKind.SOS_CANCEL)
 
     def _create_record(
         self, content: Content, is_emergency: bool, original: OutboxMessage | None

@@ -1,9 +1,11 @@
 """A pending message follows the roster that is current at each attempt."""
 
+from contextlib import nullcontext
 from copy import copy
 from random import Random
 
 import pytest
+from support.membership import omit_command_key
 from support.messaging import Endpoint, MemberNetwork
 
 from ridgemesh.crypto.identity import generate_identity
@@ -57,6 +59,24 @@ def test_sos_reaches_the_replacement_of_the_only_coordinator_after_a_restart(net
     add_member(network, "post", Role.COORDINATOR)
     network.advance_time(10)
     assert sender.get_message_status(alert.message) == "delivered"
+
+
+@pytest.mark.parametrize("has_command_key", [True, False])
+def test_sos_without_a_coordinator_alerts_the_team_and_awaits_a_replacement(has_command_key):
+    with nullcontext() if has_command_key else omit_command_key():
+        network = MemberNetwork(
+            3, overrides={0: {"team": "A"}, 1: {"team": "A"}, 2: {"role": Role.COORDINATOR}}
+        )
+        network.revoke_member(network.endpoints[2])
+    sender, teammate = (SosService(endpoint.messenger) for endpoint in network.endpoints[:2])
+    notice_id = sender.send_alert(None, network.now_s).message.content.notice_id
+    network.advance_time(400)
+    assert teammate.get_alert(notice_id).state == "open"
+    sender.cancel_alert(notice_id, network.now_s)
+    replacement = SosService(add_member(network, "post", Role.COORDINATOR).messenger)
+    network.advance_time(10)
+    assert [service.get_alert(notice_id).state for service in (teammate, replacement)] == ["cancelled"] * 2
+    assert network.endpoints[0].store.list_outbox(status="pending") == []
 
 
 def test_message_under_the_command_key_of_an_abandoned_fork_is_delivered(network, sender):

@@ -45,7 +45,7 @@ class CommandKeys:
         return bool(roster and not roster.get_command_key() and roster.list_short_addresses(Role.COORDINATOR))
 
     def list_send_keys(self, search_index: int | None = None) -> list[MessageKey]:
-        """Return the keys for one attempt to reach `command`, which must have another coordinator.
+        """Return the keys for one attempt to reach `command`.
 
         Without a command key, the first is that of the coordinator that answered last. Each `search_index`
         adds those of the next few others.
@@ -54,6 +54,8 @@ class CommandKeys:
         if record := self._context.roster.get_command_key():
             return [self._get_send_key(record.public_key)]
         coordinators = self._context.list_other_coordinators()
+        if not coordinators:  # The key then only salts an id, and each later attempt states that salt.
+            return [self._get_legacy_key(0)]
         coordinators.sort(key=lambda member: -self._context.store.get_contact_time_s(member.address))
         others = [] if search_index is None else coordinators[1:]
         start = (search_index or 0) * _SEARCH_KEY_COUNT
