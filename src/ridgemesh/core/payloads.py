@@ -34,6 +34,7 @@ class AnnounceReply(NamedTuple):
 
     emitted_s: int
     signature: bytes
+    instance_id: bytes = b""  # Only in the first of each boot. It distinguishes two copies of one handheld.
 
 
 class PathRequest(NamedTuple):
@@ -181,7 +182,7 @@ _UINT8, _UINT16, _UINT32 = (_Field(size_bytes, True) for size_bytes in (1, 2, 4)
 _ADDRESS, _PREFIX, _SIGNATURE, _BODY = map(_Field, (ADDRESS_BYTES, PREFIX_BYTES, SIGNATURE_BYTES, None))
 _LAYOUTS: dict[type[Payload], _Layout] = {
     AnnounceRequest: _Layout(PacketKind.GATEWAY_CONTROL, False, b"\0", (_UINT8,)),
-    AnnounceReply: _Layout(PacketKind.GATEWAY_CONTROL, True, b"\0", (_UINT32, _SIGNATURE)),
+    AnnounceReply: _Layout(PacketKind.GATEWAY_CONTROL, True, b"\0", (_UINT32, _SIGNATURE, _BODY)),
     PathRequest: _Layout(PacketKind.GATEWAY_CONTROL, True, b"\1", (_ADDRESS,)),
     PathResponse: _Layout(PacketKind.GATEWAY_CONTROL, False, b"\1", (_Field(PUBLIC_KEY_BYTES),)),
     Refusal: _Layout(PacketKind.GATEWAY_CONTROL, False, b"\2", (_UINT8, _UINT16, _PREFIX)),

@@ -45,6 +45,9 @@ class UpdateDistributor(Protocol):
     def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
         """Handle unauthenticated evidence that `sender` lacks an update."""
 
+    def schedule_advertisement(self, now_s: float) -> None:
+        """Soon tell the neighbors which roster and keys they need to read this node's frames."""
+
     def handle_own_address_frame(self, now_s: float) -> None:
         """Handle a current frame that has this node's address but came from another radio."""
 
@@ -132,6 +135,8 @@ class Transceiver:
             router.beacons.record_frame(frame.beacon is not None, now_s)
         if frame.beacon:
             router.budget.charge_item(FRAME_OVERHEAD_BYTES + len(encode_beacon(frame.beacon)), now_s)
+        if self._updates and frame.is_for_nearby:
+            self._updates.schedule_advertisement(now_s)
         self.sent_count += 1
         return data, frame
 
@@ -213,7 +218,7 @@ class Transceiver:
             return None
         if freshness is Freshness.INVALID:
             self.rejected_count += 1
-            if self._updates and (beacon or solicitation):
+            if self._updates and (beacon or solicitation or frame.is_for_nearby):
                 self._updates.handle_stale_neighbor(frame.sender, now_s)
             if role is Role.HANDHELD and isinstance(self._router, HandheldRouter):
                 self._router.observe_unverified_frame(frame, now_s)

@@ -199,8 +199,9 @@ class PathStateMachine:
         announce = StoredAnnounce(reply.emitted_s, False, reply.signature)
         if announce.to_announce(handheld).is_valid():
             if not entry.request_count:
-                self._check_boot_announce(handheld, announce, now_s)
-            self._replicate_announce(handheld, announce, now_s, is_boot=not entry.request_count)
+                self._check_boot_announce(handheld, announce, reply.instance_id, now_s)
+            suffix = b"" if entry.request_count else _BOOT_FLAG + reply.instance_id
+            self._replicate_announce(handheld, announce, now_s, suffix)
             if not entry.request_count and self._publication.claim_announce(handheld):
                 self._pacer.request_slot()
             else:
@@ -211,8 +212,8 @@ class PathStateMachine:
     ) -> None:
         announce = StoredAnnounce(*_ANNOUNCE.unpack_from(content))
         stored = self._store.load_announce(handheld)
-        if content[_ANNOUNCE.size :] == _BOOT_FLAG:
-            self._check_boot_announce(handheld, announce, now_s)
+        if (suffix := content[_ANNOUNCE.size :]).startswith(_BOOT_FLAG):
+            self._check_boot_announce(handheld, announce, suffix.removeprefix(_BOOT_FLAG), now_s)
         if (stored is None or stored < announce) and announce.to_announce(handheld).is_valid():
             self._store.save_announce(handheld, announce)
             if entry and entry.path_state in (PathState.REQUEST_DUE, PathState.PUBLISH_DUE):
@@ -394,17 +395,21 @@ class PathStateMachine:
         packet = announce.to_announce(handheld).to_packet(ANNOUNCE_HOP_COUNT, is_path_response)
         self._channel.session.send_announce(packet, now_s)
 
-    def _check_boot_announce(self, handheld: Member, announce: StoredAnnounce, now_s: float) -> None:
+    def _check_boot_announce(
+        self, handheld: Member, announce: StoredAnnounce, instance_id: bytes, now_s: float
+    ) -> None:
         stored = self._store.load_announce(handheld)
         if stored and stored.emission_time_s != announce.emission_time_s:
             self._record_restart(handheld.short_address, announce.emission_time_s, now_s)
+        elif stored and instance_id:  # Another copy may have signed the same announce.
+            self._record_restart(handheld.short_address, int.from_bytes(instance_id), now_s)
 
     def _replicate_announce(
-        self, handheld: Member, announce: StoredAnnounce, now_s: float, is_boot: bool = False
+        self, handheld: Member, announce: StoredAnnounce, now_s: float, suffix: bytes = b""
     ) -> None:
         self._store.save_announce(handheld, announce)
         home_gateways = self._channel.list_home_gateways(handheld.address)
-        content = _ANNOUNCE.pack(*announce) + (_BOOT_FLAG if is_boot else b"")
+        content = _ANNOUNCE.pack(*announce) + suffix
         self._send_message(home_gateways, MessageType.ANNOUNCE, handheld, content, now_s)
 
     def _send_message(
