@@ -29,6 +29,7 @@ def command(
     from ridgemesh.node.config_file import parse_shared_config
     from ridgemesh.node.directory import provision_node
     from ridgemesh.node.key_files import read_key_file
+    from ridgemesh.provisioning.airtime import check_duty_cycle
     from ridgemesh.provisioning.recipients import check_report_recipient
     from ridgemesh.provisioning.update_file import compute_district_id, read_update_file
 
@@ -40,6 +41,7 @@ def command(
         raise InputError(f"{update_path} does not list address {identity.address.hex()}, or revokes it")
     config = parse_shared_config(format_settings(hubs, modem, assignments, [member.role]), member.role)
     check_report_recipient(config, update_file.roster)
+    check_duty_cycle(config)
     provision_node(
         directory, config, identity, update_file.unwrap_credentials(identity, member.short_address)
     )
