@@ -9,6 +9,8 @@ from ridgemesh.crypto.identity import Identity
 from ridgemesh.messaging.lxmf.parts import create_text_messages
 from ridgemesh.messaging.model import Content, Location
 
+_CONTENT_FIELDS = (0x01, 0x03, 0x09, *lxmf.ATTACHMENT_FIELDS)  # With embedded messages, tracks and commands.
+
 
 def create_lxmf_messages(
     identity: Identity,
@@ -32,7 +34,9 @@ def create_lxmf_messages(
 
 
 def has_attachment(message: lxmf.LxmfMessage) -> bool:
-    return any(key in message.fields for key in lxmf.ATTACHMENT_FIELDS)
+    """Return whether `message` has content that is not saved, or only fields that cannot be shown."""
+    is_readable = message.title or message.content or lxmf.parse_telemetry(message.fields)
+    return any(key in _CONTENT_FIELDS or not is_readable for key in message.fields)
 
 
 def extract_time_s(message: lxmf.LxmfMessage) -> float:

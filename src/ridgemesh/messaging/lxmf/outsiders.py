@@ -202,7 +202,7 @@ class LxmfEndpoint:
             self._timer_s = now_s
 
     def _receive_key(self, public_key: bytes, announce: Announce | None, now_s: float) -> None:
-        peer = self.keys.save_key(public_key, announce)
+        peer = self.keys.save_key(public_key, announce, now_s)
         if peer is None:
             return
         for key, reception in list(self._unverified.items()):

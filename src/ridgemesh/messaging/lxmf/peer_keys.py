@@ -1,5 +1,6 @@
 """Public keys of LXMF correspondents: fetched once by path request, then read from the store."""
 
+import math
 from collections import OrderedDict
 from dataclasses import dataclass
 
@@ -32,6 +33,8 @@ class PeerKeys:
         self._lookups: dict[bytes, _Lookup] = {}
         self._hop_counts: OrderedDict[bytes, int] = OrderedDict()
         self._proof_times_s: OrderedDict[bytes, float] = OrderedDict()  # Unix times.
+        self._answer_times_s: OrderedDict[bytes, float] = OrderedDict()  # Of each peer's last lookup.
+        self._unanswered_counts: OrderedDict[bytes, int] = OrderedDict()
 
     def get_peer(self, address: bytes) -> Peer | None:
         if peer := self._context.store.get_peer(address):
@@ -48,6 +51,15 @@ class PeerKeys:
     def get_hop_count(self, address: bytes) -> int:
         """Return that of the announce which this process last received from a hub, or 0."""
         return self._hop_counts.get(address, 0)
+
+    def get_lookup_age_s(self, address: bytes, now_s: float) -> float:
+        return now_s - self._answer_times_s.get(address, -math.inf)
+
+    def count_unanswered_packets(self, address: bytes, increment: int) -> int:
+        """Return how many single packets to `address` followed its last answer, and then add `increment`."""
+        count = self._unanswered_counts.get(address, 0)
+        insert_bounded(self._unanswered_counts, address, max(0, count + increment), _PEER_COUNT_MAX)
+        return count
 
     def record_proof(self, address: bytes) -> None:
         insert_bounded(self._proof_times_s, address, self._context.get_utc_s(), _PEER_COUNT_MAX)
@@ -83,7 +95,7 @@ class PeerKeys:
             if address.startswith(address_prefix) and not lookup.packet.is_emergency:
                 lookup.retry_at_s = max(lookup.retry_at_s, now_s + retry_after_s)
 
-    def save_key(self, public_key: bytes, announce: Announce | None) -> Peer | None:
+    def save_key(self, public_key: bytes, announce: Announce | None, now_s: float) -> Peer | None:
         """Store the answer to a lookup and return it, or return None if no lookup matches `public_key`."""
         context = self._context
         address = compute_address(public_key)
@@ -108,8 +120,10 @@ class PeerKeys:
             )
             context.store.save_peer(peer)
         context.network.cancel_packet(self._lookups.pop(address).packet)
+        insert_bounded(self._answer_times_s, address, now_s, _PEER_COUNT_MAX)
         return peer
 
     def save_token_mode(self, peer: Peer, token_mode: int | None) -> None:
+        self._unanswered_counts.pop(peer.address, None)
         if token_mode not in (None, peer.token_mode):
             self._context.store.save_peer(peer._replace(token_mode=token_mode))

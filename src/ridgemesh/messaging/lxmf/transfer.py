@@ -12,13 +12,16 @@ from ridgemesh.crypto.token import TokenMode, encrypt_to_identity, omit_iv
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.lxmf.links import LinkTable
 from ridgemesh.messaging.lxmf.peer_keys import PeerKeys
-from ridgemesh.messaging.model import OutboxMessage, PendingReason
+from ridgemesh.messaging.model import OutboxMessage, PendingReason, is_position_report
 from ridgemesh.messaging.store.messages import LxmfAttempt, Peer
 
 # A stock client keeps 512 ratchets and creates at most one in 30 minutes, which covers 10 days.
 _RATCHET_LIFETIME_S = 10 * 86_400
 _ANNOUNCE_REFRESH_S = 1800
 _RADIO_ANNOUNCE_REFRESH_S = 86_400
+_CURRENT_LOOKUP_AGE_S_MAX = 10.0
+_REFRESH_TIMEOUT_FACTOR = 1.5  # Of the lookup timeout, which allows one repetition.
+_EMERGENCY_REFRESH_TIMEOUT_S = 15.0
 _PREFIX_LIFETIME_S = 1500  # A gateway holds a mentioned address for at least 1,800 s.
 _CONFIRMED_MODE_ATTEMPT_COUNT = 3
 _LAST_PART_ATTEMPT_COUNT = 4
@@ -72,14 +75,17 @@ class OutsiderTransfer:
         self._reply_address: bytes | None = None  # The packet hash or link id of the last attempt.
         self._attempted_at_s = math.inf
         self._repair_at_s = math.inf
+        self._refresh_deadline_s = math.inf  # Negative infinity if the next attempt continues an exchange.
+        self._refresh_checked_s = -math.inf
 
     def prepare_attempt(self, now_s: float) -> PendingReason | None:
         if self._context.is_revoked(self._message.recipient):  # The roster lacked it at submission.
             return PendingReason.NO_ROUTE
         peer = self._keys.get_peer(self._message.recipient)
-        if peer is None or self._is_refresh_due(peer):
+        must_wait = peer is None or self._must_await_refresh(peer, now_s)
+        if peer is None or must_wait or self._is_refresh_due(peer):
             self._keys.request_key(self._message.recipient, self._message.is_emergency, now_s)
-        if peer is None:
+        if peer is None or must_wait:
             return PendingReason.AWAITING_KEY
         return PendingReason.STAMP_COST_EXCEEDED if peer.stamp_cost > STAMP_COST_MAX else None
 
@@ -90,7 +96,7 @@ class OutsiderTransfer:
             self._part_index = 0  # A recipient that lost earlier parts does not prove the last one.
         packets = self._create_packets(peer, now_s)
         self._attempt_count += 1
-        self._attempted_at_s, self._repair_at_s = now_s, math.inf
+        self._attempted_at_s, self._repair_at_s, self._refresh_deadline_s = now_s, math.inf, math.inf
         is_late = self._attempt_count >= _LATE_ATTEMPT_COUNT and not self._message.is_emergency
         size_bytes = sum(len(packet.payload) for packet in packets)
         self.timeout_extension_s = size_bytes * (_LATE_TIMEOUT_PER_BYTE_S if is_late else _TIMEOUT_PER_BYTE_S)
@@ -112,13 +118,14 @@ class OutsiderTransfer:
         if attempt.remaining_part_count != self._remaining_part_count:
             return False
         self._part_index += 1
+        self._refresh_deadline_s = -math.inf
         self._attempt_count, self._link, self._reply_link = 0, None, None
         return True
 
     def handle_link_established(self, link: Link) -> bool:
         if link is not self._link:
             return False
-        self._link = None
+        self._link, self._refresh_deadline_s = None, -math.inf
         return True
 
     def handle_repair_timer(self, now_s: float) -> bool:
@@ -126,12 +133,14 @@ class OutsiderTransfer:
             return False
         self._repair_at_s = math.inf
         self._attempt_count = max(0, self._attempt_count - 1)  # The loss says nothing about the token mode.
+        self._keys.count_unanswered_packets(self._message.recipient, -1)
         return True
 
     def handle_unknown_prefix(self, prefix: bytes) -> bool:
         if not (self._is_prefixed and self._message.recipient.startswith(prefix)):
             return False
         self._is_prefixed, self._is_prefix_refused, self._attempt_count = False, True, 0
+        self._keys.count_unanswered_packets(self._message.recipient, -1)
         return True
 
     @property
@@ -191,13 +200,39 @@ class OutsiderTransfer:
             self._stamp_costs[index] = peer.stamp_cost
         return self._parts[index]
 
+    def _must_await_refresh(self, peer: Peer, now_s: float) -> bool:
+        """Return whether the attempt waits for the peer's current announce.
+
+        A stock client proves a packet, and then discards it if its stamp is below the current cost. It can
+        also lose its ratchets. A ridgemesh node announces neither a cost nor a ratchet.
+        """
+        is_new_report = is_position_report(self._message) and not self._attempt_count
+        age_s_max = _ANNOUNCE_REFRESH_S if is_new_report else _CURRENT_LOOKUP_AGE_S_MAX
+        if (
+            not (peer.ratchet or peer.stamp_cost)
+            or self._keys.get_lookup_age_s(peer.address, now_s) <= age_s_max
+        ):
+            return False
+        is_emergency = self._message.is_emergency
+        timeout_s = min(
+            _REFRESH_TIMEOUT_FACTOR * self._context.lookup_timeout_s,
+            _EMERGENCY_REFRESH_TIMEOUT_S if is_emergency else math.inf,
+        )
+        is_interrupted = now_s - self._refresh_checked_s > _CURRENT_LOOKUP_AGE_S_MAX  # As by an outage.
+        if self._refresh_deadline_s == math.inf or (is_interrupted and self._refresh_deadline_s > -math.inf):
+            self._refresh_deadline_s = now_s + timeout_s
+        self._refresh_checked_s = now_s
+        return now_s < self._refresh_deadline_s
+
     def _is_refresh_due(self, peer: Peer) -> bool:
-        age_s = self._context.get_utc_s() - peer.fetched_at_s
+        age_s = abs(self._context.get_utc_s() - peer.fetched_at_s)
         if self._context.profile.is_radio:
             return age_s > _RADIO_ANNOUNCE_REFRESH_S
         return self._attempt_count > 0 or age_s > _ANNOUNCE_REFRESH_S
 
     def _select_token_mode(self, peer: Peer) -> TokenMode:
-        if peer.token_mode is not None and self._attempt_count < _CONFIRMED_MODE_ATTEMPT_COUNT:
+        """Alternate for the peer, because a newer position report may take each turn."""
+        unanswered_count = self._keys.count_unanswered_packets(peer.address, 1)
+        if peer.token_mode is not None and unanswered_count < _CONFIRMED_MODE_ATTEMPT_COUNT:
             return TokenMode(peer.token_mode)
-        return TokenMode.AES_128 if self._attempt_count % 2 else TokenMode.AES_256
+        return TokenMode.AES_128 if unanswered_count % 2 else TokenMode.AES_256
