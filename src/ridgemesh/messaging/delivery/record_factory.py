@@ -14,8 +14,9 @@ from ridgemesh.messaging.delivery.records import (
     encode_short_location,
     parse_message_record,
 )
-from ridgemesh.messaging.model import Content, Location, Notice, OutboxMessage
+from ridgemesh.messaging.model import Content, Location, Notice, NoticeKind, OutboxMessage, get_notice
 from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
+from ridgemesh.messaging.store.messages import DAMAGED_DETAILS_PREFIX, DAMAGED_TEXT_PREFIX
 
 _CURRENT_FIX_AGE_S_MAX = 2.0
 
@@ -69,7 +70,7 @@ class RecordFactory:
                 message,
                 order_key=parse_message_record(log.find_plaintext(message.message_id)).get_order_key(),
             )
-        record = MessageRecord(_round_time_s(message.written_at_s), 0, message.is_emergency, message.content)
+        record = _create_stored_record(message)
         return record._replace(
             sequence=self._context.random.randrange(SEQUENCE_COUNT),
             order_key=record.get_order_key() if message.order_key is None else message.order_key,
@@ -78,7 +79,7 @@ class RecordFactory:
 
     def restore_record(self, message: OutboxMessage) -> MessageRecord:
         """Return the record with which the text or notice `message` was written."""
-        record = MessageRecord(_round_time_s(message.written_at_s), 0, message.is_emergency, message.content)
+        record = _create_stored_record(message)
         if message.fix_order_key != record.get_fix_order_key():
             record = record._replace(fix_order_key=message.fix_order_key)
         return record if message.order_key is None else _set_order_key(record, message.order_key)
@@ -115,6 +116,15 @@ class RecordFactory:
         if (key, location) != (self._last_fix_key, self._last_fix):
             self._last_fix_key, self._last_fix = max(key, self._last_fix_key + 1), location
         return self._last_fix_key
+
+
+def _create_stored_record(message: OutboxMessage) -> MessageRecord:
+    """An SOS that a recovery has marked is repeated without its text, so that it matches an intact copy."""
+    content = message.content
+    is_sos = isinstance(content, Notice) and content.kind is NoticeKind.SOS
+    if is_sos and get_notice(message).text.startswith((DAMAGED_TEXT_PREFIX, DAMAGED_DETAILS_PREFIX)):
+        content = replace(get_notice(message), text="")
+    return MessageRecord(_round_time_s(message.written_at_s), 0, message.is_emergency, content)
 
 
 def _round_time_s(time_s: float) -> int:
