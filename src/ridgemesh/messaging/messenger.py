@@ -33,6 +33,7 @@ from ridgemesh.messaging.model import (
     EXPIRY_S_MAX,
     TEXT_BYTES_MAX,
     Content,
+    EventKind,
     Location,
     Marker,
     MessageEvent,
@@ -106,8 +107,7 @@ class Messenger:
         Raises `InputError` for an invalid argument, and `StorageError` if the message was not saved.
         """
         self._check_membership()
-        is_own_marker = self._is_own_marker(recipient, content)
-        is_lxmf = not is_own_marker and self._validate_recipient(recipient)
+        is_lxmf = not self._is_own_marker(recipient, content) and self._validate_recipient(recipient)
         if is_lxmf and isinstance(content, Marker):
             content = _describe_point(content.location, content.kind.capitalize(), content.text)
         if isinstance(content, str | Marker):
@@ -138,15 +138,9 @@ class Messenger:
         fix_age_s = (
             0 if is_fix_current or not fix_time_s else max(0, round(encoded.created_at_s - fix_time_s))
         )
-        message = self._submit_message(
+        return self._submit_message(
             encoded, recipient, expiry_s, is_emergency, idempotency_key, fix_age_s, now_s
         )
-        if is_own_marker:
-            self._outbox.complete_message(
-                message.message_id, self._members.sign_own_proof(message.message_id), now_s
-            )
-            return self.store.get_outbox_message(message.message_id) or message
-        return message
 
     def send_notice(
         self,
@@ -367,6 +361,13 @@ class Messenger:
             )
             if message.is_shared and self.context.incident_log:
                 self.context.incident_log.append_submission([message], encoded.plaintext)
+                if self._is_own_marker(recipient, message.content):
+                    proof = self._members.sign_own_proof(message.message_id)
+                    message = self.store.save_proof(message.message_id, proof, self.context.get_utc_s())
+                    self.context.incident_log.append_outcome(message)
+        if message.proof:
+            self.context.emit_event(MessageEvent(EventKind.DELIVERED, message))
+            return message
         transfer = self._create_transfer(message, encoded.is_lxmf, encoded.plaintext)
         self._outbox.add_message(message, transfer, expiry_s, now_s)
         return message
