@@ -6,6 +6,7 @@ last position is 46.2, 7.2. Every node was killed, so its last commits are in a 
 
 import json
 import re
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -27,8 +28,10 @@ from ridgemesh.gateway.paths.announce_store import AnnounceStore
 from ridgemesh.gateway.whitelist.entries import EntryKind
 from ridgemesh.gateway.whitelist.journal import Journal
 from ridgemesh.messaging.delivery.records import parse_message_record
+from ridgemesh.messaging.store.conversations import list_conversations
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.positions import find_last_sent_fix
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.recovery import prepare_database
 from ridgemesh.provisioning.cards import CARD_PREFIX, parse_card
@@ -171,3 +174,25 @@ def test_nodes_deliver_their_pending_messages_and_keep_the_open_sos_and_the_last
             )
             assert [message.get("text") for message in recipient.list_inbox()].count(text) == 1
         wait_until(lambda: "Second fall" in [alert["text"] for alert in base.list_sos_alerts()], 300)
+
+
+def test_recovery_and_restore_read_the_same_messages_as_the_migration(district):
+    def read_messages(directory):
+        node = load_node(directory)
+        prepare_database(node.layout.database, node.identity.address, node.membership.roster)
+        with closing(open_database(node.layout.database)) as database:
+            store = MessageStore(database)
+            return (
+                store.list_inbox(),
+                store.list_outbox(),
+                list_conversations(store),
+                find_last_sent_fix(store),
+            )
+
+    for name in "alpha-1", "base":
+        damaged, restored = (shutil.copytree(NODES_DIRECTORY / name, Path(kind, name)) for kind in "ab")
+        with (damaged / "state/messages.sqlite").open("r+b") as file:
+            file.write(bytes(100))
+        run_line(f"backup backup-{name} --node {restored}")
+        run_line(f"restore backup-{name} {restored}")
+        assert read_messages(damaged) == read_messages(NODES_DIRECTORY / name) == read_messages(restored)

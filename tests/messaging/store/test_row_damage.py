@@ -6,8 +6,10 @@ import pytest
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.messaging.model import Location, Notice, NoticeKind
+from ridgemesh.messaging.store.contacts import list_last_confirmations
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import LOST_MESSAGE_TEXT, EncodedMessage, MessageStore
+from ridgemesh.messaging.store.positions import find_last_sent_fix, list_newest_positions
 from ridgemesh.node.recovery import prepare_database
 
 PAGE_BYTES = 4096
@@ -120,3 +122,38 @@ def test_update_does_not_make_an_altered_row_valid(sender, recipient):
     sender.database.deserialize(alter_value(sender, "outbox", recipient.identity.address, 1))
     with pytest.raises(StorageError, match="damaged"):
         sender.store.mark_failed(message.message_id)
+
+
+@pytest.mark.parametrize("table", ["inbox", "outbox"])
+def test_position_that_cannot_be_corrected_is_no_fix(tmp_path, network, sender, recipient, table):
+    sos = Notice(NoticeKind.SOS, text="Fallen", location=Location(46.5, 7.8))
+    sender.messenger.send_notice([recipient.identity.address], sos, network.now_s, 3600, True)
+    network.advance_time(30)
+    endpoint = recipient if table == "inbox" else sender
+    reboot_from_file(endpoint, tmp_path, alter_value(endpoint, table, struct.pack(">d", 46.5), 3 << 43))
+    assert list_newest_positions(endpoint.store) == [] and find_last_sent_fix(endpoint.store) is None
+
+
+@pytest.mark.parametrize("page_name", ["lxmf_attempts_by_message", "contacts"])
+def test_recovery_keeps_the_contacts_that_have_no_inbox_row(tmp_path, network, sender, recipient, page_name):
+    sender.send_message(recipient, "Search the north gully")
+    network.advance_time(30)
+    sender.database.execute("INSERT INTO logged_contacts VALUES (x'01', 1, 2, 3)")
+    expected = list_last_confirmations(sender.store)
+    reboot_from_file(sender, tmp_path, edit_root_page(sender, page_name, lambda _: bytes(PAGE_BYTES)))
+    assert list_last_confirmations(sender.store) == expected != []
+    assert sender.database.execute("SELECT * FROM logged_contacts").fetchall() == [(b"\1", 1, 2, 3)]
+
+
+@pytest.mark.parametrize("mask", [1, 3])
+def test_repetition_of_a_damaged_sos_leaves_the_received_copy_alone(
+    tmp_path, network, sender, recipient, mask
+):
+    sos = Notice(NoticeKind.SOS, text="Fallen", location=Location(46.5, 7.8))
+    sender.messenger.send_notice([recipient.identity.address], sos, network.now_s, 3600, True)
+    network.advance_time(30)
+    reboot_from_file(sender, tmp_path, alter_value(sender, "outbox", b"Fallen", mask))
+    packet_count = len(network.list_packets(sender))
+    network.advance_time(600)
+    assert len(network.list_packets(sender)) > packet_count
+    assert [message.content for message in recipient.store.list_inbox()] == [sos]

@@ -361,11 +361,10 @@ class MessageStore:
         """Return whether the id of `message` is saved, and restore its content if a recovery marked it."""
         row = self._find_inbox_row(message.sender, message.message_id)
         if row and _has_damage_warning(row):
-            values = _EMPTY_CONTENT | _encode_row_content(message.content)
+            text = _encode_content(message.content).get("text", "")
             # An outsider can write the warning itself, and a longer text would exceed its charged quota.
-            if len((values["text"] or "").encode()) <= len(row["text"].encode()):
-                statement = f"UPDATE inbox SET ({CHECKED_COLUMNS}) = (?, ?, ?, ?, ?, ?) WHERE row_id = ?"
-                self.execute_statement(statement, *_get_checked_values(values), row["row_id"])
+            if len(text.encode()) <= len(row["text"].encode()):
+                self.update_inbox_message(row["row_id"], message.content)
         return row is not None
 
     def _find_inbox_row(self, sender: bytes, id_prefix: bytes) -> sqlite3.Row | None:

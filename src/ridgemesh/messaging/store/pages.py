@@ -79,13 +79,16 @@ class PageReader:
         if frames := read_wal(path).frames:
             log_file = resources.enter_context(path.with_name(f"{path.name}-wal").open("rb"))
         for frame in frames:
-            # An image of an unknown page, or one that a damaged frame replaces, gets a negative number.
-            number = frame.page_number or -(2**32) - frame.page_offset
+            # A damaged frame may name the wrong page. It and what it replaces also get negative numbers.
+            image, number = (log_file, frame.page_offset), frame.page_number
             if frame.is_valid:
                 self._images.pop(-number, None)
-            elif frame.page_number:
-                self._images.setdefault(-number, self._locate_page(number))
-            self._images[number] = log_file, frame.page_offset
+            else:
+                self._images[-(2**32) - frame.page_offset] = image
+            if number:
+                if not frame.is_valid:
+                    self._images.setdefault(-number, self._locate_page(number))
+                self._images[number] = image
         numbers = {*range(1, page_count + 1), *self._images}
         if frames and frames[-1].is_valid and frames[-1].page_count:
             numbers = {number for number in numbers if number <= frames[-1].page_count}

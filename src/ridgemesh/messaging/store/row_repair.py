@@ -100,8 +100,10 @@ def generate_rows(pages: PageReader, table: str) -> Iterator[Row]:
                 row, "row_checksum", names, lambda r: _compute_details_checksum(table, decode_texts(r))
             )
             if row["text"] is not None or row["is_point"] or row["is_emergency"]:
+                # A notice is repeated and recognized by its stored text.
+                content_names = [*LOCATION_COLUMNS, *["text"] * bool(row["notice_kind"])]
                 _correct_bit(
-                    row, "checksum", LOCATION_COLUMNS, lambda r: _compute_content_checksum(decode_texts(r))
+                    row, "checksum", content_names, lambda r: _compute_content_checksum(decode_texts(r))
                 )
         yield decode_texts(row)
 
@@ -114,16 +116,21 @@ def has_altered_content(row: Row) -> bool:
     return row["checksum"] not in (None, _compute_content_checksum(row))
 
 
-def mark_content(row: Row) -> Row:
-    """Keep a text that fails its checksum, with a warning: a sender with a proof will not repeat it."""
-    try:
-        Location(*(row[name] for name in LOCATION_COLUMNS))
-    except InputError:
-        order_column = "fix_order_key" if "fix_order_key" in row else "assigned_fix_order_key"
-        row = row | dict.fromkeys([*LOCATION_COLUMNS, order_column])
-        if row["is_point"]:  # Without its point, a marker is a text.
+def mark_content(row: Row, prefix: str = DAMAGED_TEXT_PREFIX) -> Row:
+    """Keep a text that fails a checksum, with a warning: a sender with a proof will not repeat it.
+
+    The map and the next SOS would use a member's position without that warning, so it moves into the text.
+    """
+    location = None
+    with suppress(InputError):
+        location = Location(*(row[name] for name in LOCATION_COLUMNS))
+    if not (location and row["is_point"]):
+        row = row | {name: None for name in (*LOCATION_COLUMNS, "fix_order_key") if name in row}
+        if location:
+            row["text"] += f" ({location.format_text()})"
+        elif row["is_point"]:  # Without its point, a marker is a text.
             row |= {"is_point": 0, "notice_kind": None}
-    return _add_warning(row, DAMAGED_TEXT_PREFIX)
+    return _add_warning(row, prefix)
 
 
 def generate_marked_versions(table: str, row: Row, saved_at_s: float) -> Iterator[Row]:
@@ -131,7 +138,7 @@ def generate_marked_versions(table: str, row: Row, saved_at_s: float) -> Iterato
 
     A time that cannot be right becomes the Unix time `saved_at_s`.
     """
-    row = mark_content(row) if has_altered_content(row) else _add_warning(row, DAMAGED_DETAILS_PREFIX)
+    row = mark_content(row, DAMAGED_TEXT_PREFIX if has_altered_content(row) else DAMAGED_DETAILS_PREFIX)
     for name, kind, _, default in _get_tables()[table].columns:
         value = row[name]
         is_plausible = value is None or (type(value) in (int, float) and math.fabs(value) < _TIME_S_MAX)

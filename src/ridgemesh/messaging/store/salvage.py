@@ -39,6 +39,7 @@ from ridgemesh.messaging.store.row_repair import (
     has_altered_details,
     mark_content,
 )
+from ridgemesh.messaging.store.schema import ASSIGN_LAST_FIX_KEY
 
 # Triggers rebuild the summaries, and the log is replayed.
 _DERIVED_TABLES = (
@@ -47,7 +48,6 @@ _DERIVED_TABLES = (
     "sent_notices",
     "urgent_messages",
     "incident_log",
-    "logged_contacts",
 )
 _TIME_COLUMNS = {"inbox": "received_at_s", "outbox": "created_at_s"}
 _OUTCOME_COLUMNS = (
@@ -62,6 +62,11 @@ _OUTCOME_COLUMNS = (
     "cosigned",
 )
 _CLOCK_SHIFT_MIN_S = 2.0
+_UNRECORDED_PROOFS = """
+    SELECT signer, max(proven_at_s) FROM outbox WHERE signer = recipient AND signer NOT IN (
+        SELECT address FROM contacts WHERE confirmed_at_s IS NOT NULL
+        UNION SELECT address FROM logged_contacts
+    ) GROUP BY signer"""
 _RECOUNT_UNREAD = """
     UPDATE conversations SET unread_count = (
         SELECT count(*) FROM inbox WHERE sender = address AND NOT is_report AND +row_id > read_row_id
@@ -120,7 +125,10 @@ class Salvager:
             for source in sources:
                 self._copy_read_state(source)
                 self._record_lost_messages(source, self._saved_at_s - steady_s)
+            store.execute_statement(ASSIGN_LAST_FIX_KEY)
             store.execute_statement(_RECOUNT_UNREAD)
+            for signer, proven_at_s in store.execute_statement(_UNRECORDED_PROOFS):
+                store.record_contact(signer, proven_at_s, utc_s - steady_s)
             # This counter is a row id of the log, which the replay has renumbered.
             store.execute_statement("DELETE FROM counters WHERE name = 'log_replay_row_id'")
             self._trim_fanouts()
@@ -167,6 +175,7 @@ class Salvager:
             shift_s = steady_s - max(0.0, min(steady_s, wall_s))
             for table, assignments in {
                 **dict.fromkeys(("inbox", "outbox", "fanouts"), "clock_offset_s = clock_offset_s - ?1"),
+                "logged_contacts": "merged_offset_s = merged_offset_s - ?1",
                 "conversations": "active_at_s = active_at_s + ?1",
                 "contacts": "heard_offset_s = heard_offset_s - ?1,"
                 " confirmed_offset_s = confirmed_offset_s - ?1, received_steady_s = received_steady_s + ?1",

@@ -25,7 +25,14 @@ _MESSAGE_COLUMNS = """
     notice_kind TEXT, notice_id BLOB, fix_age_s INTEGER NOT NULL DEFAULT 0, team TEXT,
     created_at_s REAL NOT NULL,
     is_emergency INTEGER NOT NULL"""
+ASSIGN_LAST_FIX_KEY = """
+    UPDATE outbox SET fix_order_key = CAST(fixed_at_s * 2048 AS INT), written_at_s = created_at_s
+    WHERE row_id = (
+        SELECT max(row_id) FROM outbox WHERE lat IS NOT NULL AND written_at_s IS NULL
+        AND (notice_kind IS NULL OR row_id IN (SELECT first_row_id FROM sent_notices))
+    ) AND NOT EXISTS (SELECT 1 FROM outbox WHERE fix_order_key IS NOT NULL)"""
 # Entry i upgrades schema version i to i + 1. Append to this list; never edit a released entry.
+# Each entry must change a definition, for `is_from_later_release`. A recovery reads old rows without it.
 MIGRATIONS = (
     f"""
     CREATE TABLE inbox (
@@ -343,11 +350,7 @@ MIGRATIONS = (
         closed_at_s REAL, closed_by BLOB, archived_at_s REAL
     ) WITHOUT ROWID;
     -- Schema 3 gave no key to the last own fix from schema 2. A resent SOS has an old one, and is skipped.
-    UPDATE outbox SET fix_order_key = CAST(fixed_at_s * 2048 AS INT), written_at_s = created_at_s
-    WHERE row_id = (
-        SELECT max(row_id) FROM outbox WHERE lat IS NOT NULL AND written_at_s IS NULL
-        AND (notice_kind IS NULL OR row_id IN (SELECT first_row_id FROM sent_notices))
-    ) AND NOT EXISTS (SELECT 1 FROM outbox WHERE fix_order_key IS NOT NULL);
+    {ASSIGN_LAST_FIX_KEY};
     """,
     # Checksums. Only existing texts get one, because rewriting every row would need as much free space again.
     f"""

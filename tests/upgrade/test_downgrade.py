@@ -1,0 +1,38 @@
+"""The changelog's steps for an upgrade, and for the return to the earlier release."""
+
+from contextlib import ExitStack
+
+import pytest
+from support.process_district import ProcessDistrict, extract_release
+
+NAMES = "day", "night"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("commit", ["8669a8f", "f8f1a7b"])
+def test_backups_from_before_the_upgrade_run_in_the_earlier_release(tmp_path, commit):
+    with ExitStack() as resources:
+        old_environment = extract_release(commit, tmp_path / "old")
+        roster = "call sign,role\nday,coordinator\nnight,coordinator\n"
+        district = ProcessDistrict(tmp_path, resources, roster, environment=old_environment)
+        district.start_nodes("day")
+        message = district.post("day", "/outbox", to="night", text="Handover at 18:00")
+        district.kill_nodes("day")
+
+        district.environment = None
+        for name in NAMES:
+            district.run_command("backup", tmp_path / name, node=name)
+        district.run_command("district", "backup", district.directory, tmp_path / "authority")
+        district.start_nodes("day")
+        district.run_command("district", "upgrade", district.directory)
+        district.run_command("publish", district.directory / "district.update", node="day")
+        district.kill_nodes("day")
+
+        district.directory.rename(tmp_path / "upgraded")
+        (tmp_path / "authority").rename(district.directory)
+        for name in NAMES:
+            district.run_command("restore", tmp_path / name, district.get_directory(name))
+        district.environment = old_environment
+        assert "night" in district.run_command("district", "list", district.directory)
+        district.start_nodes(*NAMES)
+        district.wait_for_status("day", message, "delivered")
