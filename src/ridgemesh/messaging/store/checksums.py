@@ -52,6 +52,19 @@ def format_row_checksum_sql(table: str, prefix: str = "") -> str:
     return f"compute_row_checksum({', '.join(prefix + name for name in ROW_CHECKSUM_COLUMNS[table])})"
 
 
+def format_row_mismatch_sql(table: str) -> str:
+    return f"iif(row_checksum IS NULL, 0, row_checksum != {format_row_checksum_sql(table)})"
+
+
+def format_checksum_column(table: str) -> str:
+    """Return a result column `checksum` that also fails if a column of `row_checksum` is altered."""
+    return f"iif({format_row_mismatch_sql(table)}, -1, checksum) AS checksum"
+
+
+def format_checked_columns(table: str) -> str:
+    return CHECKED_COLUMNS.replace("checksum", format_checksum_column(table))
+
+
 def compute_message_checksum(
     text: bytes | None,
     lat: float | None,

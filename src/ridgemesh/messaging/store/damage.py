@@ -14,7 +14,7 @@ from ridgemesh.messaging.store.checksums import (
     HAS_CLOCK_MISMATCH_SQL,
     HAS_LOG_MISMATCH_SQL,
     HAS_MESSAGE_MISMATCH_SQL,
-    format_row_checksum_sql,
+    format_row_mismatch_sql,
     register_checksum_functions,
 )
 from ridgemesh.messaging.store.conversations import list_conversations, list_urgent_messages
@@ -146,7 +146,7 @@ def create_message_check(database: sqlite3.Connection) -> Callable[[str, int], b
 def _format_message_query(database: sqlite3.Connection, table: str, condition: str) -> str:
     """Return the query for the rows of `condition` that SQL alone does not find valid."""
     is_intact = f"{_format_type_check(database, table)} AND NOT {HAS_MESSAGE_MISMATCH_SQL}"
-    is_intact += f" AND iif(row_checksum IS NULL, 1, row_checksum = {format_row_checksum_sql(table)})"
+    is_intact += f" AND NOT {format_row_mismatch_sql(table)}"
     if table == "outbox":  # New keys continue from the greatest.
         is_intact += f" AND max(coalesce(order_key, 0), coalesce(fix_order_key, 0)) < {ORDER_KEY_COUNT}"
     return (

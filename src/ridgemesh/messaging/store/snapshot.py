@@ -61,6 +61,7 @@ def open_snapshot(path: Path) -> Iterator[sqlite3.Connection]:
         with closing(_connect_reader(path)) as database:
             database.executescript("PRAGMA query_only=ON; BEGIN;")
             check_schema_version(database, path)
+            register_checksum_functions(database)
             yield database
     except sqlite3.Error as error:
         raise StorageError(f"cannot read {path}: {error}") from error
@@ -86,7 +87,6 @@ def open_current_snapshot(path: Path) -> Iterator[sqlite3.Connection]:
 def has_damaged_snapshot(path: Path) -> bool:
     """Check every page and row of the database at `path`, whose schema is current."""
     with open_snapshot(path) as database:
-        register_checksum_functions(database)
         return has_structural_damage(database) or has_invalid_rows(database)
 
 
