@@ -294,8 +294,15 @@ class LinkLayer:
         for entry in entries:
             if entry.flags & AWAITS_PROOF_FLAG:
                 due_s = now_s + self._timing.draw_proof_timeout_s(entry.is_emergency, now_s)
+                flags = entry.flags
+                if acknowledger == entry.destination and not flags & REPEATED_FLAG:
+                    # A proof leaves with the first acknowledgement, so a missing one is lost.
+                    due_s = now_s + self._timing.get_ack_timeout_s(entry.is_emergency, acknowledger, now_s)
+                    flags |= REPEATED_FLAG
                 self.queue.store_entry(
-                    entry._replace(state=EntryState.ACCEPTED, due_s=due_s, attempt_count=0, frame_ids=b"")
+                    entry._replace(
+                        state=EntryState.ACCEPTED, due_s=due_s, attempt_count=0, frame_ids=b"", flags=flags
+                    )
                 )
         fragments = [entry for entry in entries if self._is_handheld and entry.kind == PacketKind.FRAGMENT]
         finished_entries = [e for e in entries if not e.flags & AWAITS_PROOF_FLAG and e not in fragments]

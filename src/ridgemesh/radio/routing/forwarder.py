@@ -202,6 +202,8 @@ class Forwarder:
             return True
         for handheld in router.learn_hop(hop, frame.sender):
             self._link.redirect_packets(handheld, hop.relay, now_s)
+            if not router.parent and router.can_turn_packet(handheld):
+                self._turn_waiting_packets(router, handheld, now_s)
         if hop.is_upward:
             is_accepted = self._route_upward_packet(router, hop, frame.frame_id, now_s)
         elif packet.destination == self._context.own_address:
@@ -211,6 +213,17 @@ class Forwarder:
         if is_accepted:
             self._duplicates.add_key(key, now_s)
         return is_accepted
+
+    def _turn_waiting_packets(self, router: RelayRouter, handheld: int, now_s: float) -> None:
+        """Send down the packets that a root without an uplink has kept for lack of a route to `handheld`."""
+        queue = self._link.queue
+        entries = [
+            entry for entry in queue.list_entries() if entry.is_upward and entry.destination == handheld
+        ]
+        hops = list(map(queue.read_hop, entries))
+        self._link.remove_entries(entries, now_s)
+        for hop in hops:
+            self._route_upward_packet(router, hop, b"", now_s)
 
     def _route_upward_packet(self, router: RelayRouter, hop: Hop, frame_id: bytes, now_s: float) -> bool:
         packet = hop.packet

@@ -1,0 +1,27 @@
+"""The first packets of nodes that have just started."""
+
+from support.radio_mesh import create_settled_mesh
+from support.simulation import create_chain, create_simulation
+from support.traffic import assert_delivered, is_proven
+
+
+def test_root_without_an_uplink_forwards_a_packet_once_its_recipient_registers():
+    mesh = create_settled_mesh("h1-r0-h2", duration_s=1, loss=0)
+    mesh["h2"].power_off()
+    mesh.advance_time(60)
+    assert mesh["h1"].send_payload(mesh["h2"].short_address, b"text")
+    mesh.advance_time(20)
+    mesh["h2"].boot()
+    mesh.advance_time(80)
+    assert mesh["h2"].list_payloads() == [b"text"]
+
+
+def test_sender_soon_asks_again_if_the_recipient_acknowledges_without_a_proof(monkeypatch):
+    simulation = create_simulation(links=create_chain("gateway0", "handheld0", "handheld1", "gateway0"))
+    sender, recipient = simulation.handhelds
+    with monkeypatch.context() as patch:
+        patch.setattr(sender.node.radio, "receive_frame", lambda *arguments: None)
+        message_id = sender.send_text(recipient.address, "Radio check")
+        simulation.advance_time(2.5)
+    assert_delivered(simulation, recipient, simulation.coordinators[0])  # It repeats the acknowledgement.
+    simulation.wait_until(lambda: is_proven(sender, message_id), 20)
