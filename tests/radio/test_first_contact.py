@@ -1,6 +1,6 @@
 """The first packets of nodes that have just started."""
 
-from support.radio_mesh import create_settled_mesh
+from support.radio_mesh import RadioMesh, create_settled_mesh
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, is_proven
 
@@ -25,3 +25,11 @@ def test_sender_soon_asks_again_if_the_recipient_acknowledges_without_a_proof(mo
         simulation.advance_time(2.5)
     assert_delivered(simulation, recipient, simulation.coordinators[0])  # It repeats the acknowledgement.
     simulation.wait_until(lambda: is_proven(sender, message_id), 20)
+
+
+def test_few_handhelds_of_a_large_roster_register_soon_on_an_idle_channel():
+    mesh = RadioMesh(" ".join(f"g0-h{index}" for index in range(600)), loss=0)
+    for index in range(4, 600):
+        mesh[f"h{index}"].power_off()
+    mesh.advance_time(120)
+    assert all(mesh["g0"].radio.has_route(mesh[f"h{index}"].short_address) for index in range(4))

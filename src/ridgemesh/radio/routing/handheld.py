@@ -32,6 +32,9 @@ _SEARCH_INTERVAL_S = 300.0, 500.0  # Without a relay. A dense district's beacons
 _DENSE_WINDOW_COUNT = 1.8  # For the first updates, with their announces, where all relays share a channel.
 # Hops times handhelds for each gateway. With more, the first announces overload a tree for an hour.
 _ANNOUNCE_LOAD_MAX = 400
+# The roster overstates how many handhelds are on, so their start proceeds faster while no packet is heard.
+_IDLE_START_SPEEDUP = 15.0  # Divided by the hop count, because a deep tree's load is out of range.
+_IDLE_AFTER_S = 6.0
 _BOOT_UPTIME_S = 60.0  # A relay that appears so soon after its boot is no sign of a move.
 _PAGING_FAILURE_COUNT = 2
 _ABSENCE_S = 240.0
@@ -63,6 +66,7 @@ class HandheldRouter(Router):
         self._missing_frame_count = 0  # Until its link counts as clear.
         self.timer_s = now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
         self._start_share = context.random.uniform(0.2, 1)
+        self._idle_duration_s, self._idle_start_s = 0.0, math.inf
         self._booted_s = self._lease_renewed_s = now_s
         handheld_count, gateway_count = (
             len(context.roster.list_short_addresses(role)) for role in (Role.HANDHELD, Role.GATEWAY)
@@ -122,6 +126,9 @@ class HandheldRouter(Router):
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         sender = frame.sender
+        if frame.hops or frame.acks or self._idle_start_s == math.inf:
+            self._idle_duration_s = self._measure_idle_duration_s(now_s)
+            self._idle_start_s = now_s + _IDLE_AFTER_S * self._context.time_scale
         if frame.advertisement is None:
             self._peers.remove_record(sender)
             if sender == self._search_target:
@@ -293,7 +300,7 @@ class HandheldRouter(Router):
         parent = self.neighbors.get_neighbor(self.parent)
         if parent is None or not parent.has_uplink or self.neighbors.is_lost(parent, now_s):
             self.parent = best
-        if not self.registered_relay and self.is_start_deferred(now_s):
+        if not self.registered_relay and self.is_start_deferred(now_s, is_for_update=True):
             self._update_due_s = math.inf
         elif self._needs_update(best, now_s):
             self._schedule_update(self._select_update_window_s(now_s), now_s)
@@ -339,23 +346,28 @@ class HandheldRouter(Router):
             and now_s - registered.heard_s > silence_s * self._context.time_scale
         )
 
-    def is_start_deferred(self, now_s: float) -> bool:
+    def is_start_deferred(self, now_s: float, is_for_update: bool = False) -> bool:
         """Spread the first updates of a district that has just started. A dense one shares one channel."""
         window_s = self._compute_shared_window_s() * (_DENSE_WINDOW_COUNT if self.neighbors.is_dense else 1)
-        return (
-            self._context.clock.get_mesh_time_s(now_s)
-            < self._start_share * window_s * self._context.time_scale
-        )
+        elapsed_s = self._context.clock.get_mesh_time_s(now_s)
+        if is_for_update and not self.neighbors.is_dense:
+            elapsed_s += self._measure_idle_duration_s(now_s) * _IDLE_START_SPEEDUP / self._count_hops()
+        return elapsed_s < self._start_share * window_s * self._context.time_scale
+
+    def _measure_idle_duration_s(self, now_s: float) -> float:
+        return self._idle_duration_s + max(now_s - self._idle_start_s, 0)
+
+    def _count_hops(self) -> int:
+        parent = self.neighbors.get_neighbor(self.parent)
+        return 1 + len(parent.path) + (parent.root != parent.address) if parent else 1
 
     def is_announce_deferred(self, now_s: float) -> bool:
         """A handheld that starts with its district, deep in a large tree, awaits its gateway's request."""
         if self.is_start_deferred(now_s):
             return True
-        parent = self.neighbors.get_neighbor(self.parent)
-        hop_count = 1 + len(parent.path) + (parent.root != parent.address) if parent else 1
         boot_mesh_time_s = self._context.clock.get_mesh_time_s(now_s) - (now_s - self._booted_s)
         return (
-            hop_count * self._tree_size > _ANNOUNCE_LOAD_MAX
+            self._count_hops() * self._tree_size > _ANNOUNCE_LOAD_MAX
             and boot_mesh_time_s < self._compute_shared_window_s() * self._context.time_scale
         )
 
