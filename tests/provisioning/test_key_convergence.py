@@ -4,17 +4,18 @@ import math
 from copy import copy
 from dataclasses import replace
 from random import Random
+from unittest.mock import patch
 
 import pytest
 from support.membership import boot_as, create_addition, create_district, list_alerts, revoke_node
-from support.simulation import call_node, create_chain
+from support.simulation import call_node, create_chain, create_simulation
 
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.key_chain import derive_district_key
 from ridgemesh.crypto.roster import Role, create_member
 from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_addition, encode_revocation
 from ridgemesh.incident.sos import SosService
-from ridgemesh.messaging.model import MessageStatus
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus
 from ridgemesh.node.config import ModemAddress, NodeConfig
 from ridgemesh.node.directory import load_node, provision_node
 from ridgemesh.provisioning.merge import merge_rosters
@@ -162,6 +163,28 @@ def test_coordinator_of_an_abandoned_history_is_told_although_its_short_address_
     publish_roster(district, base.host, merge_rosters(district.authority, copy(abandoned), kept).roster)
     boot_as(night, identity, replace(night.host.membership, roster=abandoned, short_address=len(abandoned)))
     simulation.wait_until(lambda: list_alerts(night) == [("abandoned_roster", "Night")])
+
+
+@pytest.mark.parametrize("is_order", [True, False])
+def test_handheld_of_a_large_district_fetches_the_roster_for_a_new_coordinator(is_order):
+    simulation = create_district(links=None, handheld_count=3, coordinator_count=2)
+    base, night = simulation.coordinators
+    with patch("ridgemesh.node.updates.radio_distributor._WINDOW_PER_MEMBER_S", 1000):
+        boot_as(night, *add_device(simulation, night))
+        simulation.advance_time(20)
+        simulation.crash_node(base)
+        for handheld in simulation.handhelds:
+            sender, address = (night, handheld.address) if is_order else (handheld, COMMAND_RECIPIENT)
+            message = call_node(sender, sender.node.messenger.send_message, address, "Leave the gully")
+            simulation.advance_time(100)
+            assert sender.get_status(message.message_id) is MessageStatus.DELIVERED
+
+
+def test_long_update_does_not_take_a_round_trip_for_each_change():
+    simulation = create_simulation(backbone={"latency_s": 0.3})
+    additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(120))
+    publish_changes(simulation.district, simulation.coordinators[0].host, *additions, KEY_REPLACEMENT)
+    simulation.wait_until(lambda: simulation.gateways[0].host.membership.key_epoch == 1, timeout_s=20)
 
 
 @pytest.mark.parametrize("change", [KEY_REPLACEMENT, create_addition(Role.HANDHELD)], ids=["key", "addition"])

@@ -1,21 +1,26 @@
 """A member's endpoint on the radio network."""
 
 import math
+from collections import deque
 from contextlib import suppress
 from typing import Any
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.core.payloads import AnnounceRequest, create_outbound_packet, parse_payload
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.roster import MEMBER_COUNT_MAX
 from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
 from ridgemesh.node.radio_node import RadioNode
 from ridgemesh.radio.translation import sign_announce
+from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 # The radio field has 32 bits. The margin leaves room to count on from a clock set far ahead.
 _EMISSION_CLOCK_MAX_S = 2**32 - 2**24
 _ANNOUNCE_LEVEL_MAX = 2  # On a more congested channel, the gateway's requests pace the announces.
+_UNLISTED_PACKET_COUNT_MAX = 16
+_UNLISTED_PACKET_AGE_MAX_S = 60.0  # An older message may have expired at its sender.
 
 
 class HandheldNode(RadioNode, EndpointNode):
@@ -30,9 +35,16 @@ class HandheldNode(RadioNode, EndpointNode):
         self._emission_time_s = 0
         self._announced_s = -math.inf
         self._announce_reply: Packet | None = None
+        # From members that the roster lacks so far, each with its time of reception.
+        self._unlisted_packets: deque[tuple[Packet, float]] = deque(maxlen=_UNLISTED_PACKET_COUNT_MAX)
 
     def handle_membership_change(self, now_s: float) -> None:
         super().handle_membership_change(now_s)
+        for packet, received_s in list(self._unlisted_packets):
+            if packet.source <= len(self._roster):
+                self._unlisted_packets.remove((packet, received_s))
+                if now_s < received_s + _UNLISTED_PACKET_AGE_MAX_S:
+                    self.messenger.receive_member_packet(packet, now_s)
         self.messenger.broadcasts.retry_unverified_payloads(now_s)
         if not self.messenger.broadcasts.unverified_payloads:
             self.updater.end_expedited_update()
@@ -66,9 +78,7 @@ class HandheldNode(RadioNode, EndpointNode):
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         if packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.GROUP):
-            self.messenger.receive_member_packet(packet, now_s)
-            if packet.payload in self.messenger.broadcasts.unverified_payloads:
-                self.updater.expedite_update(now_s)
+            self._receive_member_packet(packet, now_s)
         elif packet.kind is PacketKind.HEALTH:
             self._answer_probe(packet.payload, now_s)
         elif packet.source == UPLINK_ADDRESS:
@@ -79,6 +89,20 @@ class HandheldNode(RadioNode, EndpointNode):
                 else:
                     self.messenger.receive_payload(payload, now_s)
         return True
+
+    def _receive_member_packet(self, packet: Packet, now_s: float) -> None:
+        events = self.messenger.context.events
+        event_count = len(events)
+        self.messenger.receive_member_packet(packet, now_s)
+        if packet.payload in self.messenger.broadcasts.unverified_payloads:
+            self.updater.expedite_update(now_s)
+        elif len(events) == event_count:
+            # A proof may omit its signer. An aggregate is usually for the other handhelds of the cell.
+            is_own_proof = packet.kind is PacketKind.PROOF and not parse_aggregate_proof(packet)
+            if is_unlisted := len(self._roster) < packet.source <= MEMBER_COUNT_MAX:
+                self._unlisted_packets.append((packet, now_s))
+            if is_own_proof or is_unlisted:
+                self._radio_updates.handle_unknown_member(now_s)
 
     def _send_announce(self, now_s: float) -> None:
         """Sign an announce that is newer than every earlier one, even if the clock was set back."""

@@ -33,6 +33,7 @@ from ridgemesh.node.updates.updater import MembershipUpdater
 _POLL_INTERVAL_S = 60.0
 _PUSH_DELAY_S = 1.0  # Merges a series of updates.
 _DELAY_MAX_S = 1.0
+_BATCH_UPDATE_COUNT = 32  # They fit an uplink's send buffer several times.
 _INTRODUCTION_ORIGIN = 0  # The sender's public key precedes the ciphertext.
 
 
@@ -50,6 +51,7 @@ class BackboneDistributor:
         self._pushed_state = self._get_state()
         self._pushed_number = self._roster.number
         self._poll_count = 0
+        self._batch_end_number = 0  # The roster number at which the requested batch ends.
         self._is_added_member = self._roster.is_added_member(self._own_short_address)
         self._probe = AddressProbe(updater.alerts)
 
@@ -72,6 +74,7 @@ class BackboneDistributor:
         self._schedule_poll(now_s)
         if self._pushed_state != self._get_state():
             self._pushed_state = self._get_state()
+            self._batch_end_number = 0
             self._contact_revoked_peers()
             self._contact_peers(self._updater.create_request())
         elif peers := self._list_peers(Role.GATEWAY) + self._list_peers(Role.COORDINATOR):
@@ -140,7 +143,8 @@ class BackboneDistributor:
         self, peer: Member, request: UpdateMessage, now_s: float
     ) -> UpdateMessage | None:
         """Serve the updates up to the revocation of `peer`, so that it stops accepting messages."""
-        if request.message_type != UpdateType.REQUEST or self._updater.is_forked(request):
+        is_request = request.message_type in (UpdateType.REQUEST, UpdateType.BATCH_REQUEST)
+        if not is_request or self._updater.is_forked(request):
             return None
         revocation = encode_revocation(peer.short_address)
         updates = map(
@@ -159,6 +163,8 @@ class BackboneDistributor:
                 updater.alerts.receive_entries(message.payload, _DELAY_MAX_S, now_s, is_from_radio=False)
             case UpdateType.REQUEST:
                 self._receive_request(peer, message, now_s)
+            case UpdateType.BATCH_REQUEST:
+                self._send_batch(peer, message)
             case UpdateType.ADVERTISEMENT:
                 may_request = not updater.is_forked(message)
             case UpdateType.CONFLICT:
@@ -168,7 +174,22 @@ class BackboneDistributor:
         if message.message_type == UpdateType.KEY_GRANT:  # This node may know a greater age than the peer.
             self._send_message(peer, updater.create_advertisement())
         if may_request and updater.is_behind(message):
-            self._send_message(peer, updater.create_request())
+            self._request_next(peer, message)
+
+    def _request_next(self, peer: int, message: UpdateMessage) -> None:
+        """Only the peer whose chunk came first is asked for a batch."""
+        request = self._updater.create_request()
+        if message.message_type == UpdateType.UPDATE_CHUNK and self._roster.number < message.version[0]:
+            if self._roster.number < self._batch_end_number:
+                return
+            self._batch_end_number = min(self._roster.number + _BATCH_UPDATE_COUNT, message.version[0])
+            request = request._replace(message_type=UpdateType.BATCH_REQUEST)
+        self._send_message(peer, request)
+
+    def _send_batch(self, peer: int, request: UpdateMessage) -> None:
+        for number in range(request.version[0] + 1, request.version[0] + 1 + _BATCH_UPDATE_COUNT):
+            if chunk := self._updater.create_chunk(number, 0, UPDATE_BYTES_MAX):
+                self._send_message(peer, chunk)
 
     def _receive_request(self, peer: int, request: UpdateMessage, now_s: float) -> None:
         updater = self._updater

@@ -28,6 +28,7 @@ class UpdateType(IntEnum):
     ALERTS = 5
     PROBE = 6
     KEY_PREVIEW = 7
+    BATCH_REQUEST = 8
 
 
 class UpdateMessage(NamedTuple):
@@ -71,7 +72,7 @@ def parse_message(data: bytes) -> UpdateMessage:
     payload_bytes = len(data) - _HEADER.size
     if (
         payload_bytes < 0
-        or (data[0] == UpdateType.REQUEST and payload_bytes != REQUEST.size)
+        or (data[0] in (UpdateType.REQUEST, UpdateType.BATCH_REQUEST) and payload_bytes != REQUEST.size)
         or (data[0] == UpdateType.KEY_PREVIEW and payload_bytes % PREVIEW.size)
         or (data[0] == UpdateType.CONFLICT and payload_bytes < CONFLICT_HEADER.size)
     ):

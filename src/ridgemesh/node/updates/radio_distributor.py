@@ -184,15 +184,24 @@ class RadioDistributor:
 
     def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
         if self._membership.roster.get_role(sender):
-            self.schedule_advertisement(now_s)
+            # Any handheld in range could answer, and the first one silences the others.
+            self._advertise_within((10, 60) if self._is_handheld else (0, _ROUTER_WINDOW_S), now_s)
 
     def schedule_advertisement(self, now_s: float) -> None:
+        self._advertise_within((_ROUTER_WINDOW_S, _HANDHELD_WINDOW_MIN_S), now_s)
+
+    def _advertise_within(self, delays_s: tuple[float, float], now_s: float) -> None:
         if self._membership.roster.number > 1 and not self._updater.is_excluded:
-            delay_s = (
-                self._draw_delay_s(10, 60) if self._is_handheld else self._draw_delay_s(0, _ROUTER_WINDOW_S)
-            )
-            due_s = max(now_s + delay_s, self._trigger_allowed_s)
+            due_s = max(now_s + self._draw_delay_s(*delays_s), self._trigger_allowed_s)
             self._advertisement_due_s = min(self._advertisement_due_s, due_s)
+            self._update_due_time()
+
+    def handle_unknown_member(self, now_s: float) -> None:
+        """Fetch an advertised roster at once, because a message or a proof may need it."""
+        if self._request_due_s < math.inf and not self._is_request_urgent:
+            self._is_request_urgent = True
+            due_s = now_s + self._draw_delay_s(0, _HANDHELD_WINDOW_MIN_S) + self._draw_request_backoff_s()
+            self._request_due_s = min(self._request_due_s, due_s)
             self._update_due_time()
 
     def handle_broadcast(self, now_s: float) -> None:

@@ -177,9 +177,8 @@ class MembershipUpdater:
         if request.message_type != UpdateType.REQUEST:
             return None
         offset, nonce = REQUEST.unpack(request.payload)
-        if update := get_update(membership.roster, number):
-            payload = CHUNK_HEADER.pack(number, offset, len(update)) + update[offset : offset + chunk_bytes]
-            return self.create_message(UpdateType.UPDATE_CHUNK, payload)
+        if chunk := self.create_chunk(number, offset, chunk_bytes):
+            return chunk
         member = membership.roster.get_member(requester)
         has_key = membership.key_epoch > 0 and not membership.is_key_withheld
         if (
@@ -190,6 +189,14 @@ class MembershipUpdater:
             return None
         payload = wrap_grant(self.identity, member.public_key, self._create_grant(now_s), nonce)
         return self.create_message(UpdateType.KEY_GRANT, payload)
+
+    def create_chunk(self, number: int, offset: int, chunk_bytes: int) -> UpdateMessage | None:
+        """Return a part of the update that leads to roster `number`, or None if the log lacks it."""
+        update = get_update(self.membership.roster, number)
+        if update is None:
+            return None
+        payload = CHUNK_HEADER.pack(number, offset, len(update)) + update[offset : offset + chunk_bytes]
+        return self.create_message(UpdateType.UPDATE_CHUNK, payload)
 
     def create_preview(self, handhelds: Iterable[int]) -> UpdateMessage:
         """Return the newest key, masked for each of `handhelds` that is not revoked."""
