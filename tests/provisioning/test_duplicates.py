@@ -54,7 +54,18 @@ def test_idle_clone_out_of_radio_range_is_reported_until_it_is_revoked(
     assert list_alerts(base) == []
 
 
-@pytest.mark.xfail(strict=True, reason="boot announces that are signed in the same second are identical")
+@pytest.mark.parametrize("computer_name", ["handheld1", "handheld2"])
+def test_copies_with_equal_announces_are_reported_out_of_range_of_each_other(computer_name):
+    simulation = create_district(startup_s=600)
+    original, clone, base = (simulation.nodes[name] for name in ("handheld0", computer_name, "coordinator0"))
+    utc_s = original.host.get_utc_s()
+    for computer in original, clone:
+        computer.host.get_utc_s = lambda: utc_s
+        start_clone(simulation, original, computer)
+        simulation.advance_time(700)
+    assert list_alerts(base) == [("duplicate_device", "handheld0")]
+
+
 def test_idle_copies_that_announce_in_the_same_second_are_reported():
     links = [[a, b, 20, 0] for a, b in combinations(["gateway0", "handheld0", "handheld1"], 2)]
     simulation = create_simulation(240, links=links, startup_s=0)

@@ -116,6 +116,8 @@ class HandheldNode(RadioNode, EndpointNode):
             emission_time_s = self.messenger.store.advance_counter("emission_time_s", emission_time_s)
         self._emission_time_s = emission_time_s
         reply = sign_announce(self._identity, self._display_name, emission_time_s)
+        if self._announce_reply is None:
+            reply = reply._replace(instance_id=self.updater.alerts.instance_id.to_bytes(2))
         self.updater.alerts.record_own_announce(emission_time_s)
         self._announce_reply = create_outbound_packet(self._short_address, reply)
         self.radio.send_packet(self._announce_reply, now_s)

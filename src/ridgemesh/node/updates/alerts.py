@@ -38,7 +38,8 @@ class AlertEntryKind(IntEnum):
     FORKED_ROSTER = 0  # The subject detected it. The value is the subject's roster number.
     DUPLICATE_DEVICE = 1
     INSTANCE = 2  # The value is the instance id.
-    RESTART = 3  # The value is the emission time of the announce, modulo `_VALUE_RANGE`.
+    # The value is the announce's emission time modulo `_VALUE_RANGE`, or if that repeats, its instance id.
+    RESTART = 3
 
 
 class _Policy(NamedTuple):
@@ -204,7 +205,7 @@ class AlertTable:
 
     def _check_own_instance(self, entry: AlertEntry, now_s: float) -> None:
         if entry.kind == AlertEntryKind.RESTART:
-            if entry.value not in self._own_announces:
+            if entry.value not in (*self._own_announces, self.instance_id):
                 self._add_own_entry(AlertEntryKind.INSTANCE, self.instance_id, now_s)
         elif entry.value != self.instance_id and entry.created_s > self._booted_s:
             self.record_duplicate_device(now_s)
