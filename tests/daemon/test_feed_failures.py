@@ -1,14 +1,21 @@
 """A feed that fails, or that does not forward the log, does not keep current items from the map."""
 
 import asyncio
+import time
 from contextlib import suppress
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
+from xml.etree.ElementTree import fromstring
 
+from support.command import create_command_district, submit_message
 from support.messaging import MemberNetwork
 
 from ridgemesh.crypto.roster import Role
+from ridgemesh.daemon.feeds.caltopo_feed import CalTopoFeed
 from ridgemesh.daemon.feeds.cot_feed import CotFeed
+from ridgemesh.daemon.feeds.sources import FeedArbiter
+from ridgemesh.incident.markers import list_markers, remove_marker
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind
 from ridgemesh.node.config import NodeConfig
 
 
@@ -27,3 +34,56 @@ def test_tak_feed_whose_connections_are_closed_stops_claiming_its_lease():
     arbiter.acquire_feed = lambda server_name, is_working=True: claims.append(is_working)
     asyncio.run(connect_repeatedly())
     assert claims == [True, False, False]
+
+
+def list_events(messenger, arbiter, is_log_forwarded=True):
+    feed = CotFeed(NodeConfig(Role.COORDINATOR, cot="tcp://127.0.0.1:1"), Path(), messenger, arbiter)
+    arbiter.acquire_feed, events = Mock(side_effect=[is_log_forwarded, ConnectionResetError]), []
+
+    async def record_event(event):
+        events.append(fromstring(event))
+
+    with suppress(ConnectionResetError), patch("ridgemesh.daemon.feeds.cot_feed.POLL_INTERVAL_S", 0):
+        asyncio.run(feed._send_changes(record_event, "server"))
+    return events
+
+
+def test_tak_is_told_that_a_marker_was_removed():
+    base, member = MemberNetwork().endpoints
+    base.send_message(member, Marker(MarkerKind.CLUE, Location(46.5, 7.5)))
+    (marker,) = list_markers(base.store, base.identity.address, 0)
+    remove_marker(base.messenger, marker.marker_id, 0)
+    events = list_events(base.messenger, FeedArbiter())
+    expected = [("t-x-d-d", f"ridgemesh-marker-{marker.marker_id.hex()}")]
+    assert [(event.get("type"), event.find("detail/link").get("uid")) for event in events] == expected
+
+
+def test_older_shared_position_is_not_repeated_after_a_peers_private_one(monkeypatch):
+    simulation = create_command_district()
+    (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
+    monkeypatch.setattr(time, "time", base.host.get_utc_s)
+    for recipient, lat in (COMMAND_RECIPIENT, 46.5), (spare.address, 46.6):
+        submit_message(handheld, recipient, Location(lat, 7.8))
+        simulation.advance_time(20)
+    latitudes = []
+    for node in spare, base:
+        arbiter = FeedArbiter(node.node.replica, lambda node=node: node.host.now_s)
+        events = list_events(node.node.messenger, arbiter, node is base)
+        latitudes += [float(event.find("point").get("lat")) for event in events]
+        simulation.advance_time(1)
+    assert latitudes == [46.6]
+
+
+def test_server_error_for_one_member_blocks_no_other_caltopo_report(monkeypatch):
+    network = MemberNetwork(3)
+    base, *members = network.endpoints
+    monkeypatch.setattr(time, "time", network.get_utc_s)
+    for member in members:
+        member.send_message(base, Location(46.5, 7.8))
+        network.advance_time(10)
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, FeedArbiter())
+    feed._send_request = lambda query: 500 if "member-1" in query else 200
+    for _ in range(2):
+        with suppress(OSError):
+            asyncio.run(feed._report_positions())
+    assert feed.get_status()["sent_count"] == 1

@@ -6,11 +6,12 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from ridgemesh.core.bounded import insert_bounded
-from ridgemesh.incident.messages import LeaseClaim, LeaseClock
+from ridgemesh.incident.messages import ForwardedFix, LeaseClaim, LeaseClock
 
 CLOCK_TOLERANCE_S = 2.0  # A claim has whole seconds, and takes time to arrive.
 
 _LEASE_COUNT_MAX = 1024
+_FIX_LIFETIME_S = 150.0  # Its sender repeats a forwarded fix every minute.
 _OUTBOX_LEASE_ID_BYTES = 2
 
 
@@ -44,7 +45,7 @@ class Leases:
     def __init__(
         self,
         own_short_address: int,
-        send_to_peers: Callable[[LeaseClaim, float], None],
+        send_to_peers: Callable[[LeaseClaim | ForwardedFix, float], None],
         get_utc_s: Callable[[], float],
     ) -> None:
         self._get_utc_s = get_utc_s
@@ -54,6 +55,7 @@ class Leases:
         self._lease_starts_s: dict[bytes, float] = {}
         self._peer_claims: OrderedDict[bytes, _PeerClaim] = OrderedDict()
         self._clock_origins_s: OrderedDict[bytes, float] = OrderedDict()  # Of peers' claims, at `now_s` 0.
+        self._peer_fixes: OrderedDict[bytes, tuple[int, float]] = OrderedDict()  # With their expiry.
         self._own_origins_s: dict[bytes, float] = {}
 
     def acquire_lease(
@@ -105,6 +107,20 @@ class Leases:
             peer_claim = _PeerClaim(now_s, max(int(self._get_utc_s()) - claim.utc_s, 0))
             insert_bounded(self._peer_claims, lease_id, peer_claim, _LEASE_COUNT_MAX)
             self._own_claim_times_s.pop(lease_id, None)
+
+    def announce_fix(self, fix: ForwardedFix, now_s: float) -> None:
+        self._send_to_peers(fix, now_s)
+
+    def receive_fix(self, fix: ForwardedFix, now_s: float) -> None:
+        if not self.has_newer_fix(fix, now_s):
+            insert_bounded(
+                self._peer_fixes, fix.item_id, (fix.fixed_at_s, now_s + _FIX_LIFETIME_S), _LEASE_COUNT_MAX
+            )
+
+    def has_newer_fix(self, fix: ForwardedFix, now_s: float) -> bool:
+        """Return whether a peer forwards a later fix of the same member to the same server."""
+        fixed_at_s, expiry_s = self._peer_fixes.get(fix.item_id, (0, now_s))
+        return now_s < expiry_s and fixed_at_s > fix.fixed_at_s
 
     def list_claims(self, now_s: float) -> list[LeaseClaim | LeaseClock]:
         """Return what a coordinator that has just connected must know."""

@@ -72,6 +72,13 @@ class LeaseClock(NamedTuple):
     utc_s: int
 
 
+class ForwardedFix(NamedTuple):
+    """The sender forwards a fix that is not in the log. `item_id` names the map server and the member."""
+
+    item_id: bytes
+    fixed_at_s: int
+
+
 IncidentMessage = (
     Announcement
     | BatchRequest
@@ -82,6 +89,7 @@ IncidentMessage = (
     | CommitRequest
     | CommitReply
     | LeaseClock
+    | ForwardedFix
 )
 _MESSAGE_TYPES: tuple[type[IncidentMessage], ...] = get_args(IncidentMessage)  # The index is the wire value.
 

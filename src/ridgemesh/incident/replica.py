@@ -25,6 +25,7 @@ from ridgemesh.incident.messages import (
     BatchRequest,
     CommitReply,
     CommitRequest,
+    ForwardedFix,
     IncidentMessage,
     LeaseClaim,
     LeaseClock,
@@ -49,7 +50,10 @@ _LAG_S_MAX = 2.0  # A current log stays so while it fetches the latest change.
 # After a storage failure. A full disk fails again within this time, at a fetch or at the clock's checkpoint.
 _LEASE_HOLD_DOWN_S = 90.0
 _SAVE_HOLD_DOWN_S = 5.0
-_PAUSE_S_MIN = 1.5 * HEARTBEAT_INTERVAL_S  # A connected node has a timer at least this often.
+_PAUSE_S_MIN = 10.0  # An announcement that is this late means that the process was stopped.
+# A first reply takes up to this many times as long as the registration at the hub, which is a round trip.
+_REPLY_ROUND_TRIP_COUNT = 5
+_SLOW_REPLY_TIMEOUT_S_MAX = 45.0
 
 
 class ReplicaState(StrEnum):
@@ -103,6 +107,7 @@ class Replica:
         self._recent_bodies: deque[bytes] = deque(maxlen=_RECENT_BODY_COUNT)
         self._announce_at_s = math.inf
         self._errors = _ErrorRecorder()
+        self._connected_at_s = self._slow_reply_deadline_s = now_s
         self._start_join(_UPLINK_TIMEOUT_S, now_s)
 
     def _start_join(self, reply_timeout_s: float, now_s: float) -> None:
@@ -130,7 +135,7 @@ class Replica:
 
     def acquire_outbox_lease(self, author: bytes, author_utc_s: float, now_s: float) -> bool:
         """Return whether this coordinator sends the shared messages of `author` now."""
-        if self._roster.find_record(author) is None or self._is_joining:
+        if self._roster.find_record(author) is None or self._is_joining or self._is_reply_expected(now_s):
             return False
         return self.acquire_lease(self._get_lease_id(author), now_s, utc_s=author_utc_s)
 
@@ -140,13 +145,24 @@ class Replica:
 
     def get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
         """Return how long after its expiry a message of `author` can still get a timely proof from a peer."""
-        if self._is_joining or not self._fetcher.is_idle:
+        if self._is_joining or self._is_reply_expected(now_s) or not self._fetcher.is_idle:
             return math.inf
         if self.leases.is_leased_to_peer(lease_id := self._get_lease_id(author), now_s):
-            return _LAG_S_MAX + min(self.leases.get_clock_lead_s(lease_id), CLOCK_TOLERANCE_S)
+            lag_s = max(_LAG_S_MAX, _CHANGE_DELAY_RANGE_S[1] + self.commits.get_round_trip_s())
+            return lag_s + min(self.leases.get_clock_lead_s(lease_id), CLOCK_TOLERANCE_S)
         return 0.0
 
+    def handle_uplink_connected(self, now_s: float) -> None:
+        self._connected_at_s = now_s
+        if self._is_joining:
+            self._slow_reply_deadline_s = now_s + _SLOW_REPLY_TIMEOUT_S_MAX
+
     def handle_uplink_ready(self, now_s: float) -> None:
+        timeout_s = _REPLY_ROUND_TRIP_COUNT * (now_s - self._connected_at_s)
+        self._slow_reply_deadline_s = now_s + min(timeout_s, _SLOW_REPLY_TIMEOUT_S_MAX)
+        self._request_replies(now_s)
+
+    def _request_replies(self, now_s: float) -> None:
         self._start_join(REPLY_TIMEOUT_S + min(self._fetcher.round_trips_s.values(), default=0), now_s)
         self._announce_at_s = min(self._announce_at_s, now_s + self._draw_heartbeat_delay_s())
         with self._errors:
@@ -173,6 +189,8 @@ class Replica:
                         self._omit_announcement(now_s)
                 case LeaseClaim() | LeaseClock():
                     self._receive_lease_message(peer, message, now_s)
+                case ForwardedFix():
+                    self.leases.receive_fix(message, now_s)
                 case CommitRequest():
                     self._answer_commit_request(peer, message, now_s)
                 case CommitReply():
@@ -235,9 +253,15 @@ class Replica:
         is_confirmed = has_uplink and now_s - self._confirmed_at_s < PEER_TIMEOUT_S
         is_fetching = not self._fetcher.is_idle
         is_lagging = is_fetching and (not is_confirmed or self._fetcher.measure_lag_s(now_s) > _LAG_S_MAX)
-        if self.is_catching_up or is_lagging:
+        if self.is_catching_up or is_lagging or self._is_reply_expected(now_s):
             return ReplicaState.CATCHING_UP
         return ReplicaState.CURRENT if is_confirmed or not self._list_peers() else ReplicaState.ALONE
+
+    def _is_reply_expected(self, now_s: float) -> bool:
+        """Return whether the uplink is too slow for any peer to have answered. Proofs do not wait."""
+        return (
+            now_s < self._slow_reply_deadline_s and self._heard_at_s == -math.inf and bool(self._list_peers())
+        )
 
     def _get_lease_id(self, author: bytes) -> bytes:
         member = self._roster.find_record(author)
@@ -252,8 +276,10 @@ class Replica:
             self._failure_count, self._failed_at_s = self._context.store.failure_count, now_s
 
     def _detect_pause(self, now_s: float) -> None:
-        if now_s > self._active_at_s + _PAUSE_S_MIN and self._announce_at_s < now_s:
+        """Join again after a pause, in which a peer may have delivered this node's messages."""
+        if now_s > max(self._active_at_s, self._announce_at_s) + _PAUSE_S_MIN:
             self._resumed_at_s = now_s
+            self._request_replies(now_s)
         self._active_at_s = now_s
 
     def _receive_lease_message(self, peer: int, message: LeaseClaim | LeaseClock, now_s: float) -> None:
@@ -263,11 +289,10 @@ class Replica:
             self.leases.receive_claim(peer, message, now_s)
 
     def _answer_commit_request(self, peer: int, request: CommitRequest, now_s: float) -> None:
-        saved = self._log.find_bodies(request.keys)
-        if request.bodies and not saved:
+        if request.bodies:
             with self._errors:
                 self.merge_entries(request.bodies)
-            saved = self._log.find_bodies(request.keys)
+        saved = self._log.find_bodies(request.keys)
         can_save = not self._has_storage_failed(_SAVE_HOLD_DOWN_S, now_s)
         self._send_message(peer, CommitReply(request.request_id, list(saved), can_save), now_s)
 

@@ -65,6 +65,10 @@ class CoordinatorNode(BackboneEndpointNode):
         self._updates = BackboneDistributor(self.updater, self._session)
         self._channel.set_district_keys(self.updater.list_district_keys())
 
+    def handle_uplink_connected(self, now_s: float) -> None:
+        self.replica.handle_uplink_connected(now_s)
+        super().handle_uplink_connected(now_s)
+
     def handle_membership_change(self, now_s: float) -> None:
         self._channel.set_district_keys(self.updater.list_district_keys())
         self._updates.handle_membership_change(now_s)

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter
 from contextlib import closing
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
@@ -27,6 +28,7 @@ class CalTopoFeed:
         self._positions = MemberPositions(messenger.context)
         self._connection = Reconnector(f"CalTopo feed {base_url}")
         self._reported_positions: dict[bytes, Position] = {}
+        self._failure_counts = Counter[bytes]()  # By member, since its last accepted report.
         self._sent_count = 0
 
     async def maintain_connection(self) -> None:
@@ -51,9 +53,13 @@ class CalTopoFeed:
                 and position != self._reported_positions.get(member.address)
             ]
             if due_entries:
-                await self._report_position(*min(due_entries, key=lambda entry: entry[1].fixed_at_s))
+                await self._report_position(*min(due_entries, key=self._rank_entry))
             else:
                 await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _rank_entry(self, entry: tuple[Member, Position]) -> tuple[int, float]:
+        member, position = entry
+        return self._failure_counts[member.address], position.fixed_at_s
 
     async def _report_position(self, member: Member, position: Position) -> None:
         location = position.location
@@ -64,7 +70,9 @@ class CalTopoFeed:
         if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
             self._reported_positions[member.address] = position  # Repeating it would give the same result.
         if status >= HTTPStatus.MULTIPLE_CHOICES:
+            self._failure_counts[member.address] += 1
             raise OSError(f"HTTP status {status}")
+        del self._failure_counts[member.address]
         self._connection.mark_connected()
         self._sent_count += 1
 

@@ -12,6 +12,7 @@ STALE_AFTER_S = 1800
 _POSITION_TYPE = "a-f-G-U-C"
 _ALERT_TYPE = "b-a-o-tbl"
 _CANCELLATION_TYPE = "b-a-o-can"
+_DELETION_TYPE = "t-x-d-d"
 _CHAT_TYPE = "b-t-f"
 _CHAT_ROOM = "All Chat Rooms"
 _MARKER_TYPE = "b-m-p-s-m"
@@ -22,6 +23,10 @@ _UNKNOWN_LOCATION = Location(0, 0)  # A chat message requires a point too, but i
 
 def _get_uid(member: Member) -> str:
     return f"ridgemesh-{member.address.hex()}"
+
+
+def _get_marker_uid(marker_id: bytes) -> str:
+    return f"ridgemesh-marker-{marker_id.hex()}"
 
 
 def _describe_fix(position: Position | None) -> str:
@@ -69,9 +74,14 @@ def encode_marker(
     SubElement(detail, "contact", callsign=f"{marker.kind.capitalize()} ({author.call_sign})")
     event_type = _WAYPOINT_TYPE if marker.kind is MarkerKind.WAYPOINT else _MARKER_TYPE
     position = Position(author.address, marker.location, created_at_s)
-    return _encode_event(
-        f"ridgemesh-marker-{marker_id.hex()}", event_type, position, utc_s, detail, marker.text
-    )
+    return _encode_event(_get_marker_uid(marker_id), event_type, position, utc_s, detail, marker.text)
+
+
+def encode_marker_removal(marker_id: bytes, utc_s: float) -> bytes:
+    detail, uid = Element("detail"), _get_marker_uid(marker_id)
+    SubElement(detail, "link", uid=uid, type=_MARKER_TYPE, relation="none")
+    SubElement(detail, "__forcedelete")
+    return _encode_event(f"{uid}-removal", _DELETION_TYPE, None, utc_s, detail)
 
 
 def encode_alert(

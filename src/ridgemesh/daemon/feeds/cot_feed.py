@@ -11,8 +11,14 @@ from ipaddress import ip_address
 from operator import itemgetter
 from pathlib import Path
 
-from ridgemesh.crypto.roster import Role
-from ridgemesh.daemon.feeds.cot import STALE_AFTER_S, encode_alert, encode_marker, encode_position
+from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.daemon.feeds.cot import (
+    STALE_AFTER_S,
+    encode_alert,
+    encode_marker,
+    encode_marker_removal,
+    encode_position,
+)
 from ridgemesh.daemon.feeds.sources import POLL_INTERVAL_S, FeedArbiter, MemberPositions
 from ridgemesh.daemon.feeds.tls import create_cot_context
 from ridgemesh.daemon.reconnect import Reconnector, Streams, open_tcp_streams
@@ -22,7 +28,8 @@ from ridgemesh.incident.sos import SosAlert, SosService
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import InboxMessage, get_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
-from ridgemesh.messaging.store.positions import Position
+from ridgemesh.messaging.store.markers import read_removed_marker_ids
+from ridgemesh.messaging.store.positions import Position, list_shared_position_senders
 from ridgemesh.node.config import NodeConfig, parse_tcp_address
 
 COT_REFRESH_INTERVAL_S = 60
@@ -123,7 +130,7 @@ class CotFeed:
             self._is_log_forwarded = self._arbiter.acquire_feed(
                 server_name, time.monotonic() > working_from_s
             )
-            now_s, events = time.monotonic(), self._list_events()
+            now_s, events = time.monotonic(), self._list_events(server_name)
             due_times_s = {state: due_times_s.get(state, -math.inf) for state in events}
             # Changes precede repetitions, of which thousands can be due. The rest waits for the next poll.
             for state, due_s in sorted(due_times_s.items(), key=itemgetter(1)):
@@ -138,7 +145,7 @@ class CotFeed:
                     break
             await asyncio.sleep(now_s + POLL_INTERVAL_S - time.monotonic())
 
-    def _list_events(self) -> dict[Hashable, Callable[[], bytes]]:
+    def _list_events(self, server_name: str | None = None) -> dict[Hashable, Callable[[], bytes]]:
         """Return an encoder for each current event, alerts first, keyed by the state that it reports."""
         utc_s = time.time()
         positions = self._positions.read_positions()
@@ -154,10 +161,25 @@ class CotFeed:
                 if self._is_log_forwarded or not (alert.message.is_shared and author.role is Role.HANDHELD):
                     events[state] = partial(encode_alert, *state, utc_s)
                 self._alerts_without_position += fix is None
+        shared_senders = set(list_shared_position_senders(self._context.store))
         for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded):
-            if utc_s < position.fixed_at_s + STALE_AFTER_S:
-                events[position] = partial(encode_position, member, position)
+            is_fresh = utc_s < position.fixed_at_s + STALE_AFTER_S
+            if is_fresh and not self._arbiter.is_fix_obsolete(server_name, position):
+                is_shared = member.address in shared_senders
+                events[position] = partial(
+                    self._encode_position, member, position, None if is_shared else server_name
+                )
+        removed_ids = read_removed_marker_ids(
+            self._context.store, self._context.clock.get_steady_s() - STALE_AFTER_S
+        )
+        for marker_id in removed_ids:
+            events["removal", marker_id] = partial(encode_marker_removal, marker_id, utc_s)
         return events | self._list_marker_events(utc_s)
+
+    def _encode_position(self, member: Member, position: Position, server_name: str | None) -> bytes:
+        """With a `server_name`, also keep the other coordinators from repeating an older fix there."""
+        self._arbiter.announce_fix(server_name, position)
+        return encode_position(member, position)
 
     def _list_alerts(self) -> list[SosAlert]:
         oldest_s = self._context.clock.get_steady_s() - ACKNOWLEDGED_ALERT_LIFETIME_S

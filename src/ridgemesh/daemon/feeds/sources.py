@@ -5,6 +5,7 @@ from collections.abc import Callable
 from hashlib import sha256
 
 from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.incident.messages import ForwardedFix
 from ridgemesh.incident.replica import Replica
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store.positions import Position, list_newest_positions, list_shared_position_senders
@@ -29,6 +30,22 @@ class FeedArbiter:
         if replica is None or server_name is None:
             return True
         return replica.acquire_lease(sha256(server_name.encode()).digest(), self._get_time_s(), is_working)
+
+    def is_fix_obsolete(self, server_name: str | None, position: Position) -> bool:
+        """Return whether another coordinator forwards a newer fix, which it has received privately."""
+        if self._replica is None or server_name is None:
+            return False
+        return self._replica.leases.has_newer_fix(_describe_fix(server_name, position), self._get_time_s())
+
+    def announce_fix(self, server_name: str | None, position: Position) -> None:
+        if self._replica and server_name:
+            self._replica.leases.announce_fix(_describe_fix(server_name, position), self._get_time_s())
+
+
+def _describe_fix(server_name: str, position: Position) -> ForwardedFix:
+    return ForwardedFix(
+        sha256(server_name.encode() + position.address).digest(), max(int(position.fixed_at_s), 0)
+    )
 
 
 class MemberPositions:

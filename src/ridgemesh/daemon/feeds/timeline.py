@@ -1,6 +1,7 @@
 """An incident's timeline as CSV and as a printable page, generated in parts."""
 
 import csv
+import re
 from collections.abc import Iterator
 from datetime import datetime
 from html import escape
@@ -9,7 +10,8 @@ from io import StringIO
 from ridgemesh.daemon.feeds.text import format_utc, replace_invalid_characters
 from ridgemesh.incident.timeline import Timeline, TimelineEvent
 
-_FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r")
+# A spreadsheet that splits at semicolons or tabs ignores the quotes, so a cell can also start inside a text.
+_FORMULA_START = re.compile(r'^(?=[\t\r])|(?:^|(?<=[;\t\r\n]))(?=[ "]*[-=+@])')
 _WRITTEN_DELAY_S_MIN = 120  # A page shows when a message was written only if it arrived this much later.
 _HEADINGS = ("Time", "Event", "From", "To", "Content", "Delivery")
 _STYLE = """
@@ -40,8 +42,7 @@ def _format_csv_row(values: tuple[object, ...]) -> str:
     """An apostrophe keeps a spreadsheet from running a text as a formula."""
     buffer = StringIO()
     csv.writer(buffer).writerow(
-        f"'{value}" if isinstance(value, str) and value.startswith(_FORMULA_PREFIXES) else value
-        for value in values
+        _FORMULA_START.sub("'", value) if isinstance(value, str) else value for value in values
     )
     return buffer.getvalue()
 

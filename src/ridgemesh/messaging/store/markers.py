@@ -1,5 +1,7 @@
 """Queries for markers and their removals."""
 
+import math
+
 from ridgemesh.messaging.model import InboxMessage, MarkerKind, NoticeKind, OutboxMessage
 from ridgemesh.messaging.store.messages import MessageStore
 
@@ -14,8 +16,9 @@ def list_marker_messages(store: MessageStore, since_s: float) -> list[InboxMessa
     ]
 
 
-def read_removed_marker_ids(store: MessageStore) -> set[bytes]:
+def read_removed_marker_ids(store: MessageStore, after_steady_s: float = -math.inf) -> set[bytes]:
     query = " UNION ".join(
-        f"SELECT notice_id FROM {table} WHERE notice_kind = ?1" for table in ("inbox", "outbox")
+        f"SELECT notice_id FROM {table} WHERE notice_kind = ?1 AND {column} - clock_offset_s > ?2"
+        for table, column in (("inbox", "received_at_s"), ("outbox", "created_at_s"))
     )
-    return {marker_id for (marker_id,) in store.execute_statement(query, NoticeKind.MARKER_REMOVAL)}
+    return {row[0] for row in store.execute_statement(query, NoticeKind.MARKER_REMOVAL, after_steady_s)}
