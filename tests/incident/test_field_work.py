@@ -164,7 +164,8 @@ def test_concurrent_changes_converge_and_mark_the_member_with_the_older_assignme
         ]
 
     wait_for_proofs(simulation)
-    assert list_statuses(first) == list_statuses(second) == ["delivered", "outdated"]
+    # The first member lacks its new teammate, and the second one the new text.
+    assert list_statuses(first) == list_statuses(second) == ["outdated", "outdated"]
     save_team(first, "Hasty", None)
     wait_for_proofs(simulation)
     assert list_statuses(second) == ["delivered", "delivered"]

@@ -37,7 +37,7 @@ class Accountability:
             MemberStatus(
                 member,
                 self._contacts[member.address].heard_at_s if member.address in self._contacts else None,
-                self._compute_status([member]).state if member.role is Role.HANDHELD else None,
+                self._compute_state(member, member.address in sos_senders),
                 member.address in sos_senders,
             )
             for member in list_other_assigned_members(context)
@@ -57,6 +57,12 @@ class Accountability:
                 team = team._replace(state=TeamState.OVERDUE)
             teams.append((team, statuses))
         return teams
+
+    def _compute_state(self, member: Member, has_sos: bool) -> TeamState | None:
+        if member.role is not Role.HANDHELD:
+            return None
+        state = self._compute_status([member]).state
+        return TeamState.OVERDUE if has_sos and state is not TeamState.ACTIVE else state
 
     def _compute_status(self, members: list[Member]) -> TeamStatus:
         return list_team_statuses(

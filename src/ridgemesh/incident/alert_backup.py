@@ -9,11 +9,13 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
+from itertools import islice
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.core.sizes import NOTICE_ID_BYTES
 from ridgemesh.crypto.command_key import unwrap_command_keys
 from ridgemesh.crypto.envelope import TAG_BYTES, Label, MessageKey
+from ridgemesh.gateway.alert_cache import ALERT_COUNT_MAX
 from ridgemesh.incident.log import ALARM_AGE_S_MAX
 from ridgemesh.incident.log_entries import MessageEntry, compute_message_key, parse_entry
 from ridgemesh.incident.messages import DATA_BYTES_MAX
@@ -155,7 +157,7 @@ class AlertBackup:
             if any(entries) and alert_counts[sender] < _SENDER_ALERT_COUNT_MAX:
                 alert_counts[sender] += 1
                 bodies[notice_id] = _fit_entry(entries[0])
-        return bodies
+        return dict(islice(bodies.items(), ALERT_COUNT_MAX))
 
     def _derive_keys(self) -> list[MessageKey]:
         """Return the newest first, which no revoked coordinator has."""

@@ -5,13 +5,21 @@ version, so the result is the same for any order of arrival.
 """
 
 import struct
+from collections import defaultdict
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, OutboxMessage
-from ridgemesh.messaging.store.teams import list_received_team_notices, list_sent_team_notices
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, OutboxMessage, get_notice
+from ridgemesh.messaging.store.teams import (
+    list_received_team_notices,
+    list_sent_team_notices,
+    read_reported_notice_ids,
+)
 
+VERSION_BYTES = 4
+
+_REPORTED_LEAD_S_MAX = 366 * 86_400  # So that a handheld cannot use up the versions.
 _SHORT_ADDRESS = struct.Struct(">H")
 
 
@@ -20,10 +28,26 @@ class Assignment(NamedTuple):
 
     notice: Notice
     message: InboxMessage | OutboxMessage
+    is_outdated: bool = False  # The member has another list of teammates, or has reported a newer notice.
 
 
 def encode_members(members: list[Member]) -> bytes:
     return b"".join(map(_SHORT_ADDRESS.pack, sorted(member.short_address for member in members)))
+
+
+def decode_members(context: MessagingContext, notice: Notice) -> list[bytes]:
+    """Return the addresses that the present roster gives the members of `notice`, without revoked ones."""
+    data = notice.members[: len(notice.members) // 2 * 2]
+    members = (context.get_member(address) for (address,) in _SHORT_ADDRESS.iter_unpack(data))
+    return [member.address for member in members if member]
+
+
+def encode_version(version: float) -> bytes:
+    return min(max(int(version), 0), 256**VERSION_BYTES - 1).to_bytes(VERSION_BYTES)
+
+
+def read_reported_ids(context: MessagingContext) -> dict[bytes, bytes]:
+    return read_reported_notice_ids(context.store, encode_version(context.get_utc_s() + _REPORTED_LEAD_S_MAX))
 
 
 def read_assignments(context: MessagingContext) -> dict[bytes, Assignment]:
@@ -36,7 +60,7 @@ def list_assigned_members(context: MessagingContext) -> list[Member]:
 
     A team of the day replaces the roster's team of the same name.
     """
-    teams = {address: notice.team for address, (notice, _) in read_assignments(context).items()}
+    teams = {address: value.notice.team for address, value in read_assignments(context).items()}
     replaced_teams = set(teams.values())
 
     def assign_team(member: Member) -> Member:
@@ -62,12 +86,21 @@ def list_teammates(context: MessagingContext) -> list[Member]:
 
 
 def _read_sent_assignments(context: MessagingContext) -> dict[bytes, Assignment]:
-    messages = list_sent_team_notices(context.store)
-    return {
-        message.recipient: Assignment(message.content, message)
-        for message in messages
-        if isinstance(message.content, Notice) and context.find_member(message.recipient)
+    messages = [m for m in list_sent_team_notices(context.store) if context.find_member(m.recipient)]
+    teams: defaultdict[str, set[bytes]] = defaultdict(set)
+    for message in messages:
+        teams[get_notice(message).team].add(message.recipient)
+    current_notices = {
+        n for n in set(map(get_notice, messages)) if {*decode_members(context, n)} == teams[n.team]
     }
+    reported_ids, assignments = read_reported_ids(context), {}
+    for message in messages:
+        notice = get_notice(message)
+        is_replaced = reported_ids.get(message.recipient, b"") > notice.notice_id
+        assignments[message.recipient] = Assignment(
+            notice, message, is_replaced or notice not in current_notices
+        )
+    return assignments
 
 
 def _read_own_assignment(context: MessagingContext) -> dict[bytes, Assignment]:
@@ -77,8 +110,6 @@ def _read_own_assignment(context: MessagingContext) -> dict[bytes, Assignment]:
             continue
         if not (isinstance(notice, Notice) and notice.team):
             break
-        data = notice.members[: len(notice.members) // 2 * 2]
-        members = (context.get_member(address) for (address,) in _SHORT_ADDRESS.iter_unpack(data))
-        addresses = [context.identity.address, *(member.address for member in members if member)]
+        addresses = [context.identity.address, *decode_members(context, notice)]
         return dict.fromkeys(addresses, Assignment(notice, message))
     return {}

@@ -37,13 +37,13 @@ def answer_callout(
         raise InputError(f"{arrival_delay_s=} is not from 0 to {ARRIVAL_DELAY_S_MAX}")
     delay_s = None if arrival_delay_s is None else 60 * round(arrival_delay_s / 60)
     answer = Answer(notice.notice_id[:CALLOUT_PREFIX_BYTES], delay_s)
-    previous = find_own_answer(messenger.store, callout)
+    previous = find_own_answer(messenger.store, messenger.context.identity.address, callout)
     if not (
         previous
         and previous.content == answer
         and abs(messenger.context.get_utc_s() - previous.written_at_s) < _REPEAT_INTERVAL_MIN_S
     ):
-        messenger.send_message(callout.sender, answer, now_s)
+        messenger.send_message(callout.sender, answer, now_s, is_private=not callout.is_shared)
     dismiss_urgent_message(messenger.store, callout.message_id)
 
 

@@ -6,7 +6,7 @@ with it: the sum of the entries' keys. Equal digests mean equal sets, in whichev
 
 import math
 from collections.abc import Sequence
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
@@ -22,6 +22,7 @@ from ridgemesh.incident.log_entries import (
     OpaqueEntry,
     OrderEntry,
     OutcomeEntry,
+    ReceptionEntry,
     compute_message_key,
     list_outcome_keys,
     parse_entry,
@@ -58,6 +59,7 @@ _COPY_COUNT_MAX = 16  # In one entry, which then fills about three packets.
 _READ_ROW_COUNT_MAX = 250
 _CONTACT_INTERVAL_S = 60  # The incident log gets at most one contact of a member in this time.
 _CONTACT_RESOLUTION_S = 5  # Coordinators that hear the same packet then mostly log the same entry.
+_RECEPTION_TOLERANCE_S = 1.0  # Without it, each message would cost an entry for each coordinator.
 
 _Message = InboxMessage | OutboxMessage
 
@@ -148,6 +150,9 @@ class IncidentLog:
         with self._store.open_transaction():
             for entry, key, body in map(_parse_row, bodies):
                 if not self._append_row(entry, key, body):
+                    if isinstance(entry, MessageEntry) and entry.copies[0][1] == COMMAND_RECIPIENT:
+                        with suppress(MalformedPacketError):
+                            self._compare_receptions(entry, key)
                     continue
                 try:
                     # Most entries are contacts, whose single statement needs no savepoint.
@@ -158,7 +163,7 @@ class IncidentLog:
             for message in messages:
                 if (
                     isinstance(message, InboxMessage)
-                    and message.is_emergency
+                    and (message.is_emergency or message.author)
                     and ALARM_AGE_S_MAX < utc_s - message.received_at_s < math.inf
                 ):
                     dismiss_urgent_message(self._store, message.message_id)
@@ -177,6 +182,25 @@ class IncidentLog:
             for entry in map(_parse_any_entry, log_rows.list_bodies(self._store, keys)):
                 messages += self._apply_entry(entry, utc_s, clock_offset_s)
         return _create_events(messages)
+
+    def replay_entries(self, utc_s: float, clock_offset_s: float) -> bool:
+        """Apply again a batch of the rows that an earlier release merged. Return whether any remain."""
+        store = self._store
+        end_row_id = store.get_counter(log_rows.REPLAY_COUNTER)
+        if end_row_id == 1:
+            return False
+        end_row_id = end_row_id or self.read_head().row_id + 1
+        start_row_id = max(end_row_id - _READ_ROW_COUNT_MAX, 1)
+        with store.open_transaction():
+            for row in log_rows.list_rows(store, start_row_id - 1, end_row_id - 1):
+                entry = _parse_any_entry(row.body)
+                with suppress(MalformedPacketError, ConstraintError), store.open_transaction():
+                    if isinstance(entry, MessageEntry):
+                        for message_id, _ in entry.copies:
+                            log_rows.restore_saved_time(store, message_id, entry.saved_at_s)
+                    self._apply_entry(entry, utc_s, clock_offset_s)
+            log_rows.save_replay_cursor(store, start_row_id)
+        return start_row_id > 1
 
     def restore_entry(self, key: bytes, body: object, clock_offset_s: float) -> None:
         """Merge a row from a damaged database, unless its `body` no longer matches its `key`."""
@@ -247,13 +271,38 @@ class IncidentLog:
                 return self._apply_outcome(entry, utc_s, clock_offset_s)
             case ContactEntry():
                 self._save_contact(entry.address, entry.heard_at_s, utc_s, clock_offset_s)
-            case OrderEntry():
-                raise_order_keys(self._store, *entry)
+            case ReceptionEntry() | OrderEntry():
+                log_rows.defer_amendment(self._store, entry.message_id, entry.compute_key())
+                if isinstance(entry, OrderEntry):
+                    raise_order_keys(self._store, *entry)
+                else:
+                    self._apply_reception(entry)
             case IncidentEntry():
                 save_incident(self._store, Incident(*entry, archived_at_s=None))
             case OpaqueEntry():
                 raise MalformedPacketError(f"log entry of {len(entry.body)} bytes has an unknown layout")
         return []
+
+    def _compare_receptions(self, entry: MessageEntry, key: bytes) -> None:
+        """If this log has `entry` with another time, log the one that is nearer to the time of writing."""
+        own_entry = _parse_any_entry(self.find_bodies([key]).get(key, b""))
+        if not isinstance(own_entry, MessageEntry):
+            return
+        times_s = entry.saved_at_s, own_entry.saved_at_s
+        if max(times_s) - min(times_s) <= _RECEPTION_TOLERANCE_S:
+            return
+        record = parse_message_record(own_entry.plaintext)
+        reception = ReceptionEntry(entry.copies[0][0], _select_nearest_time_s(times_s, record.created_at_s))
+        if (record.is_emergency or not is_position_report(record)) and self.append_entry(reception):
+            self._apply_reception(reception)
+
+    def _apply_reception(self, entry: ReceptionEntry) -> None:
+        if message := log_rows.find_logged_reception(self._store, entry.message_id):
+            time_s = _select_nearest_time_s(
+                (entry.received_at_s, message.received_at_s), message.created_at_s
+            )
+            offset_s = message.clock_offset_s + time_s - message.received_at_s
+            self._store.update_inbox_message(message.row_id, received_at_s=time_s, clock_offset_s=offset_s)
 
     def _save_contact(self, address: bytes, heard_at_s: float, utc_s: float, clock_offset_s: float) -> None:
         merged_at_s = heard_at_s if utc_s == math.inf else utc_s
@@ -289,6 +338,8 @@ class IncidentLog:
                 expires_at_s = time_s + entry.expiry_s
                 self._store.add_outbox_message(encoded, recipient, expires_at_s, record.is_emergency, None)
                 messages += self._apply_logged_outcomes(message_id, utc_s, clock_offset_s)
+            for body in log_rows.list_deferred_amendments(self._store, message_id):
+                self._apply_entry(_parse_any_entry(body), utc_s, clock_offset_s)
         return messages
 
     def _apply_logged_outcomes(
@@ -320,12 +371,12 @@ class IncidentLog:
         """The two sides of a partition can log different outcomes. In any order, a delivery prevails."""
         store, message_id = self._store, entry.message_id
         message = store.get_outbox_message(message_id)
-        if message is None or not message.is_shared or message.status is MessageStatus.DELIVERED:
+        if message is None or not message.is_shared:
             return []
+        if message.status is MessageStatus.DELIVERED:
+            return self._restore_own_copy(message)
         if entry.proof is None:
-            # The author's own clock decides when it gives up.
-            is_pending = message.status is MessageStatus.PENDING
-            return [store.mark_failed(message_id)] if is_pending and message.author else []
+            return [store.mark_failed(message_id)] if message.status is MessageStatus.PENDING else []
         if not (entry.proof.signer and self._verify_proof(message, entry.proof)):
             return []
         status = MessageStatus.FAILED if entry.is_failed else MessageStatus.DELIVERED
@@ -334,7 +385,21 @@ class IncidentLog:
             message_id, message.proof or entry.proof, message.proven_at_s or entry.proven_at_s
         )
         self._save_contact(entry.proof.signer, entry.proven_at_s, utc_s, clock_offset_s)
-        return [] if status is message.status else [proven_message]
+        return self._restore_own_copy(proven_message) + [proven_message] * (status is not message.status)
+
+    def _restore_own_copy(self, sent: OutboxMessage) -> list[_Message]:
+        """Put a message that this coordinator has proven in its inbox, which may have been lost since."""
+        store, message_id, author = self._store, sent.message_id, sent.author
+        if sent.recipient != self._own_address or not author or store.find_inbox_id(author, message_id):
+            return []
+        received_at_s = sent.proven_at_s or sent.created_at_s
+        fields = sent.content, sent.written_at_s, received_at_s, sent.is_emergency, sent.is_point
+        offset_s = sent.clock_offset_s + received_at_s - sent.created_at_s
+        message = InboxMessage(
+            0, message_id, COMMAND_RECIPIENT, *fields, clock_offset_s=offset_s, author=author
+        )
+        saved_message = save_inbox_message(store, message, WrittenOrder(sent.order_key or 0, None, False))
+        return [saved_message] if saved_message else []
 
     def _verify_proof(self, message: OutboxMessage, proof: StoredProof) -> bool:
         roster = self._roster
@@ -350,6 +415,10 @@ class IncidentLog:
             return False
         is_recipient = message.recipient == signer.address or signer.role is Role.COORDINATOR
         return is_recipient and proof.is_signed_by(signer, roster)
+
+
+def _select_nearest_time_s(times_s: Sequence[float], written_at_s: float) -> float:
+    return min(sorted(times_s), key=lambda time_s: abs(time_s - written_at_s))
 
 
 def _create_events(messages: Sequence[_Message]) -> list[MessageEvent]:

@@ -12,6 +12,7 @@ from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
 _MESSAGE_TYPE, _OUTCOME_TYPE, _CONTACT_TYPE, _INCIDENT_TYPE, _ARCHIVED_TYPE, _ORDER_TYPE = range(6)
+_RECEPTION_TYPE = 6
 _KEY_BYTES = 16
 _TIME_S_MAX = 2**33
 
@@ -106,6 +107,19 @@ class OrderEntry(NamedTuple):
         return pack_value([_ORDER_TYPE, *self])
 
 
+class ReceptionEntry(NamedTuple):
+    """The reception time of a message to `command` that two coordinators have logged with different times."""
+
+    message_id: bytes
+    received_at_s: float
+
+    def compute_key(self) -> bytes:
+        return OpaqueEntry(self.encode()).compute_key()  # The key that earlier releases give it.
+
+    def encode(self) -> bytes:
+        return pack_value([_RECEPTION_TYPE, *self])
+
+
 class OpaqueEntry(NamedTuple):
     """An entry that this release cannot parse. It is kept so that the logs converge."""
 
@@ -118,7 +132,9 @@ class OpaqueEntry(NamedTuple):
         return self.body
 
 
-LogEntry = MessageEntry | OutcomeEntry | ContactEntry | IncidentEntry | ArchivedEntry | OrderEntry
+LogEntry = (
+    MessageEntry | OutcomeEntry | ContactEntry | IncidentEntry | ArchivedEntry | OrderEntry | ReceptionEntry
+)
 
 
 def compute_message_key(message_id: bytes) -> bytes:
@@ -152,6 +168,9 @@ def parse_entry(data: bytes) -> LogEntry:
         case [code, bytes(message_id), int(order_key), int(fix_key)]:
             if code == _ORDER_TYPE and all(0 <= k <= ORDER_KEY_COUNT // 2 for k in (order_key, fix_key)):
                 return OrderEntry(message_id, order_key, fix_key)
+        case [code, bytes(message_id), float(time_s)]:
+            if code == _RECEPTION_TYPE and _is_time(time_s):
+                return ReceptionEntry(message_id, time_s)
         case [code, bytes(key)]:
             if code == _ARCHIVED_TYPE and len(key) == _KEY_BYTES:
                 return ArchivedEntry(key)

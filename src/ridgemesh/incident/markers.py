@@ -1,6 +1,8 @@
 """The clues, hazards and waypoints that a node has sent or received."""
 
+from collections import defaultdict
 from hashlib import sha256
+from itertools import product
 from typing import NamedTuple
 
 from ridgemesh.core.errors import NotFoundError
@@ -52,34 +54,75 @@ def _create_stored_marker(message: InboxMessage | OutboxMessage, own_address: by
     return StoredMarker(marker_id[:NOTICE_ID_BYTES], author, marker, min(written_at_s, saved_at_s), message)
 
 
+def _group_copies(store: MessageStore, own_address: bytes, since_s: float) -> list[list[StoredMarker]]:
+    """Return the copies of each marker, oldest first. Another coordinator's resend has another id."""
+    groups: defaultdict[tuple[int, Marker], list[StoredMarker]] = defaultdict(list)
+    for message in sorted(list_marker_messages(store, since_s), key=_get_saved_time_s):
+        copy = _create_stored_marker(message, own_address)
+        written_at_s = message.created_at_s if isinstance(message, InboxMessage) else message.written_at_s
+        groups[int(written_at_s), copy.marker].append(copy)
+    return list(groups.values())
+
+
+def _get_saved_time_s(message: InboxMessage | OutboxMessage) -> float:
+    return message.received_at_s if isinstance(message, InboxMessage) else message.created_at_s
+
+
 def list_markers(store: MessageStore, own_address: bytes, since_s: float) -> list[StoredMarker]:
     """Return the markers that were saved from Unix time `since_s` on and not removed, newest first."""
-    messages = list_marker_messages(store, since_s)
-    stored_markers = (_create_stored_marker(message, own_address) for message in messages)
     removed_ids = read_removed_marker_ids(store)
-    unique_markers = {r.marker_id: r for r in stored_markers if r.marker_id not in removed_ids}.values()
+    stored_markers = (
+        copies[0]._replace(message=copies[-1].message)
+        for copies in _group_copies(store, own_address, since_s - MARKER_LIFETIME_S)
+        if _get_saved_time_s(copies[-1].message) >= since_s
+        and removed_ids.isdisjoint(copy.marker_id for copy in copies)
+    )
     return sorted(
-        unique_markers,
+        stored_markers,
         key=lambda stored_marker: (stored_marker.created_at_s, stored_marker.marker_id),
         reverse=True,
     )
 
 
+def is_marker_removed(store: MessageStore, own_address: bytes, message: OutboxMessage) -> bool:
+    return not _find_copies(store, own_address, _create_stored_marker(message, own_address).marker_id)
+
+
+def _find_copies(store: MessageStore, own_address: bytes, marker_id: bytes) -> list[StoredMarker]:
+    """Return no copy of a removed marker."""
+    for copies in _group_copies(store, own_address, 0):
+        if marker_id in (marker_ids := {copy.marker_id for copy in copies}):
+            return [] if marker_ids & read_removed_marker_ids(store) else copies
+    return []
+
+
 def remove_marker(messenger: Messenger, marker_id: bytes, now_s: float) -> OutboxMessage:
-    """Remove a marker here, and send the removal in the conversation that has the marker."""
+    """Remove a marker here, and send the removal of each of its ids in each conversation that has it."""
     context = messenger.context
-    stored_markers = list_markers(context.store, context.identity.address, 0)
-    stored_marker = next(
-        (stored_marker for stored_marker in stored_markers if stored_marker.marker_id == marker_id), None
-    )
-    if stored_marker is None:
+    copies = _find_copies(context.store, context.identity.address, marker_id)
+    if not copies:
         raise NotFoundError(f"no marker has the id {marker_id.hex():.80}, or it was removed")
-    message = stored_marker.message
+    notices = dict.fromkeys(
+        Notice(NoticeKind.MARKER_REMOVAL, c.marker_id, c.marker.kind.value) for c in copies
+    )
+    conversations = dict.fromkeys(_get_conversation(messenger, copy.message) for copy in copies)
+    with messenger.fanout.open_transaction():
+        removals = [
+            messenger.send_notice([peer], notice, now_s, REMOVAL_EXPIRY_S, False, is_shared=is_shared)[0]
+            for (peer, is_shared), notice in product(conversations, notices)
+            if peer != COMMAND_RECIPIENT
+        ]
+    if (COMMAND_RECIPIENT, True) in conversations and not any(removal.is_shared for removal in removals):
+        return messenger.send_message(
+            COMMAND_RECIPIENT, next(iter(notices)), now_s, expiry_s=REMOVAL_EXPIRY_S
+        )
+    return removals[0]
+
+
+def _get_conversation(messenger: Messenger, message: InboxMessage | OutboxMessage) -> tuple[bytes, bool]:
+    """Return the peer, and whether the conversation is shared."""
     peer = message.sender if isinstance(message, InboxMessage) else message.recipient
-    member = context.find_member(peer)
+    member = messenger.context.find_member(peer)
     if message.is_shared and not (member and member.role is Role.HANDHELD):
         peer = COMMAND_RECIPIENT
-    notice = Notice(NoticeKind.MARKER_REMOVAL, marker_id, stored_marker.marker.kind.value)
-    return messenger.send_message(
-        peer, notice, now_s, expiry_s=REMOVAL_EXPIRY_S, is_private=not message.is_shared
-    )
+    return peer, message.is_shared

@@ -1,12 +1,15 @@
 """The messenger that nodes run: delivery, with SOS repetitions and a coordinator's shared outbox."""
 
 import math
+from contextlib import suppress
 from dataclasses import replace
 
+from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.log import IncidentLog
 from ridgemesh.incident.shared_outbox import OutboxArbiter, SharedOutbox
 from ridgemesh.incident.sos_repeats import SosRepeater
+from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import Notice, NoticeKind
@@ -42,6 +45,9 @@ class IncidentMessenger(Messenger):
     def handle_roster_change(self, now_s: float) -> None:
         if self._shared_outbox:
             self._shared_outbox.handle_roster_change(now_s)
+            if self.context.roster and self.context.roster.get_last_merge_number():
+                with suppress(StorageError):  # The members then read as outdated.
+                    TeamService(self).renumber_members(now_s)
 
     def merge_entries(self, bodies: list[bytes]) -> None:
         """Save encoded entries from another log, and report their new messages and outcomes."""
@@ -61,3 +67,6 @@ class IncidentMessenger(Messenger):
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
         self.alert_notice_count += notice.kind in _ALERT_KINDS
         self._sos_repeater.handle_reception(notice, now_s)
+        if notice.kind is NoticeKind.TEAM and self.log is None:
+            with suppress(InputError):  # This device, or every coordinator, is revoked.
+                TeamService(self).report_newer_assignment(notice, now_s)

@@ -24,6 +24,8 @@ from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.model import EventKind, MessageEvent, OutboxMessage
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 
+_REPLAY_INTERVAL_S = 0.2  # Between two batches, so that the node stays responsive.
+
 
 class OutboxArbiter(NamedTuple):
     """Functions of an author's address and the time. `Replica` documents them."""
@@ -54,7 +56,7 @@ class SharedOutbox:
         self._members = members
         self._change_count = self._log.change_count
         self._message_change_count = self._log.message_change_count  # At the last synchronization.
-        self._checked_at_s = self._poll_due_s = now_s
+        self._checked_at_s = self._poll_due_s = self._replay_due_s = now_s
         self._is_stale = False  # Messages have started or ended since the last synchronization.
         self._is_roster_new = True  # The logged proofs have not been verified with it.
         self._uncorrected_ids: set[bytes] = set()  # Their lifetimes still rest on this node's wall clock.
@@ -66,7 +68,8 @@ class SharedOutbox:
                 log.request_replica(message.message_id)
 
     def get_timer(self) -> float:
-        return self._checked_at_s if self._change_count != self._log.change_count else self._poll_due_s
+        has_log_changed = self._change_count != self._log.change_count
+        return self._checked_at_s if has_log_changed else min(self._poll_due_s, self._replay_due_s)
 
     def handle_roster_change(self, now_s: float) -> None:
         self._is_roster_new, self._poll_due_s = True, now_s
@@ -83,6 +86,7 @@ class SharedOutbox:
         self._poll_due_s = now_s + STORAGE_RETRY_S
         with suppress(MalformedPacketError, StorageError):
             self._verify_outcomes()
+        self._replay_entries(now_s)
         with suppress(MalformedPacketError, StorageError):
             if self._is_stale or self._message_change_count != self._log.message_change_count:
                 self._synchronize_messages(now_s)
@@ -102,6 +106,14 @@ class SharedOutbox:
             context, self._is_stale = self._context, True
             self._emit_events(self._log.verify_outcomes(context.get_utc_s(), context.clock.get_offset_s()))
             self._is_roster_new = False
+
+    def _replay_entries(self, now_s: float) -> None:
+        if now_s < self._replay_due_s:
+            return
+        context, self._replay_due_s, self._is_stale = self._context, now_s + STORAGE_RETRY_S, True
+        with suppress(StorageError):
+            has_more = self._log.replay_entries(context.get_utc_s(), context.clock.get_offset_s())
+            self._replay_due_s = now_s + _REPLAY_INTERVAL_S if has_more else math.inf
 
     def _emit_events(self, events: list[MessageEvent]) -> None:
         """The next synchronization reports the outcome of a message that the outbox has as pending."""
@@ -192,7 +204,8 @@ class SharedOutbox:
             if message.message_id in self._log.unverifiable_ids:
                 self._outbox.set_standby(message.message_id, True, now_s)
             elif not leases.get(author):
-                if author != own_address:  # An author sends what it has just written at once.
+                # An author sends what it has just written at once.
+                if author != own_address or context.measure_lifetime_s(message) <= 0:
                     self._outbox.set_standby(message.message_id, True, now_s)
             elif message.recipient == own_address and context.measure_lifetime_s(message) > 0:
                 self._receive_own_copy(message, author, now_s)

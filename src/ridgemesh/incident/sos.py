@@ -135,9 +135,10 @@ class SosService:
         if alert.cancellation is None:
             copies = list_sent_copies(self._store, NoticeKind.SOS, notice_id)
             notice = Notice(NoticeKind.SOS_CANCEL, notice_id)
-            for is_emergency in True, False:
-                recipients = dict.fromkeys(c.recipient for c in copies if c.is_emergency == is_emergency)
-                self._messenger.send_notice(list(recipients), notice, now_s, SOS_EXPIRY_S, is_emergency)
+            with self._messenger.fanout.open_transaction():
+                for is_emergency in True, False:
+                    recipients = dict.fromkeys(c.recipient for c in copies if c.is_emergency == is_emergency)
+                    self._messenger.send_notice(list(recipients), notice, now_s, SOS_EXPIRY_S, is_emergency)
         return self.get_alert(notice_id)
 
     def get_alert(self, notice_id: bytes) -> SosAlert:

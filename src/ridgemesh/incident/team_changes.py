@@ -7,20 +7,23 @@ from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.core.sizes import NOTICE_ID_BYTES
 from ridgemesh.crypto.roster import Member, Role, check_name_size
 from ridgemesh.incident.assignments import (
+    VERSION_BYTES,
     Assignment,
+    decode_members,
     encode_members,
+    encode_version,
     list_assigned_members,
     read_assignments,
+    read_reported_ids,
 )
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import MessageStatus, Notice, NoticeKind, OutboxMessage
-from ridgemesh.messaging.store.teams import get_newest_team_notice_id
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus, Notice, NoticeKind, OutboxMessage
+from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
+from ridgemesh.messaging.store.teams import get_newest_team_notice_id, list_failed_departures
 
 TEAM_SIZE_MAX = 50
 ASSIGNMENT_BYTES_MAX = 1000
 TEAM_EXPIRY_S = 12 * 3600
-
-_VERSION_BYTES = 4
 
 
 def find_newest_assignment(assignments: Mapping[bytes, Assignment], team: str) -> Assignment | None:
@@ -30,12 +33,12 @@ def find_newest_assignment(assignments: Mapping[bytes, Assignment], team: str) -
 
 
 def get_assignment_status(assignments: Mapping[bytes, Assignment], member: Member) -> str | None:
-    """Return the state of the notice to `member`, or "outdated" if its team has a newer text."""
-    notice, message = assignments.get(member.address, (None, None))
+    """Return the state of the notice to `member`, or "outdated" if its team has since changed."""
+    notice, message, is_outdated = assignments.get(member.address, (None, None, False))
     if notice is None or not isinstance(message, OutboxMessage):
         return None
     newest = find_newest_assignment(assignments, notice.team)
-    if newest and newest.notice.text != notice.text:
+    if is_outdated or (newest and newest.notice.text != notice.text):
         return "outdated"
     return MessageStatus.DELIVERED if message.proof else message.status
 
@@ -64,21 +67,62 @@ class TeamService:
             raise InputError(
                 f"team {name!r} would have {len(members)} members, expected 1 to {TEAM_SIZE_MAX}"
             )
-        assignments = read_assignments(self._context)
-        self._notify_members(name, members, text, now_s)
-        kept_addresses = {member.address for member in members}
-        self._notify_departure([m for m in previous_members if m.address not in kept_addresses], now_s)
+        assignments, kept_addresses = read_assignments(self._context), {member.address for member in members}
         source_teams = {assignments[address].notice.team for address in kept_addresses & assignments.keys()}
-        for team in sorted(source_teams - {name}):
-            if find_newest_assignment(read_assignments(self._context), team):
-                self._notify_members(team, self._list_members(team), None, now_s)
+        with self._messenger.fanout.open_transaction():
+            self._notify_members(name, members, text, now_s)
+            self._notify_departure(
+                name, [m for m in previous_members if m.address not in kept_addresses], now_s
+            )
+            for team in sorted(source_teams - {name}):
+                if find_newest_assignment(read_assignments(self._context), team):
+                    self._notify_members(team, self._list_members(team), None, now_s)
 
     def disband_team(self, name: str, now_s: float) -> None:
         """Return the members of the team of the day `name` to their teams in the roster."""
         self._check_role()
-        if find_newest_assignment(read_assignments(self._context), name) is None:
+        is_present = find_newest_assignment(read_assignments(self._context), name) is not None
+        if not (is_present or self._list_failed_departures(name)):
             raise NotFoundError(f"{name!r:.80} is not a team of the day")
-        self._notify_departure(self._list_members(name), now_s)
+        self._notify_departure(name, self._list_members(name) if is_present else [], now_s)
+
+    def renumber_members(self, now_s: float) -> None:
+        """Send the member list again to each team in which a roster merge has changed a short address.
+
+        The id of the new notice directly follows that of the old one, so any later change prevails.
+        """
+        context = self._context
+        assignments = read_assignments(context)
+        teams = {
+            a.notice.team for key, a in assignments.items() if key not in decode_members(context, a.notice)
+        }
+        if not teams or context.is_own_device_revoked():
+            return
+        with self._messenger.fanout.open_transaction():
+            for notice in dict.fromkeys(a.notice for a in assignments.values() if a.notice.team in teams):
+                recipients = [address for address, a in assignments.items() if a.notice == notice]
+                number = min(int.from_bytes(notice.notice_id) + 1, 256**NOTICE_ID_BYTES - 1)
+                members = encode_members(self._list_members(notice.team))
+                self._send_notice(
+                    recipients,
+                    replace(notice, notice_id=number.to_bytes(NOTICE_ID_BYTES), members=members),
+                    now_s,
+                )
+
+    def report_newer_assignment(self, notice: Notice, now_s: float) -> None:
+        """At a handheld, tell `command` once which assignment prevails over the received `notice`."""
+        context = self._context
+        own = read_assignments(context).get(context.identity.address)
+        received = list_received_copies(context.store, NoticeKind.TEAM, notice.notice_id)
+        if not (own and any(map(context.is_from_coordinator, received))):
+            return
+        reports = list_sent_copies(context.store, NoticeKind.TEAM, own.notice.notice_id)
+        if (
+            context.get_author(received[0]) != context.get_author(own.message)
+            and (notice.team, notice.text) != (own.notice.team, own.notice.text)
+            and all(report.status is MessageStatus.FAILED for report in reports)
+        ):
+            self._send_notice([COMMAND_RECIPIENT], own.notice, now_s)
 
     def _check_role(self) -> None:
         if self._context.incident_log is None:
@@ -104,20 +148,24 @@ class TeamService:
         recipients = [
             member.address
             for member in members
-            if get_assignment_status(assignments, member) in (None, MessageStatus.FAILED)
+            if get_assignment_status(assignments, member) in (None, MessageStatus.FAILED, "outdated")
             or replace(assignments[member.address].notice, notice_id=notice.notice_id) != notice
         ]
-        self._messenger.send_notice(recipients, notice, now_s, TEAM_EXPIRY_S, False, is_shared=True)
+        self._send_notice(recipients, notice, now_s)
 
-    def _notify_departure(self, members: list[Member], now_s: float) -> None:
-        notice = Notice(NoticeKind.TEAM, self._draw_id())
-        self._messenger.send_notice(
-            [member.address for member in members], notice, now_s, TEAM_EXPIRY_S, False, is_shared=True
-        )
+    def _notify_departure(self, team: str, members: list[Member], now_s: float) -> None:
+        addresses = dict.fromkeys([member.address for member in members] + self._list_failed_departures(team))
+        self._send_notice(list(addresses), Notice(NoticeKind.TEAM, self._draw_id()), now_s)
+
+    def _list_failed_departures(self, team: str) -> list[bytes]:
+        return list(filter(self._context.find_member, list_failed_departures(self._context.store, team)))
+
+    def _send_notice(self, recipients: list[bytes], notice: Notice, now_s: float) -> None:
+        self._messenger.send_notice(recipients, notice, now_s, TEAM_EXPIRY_S, False, is_shared=True)
 
     def _draw_id(self) -> bytes:
         """The version is the Unix time, unless a known notice has a later one, as after a clock error."""
-        newest_id = get_newest_team_notice_id(self._context.store)
-        version = max(int(self._context.get_utc_s()), int.from_bytes(newest_id[:_VERSION_BYTES]) + 1)
-        suffix = self._context.random.randbytes(NOTICE_ID_BYTES - _VERSION_BYTES)
-        return min(version, 256**_VERSION_BYTES - 1).to_bytes(_VERSION_BYTES) + suffix
+        context = self._context
+        newest_id = max([get_newest_team_notice_id(context.store), *read_reported_ids(context).values()])
+        version = max(context.get_utc_s(), int.from_bytes(newest_id[:VERSION_BYTES]) + 1)
+        return encode_version(version) + context.random.randbytes(NOTICE_ID_BYTES - VERSION_BYTES)

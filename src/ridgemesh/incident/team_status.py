@@ -32,7 +32,7 @@ class TeamStatus(NamedTuple):
 
 
 class LastContact(NamedTuple):
-    # When the sender's newest message was written or its proof arrived, by this node's wall clock.
+    # When the sender's newest message or proof arrived, by this node's wall clock.
     heard_at_s: float
     confirmed_silence_s: float  # The time since the last reception that no single wall clock can inflate.
 
@@ -69,7 +69,7 @@ def list_last_contacts(context: MessagingContext) -> dict[bytes, LastContact]:
 
 
 def list_callout_times_s(context: MessagingContext) -> dict[bytes, float]:
-    """Return when each member was last called out, within `INACTIVE_AFTER_S`."""
+    """Return when each member was first called out, within `INACTIVE_AFTER_S`."""
     return read_callout_times_s(context.store, context.get_utc_s() - INACTIVE_AFTER_S)
 
 

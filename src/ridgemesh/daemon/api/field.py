@@ -120,7 +120,7 @@ class FieldApi:
         return callouts.get_received_group_message(self._store, parse_hexadecimal("notice_id", notice_id))
 
     def _format_received_group(self, message: InboxMessage) -> ReceivedGroupRecord:
-        answer = find_own_answer(self._store, message)
+        answer = find_own_answer(self._store, self._context.identity.address, message)
         return {
             **self._mailbox.format_inbox_message(message),
             "own_answer": self._mailbox.format_outbox_message(answer) if answer else None,

@@ -37,10 +37,18 @@ from ridgemesh.daemon.schema import OutboxRecord
 from ridgemesh.incident.assignments import list_assigned_members
 from ridgemesh.incident.callouts import list_answers
 from ridgemesh.incident.groups import GroupMessage, GroupService
+from ridgemesh.incident.markers import is_marker_removed
 from ridgemesh.incident.sos import SosAlert, SosService
 from ridgemesh.incident.sos_repeats import is_nearby_alerted
 from ridgemesh.messaging.delivery.fanout import BATCH_SIZE
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, NoticeKind, OutboxMessage, get_notice
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    Location,
+    Marker,
+    NoticeKind,
+    OutboxMessage,
+    get_notice,
+)
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store import conversations, positions
 from ridgemesh.messaging.store.notices import NoticeCopy, list_deliveries
@@ -93,7 +101,9 @@ class IncidentApi:
 
     async def _resend_message(self, request: Request, message_id: str) -> OutboxRecord:
         mailbox = self._mailbox
-        message = mailbox.get_outbox_message(message_id)
+        message, own_address = mailbox.get_outbox_message(message_id), self._context.identity.address
+        if isinstance(message.content, Marker) and is_marker_removed(self._store, own_address, message):
+            raise InputError("this marker was removed; send a new one")
         with mailbox.open_submission() as now_s:
             return mailbox.format_outbox_message(resend_message(mailbox.messenger, message, now_s))
 

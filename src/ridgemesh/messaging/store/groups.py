@@ -11,6 +11,7 @@ GROUP_PAGE_SIZE_DEFAULT = 20
 _SENT_ROWS = "SELECT first_row_id FROM sent_notices WHERE notice_kind IN ('group', 'callout')"
 _RECEIVED_ROWS = "WHERE notice_kind IN ('group', 'callout')"
 _ANSWER_ROWS = "WHERE notice_kind = 'answer' AND notice_id = ?"
+_IS_OWN = "coalesce(author, ?2) = ?2"  # An own row has an author if it was refilled from the incident log.
 
 
 class MemberAnswer(NamedTuple):
@@ -55,10 +56,11 @@ def list_received_group_messages(
     return store.select_inbox(clause, limit, offset)
 
 
-def find_own_answer(store: MessageStore, callout: InboxMessage) -> OutboxMessage | None:
+def find_own_answer(store: MessageStore, own_address: bytes, callout: InboxMessage) -> OutboxMessage | None:
     """Return this node's last answer, in its last resent copy."""
-    clause = f"{_ANSWER_ROWS} AND author IS NULL ORDER BY order_key DESC, row_id DESC LIMIT 1"
-    return next(iter(store.select_outbox(clause, get_notice(callout).notice_id[:CALLOUT_PREFIX_BYTES])), None)
+    clause = f"{_ANSWER_ROWS}1 AND {_IS_OWN} ORDER BY order_key DESC, row_id DESC LIMIT 1"
+    prefix = get_notice(callout).notice_id[:CALLOUT_PREFIX_BYTES]
+    return next(iter(store.select_outbox(clause, prefix, own_address)), None)
 
 
 def list_last_answers(store: MessageStore, own_address: bytes, notice_id: bytes) -> list[MemberAnswer]:
@@ -67,7 +69,7 @@ def list_last_answers(store: MessageStore, own_address: bytes, notice_id: bytes)
         "SELECT address, time_s, arrival_delay_s, max(order_key) FROM ("
         " SELECT sender AS address, sent_at_s AS time_s, arrival_delay_s, order_key"
         f" FROM inbox {_ANSWER_ROWS}1 UNION ALL"
-        f" SELECT ?2, written_at_s, arrival_delay_s, order_key FROM outbox {_ANSWER_ROWS}1 AND author IS NULL"
+        f" SELECT ?2, written_at_s, arrival_delay_s, order_key FROM outbox {_ANSWER_ROWS}1 AND {_IS_OWN}"
         ") WHERE address IN (SELECT recipient FROM outbox WHERE notice_kind = 'callout' AND notice_id = ?3)"
         " GROUP BY address",
         notice_id[:CALLOUT_PREFIX_BYTES],
@@ -78,9 +80,9 @@ def list_last_answers(store: MessageStore, own_address: bytes, notice_id: bytes)
 
 
 def read_callout_times_s(store: MessageStore, after_s: float) -> dict[bytes, float]:
-    """Return when each member was last called out, if that was after the Unix time `after_s`."""
+    """Return when each member was first called out after the Unix time `after_s`."""
     rows = store.execute_statement(
-        "SELECT recipient, max(written_at_s) FROM outbox WHERE notice_kind = 'callout' AND notice_id IN ("
+        "SELECT recipient, min(written_at_s) FROM outbox WHERE notice_kind = 'callout' AND notice_id IN ("
         " SELECT sent_notices.notice_id FROM sent_notices CROSS JOIN outbox ON row_id = first_row_id"
         " WHERE sent_notices.notice_kind = 'callout' AND written_at_s > ?) GROUP BY recipient",
         after_s,

@@ -6,9 +6,11 @@ from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple
 from zlib import crc32
 
+from ridgemesh.messaging.model import InboxMessage
 from ridgemesh.messaging.store.messages import DamagedRowError, MessageStore, format_placeholders
 
 EMPTY_DIGEST = 0
+REPLAY_COUNTER = "log_replay_row_id"  # The rows before it are still to be applied again. If it is 0, all are.
 
 _KEY_COUNT_MAX = 500  # In one statement.
 
@@ -77,6 +79,51 @@ def list_undelivered_shared_ids(store: MessageStore) -> list[tuple[bytes, bool]]
         " WHERE status IN ('pending', 'failed') AND is_shared"
     )
     return [(message_id, bool(has_proof)) for message_id, has_proof in rows]
+
+
+def find_logged_reception(store: MessageStore, message_id: bytes) -> InboxMessage | None:
+    return next(iter(store.select_inbox("WHERE message_id = ? AND is_to_command", message_id)), None)
+
+
+def restore_saved_time(store: MessageStore, message_id: bytes, saved_at_s: float) -> None:
+    """Undo the limit that earlier releases set on the time of a replicated row. Its steady time stays."""
+    for table, column, assignment, condition in (
+        ("inbox", "received_at_s", "", "is_to_command"),
+        ("outbox", "created_at_s", ", expires_at_s = expires_at_s + ?2 - created_at_s", "author IS NOT NULL"),
+    ):
+        store.execute_statement(
+            f"UPDATE {table} SET {column} = ?2, clock_offset_s = clock_offset_s + ?2 - {column}{assignment}"
+            f" WHERE message_id = ?1 AND {column} < ?2 AND {condition}",
+            message_id,
+            saved_at_s,
+        )
+
+
+def defer_amendment(store: MessageStore, message_id: bytes, key: bytes) -> None:
+    """Record that the entry with `key` changes the message `message_id`, unless that has a row already."""
+    store.execute_statement(
+        "INSERT OR IGNORE INTO counters SELECT ?1, 0 WHERE NOT EXISTS"
+        " (SELECT 1 FROM inbox WHERE message_id = ?2 UNION ALL SELECT 1 FROM outbox WHERE message_id = ?2)",
+        _get_amendment_prefix(message_id) + key.hex(),
+        message_id,
+    )
+
+
+def list_deferred_amendments(store: MessageStore, message_id: bytes) -> list[bytes]:
+    """Return the bodies of the entries that `defer_amendment` has recorded for `message_id`."""
+    prefix = _get_amendment_prefix(message_id)
+    rows = store.execute_statement(
+        "SELECT name FROM counters WHERE name BETWEEN ? AND ?", prefix, prefix + "g"
+    )
+    return list_bodies(store, [bytes.fromhex(name.removeprefix(prefix)) for (name,) in rows])
+
+
+def _get_amendment_prefix(message_id: bytes) -> str:
+    return f"amendment {message_id.hex()} "
+
+
+def save_replay_cursor(store: MessageStore, row_id: int) -> None:
+    store.execute_statement("REPLACE INTO counters VALUES (?, ?)", REPLAY_COUNTER, row_id)
 
 
 def search_bodies(store: MessageStore, substring: bytes) -> Iterator[bytes]:

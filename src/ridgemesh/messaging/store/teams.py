@@ -3,17 +3,34 @@
 from ridgemesh.messaging.model import InboxMessage, OutboxMessage
 from ridgemesh.messaging.store.messages import MessageStore
 
+# Among a member's copies of its newest notice, a proven one prevails, and then a pending one.
+_NEWEST_NOTICES = """
+    WHERE row_id IN (SELECT row_id FROM (SELECT row_id, row_number() OVER (
+        PARTITION BY recipient ORDER BY notice_id DESC, proven_at_s IS NULL, status != 'pending', row_id DESC
+    ) AS rank FROM outbox WHERE notice_kind = 'team') WHERE rank = 1)"""
+
 
 def list_sent_team_notices(store: MessageStore) -> list[OutboxMessage]:
-    """Return each member's newest notice, if it names a team.
+    """Return each member's newest notice, if it names a team."""
+    return store.select_outbox(f"{_NEWEST_NOTICES} AND team != ''")
 
-    Among a member's copies of one notice, a proven one prevails, and then the last resend.
-    """
-    return store.select_outbox(
-        "WHERE row_id IN (SELECT row_id FROM (SELECT row_id, row_number() OVER ("
-        " PARTITION BY recipient ORDER BY notice_id DESC, proven_at_s IS NULL, row_id DESC"
-        ") AS rank FROM outbox WHERE notice_kind = 'team') WHERE rank = 1) AND team != ''"
+
+def list_failed_departures(store: MessageStore, team: str) -> list[bytes]:
+    """Return the former members of `team` that were never told that they are in no team of the day."""
+    clause = (
+        f"{_NEWEST_NOTICES} AND team = '' AND status = 'failed' AND proven_at_s IS NULL"
+        " AND recipient IN (SELECT recipient FROM outbox WHERE notice_kind = 'team' AND team = ?)"
     )
+    return [message.recipient for message in store.select_outbox(clause, team)]
+
+
+def read_reported_notice_ids(store: MessageStore, notice_id_max: bytes) -> dict[bytes, bytes]:
+    """Return the newest notice that each handheld has reported to this coordinator as its own."""
+    query = (
+        "SELECT sender, max(notice_id) FROM inbox"
+        " WHERE notice_kind = 'team' AND notice_id < ? GROUP BY +sender"
+    )
+    return {row[0]: row[1] for row in store.execute_statement(query, notice_id_max)}
 
 
 def list_received_team_notices(store: MessageStore) -> list[InboxMessage]:

@@ -17,23 +17,33 @@ _CONTENT = (
     " row_id, checksum"
 )
 _FILTER = f"(is_shared OR :has_private) AND (:has_positions OR NOT ({IS_POSITION_REPORT}))"
+# The rows of one event: a notice's copies and resends, by any coordinator. Each answer is its own event.
+_EVENT = """
+    notice_kind, coalesce(notice_id, iif(recipient = :command, order_key, NULL), message_id), text, team,
+    arrival_delay_s,
+    iif(notice_kind IN ('answer', 'sos_ack', 'sos_close', 'marker_removal'), coalesce(order_key, author), 0)
+"""
 # A notice has a row for each recipient, and one of them may be this node.
 _QUERY = f"""
     SELECT received_at_s AS time_s, created_at_s AS written_at_s, message_id,
         coalesce(author, sender) AS source, iif(is_to_command, :command, :own) AS target, NULL AS status,
         0 AS recipient_count, 0 AS proven_count, {_CONTENT}
     FROM inbox NOT INDEXED WHERE received_at_s BETWEEN :start AND :end AND {_FILTER}
-    AND (notice_kind IS NULL OR NOT EXISTS (
+    AND (author IS NULL OR message_id NOT IN (SELECT message_id FROM outbox))
+    AND (notice_kind IS NULL OR is_to_command OR NOT EXISTS (
         SELECT 1 FROM outbox WHERE notice_kind = inbox.notice_kind AND notice_id = inbox.notice_id
         AND coalesce(author, :own) = coalesce(inbox.author, inbox.sender)
     ))
     UNION ALL SELECT min(created_at_s), min(coalesce(written_at_s, created_at_s)), min(message_id),
-        coalesce(author, :own), coalesce(min(nullif(recipient, :command)), :command),
+        first_author, coalesce(min(nullif(recipient, :command)), :command),
         iif(max(recipient != :command), min(iif(recipient = :command, NULL, status)), NULL),
         count(DISTINCT nullif(recipient, :command)),
         count(DISTINCT iif(proven_at_s IS NULL, NULL, nullif(recipient, :command))), {_CONTENT}
-    FROM outbox WHERE created_at_s BETWEEN :start AND :end AND {_FILTER}
-    GROUP BY author, notice_kind, coalesce(notice_id, message_id), text, team, arrival_delay_s
+    FROM (
+        SELECT *, first_value(coalesce(author, :own)) OVER (PARTITION BY {_EVENT} ORDER BY created_at_s)
+            AS first_author
+        FROM outbox WHERE created_at_s BETWEEN :start AND :end AND {_FILTER}
+    ) GROUP BY {_EVENT}
     ORDER BY time_s, message_id"""
 
 

@@ -1,0 +1,296 @@
+"""Teams, markers, answers and the timeline, after resends, partitions and failures."""
+
+import csv
+from unittest.mock import patch
+
+import pytest
+from support.command import create_command_district, exchange_logs, list_team_states, submit_message
+from support.messaging import MemberNetwork
+
+from ridgemesh.core.errors import StorageError
+from ridgemesh.crypto.roster import Role
+from ridgemesh.daemon.feeds.timeline import _format_csv_row
+from ridgemesh.incident.assignments import encode_members, list_teammates, read_assignments
+from ridgemesh.incident.callouts import answer_callout, list_answers
+from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.markers import list_markers, remove_marker
+from ridgemesh.incident.team_changes import TEAM_EXPIRY_S, TeamService, get_assignment_status
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind, get_notice
+from ridgemesh.messaging.notices import resend_message
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.groups import list_received_group_messages
+from ridgemesh.messaging.store.timeline import generate_timeline_rows
+
+HAZARD = Marker(MarkerKind.HAZARD, Location(46.5, 7.5), "Cornice")
+
+
+class CommandRig(MemberNetwork):
+    def __init__(self):
+        super().__init__(5, overrides={index: {"role": Role.COORDINATOR} for index in range(2)})
+        self.day, self.night, self.alpha, self.bravo, self.charlie = self.endpoints
+
+    def save_team(self, coordinator, name, *members):
+        addresses = [member.identity.address for member in members]
+        TeamService(coordinator.messenger).save_team(name, addresses or None, None, self.now_s)
+        self.advance_time(30)
+
+    def send_callout(self, sender, **options):
+        group = GroupService(sender.messenger).send_group_message(
+            None, "Muster", self.now_s, is_callout=True, **options
+        )
+        self.advance_time(60)
+        return get_notice(group.message).notice_id
+
+    def answer_callout(self, member, delay_s):
+        answer_callout(member.messenger, list_received_group_messages(member.store)[0], delay_s, self.now_s)
+        self.advance_time(10)
+
+
+@pytest.fixture
+def rig():
+    return CommandRig()
+
+
+def list_teammate_names(member):
+    return [teammate.call_sign for teammate in list_teammates(member.messenger.context)]
+
+
+def get_status(coordinator, member):
+    context = coordinator.messenger.context
+    return get_assignment_status(read_assignments(context), context.find_member(member.identity.address))
+
+
+def list_marker_ids(endpoint):
+    return [marker.marker_id for marker in list_markers(endpoint.store, endpoint.identity.address, 0)]
+
+
+def list_timeline_rows(endpoint):
+    return list(generate_timeline_rows(endpoint.database, endpoint.identity.address, 0, 2**33, True, False))
+
+
+def test_failed_removal_from_a_team_is_resent(rig):
+    rig.save_team(rig.day, "Hasty", rig.alpha, rig.bravo)
+    rig.bravo.is_online = False
+    rig.save_team(rig.day, "Hasty", rig.alpha)
+    rig.now_s += TEAM_EXPIRY_S
+    rig.advance_time(10)
+    rig.bravo.is_online = True
+    rig.save_team(rig.day, "Hasty", rig.alpha)
+    assert list_teammate_names(rig.bravo) == []
+
+
+def test_members_with_different_lists_are_outdated_after_a_partition(rig):
+    members = rig.alpha, rig.bravo, rig.charlie
+    rig.save_team(rig.day, "Hasty", rig.alpha, rig.bravo)
+    rig.save_team(rig.night, "Hasty", rig.alpha, rig.charlie)
+    exchange_logs(rig.day, rig.night)
+    assert {get_status(rig.day, member) for member in members} == {"outdated"}
+    rig.save_team(rig.day, "Hasty")
+    assert {(get_status(rig.day, m), len(list_teammate_names(m))) for m in members} == {("delivered", 2)}
+
+
+def test_team_change_that_cannot_be_saved_changes_nothing(rig):
+    rig.save_team(rig.day, "Red", rig.alpha, rig.bravo)
+    with (
+        patch.object(
+            rig.day.messenger.log, "append_submission", side_effect=[None, StorageError("disk is full")]
+        ),
+        pytest.raises(StorageError),
+    ):
+        rig.save_team(rig.day, "Blue", rig.bravo, rig.charlie)
+    rig.advance_time(30)
+    assert list_teammate_names(rig.bravo) == ["member-2"]
+    rig.save_team(rig.day, "Blue", rig.bravo, rig.charlie)
+    assert (list_teammate_names(rig.alpha), list_teammate_names(rig.bravo)) == ([], ["member-4"])
+
+
+def test_team_is_told_the_short_addresses_of_a_merged_roster(rig):
+    earlier_addresses = encode_members(
+        [rig.roster.read_record(m.short_address) for m in (rig.alpha, rig.charlie)]
+    )
+    with patch("ridgemesh.incident.team_changes.encode_members", return_value=earlier_addresses):
+        rig.save_team(rig.day, "Hasty", rig.alpha, rig.bravo)
+    with patch.object(type(rig.roster), "get_last_merge_number", return_value=1):
+        rig.day.messenger.handle_roster_change(rig.now_s)
+    rig.advance_time(30)
+    assert list_teammate_names(rig.alpha) == ["member-3"]
+
+
+def test_assignment_that_loses_to_an_unknown_one_is_outdated_and_can_be_repeated(rig):
+    rig.night.clock_error_s = -300
+    rig.save_team(rig.day, "North", rig.alpha)
+    rig.save_team(rig.night, "South", rig.alpha)
+    assert get_status(rig.night, rig.alpha) == "outdated"
+    rig.save_team(rig.night, "South")
+    exchange_logs(rig.day, rig.night)
+    for node in rig.day, rig.night, rig.alpha:
+        assert read_assignments(node.messenger.context)[rig.alpha.identity.address].notice.team == "South"
+
+
+def test_second_callout_leaves_a_silent_team_overdue(rig):
+    rig.alpha.is_online = False
+    rig.send_callout(rig.day)
+    rig.advance_time(1800)
+    rig.send_callout(rig.day)
+    assert list_team_states(rig.day.messenger)[0] == "overdue"
+
+
+def test_silent_member_with_an_sos_never_becomes_inactive(rig):
+    rig.alpha.send_message(rig.day, "Injured")
+    rig.advance_time(73 * 3600)
+    assert list_team_states(rig.day.messenger, [rig.alpha.identity.address])[0] == "overdue"
+
+
+@pytest.mark.parametrize("is_private", [False, True])
+def test_delayed_message_counts_as_a_contact_at_its_arrival(rig, is_private):
+    rig.alpha.has_route = False
+    rig.alpha.messenger.send_message(
+        rig.day.identity.address if is_private else COMMAND_RECIPIENT, "Fine", rig.now_s
+    )
+    rig.advance_time(2400)
+    rig.alpha.has_route = True
+    rig.advance_time(200)
+    exchange_logs(rig.day, rig.night)
+    assert [list_team_states(node.messenger)[0] for node in (rig.day, rig.night)] == ["active"] * 2
+
+
+@pytest.mark.parametrize("has_private_message", [False, True])
+def test_coordinator_answers_a_handhelds_callout(rig, has_private_message):
+    if has_private_message:
+        rig.alpha.send_message(rig.day, "Hello")
+    notice_id = rig.send_callout(rig.alpha)
+    rig.answer_callout(rig.day, 600)
+    assert [answer.arrival_delay_s for answer in list_answers(rig.alpha.messenger.context, notice_id)] == [
+        600
+    ]
+
+
+@pytest.mark.parametrize("remover", ["day", "alpha"])
+def test_marker_that_another_coordinator_resends_is_one_marker(rig, remover):
+    rig.alpha.is_online = False
+    rig.day.send_message(rig.alpha, HAZARD, expiry_s=10)
+    rig.advance_time(20)
+    rig.alpha.is_online = True
+    exchange_logs(rig.day, rig.night)
+    resend_message(rig.night.messenger, rig.night.store.list_outbox()[0], rig.now_s)
+    rig.advance_time(10)
+    exchange_logs(rig.day, rig.night)
+    assert len(list_marker_ids(rig.day)) == 1
+    node = getattr(rig, remover)
+    remove_marker(node.messenger, list_marker_ids(node)[0], rig.now_s)
+    rig.advance_time(30)
+    assert list_marker_ids(rig.day) == list_marker_ids(rig.alpha) == []
+
+
+def test_marker_is_removed_at_each_of_its_recipients(rig):
+    for member in rig.alpha, rig.bravo:
+        rig.day.send_message(member, HAZARD)
+    remove_marker(rig.day.messenger, list_marker_ids(rig.day)[0], rig.now_s)
+    rig.advance_time(30)
+    assert list_marker_ids(rig.alpha) == list_marker_ids(rig.bravo) == []
+
+
+def test_refilled_coordinator_has_its_callout_and_its_answer(rig):
+    notice_id = rig.send_callout(rig.day)
+    rig.answer_callout(rig.night, 600)
+    expected = [message.content for message in rig.night.store.list_inbox()]
+    rig.night.database = open_database(":memory:")
+    rig.night.restart_messenger()
+    exchange_logs(rig.day, rig.night)
+    assert [message.content for message in rig.night.store.list_inbox()] == expected
+    assert [answer.arrival_delay_s for answer in list_answers(rig.night.messenger.context, notice_id)] == [
+        600
+    ]
+
+
+def test_rows_that_an_earlier_release_omitted_or_backdated_are_corrected(rig):
+    rig.alpha.messenger.send_message(COMMAND_RECIPIENT, "Glove found", rig.now_s)
+    rig.send_callout(rig.day)
+    exchange_logs(rig.day, rig.night)
+    rig.night.database.executescript(
+        "DELETE FROM counters; DELETE FROM inbox WHERE author IS NOT NULL; DELETE FROM urgent_messages;"
+        " UPDATE inbox SET received_at_s = 1; UPDATE outbox SET created_at_s = 1"
+    )
+    rig.night.restart_messenger()
+    rig.advance_time(1)
+    assert list_timeline_rows(rig.night) == list_timeline_rows(rig.day)
+    assert len(list_received_group_messages(rig.night.store)) == 1
+
+
+def test_timeline_has_one_event_for_a_resent_callout_and_for_each_answer(rig):
+    rig.alpha.is_online = False
+    notice_id = rig.send_callout(rig.day, expiry_s=30)
+    exchange_logs(rig.day, rig.night)
+    GroupService(rig.night.messenger).resend_group_message(notice_id, rig.now_s)
+    for delay_s in 600, None, 600:
+        rig.answer_callout(rig.night, delay_s)
+    rig.day.send_message(rig.night, "Call the helicopter", is_private=False)
+    rig.advance_time(10)
+    exchange_logs(rig.day, rig.night)
+    assert [row.kind for row in list_timeline_rows(rig.night)] == ["callout", *["answer"] * 3, "message"]
+    assert list_timeline_rows(rig.night) == list_timeline_rows(rig.day)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "Subject found",
+        pytest.param(
+            Location(46.5, 7.5),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="each coordinator keeps its time for a routine position",
+            ),
+        ),
+    ],
+    ids=["text", "position"],
+)
+def test_coordinators_agree_on_the_time_of_a_reception(rig, content):
+    rig.night.clock_error_s = 5
+    rig.alpha.messenger.send_message(COMMAND_RECIPIENT, content, rig.now_s)
+    rig.advance_time(10)
+    exchange_logs(rig.day, rig.night)
+    assert list_timeline_rows(rig.night) == list_timeline_rows(rig.day)
+
+
+@pytest.mark.parametrize("delimiter", ",;\t")
+def test_no_delimiter_makes_a_formula_of_a_text(delimiter):
+    line = _format_csv_row(("=1+1", "a;=3+3;", "b\n=4+4;", "c\t@5", 'd;"=6"', -46.5))
+    cells = [cell for row in csv.reader(line.splitlines(), delimiter=delimiter) for cell in row]
+    assert not [cell for cell in cells if cell.startswith(("=", "@"))] and line.endswith(",-46.5\r\n")
+
+
+@pytest.mark.parametrize("latency_s", [1, 2])
+def test_coordinator_on_a_slow_uplink_is_catching_up_until_it_has_the_log(latency_s):
+    simulation = create_command_district(latency_s=latency_s)
+    day, night = simulation.coordinators
+    simulation.crash_node(night)
+    order_id = submit_message(day, simulation.handhelds[0].address, "Return")
+    simulation.advance_time(60)
+    simulation.restart_node(night)
+    simulation.wait_until(lambda: night.get_node_status()["incident_log"]["state"] != "catching_up")
+    assert night.store.has_outbox_message(order_id)
+
+
+def start_order_of_absent_author(fault):
+    simulation = create_command_district()
+    (author, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(simulation.gateways[0])
+    order_id = submit_message(author, handheld.address, "Return", expiry_s=150)
+    simulation.advance_time(5)
+    simulation.runner.start_fault(fault, author.name)
+    simulation.restart_node(simulation.gateways[0])
+    simulation.advance_time(160)
+    if peer.get_status(order_id) != "delivered":
+        pytest.fail("the peer did not take over")
+    simulation.runner.end_fault(fault, author.name)
+    return simulation, author, order_id
+
+
+def test_author_that_was_paused_does_not_fail_an_order_that_a_peer_has_delivered():
+    simulation, author, order_id = start_order_of_absent_author("pause")
+    while author.get_status(order_id) == "pending":
+        simulation.advance_time(0.01)
+    assert author.get_status(order_id) == "delivered"
+    assert author.node.messenger.log.read_head().row_id == 2
