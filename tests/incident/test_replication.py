@@ -1,6 +1,5 @@
 """The incident log in a simulated district."""
 
-import sqlite3
 from collections import Counter
 from itertools import count
 from random import Random
@@ -57,7 +56,7 @@ def list_conversation_contents(node, peer):
 
 
 def copy_database(database):
-    copy = sqlite3.connect(":memory:", isolation_level=None)
+    copy = open_database(":memory:")
     database.backup(copy)
     return copy
 

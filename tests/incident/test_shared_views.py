@@ -273,7 +273,19 @@ def test_coordinator_on_a_slow_uplink_is_catching_up_until_it_has_the_log(latenc
     assert night.store.has_outbox_message(order_id)
 
 
-def start_order_of_absent_author(fault):
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "pause",
+        pytest.param(
+            "uplink_outage",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a partitioned author cannot know of the delivery"
+            ),
+        ),
+    ],
+)
+def test_absent_author_does_not_fail_an_order_that_a_peer_has_delivered(fault):
     simulation = create_command_district()
     (author, peer), handheld = simulation.coordinators, simulation.handhelds[0]
     simulation.crash_node(simulation.gateways[0])
@@ -285,11 +297,6 @@ def start_order_of_absent_author(fault):
     if peer.get_status(order_id) != "delivered":
         pytest.fail("the peer did not take over")
     simulation.runner.end_fault(fault, author.name)
-    return simulation, author, order_id
-
-
-def test_author_that_was_paused_does_not_fail_an_order_that_a_peer_has_delivered():
-    simulation, author, order_id = start_order_of_absent_author("pause")
     while author.get_status(order_id) == "pending":
         simulation.advance_time(0.01)
     assert author.get_status(order_id) == "delivered"

@@ -11,7 +11,7 @@ from support.simulation import call_node
 
 from ridgemesh.daemon.feeds.sources import FeedArbiter
 from ridgemesh.incident.groups import GroupService
-from ridgemesh.messaging.model import get_notice
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, get_notice
 
 
 def test_holder_that_cannot_save_leaves_the_orders_to_a_healthy_peer():
@@ -102,3 +102,15 @@ def test_next_shift_resends_a_callout_whose_copy_for_itself_has_failed():
     call_node(night, groups.resend_group_message, notice_id)
     simulation.restart_node(handheld)
     simulation.wait_until(lambda: groups.get_group_message(notice_id).proven_count == 2, 300)
+
+
+def test_gateway_repeats_a_message_that_the_only_online_coordinator_could_not_save():
+    simulation = create_command_district()
+    (failing, healthy), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(healthy)
+    set_disk_failing(failing)
+    submit_message(handheld, COMMAND_RECIPIENT, "Glove found")
+    simulation.wait_until(lambda: failing.get_node_status()["messages"]["storage_errors"])
+    simulation.crash_node(handheld)
+    simulation.restart_node(healthy)
+    simulation.wait_until(healthy.list_inbox_contents, timeout_s=30)

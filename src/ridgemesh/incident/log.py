@@ -34,11 +34,13 @@ from ridgemesh.messaging.model import (
     InboxMessage,
     MessageEvent,
     MessageStatus,
+    Notice,
+    NoticeKind,
     OutboxMessage,
+    get_notice,
     is_position_report,
 )
 from ridgemesh.messaging.store import log_rows
-from ridgemesh.messaging.store.contacts import has_later_reception
 from ridgemesh.messaging.store.conversations import dismiss_urgent_message
 from ridgemesh.messaging.store.inbox_order import (
     PROMPT_AGE_S_MAX,
@@ -50,6 +52,7 @@ from ridgemesh.messaging.store.incidents import Incident, save_incident
 from ridgemesh.messaging.store.log_rows import EMPTY_DIGEST, EMPTY_PREFIX, LogPosition, LogRow
 from ridgemesh.messaging.store.logged_contacts import LoggedContact, save_logged_contact
 from ridgemesh.messaging.store.messages import ConstraintError, EncodedMessage, MessageStore
+from ridgemesh.messaging.store.notices import list_sent_copies
 
 ALARM_AGE_S_MAX = 72 * 3600  # An older emergency message is history, and is only unread.
 
@@ -320,7 +323,7 @@ class IncidentLog:
         for message_id, recipient in entry.copies:
             if recipient == COMMAND_RECIPIENT and entry.author != self._own_address:
                 messages += self._add_inbox_message(entry, message_id, record, row_offset_s)
-            elif not self._store.has_outbox_message(message_id):
+            elif not (self._store.has_outbox_message(message_id) or self._is_truncated_copy(record)):
                 encoded = EncodedMessage(
                     message_id,
                     record.content,
@@ -342,6 +345,14 @@ class IncidentLog:
                 self._apply_entry(_parse_any_entry(body), utc_s, clock_offset_s)
         return messages
 
+    def _is_truncated_copy(self, record: MessageRecord) -> bool:
+        """Return whether `record` is a repetition or a gateway's copy of a longer SOS in the outbox."""
+        notice = record.content
+        if not (isinstance(notice, Notice) and notice.kind is NoticeKind.SOS):
+            return False
+        copies = list_sent_copies(self._store, notice.kind, notice.notice_id)
+        return any(len(get_notice(copy).text) > len(notice.text) for copy in copies)
+
     def _apply_logged_outcomes(
         self, message_id: bytes, utc_s: float, clock_offset_s: float
     ) -> list[_Message]:
@@ -360,10 +371,7 @@ class IncidentLog:
         message = InboxMessage(
             0, message_id, entry.author, *fields, is_to_command=True, clock_offset_s=clock_offset_s
         )
-        # A prompt message counts as its sender's newest, so history must not be taken for one.
-        is_out_of_order = has_later_reception(store, entry.author, entry.saved_at_s - clock_offset_s)
-        is_prompt = entry.is_prompt and not is_out_of_order
-        order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), is_prompt)
+        order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), entry.is_prompt)
         saved_message = save_inbox_message(store, message, order, is_replicated=True)
         return [saved_message] if saved_message else []
 

@@ -39,19 +39,17 @@ def _create_stored_marker(message: InboxMessage | OutboxMessage, own_address: by
     marker = message.content
     assert isinstance(marker, Marker)
     if isinstance(message, InboxMessage):
-        author, written_at_s, saved_at_s = (
-            message.author or message.sender,
-            message.created_at_s,
-            message.received_at_s,
-        )
+        author, created_at_s = message.author or message.sender, message.written_at_s
     else:
-        author, written_at_s, saved_at_s = (
-            message.author or own_address,
-            message.written_at_s,
-            message.created_at_s,
-        )
-    marker_id = sha256(author + int(written_at_s).to_bytes(8) + encode_marker(marker, None)).digest()
-    return StoredMarker(marker_id[:NOTICE_ID_BYTES], author, marker, min(written_at_s, saved_at_s), message)
+        author, created_at_s = message.author or own_address, min(message.written_at_s, message.created_at_s)
+    marker_id = sha256(
+        author + _get_record_time_s(message).to_bytes(8) + encode_marker(marker, None)
+    ).digest()
+    return StoredMarker(marker_id[:NOTICE_ID_BYTES], author, marker, created_at_s, message)
+
+
+def _get_record_time_s(message: InboxMessage | OutboxMessage) -> int:
+    return int(message.created_at_s if isinstance(message, InboxMessage) else message.written_at_s)
 
 
 def _group_copies(store: MessageStore, own_address: bytes, since_s: float) -> list[list[StoredMarker]]:
@@ -59,8 +57,7 @@ def _group_copies(store: MessageStore, own_address: bytes, since_s: float) -> li
     groups: defaultdict[tuple[int, Marker], list[StoredMarker]] = defaultdict(list)
     for message in sorted(list_marker_messages(store, since_s), key=_get_saved_time_s):
         copy = _create_stored_marker(message, own_address)
-        written_at_s = message.created_at_s if isinstance(message, InboxMessage) else message.written_at_s
-        groups[int(written_at_s), copy.marker].append(copy)
+        groups[_get_record_time_s(message), copy.marker].append(copy)
     return list(groups.values())
 
 

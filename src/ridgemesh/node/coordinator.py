@@ -57,6 +57,7 @@ class CoordinatorNode(BackboneEndpointNode):
             self.messenger.resend_pending,
             lambda: self.replica.is_joining,
             self.replica.commits,
+            lambda: self.messenger.store.failure_count,
         )
         self._pacer = AnnouncePacer(self._session, self._channel, now_s)
         self._health = HealthReplicator(roster, short_address, now_s)

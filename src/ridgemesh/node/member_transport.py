@@ -47,6 +47,7 @@ class MemberTransport:
         resend_pending: Callable[[bytes, float], None],
         is_catching_up: Callable[[], bool] = lambda: False,
         commits: CommitTracker | None = None,
+        count_storage_failures: Callable[[], int] = lambda: 0,
     ) -> None:
         self.dispatcher = Dispatcher(channel, CoordinatorDeliveryState(), random)
         self._channel = channel
@@ -55,6 +56,7 @@ class MemberTransport:
         self._resend_pending = resend_pending
         self._is_catching_up = is_catching_up
         self._commits = commits
+        self._count_storage_failures = count_storage_failures
         self._unreplicated_replies: list[tuple[list[bytes], PendingDelivery]] = []  # With their log keys.
         self._held_replies: deque[PendingDelivery] = deque(maxlen=_HELD_REPLY_COUNT_MAX)
         self._delivery_ids: OrderedDict[tuple[int, int], None] = OrderedDict()  # With their origins.
@@ -108,17 +110,19 @@ class MemberTransport:
             is_for_command or packet.destination == channel.own_short_address
         ):
             return
+        if (sender, delivery.delivery_id) not in self._delivery_ids:
+            self.dispatcher.record_serving_gateway(packet.source, sender)
+            failure_count = self._count_storage_failures()
+            self._command_delivery = delivery if is_for_command else None
+            try:
+                self._receive_packet(packet, now_s)
+            finally:
+                self._command_delivery = None
+            if self._count_storage_failures() != failure_count:
+                return  # The sender then repeats it, also to a coordinator that is still connecting.
+            insert_bounded(self._delivery_ids, (sender, delivery.delivery_id), None, _DELIVERY_ID_COUNT_MAX)
         result = DeliveryResult(delivery.delivery_id, packet.destination, Result.ACCEPTED).encode()
         channel.send_message(sender, MessageType.DELIVERY_RESULT, result, now_s)
-        if (sender, delivery.delivery_id) in self._delivery_ids:
-            return
-        insert_bounded(self._delivery_ids, (sender, delivery.delivery_id), None, _DELIVERY_ID_COUNT_MAX)
-        self.dispatcher.record_serving_gateway(packet.source, sender)
-        self._command_delivery = delivery if is_for_command else None
-        try:
-            self._receive_packet(packet, now_s)
-        finally:
-            self._command_delivery = None
 
     def _receive_attachment_batch(self, gateway: int, batch: AttachmentBatch, now_s: float) -> None:
         handhelds = batch.list_reachable_handhelds()

@@ -63,6 +63,8 @@ class FieldApi:
 
     async def _send_marker(self, request: Request) -> OutboxRecord:
         values = parse_body(request, MarkerRequest)
+        if previous := self._mailbox.resolve_idempotency_key("markers", values):
+            return self._mailbox.format_outbox_message(previous)
         kind = values.pop("kind", "").lower()
         if kind not in list(MarkerKind):
             raise InputError(f"kind is {kind!r:.80}, expected one of {', '.join(MarkerKind)}")

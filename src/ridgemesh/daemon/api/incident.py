@@ -173,18 +173,21 @@ class IncidentApi:
 
     async def _send_group_message(self, request: Request) -> GroupRecord:
         values = parse_body(request, GroupRequest)
-        if ("team" in values) == values.pop("is_to_everyone", False):
-            raise InputError("a group message requires either 'team' or 'is_to_everyone': true")
-        teams = (member.team for member in list_assigned_members(self._context))
-        team = match_team(values.pop("team"), teams) if "team" in values else None
-        with self._mailbox.open_submission() as now_s:
-            group_message = self._groups.start_group_message(team, values.pop("text"), now_s, **values)
+        message = self._mailbox.resolve_idempotency_key("groups", values) or self._start_group_message(values)
         while True:
             await asyncio.sleep(_BATCH_GAP_S)
             with self._mailbox.open_submission() as now_s:
                 if not self._mailbox.messenger.fanout.save_next_batch(now_s):
                     break
-        return self._format_group(self._groups.get_group_message(get_notice(group_message.message).notice_id))
+        return self._format_group(self._groups.get_group_message(get_notice(message).notice_id))
+
+    def _start_group_message(self, values: dict[str, Any]) -> OutboxMessage:
+        if ("team" in values) == values.pop("is_to_everyone", False):
+            raise InputError("a group message requires either 'team' or 'is_to_everyone': true")
+        teams = (member.team for member in list_assigned_members(self._context))
+        team = match_team(values.pop("team"), teams) if "team" in values else None
+        with self._mailbox.open_submission() as now_s:
+            return self._groups.start_group_message(team, values.pop("text"), now_s, **values).message
 
     async def _get_group_message(self, request: Request, notice_id: str) -> GroupRecord:
         return self._format_group(self._groups.get_group_message(_parse_notice_id(notice_id)))
@@ -208,6 +211,8 @@ class IncidentApi:
     async def _send_alert(self, request: Request) -> SosRecord:
         context = self._context
         values = parse_body(request, SosRequest)
+        if previous := self._mailbox.resolve_idempotency_key("sos", values):
+            return self._format_alert(self._sos.get_alert(get_notice(previous).notice_id))
         recipients = [resolve_address(name, context.roster) for name in values.pop("to", ())]
         if "fix_time_s" in values and "location" not in values:
             raise InputError("fix_time_s requires a location")

@@ -2,7 +2,14 @@
 
 from typing import NamedTuple
 
-from ridgemesh.messaging.model import CALLOUT_PREFIX_BYTES, InboxMessage, Notice, OutboxMessage, get_notice
+from ridgemesh.messaging.model import (
+    CALLOUT_PREFIX_BYTES,
+    PROMPT_DELAY_S_MAX,
+    InboxMessage,
+    Notice,
+    OutboxMessage,
+    get_notice,
+)
 from ridgemesh.messaging.store.conversations import OUTBOX_ORDER
 from ridgemesh.messaging.store.messages import MessageStore
 
@@ -11,6 +18,9 @@ GROUP_PAGE_SIZE_DEFAULT = 20
 _SENT_ROWS = "SELECT first_row_id FROM sent_notices WHERE notice_kind IN ('group', 'callout')"
 _RECEIVED_ROWS = "WHERE notice_kind IN ('group', 'callout')"
 _ANSWER_ROWS = "WHERE notice_kind = 'answer' AND notice_id = ?"
+_WRITTEN_TIME = (
+    f"iif(is_prompt AND received_at_s - sent_at_s > {PROMPT_DELAY_S_MAX}, received_at_s, sent_at_s)"
+)
 _IS_OWN = "coalesce(author, ?2) = ?2"  # An own row has an author if it was refilled from the incident log.
 
 
@@ -67,7 +77,7 @@ def list_last_answers(store: MessageStore, own_address: bytes, notice_id: bytes)
     """Return the last answer of each recipient of the call-out `notice_id`, which may include this node."""
     rows = store.execute_statement(
         "SELECT address, time_s, arrival_delay_s, max(order_key) FROM ("
-        " SELECT sender AS address, sent_at_s AS time_s, arrival_delay_s, order_key"
+        f" SELECT sender AS address, {_WRITTEN_TIME} AS time_s, arrival_delay_s, order_key"
         f" FROM inbox {_ANSWER_ROWS}1 UNION ALL"
         f" SELECT ?2, written_at_s, arrival_delay_s, order_key FROM outbox {_ANSWER_ROWS}1 AND {_IS_OWN}"
         ") WHERE address IN (SELECT recipient FROM outbox WHERE notice_kind = 'callout' AND notice_id = ?3)"
