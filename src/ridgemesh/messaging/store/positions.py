@@ -6,12 +6,13 @@ from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.store.checksums import CHECKED_COLUMNS
+from ridgemesh.messaging.store.checksums import format_checked_columns
 from ridgemesh.messaging.store.messages import MessageStore, verify_row
 
 TRACK_POINT_COUNT_MAX = 10_000
 
-_POSITION_COLUMNS = f"fixed_at_s, row_id, {CHECKED_COLUMNS}"
+_POSITION_COLUMNS = f"fixed_at_s, row_id, {format_checked_columns('inbox')}"
+_SENT_COLUMNS = f"fixed_at_s, row_id, {format_checked_columns('outbox')}"
 
 
 class Position(NamedTuple):
@@ -73,7 +74,7 @@ def find_newest_location(store: MessageStore, sender: bytes) -> Location | None:
 def find_last_sent_fix(store: MessageStore) -> SentFix | None:
     """Return the newest fix of itself that this device has sent. Its first outbox row has the fix's time."""
     rows = store.execute_statement(
-        f"SELECT fix_age_s, created_at_s, clock_offset_s, {_POSITION_COLUMNS} FROM outbox"
+        f"SELECT fix_age_s, created_at_s, clock_offset_s, {_SENT_COLUMNS} FROM outbox"
         " WHERE fix_order_key IS NOT NULL ORDER BY fix_order_key DESC, row_id LIMIT 1"
     )
     if not rows:
@@ -87,7 +88,7 @@ def list_fixes_since_proof(store: MessageStore, recipient: bytes, unproven_count
     The result is empty if there are more than `unproven_count_max` later ones.
     """
     rows = store.execute_statement(
-        f"SELECT recipient = ? AND signature IS NOT NULL AS is_proven, {_POSITION_COLUMNS} FROM outbox"
+        f"SELECT recipient = ? AND signature IS NOT NULL AS is_proven, {_SENT_COLUMNS} FROM outbox"
         " WHERE fix_order_key IS NOT NULL ORDER BY fix_order_key DESC LIMIT ?",
         recipient,
         unproven_count_max + 1,
