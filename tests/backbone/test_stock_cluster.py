@@ -1,7 +1,6 @@
 """A district of real processes on stock hubs, with a simulated radio of 1 kbit/s."""
 
 import asyncio
-import time
 
 import pytest
 from support.processes import TIMEOUT_S, wait_until
@@ -172,7 +171,8 @@ def test_stock_client_replies_to_a_flooded_handheld(stock):
         conversation.send_to_client("Is the road open?")
         apply_event(type="backbone_flood", kind="data", rate_per_s=50, duration_s=900, target="handheld0")
         wait_until(lambda: gateway.get_status()["whitelist"]["links"]["count"] == 1)
-        time.sleep(LINK_SETUP_S)
+        address = bytes.fromhex(NodeClient(directories["handheld0"]).get_status()["address"])
+        wait_until(lambda: client.has_reply_link(address), LINK_SETUP_S)
         for index in range(5):
             conversation.send_from_client(f"Open up to km {index}", is_direct=True)
         status = gateway.get_status()

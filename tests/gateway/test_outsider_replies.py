@@ -59,7 +59,7 @@ def test_replies_keep_their_guaranteed_share_on_a_congested_radio(mention):
         rig.advance_time(101)
 
 
-@pytest.mark.parametrize(("mention", "burst_count"), [(send_data, 7), (open_link, 7), (request_path, 3)])
+@pytest.mark.parametrize(("mention", "burst_count"), [(send_data, 15), (open_link, 15), (request_path, 3)])
 def test_unproven_packets_fall_back_to_the_guaranteed_share(mention, burst_count):
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
     mention(gateway, handheld, generate_identity(rig.random))
@@ -75,8 +75,8 @@ def test_unproven_packets_fall_back_to_the_guaranteed_share(mention, burst_count
 def test_replies_have_spare_airtime_again_a_minute_after_a_flood():
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
     send_data(gateway, handheld, generate_identity(rig.random))
-    for _ in range(2):
-        assert sum(is_data_admitted(rig, handheld, 240) for _ in range(50)) == 7
+    for expected_count in 15, 7, 7:
+        assert sum(is_data_admitted(rig, handheld, 240) for _ in range(50)) == expected_count
         rig.advance_time(60)
 
 
@@ -97,10 +97,10 @@ def test_retries_of_a_stranger_are_dropped_until_the_proof():
     admissions = []
     for delay_s in 0, 11, 6, 10, 12, 20, 11:
         rig.advance_time(delay_s)
-        admissions.append(is_data_admitted(rig, handheld))
+        admissions.append(is_data_admitted(rig, handheld, 272))  # Two exceed half of the burst.
     assert admissions == [True, False, False, False, True, True, False]
     gateway.deliver_payload(handheld, PROOF)
-    assert is_data_admitted(rig, handheld)
+    assert is_data_admitted(rig, handheld, 272)
 
 
 def test_retry_detector_passes_an_attempt_of_every_stock_message():

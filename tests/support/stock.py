@@ -121,6 +121,11 @@ class StockClient(StockProcess):
         self._call_method("report_path", address=address.hex())
         return self.wait_for_event("path", advance_time=advance_time)
 
+    def has_reply_link(self, address):
+        """Return whether `address` has opened a link to the client and identified itself."""
+        self._call_method("report_reply_link", address=address.hex())
+        return self.wait_for_event("reply_link")["has_link"]
+
     def resolve_path(self, address, timeout_s=30, advance_time=time.sleep):
         """Request a path every 2 s until the client has one, and return the announced display name."""
         deadline_s = time.monotonic() + timeout_s

@@ -51,6 +51,9 @@ class Client:
         display_name = LXMF.display_name_from_app_data(RNS.Identity.recall_app_data(address))
         emit_event("path", has_path=RNS.Transport.has_path(address), display_name=display_name)
 
+    def report_reply_link(self, address):
+        emit_event("reply_link", has_link=bytes.fromhex(address) in self.router.backchannel_links)
+
     def send_message(self, address, content, is_direct, fields):
         identity = RNS.Identity.recall(bytes.fromhex(address))
         message = LXMF.LXMessage(

@@ -63,7 +63,7 @@ class Messenger:
         self._receiver = MemberReceiver(
             context, self._outbox, self._members.command_keys, self._handle_received_notice
         )
-        self._outsiders = LxmfEndpoint(context, self._outbox, self._replies)
+        self._outsiders = LxmfEndpoint(context, self._outbox, self._replies, now_s)
         self.broadcasts = Broadcaster(context, self._outbox, self._handle_received_notice)
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
         self._clock = context.clock
@@ -228,6 +228,9 @@ class Messenger:
         """Retry the messages to `address` at once, because a new path to it is known."""
         self._outbox.release_group_copies(address, now_s)
         self._outbox.restart_attempts(address, now_s)
+
+    def handle_route_change(self, now_s: float) -> None:
+        self._outsiders.handle_route_change(now_s)
 
     def confirm_clock(self, gps_time_s: float, now_s: float) -> None:
         self._outbox.confirm_clock(gps_time_s, now_s)

@@ -23,6 +23,7 @@ _LONG_MESSAGE_BYTES_MIN = 128
 _CLASS_BACKLOG_BYTES = 400
 _PROOF_BACKLOG_BYTES = 1900  # Proofs wait later than messages, because a late one causes a retry.
 _DRAIN_TIME_MAX_S = 160  # Under a low duty cycle or bit rate, this is reached before the limits in bytes.
+_MEMBER_DRAIN_TIME_MAX_S = _DRAIN_TIME_MAX_S / 2  # The rest is for outsiders, which cannot wait.
 _FRAME_OVERHEAD_BYTES = 40  # With the preamble. A gateway that gets few frames also has many acks for each.
 _REFUSAL_COUNT = 16
 _REFUSAL = struct.Struct(">IH")  # CRC-32 of the backbone packet's body, queued bytes
@@ -41,7 +42,7 @@ class RadioBacklog:
         """Return whether the sender should keep `packet` although the queue could hold it."""
         if packet.is_emergency:
             return False
-        if self.is_drain_time_exceeded():
+        if self._compute_drain_time_s() > _MEMBER_DRAIN_TIME_MAX_S:
             return True
         # A gateway has little room for copies, and its packet has already cost the airtime to get there.
         if not is_from_coordinator:
@@ -58,11 +59,15 @@ class RadioBacklog:
         return waiting_bytes >= _CLASS_BACKLOG_BYTES
 
     def is_drain_time_exceeded(self) -> bool:
-        """Return whether another reply would wait too long. Old probes do not delay it."""
+        """Return whether another reply would wait too long."""
+        return self._compute_drain_time_s() > _DRAIN_TIME_MAX_S
+
+    def _compute_drain_time_s(self) -> float:
+        """Old probes delay no reply."""
         packets = self._attachments.radio.list_waiting_packets()
         sizes = (len(packet.payload) for packet in packets if len(packet.payload) > PROBE_BYTES_MAX)
         size_bytes = sum(_FRAME_OVERHEAD_BYTES + size for size in sizes)
-        return self._parameters.get_drain_time_s(size_bytes) > _DRAIN_TIME_MAX_S
+        return self._parameters.get_drain_time_s(size_bytes)
 
     def compute_retry_delay_s(self) -> int:
         """Return the least time in which the duty cycle lets the radio transmit the backlog."""

@@ -17,6 +17,7 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX
 from ridgemesh.core.sizes import ADDRESS_BYTES, SIGNATURE_BYTES
+from ridgemesh.crypto.identity import compute_address
 from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.gateway.forwarding.limiter import Limit
 from ridgemesh.gateway.forwarding.outbound import list_requester_keys
@@ -26,7 +27,7 @@ from ridgemesh.gateway.paths.state_machine import ANNOUNCE_HOP_COUNT, PathStateM
 from ridgemesh.gateway.peers.attachments import Attachments
 from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.routing import DeliveryRouter
-from ridgemesh.gateway.whitelist.entries import EntryKind, LocalEntry, ReplyEntry
+from ridgemesh.gateway.whitelist.entries import EntryKind, LocalEntry, PathState, ReplyEntry
 from ridgemesh.gateway.whitelist.filter import Verdict
 from ridgemesh.gateway.whitelist.tables import Whitelist
 from ridgemesh.radio.translation import create_link_packet, create_link_payload, create_path_announce
@@ -44,6 +45,8 @@ _LINK_CONTEXTS = (
     Context.LINK_RTT,
     Context.LINK_PROOF,
 )
+# A message arrives without these.
+_OPTIONAL_LINK_CONTEXTS = (Context.LINK_RTT, Context.LINK_IDENTIFY, Context.LINK_CLOSE)
 
 
 class InboundForwarder:
@@ -64,7 +67,7 @@ class InboundForwarder:
         self._attachments = attachments
         self._router = router
         self._paths = paths
-        self.airtime = UntaggedAirtime(arena, radio_parameters)
+        self.airtime = UntaggedAirtime(arena, radio_parameters, whitelist)
 
     def receive_packet(self, packet: BackbonePacket, now_s: float) -> Verdict:
         """Handle a packet that is not for the gateway's own address. May raise `MalformedPacketError`."""
@@ -86,6 +89,8 @@ class InboundForwarder:
         entry = self._whitelist.get_local(address)
         if packet.destination != PATH_REQUEST_ADDRESS or entry is None or not entry.is_attached:
             return Verdict.UNLISTED
+        if entry.path_state != PathState.CONFIRMED and not entry.needs_path:
+            self._paths.prioritize_path(address, entry, now_s)
         self._paths.receive_path_request(address, entry, now_s)
         return Verdict.ADMITTED
 
@@ -96,6 +101,8 @@ class InboundForwarder:
         if not self._channel.acquire_work(packet.destination, now_s):
             return Verdict.RATE_LIMITED
         announce = parse_announce(packet)
+        if announce.address != compute_address(announce.public_key):
+            return Verdict.UNSOLICITED  # A handheld can use only an LXMF address, and would ask again.
         has_attributes = (announce.ratchet or announce.app_data) and len(packet.body) <= PAYLOAD_BYTES_MAX
         response = (
             create_path_announce(packet) if has_attributes else payloads.PathResponse(announce.public_key)
@@ -108,6 +115,9 @@ class InboundForwarder:
                 and self._send_payload(entry.handheld, response, None, now_s) is Verdict.ADMITTED
             ):
                 verdict = Verdict.ADMITTED
+                self.airtime.record_path_response(
+                    payloads.create_inbound_packet(entry.handheld, response), now_s
+                )
                 lifetime_ticks = entry.lifetime_ticks if key == packet.destination else 0
                 self._whitelist.update_entry(EntryKind.REMOTE, key, ReplyEntry(lifetime_ticks), now_s)
         return verdict
@@ -151,6 +161,10 @@ class InboundForwarder:
             local_entry and local_entry.has_outsider_contact
         ):  # A stock client replies over a link of its own.
             traffic_class = TrafficClass.ACCEPTED_LINK_AFTER_CONTACT
+        elif packet.context in _OPTIONAL_LINK_CONTEXTS and not self.airtime.has_surplus(
+            payloads.create_inbound_packet(entry.handheld, create_link_payload(packet)), traffic_class, now_s
+        ):
+            return Verdict.RATE_LIMITED
         # Only the handheld can authenticate a close, and a forged one must not shorten the entry.
         return self._send_payload(entry.handheld, create_link_payload(packet), traffic_class, now_s)
 
@@ -180,11 +194,16 @@ class InboundForwarder:
             return self._send_payload(short_address, payloads.InboundLinkRequest(body), traffic_class, now_s)
         # The detector can mistake a new message for a retry, so it must not judge a possible reply.
         is_unsolicited = not entry.has_outsider_contact
-        if is_unsolicited and self.airtime.retries.is_retry(short_address, len(body), now_s):
+        payload = payloads.InboundData(truncate_mac(body))
+        if (
+            is_unsolicited
+            and self.airtime.retries.is_retry(short_address, len(body), now_s)
+            and not self.airtime.has_surplus(
+                payloads.create_inbound_packet(short_address, payload), traffic_class, now_s
+            )
+        ):
             return Verdict.REPLAYED
-        verdict = self._send_payload(
-            short_address, payloads.InboundData(truncate_mac(body)), traffic_class, now_s
-        )
+        verdict = self._send_payload(short_address, payload, traffic_class, now_s)
         if is_unsolicited and verdict is Verdict.ADMITTED:
             self.airtime.retries.record_packet(short_address, len(body), now_s)
         return verdict

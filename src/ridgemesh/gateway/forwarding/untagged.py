@@ -21,6 +21,7 @@ from ridgemesh.gateway.forwarding.retransmissions import FRAME_OVERHEAD_BYTES, i
 from ridgemesh.gateway.forwarding.retries import RetryDetector
 from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES
 from ridgemesh.gateway.whitelist.filter import Verdict
+from ridgemesh.gateway.whitelist.tables import Whitelist
 
 # A flood for handhelds without a contact can exhaust only the open pool.
 _OPEN_POOL = Limit(b"open", 0.06, 24)
@@ -29,6 +30,8 @@ _RESERVED_POOL = Limit(b"reserved", 0.15, 90)
 _SPARE_POOL = Limit(b"spare", 1 / 3, 60)
 # Members' routine messages stop at half of this, so they leave room for outsiders' replies.
 _SPARE_BACKLOG_BYTES_MAX = 2 * CONGESTED_BACKLOG_BYTES
+# Each stranger's message can cause a path response, so strangers wait while those exceed this limit.
+_LOOKUP_LIMIT = Limit(b"lookup", 0.02, 8)
 _POOL_COUNT = 3
 _SLOT_COUNT = 17
 
@@ -53,7 +56,8 @@ class TrafficClass(Enum):
 class UntaggedAirtime:
     STATE_BYTES = _SLOT_COUNT * SLOT_BYTES + FloodDetector.STATE_BYTES
 
-    def __init__(self, arena: Arena, parameters: RadioParameters) -> None:
+    def __init__(self, arena: Arena, parameters: RadioParameters, whitelist: Whitelist) -> None:
+        self._whitelist = whitelist
         self._parameters = parameters
         self._pools = RateLimiter(arena, "airtime_pools", _POOL_COUNT)
         self.limits = RateLimiter(arena, "airtime_limits", _SLOT_COUNT - _POOL_COUNT)
@@ -71,6 +75,8 @@ class UntaggedAirtime:
         """Call `send_packet` if there is airtime for `packet`, and charge it if the radio takes it."""
         (limit, pool), key = traffic_class.value, packet.destination.to_bytes(2)
         cost_s = self._compute_cost_s(packet)
+        if traffic_class is TrafficClass.DATA and not self.limits.has_allowance(_LOOKUP_LIMIT, key, 0, now_s):
+            return Verdict.RATE_LIMITED
         may_use_spare = pool is _RESERVED_POOL and not self._flood_detector.record_arrival(
             _compute_flow_id(packet.destination, traffic_class), cost_s, now_s
         )
@@ -89,16 +95,27 @@ class UntaggedAirtime:
                 self.limits.charge_cost(limit, key, cost_s, now_s)
         return verdict
 
+    def has_surplus(self, packet: Packet, traffic_class: TrafficClass, now_s: float) -> bool:
+        """Return whether `packet` leaves half of its handheld's burst for packets that matter more."""
+        limit, key = traffic_class.value.limit, packet.destination.to_bytes(2)
+        return self.limits.has_allowance(limit, key, self._compute_cost_s(packet) + limit.burst_s / 2, now_s)
+
+    def record_path_response(self, packet: Packet, now_s: float) -> None:
+        """Charge a response that a recent packet from the backbone may have caused."""
+        key = packet.destination.to_bytes(2)
+        if self.limits.get_used_s(TrafficClass.DATA.value.limit, key, now_s):
+            self.limits.charge_cost(_LOOKUP_LIMIT, key, self._compute_cost_s(packet), now_s)
+
     def record_malformed_packet(self, handheld: int, now_s: float) -> None:
         """Note that a flood continues. Few of its packets have a valid size, and those have long gaps."""
         self._flood_detector.record_arrival(
-            _compute_flow_id(handheld, TrafficClass.DATA_AFTER_CONTACT), 0, now_s
+            _compute_flow_id(handheld, TrafficClass.DATA_AFTER_CONTACT), 0, now_s, is_malformed=True
         )
 
     def observe_outbound_packet(self, packet: Packet) -> None:
         """Restore the spare airtime of a handheld that answers what it has received."""
         self.retries.observe_outbound_packet(packet)
-        for traffic_class in _list_answered_classes(packet):
+        for traffic_class in _list_answered_classes(packet, self._whitelist):
             self._flood_detector.record_proof(_compute_flow_id(packet.source, traffic_class))
 
     def _compute_cost_s(self, packet: Packet) -> float:
@@ -122,8 +139,14 @@ def _compute_flow_id(handheld: int, traffic_class: TrafficClass) -> int:
     return handheld * len(TrafficClass) + list(TrafficClass).index(traffic_class)
 
 
-def _list_answered_classes(packet: Packet) -> list[TrafficClass]:
+def _list_answered_classes(packet: Packet, whitelist: Whitelist) -> list[TrafficClass]:
     with suppress(MalformedPacketError):
-        if packet.kind is PacketKind.LINK and isinstance(parse_payload(packet), LinkData | LinkProof):
-            return [TrafficClass.ACCEPTED_LINK_AFTER_CONTACT, TrafficClass.REQUESTED]
+        if packet.kind is PacketKind.LINK and isinstance(
+            payload := parse_payload(packet), LinkData | LinkProof
+        ):
+            classes = [TrafficClass.ACCEPTED_LINK_AFTER_CONTACT, TrafficClass.REQUESTED]
+            link = whitelist.find_link(payload.link_prefix, packet.source)
+            if isinstance(payload, LinkProof) and link and not link[1].is_initiator:
+                classes.append(TrafficClass.DATA_AFTER_CONTACT)  # The request for this link was no junk.
+            return classes
     return [TrafficClass.DATA_AFTER_CONTACT] if packet.kind is PacketKind.OUTSIDER_PROOF else []

@@ -1,8 +1,10 @@
 """An endpoint's Reticulum links, which carry LXMF's direct delivery."""
 
 import math
-from collections import deque
+from collections import OrderedDict, deque
 from contextlib import suppress
+from copy import copy
+from itertools import takewhile
 
 from ridgemesh.backbone.link import (
     Link,
@@ -15,6 +17,7 @@ from ridgemesh.backbone.link import (
 )
 from ridgemesh.backbone.packet import BackbonePacket, Context, PacketType, compute_link_id
 from ridgemesh.core import payloads
+from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import Packet
 from ridgemesh.messaging.context import MessagingContext
@@ -25,6 +28,7 @@ from ridgemesh.radio.translation import create_link_packet, create_link_payload
 # to fetch the sender's key and commit the message, so the link proof is delayed.
 _ACCEPT_DELAY_S = 1.0
 _SETUP_TIMEOUT_S = 180.0
+_RADIO_ACCEPTED_COUNT_MAX = 7  # A gateway holds 8 for a handheld, and a close can be overtaken.
 
 
 class LinkTable:
@@ -37,6 +41,9 @@ class LinkTable:
         self._links: dict[bytes, Link] = {}  # By link id prefix, oldest first.
         # Those whose initiator sent a message before it identified itself, as a stock client does.
         self._delivery_prefixes: set[bytes] = set()
+        self._senders: dict[bytes, bytes] = {}  # By prefix: who sent a verified message on an accepted link.
+        # The last active state of closed links. A short close overtakes a long message on the radio.
+        self._closed_links: OrderedDict[bytes, Link] = OrderedDict()
         self._requests: deque[tuple[float, bytes]] = deque(maxlen=context.profile.link_count_max)
         self._packets: list[BackbonePacket] = []
 
@@ -56,7 +63,7 @@ class LinkTable:
     def replace_outgoing_link(self, public_key: bytes, now_s: float) -> Link:
         """Open a link to `public_key`, and close the previous one."""
         if previous_link := self.find_outgoing_link(public_key):
-            previous_link.close()
+            self.close_link(previous_link)
         return self.open_outgoing_link(public_key, now_s)
 
     def open_outgoing_link(self, public_key: bytes, now_s: float) -> Link:
@@ -66,6 +73,24 @@ class LinkTable:
         self._add_link(link)
         return link
 
+    def close_link(self, link: Link) -> None:
+        if link.state is LinkState.PENDING:
+            self._release_gateway_entry(link)
+        elif link.state is LinkState.ACTIVE:
+            self._retain_link(copy(link))
+        link.close()
+
+    def record_sender(self, link: Link, sender: bytes) -> bool:
+        """Close the earlier links of `sender`, which has replaced them. Return whether `link` is new."""
+        prefix = link.link_id[: payloads.PREFIX_BYTES]
+        if link.is_initiator or prefix in self._senders or prefix not in self._links:
+            return False
+        for earlier_prefix in takewhile(prefix.__ne__, self._links):
+            if self._senders.get(earlier_prefix) == sender:
+                self.close_link(self._links[earlier_prefix])
+        self._senders[prefix] = sender
+        return True
+
     def receive_request(self, body: bytes, now_s: float) -> None:
         self._requests.append((now_s + _ACCEPT_DELAY_S, body))
         self._update_table()
@@ -74,19 +99,23 @@ class LinkTable:
         self, payload: payloads.LinkData | payloads.LinkProof, now_s: float
     ) -> tuple[Link, LinkEvent | None] | None:
         link = self._links.get(payload.link_prefix)
+        if link is None and payload.context == Context.NONE:
+            link = self._closed_links.get(payload.link_prefix)
         if link is None:
             return None
+        previous_state = copy(link)
         event = link.receive_packet(create_link_packet(payload, link.link_id, 0), now_s)
         if isinstance(event, LinkPlaintext) and link.peer_public_key is None:
             self._delivery_prefixes.add(payload.link_prefix)
-        if event is LinkSignal.CLOSED and self._context.profile.is_radio:
-            # The gateway cannot authenticate the peer's close, so an empty one releases its entry.
-            confirmation = payloads.LinkData(payload.link_prefix, Context.LINK_CLOSE, b"")
-            self._packets.append(create_link_packet(confirmation, link.link_id, 0))
+        if event is LinkSignal.CLOSED:
+            self._retain_link(previous_state)
+            self._release_gateway_entry(link)
         self.flush_packets(now_s)
         return link, event
 
     def prove_packet(self, link: Link, packet_hash: bytes, now_s: float) -> None:
+        if link not in self._links.values():
+            return
         link.prove_packet(packet_hash)
         if link.is_initiator:
             # That proof has the link's ephemeral key, which a stock client expects. P1 requires the identity.
@@ -100,7 +129,7 @@ class LinkTable:
             return
         for link in self._links.values():
             if now_s >= link.get_timer():  # An idle link is closed, not kept alive.
-                link.close()
+                self.close_link(link)
         while self._requests and self._requests[0][0] <= now_s:
             with suppress(MalformedPacketError):
                 self._accept_request(self._requests.popleft()[1], now_s)
@@ -133,17 +162,35 @@ class LinkTable:
 
     def _add_link(self, new_link: Link) -> None:
         self._update_table()
-        if len(self._links) >= self._context.profile.link_count_max:
+        profile, links = self._context.profile, list(self._links.values())
+        accepted_count = sum(not link.is_initiator for link in (*links, new_link))
+        if len(links) >= profile.link_count_max or (
+            profile.is_radio and accepted_count > _RADIO_ACCEPTED_COUNT_MAX
+        ):
             # Anyone can create pending accepted links, so the oldest of those is evicted first.
-            min(
-                self._links.values(), key=lambda link: link.is_initiator or link.state is LinkState.ACTIVE
-            ).close()
+            self.close_link(
+                min(
+                    links,
+                    key=lambda link: (link.is_initiator, link.state is LinkState.ACTIVE, link.get_timer()),
+                )
+            )
         self._links[new_link.link_id[: payloads.PREFIX_BYTES]] = new_link
+
+    def _retain_link(self, link: Link) -> None:
+        prefix = link.link_id[: payloads.PREFIX_BYTES]
+        insert_bounded(self._closed_links, prefix, link, self._context.profile.link_count_max)
+
+    def _release_gateway_entry(self, link: Link) -> None:
+        """A gateway cannot authenticate a peer's close, and a pending link has none. This one is empty."""
+        if self._context.profile.is_radio:
+            close = payloads.LinkData(link.link_id, Context.LINK_CLOSE, b"")
+            self._packets.append(create_link_packet(close, link.link_id, 0))
 
     def _update_table(self) -> None:
         """Remove closed links and recompute `timer_s`."""
         self._links = {key: link for key, link in self._links.items() if link.state is not LinkState.CLOSED}
         self._delivery_prefixes.intersection_update(self._links)
+        self._senders = {prefix: sender for prefix, sender in self._senders.items() if prefix in self._links}
         request_time_s = self._requests[0][0] if self._requests else math.inf
         self.timer_s = min([request_time_s, *(link.get_timer() for link in self._links.values())])
 

@@ -7,7 +7,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from ridgemesh.backbone.announce import Announce
-from ridgemesh.backbone.link import Link, LinkPlaintext, LinkSignal, LinkState
+from ridgemesh.backbone.link import Link, LinkPlaintext, LinkSignal
 from ridgemesh.backbone.lxmf import LxmfMessage, parse_message
 from ridgemesh.backbone.packet import HASH_BYTES, BackbonePacket, Context, PacketType
 from ridgemesh.core import payloads
@@ -67,13 +67,13 @@ def _extract_sent_location(message: LxmfMessage, content: Content) -> Content:
 
 
 class LxmfEndpoint:
-    def __init__(self, context: MessagingContext, outbox: Outbox, replies: ReplyQueue) -> None:
+    def __init__(self, context: MessagingContext, outbox: Outbox, replies: ReplyQueue, now_s: float) -> None:
         self.keys = PeerKeys(context)
         self._context = context
         self._outbox = outbox
         self._replies = replies
         self._links = LinkTable(context, replies)
-        self._reply_links = ReplyLinks(context.identity, self._links)
+        self._reply_links = ReplyLinks(context, self._links, now_s)
         self._assembler = PartAssembler(context.profile.reassembly_count_max)
         self._unverified: dict[bytes, _Reception] = {}
         self._proof_times_s: dict[bytes, float] = {}
@@ -124,6 +124,9 @@ class LxmfEndpoint:
                 self._outbox.handle_refusal(prefix, retry_after_s, now_s)
                 self.keys.handle_refusal(prefix, retry_after_s, now_s)
 
+    def handle_route_change(self, now_s: float) -> None:
+        self._reply_links.handle_route_change(now_s)
+
     def get_timer(self) -> float:
         return min(self._timer_s, self._links.timer_s, self._reply_links.timer_s, *self._repair_times_s[:1])
 
@@ -158,12 +161,20 @@ class LxmfEndpoint:
         try:
             body = restore_mac(identity, body)
             plaintext, token_mode = decrypt_with_identity(identity, body)
+            message = parse_message(identity.address + plaintext)
         except MalformedPacketError:
             self._reply_links.record_invalid_packet(now_s)
             raise
-        message = parse_message(identity.address + plaintext)
+        if self._context.profile.is_radio and not self._is_from_contact(message):
+            self._reply_links.record_stranger_message(message.message_id, now_s)
         packet_hash = BackbonePacket(PacketType.DATA, identity.address, body).compute_hash()
         self._receive_message(_Reception(message, packet_hash, now_s, token_mode), now_s)
+
+    def _is_from_contact(self, message: LxmfMessage) -> bool:
+        peer = (
+            self.keys.get_peer(message.source) if self._context.store.is_contacted(message.source) else None
+        )
+        return peer is not None and message.is_signed_by(peer.public_key)
 
     def _receive_link_payload(self, payload: payloads.LinkData | payloads.LinkProof, now_s: float) -> None:
         match self._links.receive_payload(payload, now_s):
@@ -241,6 +252,10 @@ class LxmfEndpoint:
         message = reception.message
         if not message.is_signed_by(peer.public_key):
             return
+        if reception.link and self._links.record_sender(reception.link, peer.address):
+            self._links.flush_packets(now_s)
+            if self._context.store.is_contacted(peer.address):
+                self._reply_links.record_valid_link()
         part = parse_part(message)
         content = self._assembler.add_part(peer.address, part) if part else extract_content(message)
         if content is not None:
@@ -258,15 +273,17 @@ class LxmfEndpoint:
     def _prove_reception(self, reception: _Reception, now_s: float) -> None:
         context, packet_hash = self._context, reception.packet_hash
         if reception.link:
-            if reception.link.state is LinkState.ACTIVE:
-                self._links.prove_packet(reception.link, packet_hash, now_s)
+            self._links.prove_packet(reception.link, packet_hash, now_s)
             return
         self._proof_times_s = {
             key: time_s
             for key, time_s in self._proof_times_s.items()
             if now_s - time_s < PROOF_INTERVAL_MIN_S
         }
-        if reception.message.message_id not in self._proof_times_s:
+        if reception.message.message_id not in self._proof_times_s and (
+            context.store.is_contacted(reception.message.source)
+            or self._reply_links.acquire_stranger_proof(now_s)
+        ):
             self._proof_times_s[reception.message.message_id] = reception.received_at_s
             proof = payloads.OutboundProof(packet_hash[:ADDRESS_BYTES], context.identity.sign(packet_hash))
             self._replies.send_reply(payloads.create_outbound_packet(context.short_address, proof), now_s)

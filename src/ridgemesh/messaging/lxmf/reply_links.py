@@ -7,17 +7,24 @@ each recent contact and identifies itself, after which LXMF clients send their r
 
 import math
 from collections import deque
+from contextlib import suppress
 from dataclasses import dataclass
 
 from ridgemesh.backbone.link import KEEPALIVE_INTERVAL_S, Link
-from ridgemesh.crypto.identity import Identity
+from ridgemesh.core.errors import StorageError
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.lxmf.links import LinkTable
+from ridgemesh.messaging.store.contacts import list_proving_outsiders
 
 _CONTACT_LIFETIME_S = 1800.0
 _CONTACT_COUNT_MAX = 3
 # A gateway passes an invalid packet about every 100-200 s for as long as a flood lasts.
 _FLOOD_PACKET_COUNT_MIN = 3
 _FLOOD_WINDOW_S = 900.0
+_FLOOD_COUNTER = "flood_steady_s"  # When a flood was last seen, for a restart.
+_RETRY_WINDOW_S = 60.0  # A stock client's attempts for one message count once.
+# While a contact gives the handheld spare airtime, each proof extends it, so strangers get only this many.
+_STRANGER_PROOF_COUNT, _STRANGER_PROOF_WINDOW_S = 5, 300.0
 _SETUP_RETRY_S = 90.0
 # A link dies unnoticed with the gateway's connection, so it is replaced, just before it would close as idle.
 _REPLACEMENT_INTERVAL_S = KEEPALIVE_INTERVAL_S - 30
@@ -31,12 +38,20 @@ class _Contact:
 
 
 class ReplyLinks:
-    def __init__(self, identity: Identity, links: LinkTable) -> None:
+    def __init__(self, context: MessagingContext, links: LinkTable, now_s: float) -> None:
         self.timer_s = math.inf
-        self._identity = identity
+        self._context = context
         self._links = links
         self._contacts: dict[bytes, _Contact] = {}  # By public key, oldest first.
         self._flood_times_s: deque[float] = deque(maxlen=_FLOOD_PACKET_COUNT_MIN)
+        self._stranger_times_s: dict[bytes, float] = {}  # By message id.
+        self._stranger_proof_times_s = deque([-math.inf] * _STRANGER_PROOF_COUNT, _STRANGER_PROOF_COUNT)
+        if context.profile.is_radio:
+            origin_s = now_s - context.clock.get_steady_s()
+            for public_key, proven_s in list_proving_outsiders(context.store):
+                self.record_contact(public_key, min(origin_s + proven_s, now_s))
+            if flood_s := context.store.get_counter(_FLOOD_COUNTER):
+                self._flood_times_s.extend([origin_s + flood_s] * _FLOOD_PACKET_COUNT_MIN)
 
     def record_contact(self, public_key: bytes, now_s: float) -> None:
         """Record that the outsider with `public_key` has proven a message."""
@@ -47,17 +62,39 @@ class ReplyLinks:
         self.timer_s = now_s
 
     def record_invalid_packet(self, now_s: float) -> None:
-        """Record a packet that failed decryption, or a link request, which counts until it is completed."""
+        """Record a packet that is no contact's message. A link request counts until it has carried one."""
         self._flood_times_s.append(now_s)
         self.timer_s = now_s
 
-    def handle_link_established(self, link: Link, now_s: float) -> None:
-        if not link.is_initiator and self._flood_times_s:
+    def record_stranger_message(self, message_id: bytes, now_s: float) -> None:
+        times_s = self._stranger_times_s.items()
+        self._stranger_times_s = {key: time_s for key, time_s in times_s if now_s < time_s + _RETRY_WINDOW_S}
+        if message_id not in self._stranger_times_s:
+            self._stranger_times_s[message_id] = now_s
+            self.record_invalid_packet(now_s)
+
+    def acquire_stranger_proof(self, now_s: float) -> bool:
+        has_contact = any(now_s < contact.expires_at_s for contact in self._contacts.values())
+        if has_contact and now_s < self._stranger_proof_times_s[0] + _STRANGER_PROOF_WINDOW_S:
+            return False
+        self._stranger_proof_times_s.append(now_s)
+        return True
+
+    def record_valid_link(self) -> None:
+        if self._flood_times_s:
             self._flood_times_s.pop()
+
+    def handle_route_change(self, now_s: float) -> None:
+        """Replace the established links, because the gateway may have lost its connection."""
+        for contact in self._contacts.values():
+            if contact.pending_link is None:
+                contact.next_link_s = self.timer_s = now_s
+
+    def handle_link_established(self, link: Link, now_s: float) -> None:
         contact = self._contacts.get(link.peer_public_key or b"")
         if contact and contact.pending_link is link:
             contact.pending_link, contact.next_link_s = None, now_s + _REPLACEMENT_INTERVAL_S
-            link.send_identity(self._identity)
+            link.send_identity(self._context.identity)
             self._links.flush_packets(now_s)
 
     def handle_timer(self, now_s: float) -> None:
@@ -77,7 +114,10 @@ class ReplyLinks:
 
     def _open_link(self, public_key: bytes, contact: _Contact, now_s: float) -> None:
         if contact.pending_link:
-            contact.pending_link.close()
+            self._links.close_link(contact.pending_link)
         contact.pending_link = self._links.open_outgoing_link(public_key, now_s)
         contact.next_link_s = now_s + _SETUP_RETRY_S
+        with suppress(StorageError):
+            flood_s = self._context.clock.get_steady_s() - (now_s - self._flood_times_s[-1])
+            self._context.store.advance_counter(_FLOOD_COUNTER, int(flood_s))
         self._links.flush_packets(now_s)

@@ -126,6 +126,9 @@ class OutsiderTransfer:
         if link is not self._link:
             return False
         self._link, self._refresh_deadline_s = None, -math.inf
+        self._attempt_count = max(
+            0, self._attempt_count - 1
+        )  # The request was answered, and carried no part.
         return True
 
     def handle_repair_timer(self, now_s: float) -> bool:

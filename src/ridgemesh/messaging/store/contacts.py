@@ -41,6 +41,16 @@ def list_last_confirmations(store: MessageStore) -> list[LastConfirmation]:
     return list(map(LastConfirmation._make, store.execute_statement(query)))
 
 
+def list_proving_outsiders(store: MessageStore) -> list[tuple[bytes, float]]:
+    """Return the public key of each outsider that proved a recent message, with that proof's steady time."""
+    query = (
+        "SELECT peers.public_key, max(proven_at_s - clock_offset_s) FROM outbox CROSS JOIN peers"
+        " ON address = recipient WHERE row_id > (SELECT max(row_id) FROM outbox) - ? AND is_lxmf"
+        " AND proven_at_s IS NOT NULL GROUP BY address ORDER BY 2"
+    )
+    return [(public_key, time_s) for public_key, time_s in store.execute_statement(query, _RECENT_ROW_COUNT)]
+
+
 def find_clock_lag_s(store: MessageStore, clock_offset_s: float) -> float:
     """Return the most by which recent messages show the wall clock with `clock_offset_s` to be behind."""
     query = (
