@@ -3,7 +3,7 @@
 from typing import Any, NotRequired, TypedDict
 
 from ridgemesh.daemon.schema import AnswerFields
-from ridgemesh.node.validation import Number, Text
+from ridgemesh.node.validation import Names, Number, Text
 
 
 class PeerRecord(TypedDict):
@@ -83,7 +83,7 @@ class GroupRecord(GroupSummaryRecord):
 
 
 class SosRequest(TypedDict, total=False):
-    to: list[Text]
+    to: Names
     text: Text
     location: dict[str, Any]
     fix_time_s: Number

@@ -40,6 +40,7 @@ class IncidentMessenger(Messenger):
         return min(super().get_timer(), self._sos_repeater.timer_s, shared_timer_s)
 
     def handle_route_change(self, now_s: float) -> None:
+        super().handle_route_change(now_s)
         self._sos_repeater.handle_route_change(now_s)
 
     def handle_roster_change(self, now_s: float) -> None:

@@ -270,7 +270,7 @@ class SosRepeater:
         ):
             alert.nearby_due_s = math.inf
             return
-        has_uplink = context.network.has_uplink
+        has_uplink = context.network.has_uplink and bool(context.list_other_coordinators())
         # In a burst the proof is late because the channel is full, so further broadcasts only delay it.
         other_count = self._count_other_alerts(_NEARBY_INTERVAL_MAX_S) if has_uplink else 0
         delay_s = _PROOF_TIMEOUT_S * (other_count + (not alert.nearby_count))

@@ -8,9 +8,8 @@ from microdot import Request
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox, format_location, parse_location
-from ridgemesh.daemon.api.request_schema import AnswerRequest, OffsetQuery, SinceQuery
+from ridgemesh.daemon.api.request_schema import AnswerRequest, CoordinatesQuery, OffsetQuery, SinceQuery
 from ridgemesh.daemon.api.validation import (
-    get_query_parameters,
     parse_body,
     parse_hexadecimal,
     parse_query,
@@ -96,7 +95,7 @@ class FieldApi:
         return position.location
 
     async def _parse_coordinates(self, request: Request) -> dict[str, Any]:
-        location = parse_coordinates(get_query_parameters(request).get("text", ""))
+        location = parse_coordinates(parse_query(request, CoordinatesQuery)["text"])
         return {"location": format_location(location)}
 
     async def _list_received_group_messages(self, request: Request) -> dict[str, list[ReceivedGroupRecord]]:

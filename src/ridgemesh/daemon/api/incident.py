@@ -117,9 +117,8 @@ class IncidentApi:
                 "last_message": self._mailbox.format_message(last_message),
             }
             for peer, is_shared, unread_count, last_message in conversations.list_conversations(
-                self._store, **page
+                self._store, **page, excluded_peer=self._context.identity.address
             )
-            if peer != self._context.identity.address
         ]
         return {"conversations": records, "unread_count": conversations.count_unread_messages(self._store)}
 

@@ -5,7 +5,7 @@ from sqlite3 import Connection
 from typing import NamedTuple
 
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
-from ridgemesh.messaging.store.checksums import has_message_mismatch
+from ridgemesh.messaging.store.checksums import format_checksum_column, has_message_mismatch
 from ridgemesh.messaging.store.messages import DamagedRowError
 
 IS_POSITION_REPORT = "is_report AND notice_kind IS NULL AND NOT is_emergency"
@@ -14,7 +14,7 @@ _CONTENT = (
     "coalesce(notice_kind, CASE WHEN is_emergency THEN 'emergency' WHEN is_point THEN 'point'"
     " WHEN is_report THEN 'position' ELSE 'message' END) AS kind,"
     " text, lat, lon, altitude_m, accuracy_m, team, members, arrival_delay_s, NOT is_shared AS is_private,"
-    " row_id, checksum"
+    " row_id"
 )
 _FILTER = f"(is_shared OR :has_private) AND (:has_positions OR NOT ({IS_POSITION_REPORT}))"
 # The rows of one event: a notice's copies and resends, by any coordinator. Each answer is its own event.
@@ -27,7 +27,7 @@ _EVENT = """
 _QUERY = f"""
     SELECT received_at_s AS time_s, created_at_s AS written_at_s, message_id,
         coalesce(author, sender) AS source, iif(is_to_command, :command, :own) AS target, NULL AS status,
-        0 AS recipient_count, 0 AS proven_count, {_CONTENT}
+        0 AS recipient_count, 0 AS proven_count, {_CONTENT}, {format_checksum_column("inbox")}
     FROM inbox NOT INDEXED WHERE received_at_s BETWEEN :start AND :end AND {_FILTER}
     AND (author IS NULL OR message_id NOT IN (SELECT message_id FROM outbox))
     AND (notice_kind IS NULL OR is_to_command OR NOT EXISTS (
@@ -38,12 +38,13 @@ _QUERY = f"""
         first_author, coalesce(min(nullif(recipient, :command)), :command),
         iif(max(recipient != :command), min(iif(recipient = :command, NULL, status)), NULL),
         count(DISTINCT nullif(recipient, :command)),
-        count(DISTINCT iif(proven_at_s IS NULL, NULL, nullif(recipient, :command))), {_CONTENT}
+        count(DISTINCT iif(proven_at_s IS NULL, NULL, nullif(recipient, :command))),
+        {_CONTENT}, {format_checksum_column("outbox")}
     FROM (
         SELECT *, first_value(coalesce(author, :own)) OVER (PARTITION BY {_EVENT} ORDER BY created_at_s)
             AS first_author
         FROM outbox WHERE created_at_s BETWEEN :start AND :end AND {_FILTER}
-    ) GROUP BY {_EVENT}
+    ) AS outbox GROUP BY {_EVENT}
     ORDER BY time_s, message_id"""
 
 

@@ -4,10 +4,10 @@ import sqlite3
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
-from ridgemesh.messaging.store.checksums import CHECKED_COLUMNS, has_message_mismatch
+from ridgemesh.messaging.store.checksums import format_checked_columns, has_message_mismatch
 from ridgemesh.messaging.store.messages import DamagedRowError
 
-_POINT_COLUMNS = f"fixed_at_s, row_id, {CHECKED_COLUMNS}"
+_POINT_COLUMNS = f"fixed_at_s, row_id, {format_checked_columns('inbox')}"
 _POSITIONS = "FROM inbox WHERE lat IS NOT NULL AND fixed_at_s >= ? AND fixed_at_s < ?"
 
 
