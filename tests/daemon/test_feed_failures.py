@@ -7,7 +7,8 @@ from pathlib import Path
 from unittest.mock import Mock, patch
 from xml.etree.ElementTree import fromstring
 
-from support.command import create_command_district, submit_message
+import pytest
+from support.command import create_command_district, raise_alert, submit_message
 from support.messaging import MemberNetwork
 
 from ridgemesh.crypto.roster import Role
@@ -87,3 +88,62 @@ def test_server_error_for_one_member_blocks_no_other_caltopo_report(monkeypatch)
         with suppress(OSError):
             asyncio.run(feed._report_positions())
     assert feed.get_status()["sent_count"] == 1
+
+
+def test_caltopo_feed_with_a_fast_clock_reports_it_and_stops_claiming_its_lease(monkeypatch):
+    network, claims = MemberNetwork(), []
+    base, member = network.endpoints
+    monkeypatch.setattr(time, "time", lambda: network.get_utc_s() + 240)
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
+
+    def acquire_feed(server_name, is_working):
+        claims.append(is_working)
+        if len(claims) == 2:
+            member.send_message(base, Location(46.5, 7.8))
+            network.advance_time(10)
+        elif len(claims) == 3:
+            raise ConnectionResetError
+        return True
+
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, Mock(acquire_feed=acquire_feed))
+    with suppress(ConnectionResetError):
+        asyncio.run(feed._report_positions())
+    assert claims == [True, True, False] and "clock" in feed.get_status()["error"]
+
+
+@pytest.mark.parametrize(
+    "outage_s",
+    [
+        1500,
+        pytest.param(
+            1800,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it renews the alert before that is stale"
+            ),
+        ),
+    ],
+)
+def test_coordinator_without_a_hub_does_not_repeat_an_sos_that_a_peer_may_have_cancelled(outage_s):
+    simulation, events, polls = create_command_district(), [], iter([outage_s, 0])
+    spare = simulation.coordinators[1]
+    raise_alert(simulation, simulation.handhelds[0])
+    spare.node.handle_uplink_closed(spare.host.now_s)
+    clock = Mock(time=spare.host.get_utc_s, monotonic=Mock(return_value=0))
+
+    async def record_event(event):
+        events.append(event)
+
+    async def skip_poll_interval(duration_s):
+        if duration_s >= 1:
+            clock.monotonic.return_value = next(polls)
+            if not clock.monotonic():
+                raise ConnectionResetError
+
+    config = NodeConfig(Role.COORDINATOR, cot="udp://127.0.0.1:1")
+    feed = CotFeed(config, Path(), spare.node.messenger, FeedArbiter(spare.node.replica))
+    with (
+        suppress(ConnectionResetError),
+        patch.multiple("ridgemesh.daemon.feeds.cot_feed", time=clock, asyncio=Mock(sleep=skip_poll_interval)),
+    ):
+        asyncio.run(feed._send_changes(record_event, None))
+    assert len(events) == 1

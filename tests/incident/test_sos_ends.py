@@ -195,8 +195,10 @@ def test_teammate_learns_of_a_closure(rig, is_restarted):
     assert list_states(rig.teammate) == list_states(rig.sender) == ["closed"]
 
 
-@pytest.mark.parametrize("expected", ["cancelled", "closed"])
-def test_nearby_handheld_that_was_off_learns_of_the_end(expected):
+@pytest.mark.parametrize(
+    ("expected", "is_restarted"), [("cancelled", False), ("closed", False), ("cancelled", True)]
+)
+def test_nearby_handheld_that_was_off_learns_of_the_end(expected, is_restarted):
     simulation = create_command_district(
         1, links=create_chain("gateway0", "handheld0", "handheld1", "gateway0")
     )
@@ -211,7 +213,10 @@ def test_nearby_handheld_that_was_off_learns_of_the_end(expected):
         (base, SosService.close_alert) if expected == "closed" else (sender, SosService.cancel_alert)
     )
     call_node(node, end_alert, SosService(node.node.messenger), get_notice(alert.message).notice_id)
-    simulation.advance_time(500)
+    simulation.advance_time(30 if is_restarted else 500)
+    if is_restarted:
+        simulation.crash_node(sender)
+        simulation.restart_node(sender)
     simulation.restart_node(neighbor)
     simulation.advance_time(400)
     assert list_states(neighbor.node) == [expected]

@@ -1,5 +1,8 @@
 """Who sends a stopped author's orders and feeds the maps, with failing disks and wrong clocks."""
 
+from random import Random
+from unittest.mock import Mock
+
 import pytest
 from support.command import (
     create_command_district,
@@ -114,3 +117,35 @@ def test_gateway_repeats_a_message_that_the_only_online_coordinator_could_not_sa
     simulation.crash_node(handheld)
     simulation.restart_node(healthy)
     simulation.wait_until(healthy.list_inbox_contents, timeout_s=30)
+
+
+def test_orders_from_before_and_after_a_clock_correction_keep_their_lifetimes_at_a_peer():
+    simulation = create_command_district()
+    (author, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(handheld)
+    restart_with_steady_clock(simulation, author)
+    order_ids = []
+    for author.host.utc_error_s in -7200, 0:
+        simulation.advance_time(15)
+        order_ids.append(submit_message(author, handheld.address, "Return", expiry_s=600))
+    simulation.advance_time(5)
+    restart_with_steady_clock(simulation, peer)
+    simulation.advance_time(30)
+    simulation.crash_node(author)
+    for duration_s, expected in (540, "pending"), (35, "failed"):
+        simulation.advance_time(duration_s)
+        assert set(map(peer.get_status, order_ids)) == {expected}
+
+
+def test_long_submission_is_not_uploaded_for_coordinators_that_are_off():
+    simulation = create_command_district(3)
+    author, _, absent = simulation.coordinators
+    for node in absent, author:
+        simulation.crash_node(node)
+    simulation.restart_node(author)
+    simulation.advance_time(20)
+    send_datagram = author.node.replica._send_datagram = Mock(wraps=author.node.replica._send_datagram)
+    submit_message(author, simulation.handhelds[0].address, Random(1).randbytes(2000).hex())
+    simulation.advance_time(5)
+    datagrams = [call.args for call in send_datagram.call_args_list]
+    assert sum(len(data) for peer, data, _ in datagrams if peer == absent.host.membership.short_address) < 500

@@ -19,17 +19,20 @@ _BODY_BYTES_MAX = DATA_BYTES_MAX - 20  # Beside its key. The peer fetches a long
 _INTERVAL_MIN_S, _INTERVAL_MAX_S = 0.3, 2.0  # Between two requests, in addition to the round-trip time.
 _UNANSWERED_COUNT_MAX = 3
 _ATTEMPT_COUNT_MAX = 8  # Peers that answer, and still lack the entry, are evidently unable to save it.
+# A request can queue behind the entries on a slow uplink, for this long for each, up to the limit.
+_TRANSFER_TIME_S, _TRANSFER_TIME_S_MAX = 0.3, 12.0
 
 
 @dataclass(slots=True)
 class _PendingEntry:
     due_s: float
+    added_at_s: float
     attempt_count: int = 0
     unanswered_count: int = 0
 
 
 class CommitTracker:
-    """`is_awaiting_peers()` is true while it is not yet known whether any of `list_peers()` is online."""
+    """`is_awaiting_peers()` is true while it is not yet known whether any peer is online."""
 
     def __init__(
         self,
@@ -44,14 +47,14 @@ class CommitTracker:
         self._list_peers = list_peers
         self._is_awaiting_peers = is_awaiting_peers
         self._pending: dict[bytes, _PendingEntry] = {}  # By key.
-        self._online_peers: list[int] = []  # The first one gets each first request.
+        self.online_peers: list[int] = []  # The first one gets each first request.
         self._round_trips_s: dict[int, float] = {}
 
     def track_entries(self, now_s: float) -> list[bytes]:
         """Take and return the keys for which the log has requested a replica since the last call."""
         keys, self._log.unreplicated_keys = self._log.unreplicated_keys, []
         if keys and self._has_peer():
-            self._pending = {key: _PendingEntry(now_s) for key in keys} | self._pending
+            self._pending = {key: _PendingEntry(now_s, now_s) for key in keys} | self._pending
             self.timer_s = now_s
         return keys
 
@@ -62,8 +65,8 @@ class CommitTracker:
         return any(key in self._pending or key in self._log.unreplicated_keys for key in keys)
 
     def record_peer(self, peer: int, now_s: float) -> None:
-        if peer not in self._online_peers:
-            self._online_peers.append(peer)
+        if peer not in self.online_peers:
+            self.online_peers.append(peer)
             self._reset_unanswered_counts()
         if peer not in self._round_trips_s:
             self._round_trips_s[peer] = 0.0
@@ -71,7 +74,7 @@ class CommitTracker:
 
     def get_round_trip_s(self) -> float:
         """Return that of the slowest online peer."""
-        return max((self._round_trips_s[peer] for peer in self._online_peers), default=0.0)
+        return max((self._round_trips_s[peer] for peer in self.online_peers), default=0.0)
 
     def receive_reply(self, peer: int, reply: CommitReply, now_s: float) -> None:
         """Call `record_peer` first."""
@@ -80,19 +83,20 @@ class CommitTracker:
         for key in saved_keys:
             del self._pending[key]
         if not reply.can_save:
-            self._online_peers.remove(peer)
+            self.online_peers.remove(peer)
             return
         self._reset_unanswered_counts()
         if saved_keys:
-            self._online_peers.sort(key=lambda other: other != peer)
+            self.online_peers.sort(key=lambda other: other != peer)
 
     def handle_timer(self, now_s: float) -> None:
         self.track_entries(now_s)
         if now_s < self.timer_s:
             return
         due = {key: entry for key, entry in self._pending.items() if entry.due_s <= now_s}
-        if any(entry.unanswered_count >= _UNANSWERED_COUNT_MAX for entry in due.values()):
-            self._online_peers.clear()
+        start_s = now_s - min(_TRANSFER_TIME_S * len(self._pending), _TRANSFER_TIME_S_MAX)
+        if any(e.unanswered_count >= _UNANSWERED_COUNT_MAX and e.added_at_s <= start_s for e in due.values()):
+            self.online_peers.clear()
         if not self._has_peer():
             self._pending, due = {}, {}
         bodies = dict.fromkeys(due, b"")
@@ -103,8 +107,10 @@ class CommitTracker:
                 del self._pending[key]
                 bodies.pop(key, None)
         repeated = {key: bodies.pop(key) for key in list(bodies) if due[key].attempt_count}
-        self._send_requests(self._online_peers[:1], bodies, now_s)
-        self._send_requests(self._list_peers(), repeated, now_s)
+        self._send_requests(self.online_peers[:1], bodies, now_s)
+        # A peer whose announcements others have made may be online without having been heard.
+        is_last = any(due[key].unanswered_count == _UNANSWERED_COUNT_MAX - 1 for key in repeated)
+        self._send_requests(self._list_peers() if is_last else self.online_peers, repeated, now_s)
         self.timer_s = min((entry.due_s for entry in self._pending.values()), default=math.inf)
 
     def _send_requests(self, peers: list[int], bodies: dict[bytes, bytes], now_s: float) -> None:
@@ -113,7 +119,7 @@ class CommitTracker:
             entry = self._pending[key]
             interval_s = min(_INTERVAL_MIN_S * 2**entry.attempt_count, _INTERVAL_MAX_S)
             entry.due_s = now_s + interval_s + self.get_round_trip_s()
-            entry.attempt_count += bool(self._online_peers)
+            entry.attempt_count += bool(self.online_peers)
             entry.unanswered_count += 1
             if 0 < len(body) <= _BODY_BYTES_MAX:
                 requests.append(CommitRequest(request_id, [key], [body]))
@@ -126,7 +132,7 @@ class CommitTracker:
                 self._send_message(peer, request, now_s)
 
     def _has_peer(self) -> bool:
-        return bool(self._online_peers) or self._is_awaiting_peers()
+        return bool(self.online_peers) or self._is_awaiting_peers()
 
     def _reset_unanswered_counts(self) -> None:
         for entry in self._pending.values():

@@ -1,8 +1,9 @@
 """Selects one coordinator for a task: feeding a map server, or sending one author's shared messages."""
 
 import math
+import struct
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from ridgemesh.core.bounded import insert_bounded
@@ -35,6 +36,10 @@ def get_outbox_lease_id(author: int) -> bytes:
     return author.to_bytes(_OUTBOX_LEASE_ID_BYTES)
 
 
+def _get_clock_id(lease_id: bytes, created_at_s: float) -> bytes:
+    return lease_id + struct.pack(">d", created_at_s)
+
+
 def _get_timing(lease_id: bytes) -> _Timing:
     return _OUTBOX_TIMING if len(lease_id) == _OUTBOX_LEASE_ID_BYTES else _FEED_TIMING
 
@@ -45,7 +50,7 @@ class Leases:
     def __init__(
         self,
         own_short_address: int,
-        send_to_peers: Callable[[LeaseClaim | ForwardedFix, float], None],
+        send_to_peers: Callable[[LeaseClaim | LeaseClock | ForwardedFix, float], None],
         get_utc_s: Callable[[], float],
     ) -> None:
         self._get_utc_s = get_utc_s
@@ -56,13 +61,19 @@ class Leases:
         self._peer_claims: OrderedDict[bytes, _PeerClaim] = OrderedDict()
         self._clock_origins_s: OrderedDict[bytes, float] = OrderedDict()  # Of peers' claims, at `now_s` 0.
         self._peer_fixes: OrderedDict[bytes, tuple[int, float]] = OrderedDict()  # With their expiry.
-        self._own_origins_s: dict[bytes, float] = {}
+        # By lease and then by clock id. A message has its own id if the author's clock was set since.
+        self._own_origins_s: dict[bytes, dict[bytes, float]] = {}
 
     def acquire_lease(
-        self, lease_id: bytes, now_s: float, is_working: bool = True, utc_s: float | None = None
+        self,
+        lease_id: bytes,
+        now_s: float,
+        is_working: bool = True,
+        clocks_s: Mapping[float, float] | None = None,
     ) -> bool:
-        """Return whether this node does the task. Call it repeatedly. A claim states the time `utc_s`.
+        """Return whether this node does the task. Call it repeatedly.
 
+        `clocks_s` maps the creation time of each pending message to the present time by the same clock.
         Unless `is_working`, this node claims nothing, and attempts the task only while no peer has it.
         """
         if not is_working:
@@ -74,13 +85,21 @@ class Leases:
         if not self._is_claimant(lease_id, now_s):
             is_author = lease_id == get_outbox_lease_id(self._own_short_address)
             self._lease_starts_s[lease_id] = now_s + (0 if is_author else timing.contention_s)
-        origin_s = (self._get_utc_s() if utc_s is None else utc_s) - now_s
+        times_s = clocks_s or {}
+        utc_s = [self._get_utc_s(), *times_s.values()][-1]
+        origins_s = {
+            _get_clock_id(lease_id, created_at_s): time_s - now_s
+            for created_at_s, time_s in times_s.items()
+            if abs(time_s - utc_s) > CLOCK_TOLERANCE_S
+        } | {lease_id: utc_s - now_s}
         if (
             now_s >= self._own_claim_times_s.get(lease_id, -math.inf) + timing.claim_interval_s
-            or abs(origin_s - self._own_origins_s[lease_id]) > CLOCK_TOLERANCE_S
+            or abs(origins_s[lease_id] - self._own_origins_s[lease_id][lease_id]) > CLOCK_TOLERANCE_S
+            or origins_s.keys() - self._own_origins_s[lease_id].keys()
         ):
-            self._own_claim_times_s[lease_id], self._own_origins_s[lease_id] = now_s, origin_s
-            self._send_to_peers(self._create_claim(lease_id, now_s), now_s)
+            self._own_claim_times_s[lease_id], self._own_origins_s[lease_id] = now_s, origins_s
+            for message in self._create_claim(lease_id, now_s):
+                self._send_to_peers(message, now_s)
         return now_s >= self._lease_starts_s[lease_id]
 
     def is_leased_to_peer(self, lease_id: bytes, now_s: float) -> bool:
@@ -94,9 +113,11 @@ class Leases:
     def record_clock(self, message: LeaseClaim | LeaseClock, now_s: float) -> None:
         insert_bounded(self._clock_origins_s, message.lease_id, message.utc_s - now_s, _LEASE_COUNT_MAX)
 
-    def get_lease_time_s(self, lease_id: bytes, now_s: float) -> float | None:
-        """Return the present Unix time by the clock that a peer last stated for `lease_id`."""
-        return now_s + self._clock_origins_s[lease_id] if lease_id in self._clock_origins_s else None
+    def get_lease_time_s(self, lease_id: bytes, created_at_s: float, now_s: float) -> float | None:
+        """Return the present Unix time by the clock that dated a message `created_at_s`, if it is known."""
+        origins_s = self._clock_origins_s
+        origin_s = origins_s.get(_get_clock_id(lease_id, created_at_s), origins_s.get(lease_id))
+        return None if origin_s is None else now_s + origin_s
 
     def receive_claim(self, peer: int, claim: LeaseClaim, now_s: float) -> None:
         lease_id = claim.lease_id
@@ -127,13 +148,16 @@ class Leases:
         clocks = (
             LeaseClock(key, max(int(now_s + origin_s), 0))
             for key, origin_s in self._clock_origins_s.items()
-            if _get_timing(key) is _OUTBOX_TIMING and self.is_leased_to_peer(key, now_s)
+            if self.is_leased_to_peer(key[:_OUTBOX_LEASE_ID_BYTES], now_s)
         )
         own_ids = (key for key in self._own_claim_times_s if self._is_claimant(key, now_s))
-        return [*clocks, *(self._create_claim(key, now_s) for key in own_ids)]
+        return [*clocks, *(message for key in own_ids for message in self._create_claim(key, now_s))]
 
-    def _create_claim(self, lease_id: bytes, now_s: float) -> LeaseClaim:
-        return LeaseClaim(lease_id, max(int(now_s + self._own_origins_s[lease_id]), 0))
+    def _create_claim(self, lease_id: bytes, now_s: float) -> list[LeaseClaim | LeaseClock]:
+        return [
+            (LeaseClaim if key == lease_id else LeaseClock)(key, max(int(now_s + origin_s), 0))
+            for key, origin_s in self._own_origins_s[lease_id].items()
+        ]
 
     def _is_claimant(self, lease_id: bytes, now_s: float) -> bool:
         return now_s < self._own_claim_times_s.get(lease_id, -math.inf) + _get_timing(lease_id).duration_s

@@ -8,7 +8,7 @@ announcement that only repeats others' entries waits longer. journal/incident-lo
 
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager
 from enum import StrEnum
 from typing import Any
@@ -122,26 +122,35 @@ class Replica:
         return self._is_joining or self._fetcher.has_backlog
 
     @property
+    def is_isolated(self) -> bool:
+        """Whether this node has no uplink, while other coordinators may have one."""
+        return not self._context.network.has_uplink and bool(self._list_peers())
+
+    @property
     def is_joining(self) -> bool:
         """Whether the first exchange since the uplink became ready is still in progress."""
         return self._is_joining
 
     def acquire_lease(
-        self, lease_id: bytes, now_s: float, is_working: bool = True, utc_s: float | None = None
+        self,
+        lease_id: bytes,
+        now_s: float,
+        is_working: bool = True,
+        clocks_s: Mapping[float, float] | None = None,
     ) -> bool:
         """See `Leases.acquire_lease`. A node that cannot save lacks entries, so it is not working."""
         is_working &= not self._has_storage_failed(_LEASE_HOLD_DOWN_S, now_s)
-        return self.leases.acquire_lease(lease_id, now_s, is_working, utc_s)
+        return self.leases.acquire_lease(lease_id, now_s, is_working, clocks_s)
 
-    def acquire_outbox_lease(self, author: bytes, author_utc_s: float, now_s: float) -> bool:
+    def acquire_outbox_lease(self, author: bytes, clocks_s: Mapping[float, float], now_s: float) -> bool:
         """Return whether this coordinator sends the shared messages of `author` now."""
         if self._roster.find_record(author) is None or self._is_joining or self._is_reply_expected(now_s):
             return False
-        return self.acquire_lease(self._get_lease_id(author), now_s, utc_s=author_utc_s)
+        return self.acquire_lease(self._get_lease_id(author), now_s, clocks_s=clocks_s)
 
-    def get_author_time_s(self, author: bytes, now_s: float) -> float | None:
-        """Return the present Unix time by the clock of `author`, if a peer has stated it."""
-        return self.leases.get_lease_time_s(self._get_lease_id(author), now_s)
+    def get_author_time_s(self, author: bytes, created_at_s: float, now_s: float) -> float | None:
+        """See `Leases.get_lease_time_s`."""
+        return self.leases.get_lease_time_s(self._get_lease_id(author), created_at_s, now_s)
 
     def get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
         """Return how long after its expiry a message of `author` can still get a timely proof from a peer."""
@@ -356,7 +365,7 @@ class Replica:
     def _announce_log(self, now_s: float) -> None:
         previous, self._announced = self._announced, self._log.read_head()
         if self._has_long_submission():  # Every peer lacks it, so a request would only add a round trip.
-            for peer in self._list_peers():
+            for peer in self.commits.online_peers:
                 self._server.send_offer(peer, BatchOffer(previous.digest, self._announced.digest), now_s)
         self._submitted_bytes = self._log.submitted_bytes
         bodies, digest, is_last = self._log.read_batch(previous, self._announced, _ANNOUNCED_BYTES_MAX)

@@ -10,9 +10,10 @@ newer roster stays on standby until that roster arrives.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import replace
+from functools import cache
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
@@ -30,8 +31,8 @@ _REPLAY_INTERVAL_S = 0.2  # Between two batches, so that the node stays responsi
 class OutboxArbiter(NamedTuple):
     """Functions of an author's address and the time. `Replica` documents them."""
 
-    acquire_outbox_lease: Callable[[bytes, float, float], bool]
-    get_author_time_s: Callable[[bytes, float], float | None]
+    acquire_outbox_lease: Callable[[bytes, Mapping[float, float], float], bool]
+    get_author_time_s: Callable[[bytes, float, float], float | None]
     get_outcome_delay_s: Callable[[bytes, float], float]
 
 
@@ -48,8 +49,8 @@ class SharedOutbox:
         self._context = context
         self._log = log
         self._arbiter = arbiter or OutboxArbiter(
-            lambda author, author_utc_s, now_s: author == context.identity.address,
-            lambda author, now_s: None,
+            lambda author, clocks_s, now_s: author == context.identity.address,
+            lambda author, created_at_s, now_s: None,
             lambda author, now_s: 0.0,
         )
         self._outbox = outbox
@@ -60,7 +61,7 @@ class SharedOutbox:
         self._is_stale = False  # Messages have started or ended since the last synchronization.
         self._is_roster_new = True  # The logged proofs have not been verified with it.
         self._uncorrected_ids: set[bytes] = set()  # Their lifetimes still rest on this node's wall clock.
-        self._clock_offsets_s: dict[bytes, float] = {}  # By author, that of its newest pending message.
+        self._clock_offsets_s: dict[bytes, dict[float, float]] = {}  # By author and creation time.
         self._leases: dict[bytes, bool | None] = {}  # By author: whether this node sends, or None if unknown.
         self._synchronize_messages(now_s)
         for message in outbox.list_shared_messages():
@@ -143,7 +144,10 @@ class SharedOutbox:
 
     def _reset_leases(self) -> None:
         messages = self._outbox.list_shared_messages()
-        self._clock_offsets_s = {self._context.get_author(m): m.clock_offset_s for m in messages}
+        self._clock_offsets_s = {}
+        for message in messages:
+            offsets_s = self._clock_offsets_s.setdefault(self._context.get_author(message), {})
+            offsets_s[message.created_at_s] = message.clock_offset_s
         self._leases = dict.fromkeys(self._clock_offsets_s)
         self._uncorrected_ids &= {message.message_id for message in messages}
 
@@ -152,10 +156,10 @@ class SharedOutbox:
         if not self._uncorrected_ids:
             return
         store, steady_s = self._context.store, self._context.clock.get_steady_s()
-        times_s = {author: self._arbiter.get_author_time_s(author, now_s) for author in self._leases}
         checked_ids, corrections = set(), []
+        get_time_s = cache(self._arbiter.get_author_time_s)  # A group message has many copies.
         for message in self._outbox.list_shared_messages():
-            time_s = times_s.get(self._context.get_author(message))
+            time_s = get_time_s(self._context.get_author(message), message.created_at_s, now_s)
             if time_s is not None and message.message_id in self._uncorrected_ids:
                 checked_ids.add(message.message_id)
                 offset_s = max(time_s, message.created_at_s) - steady_s
@@ -172,9 +176,10 @@ class SharedOutbox:
                 store.update_outbox_message(message.row_id, clock_offset_s=message.clock_offset_s)
 
     def _acquire_lease(self, author: bytes, now_s: float) -> bool:
-        utc_s = self._context.clock.get_steady_s() + self._clock_offsets_s[author]
+        steady_s = self._context.clock.get_steady_s()
+        clocks_s = {time_s: steady_s + offset_s for time_s, offset_s in self._clock_offsets_s[author].items()}
         return not self._context.is_revoked(author) and self._arbiter.acquire_outbox_lease(
-            author, utc_s, now_s
+            author, clocks_s, now_s
         )
 
     def _fail_standby_messages(self, author: bytes, now_s: float) -> None:

@@ -1,5 +1,6 @@
 """The coordinator role: a backbone endpoint that is a member of the district."""
 
+from collections.abc import Mapping
 from typing import Any
 
 from ridgemesh.backbone.member_channel import MemberChannel, Message, MessageType
@@ -147,11 +148,11 @@ class CoordinatorNode(BackboneEndpointNode):
         self.replica.handle_uplink_ready(now_s)
         self._alert_backup.handle_uplink_ready(now_s)
 
-    def _acquire_outbox_lease(self, author: bytes, author_utc_s: float, now_s: float) -> bool:
-        return self.replica.acquire_outbox_lease(author, author_utc_s, now_s)
+    def _acquire_outbox_lease(self, author: bytes, clocks_s: Mapping[float, float], now_s: float) -> bool:
+        return self.replica.acquire_outbox_lease(author, clocks_s, now_s)
 
-    def _get_author_time_s(self, author: bytes, now_s: float) -> float | None:
-        return self.replica.get_author_time_s(author, now_s)
+    def _get_author_time_s(self, author: bytes, created_at_s: float, now_s: float) -> float | None:
+        return self.replica.get_author_time_s(author, created_at_s, now_s)
 
     def _get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
         return self.replica.get_outcome_delay_s(author, now_s)

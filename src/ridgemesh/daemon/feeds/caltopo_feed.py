@@ -16,6 +16,10 @@ from ridgemesh.messaging.store.positions import Position
 
 CALTOPO_FIX_AGE_MAX_S = 180
 
+_OLD_FIX_ERROR = (
+    f"the last fix was over {CALTOPO_FIX_AGE_MAX_S} s old on arrival; check this computer's clock"
+)
+
 
 class CalTopoFeed:
     """A report carries no time, so only a member's newest fix is sent, and only while it is fresh."""
@@ -29,6 +33,8 @@ class CalTopoFeed:
         self._connection = Reconnector(f"CalTopo feed {base_url}")
         self._reported_positions: dict[bytes, Position] = {}
         self._failure_counts = Counter[bytes]()  # By member, since its last accepted report.
+        self._known_positions: set[Position] | None = None
+        self._is_last_fix_old = False
         self._sent_count = 0
 
     async def maintain_connection(self) -> None:
@@ -36,6 +42,7 @@ class CalTopoFeed:
 
     def get_status(self) -> dict[str, object]:
         return self._connection.get_status() | {
+            "error": self._connection.error or (_OLD_FIX_ERROR if self._is_last_fix_old else None),
             "sent_count": self._sent_count,
             "is_log_forwarded": self._is_log_forwarded,
         }
@@ -43,9 +50,9 @@ class CalTopoFeed:
     async def _report_positions(self) -> None:
         while True:
             server_name = self._base_url.netloc + self._path
-            self._is_log_forwarded = self._arbiter.acquire_feed(server_name, self._connection.error is None)
+            self._is_log_forwarded = self._arbiter.acquire_feed(server_name, not self.get_status()["error"])
             # A request can take seconds, so the store is read again after each.
-            self._positions.read_positions()
+            self._read_positions()
             due_entries = [
                 (member, position)
                 for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded)
@@ -56,6 +63,14 @@ class CalTopoFeed:
                 await self._report_position(*min(due_entries, key=self._rank_entry))
             else:
                 await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _read_positions(self) -> None:
+        """Every fix looks old to a fast clock, so a peer must then take over."""
+        positions = {position for _, position in self._positions.read_positions().values()}
+        if self._known_positions is not None and (new_positions := positions - self._known_positions):
+            age_s = time.time() - max(position.fixed_at_s for position in new_positions)
+            self._is_last_fix_old = age_s > CALTOPO_FIX_AGE_MAX_S
+        self._known_positions = positions
 
     def _rank_entry(self, entry: tuple[Member, Position]) -> tuple[int, float]:
         member, position = entry

@@ -33,6 +33,8 @@ from ridgemesh.messaging.store.positions import Position, list_shared_position_s
 from ridgemesh.node.config import NodeConfig, parse_tcp_address
 
 COT_REFRESH_INTERVAL_S = 60
+# An isolated coordinator would undo a peer's cancellation, so it repeats only what is about to become stale.
+ISOLATED_REFRESH_DELAY_S = STALE_AFTER_S - 2 * COT_REFRESH_INTERVAL_S
 COT_EVENT_GAP_S = 0.001  # Keeps a refresh from overflowing a UDP receiver or stalling the event loop.
 ACKNOWLEDGED_ALERT_LIFETIME_S = 86_400
 READ_SIZE_BYTES = 65_536
@@ -132,9 +134,10 @@ class CotFeed:
             )
             now_s, events = time.monotonic(), self._list_events(server_name)
             due_times_s = {state: due_times_s.get(state, -math.inf) for state in events}
+            delay_s = ISOLATED_REFRESH_DELAY_S if self._arbiter.is_isolated else 0
             # Changes precede repetitions, of which thousands can be due. The rest waits for the next poll.
             for state, due_s in sorted(due_times_s.items(), key=itemgetter(1)):
-                if due_s > now_s:
+                if due_s + delay_s > now_s:
                     break
                 await send_event(events[state]())
                 due_times_s[state] = now_s + COT_REFRESH_INTERVAL_S

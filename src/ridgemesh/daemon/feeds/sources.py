@@ -22,6 +22,10 @@ class FeedArbiter:
         self._replica = replica
         self._get_time_s = get_time_s
 
+    @property
+    def is_isolated(self) -> bool:
+        return self._replica is not None and self._replica.is_isolated
+
     def acquire_feed(self, server_name: str | None, is_working: bool = True) -> bool:
         """`server_name` must be equal only for the same map server. With None, no other node takes over."""
         replica = self._replica
