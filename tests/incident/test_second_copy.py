@@ -1,5 +1,6 @@
 """While a peer is online, nothing is confirmed that is on one coordinator's disk only."""
 
+import asyncio
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 from random import Random
@@ -9,6 +10,7 @@ import pytest
 from support.command import create_command_district, set_disk_failing, submit_message
 from support.coordinators import provision_coordinators, wait_for_equal_logs
 
+from ridgemesh.daemon.api import replication
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
 LONG_TEXT = Random(1).randbytes(500).hex()
@@ -72,6 +74,13 @@ def test_peer_that_stops_or_cannot_save_blocks_no_proof(fault):
     message_id = submit_message(handheld, COMMAND_RECIPIENT, "Glove found")
     simulation.wait_until(lambda: handheld.get_status(message_id) == "delivered", timeout_s=8)
     assert handheld.get_node_status()["messages"]["attempts"] == 1
+
+
+def test_response_does_not_wait_for_a_slow_peer_beyond_its_timeout(monkeypatch):
+    monkeypatch.setattr(replication, "REPLICA_TIMEOUT_S", 0.01)
+    commits, response = Mock(is_any_pending=lambda keys: True), Mock(status_code=200)
+    waiter = replication.wait_for_replica(commits, Mock(method="POST"), response)
+    assert asyncio.run(asyncio.wait_for(waiter, 10)) is response
 
 
 @pytest.mark.slow
