@@ -1,5 +1,7 @@
 # Recovery of a damaged database
 
+The salvage through SQL that this entry describes was later [replaced by a page reader](bug-6-2-rows-below-damaged-pages.md).
+
 ## Problem
 
 Five kinds of damage stopped a node from starting, and recovery on a nearly full disk installed a corrupt file. The copy was written through

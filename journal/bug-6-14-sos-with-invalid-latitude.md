@@ -1,0 +1,14 @@
+# A latitude out of range removed an SOS
+
+**Found by.** The tester of messaging leads, a model, on real processes.
+
+**Symptom.** A pending SOS was never sent, and a delivered one vanished at command.
+
+**Cause.** Recovery dropped every row that did not parse.
+
+**Fix.** One flipped bit is corrected from the checksum. Otherwise the SOS stays, marked and without its position, and a pending one is sent from its intact
+record. Any other invalid row keeps at least its text.
+
+**Test.** `tests/messaging/store/test_row_damage.py::test_sos_with_a_latitude_out_of_range_is_kept_and_sent`.
+
+**Cost.** None.
