@@ -11,8 +11,9 @@ from support.commands import run_line
 from support.messaging import MemberNetwork
 from support.processes import provision_member
 
-from ridgemesh.messaging.model import Notice, NoticeKind
+from ridgemesh.messaging.model import Location, Notice, NoticeKind
 from ridgemesh.messaging.store import conversations
+from ridgemesh.messaging.store.contacts import list_last_receptions
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.fanouts import StoredFanout, add_fanout, delete_fanout, list_fanouts
 from ridgemesh.node.directory import load_node
@@ -175,3 +176,50 @@ def test_ended_backup_leaves_no_hidden_keys(number):
     assert bool(os.listdir("usb")) == (number == signal.SIGKILL)
     run_line("backup usb/copy --node base")
     assert os.listdir("usb") == ["copy"]
+
+
+@pytest.mark.parametrize("has_old_disk", [False, True])
+def test_backup_that_is_newer_than_the_node_keeps_its_lifetimes_and_contacts(network, has_old_disk):
+    node, peer = network.endpoints
+    node.reboot_host()
+    peer.send_message(node, "Search the north gully")
+    network.advance_time(30)
+    old_data = node.database.serialize()
+    network.advance_time(7200)
+    peer.send_message(node, "Return")
+    network.advance_time(30)
+    node.has_route = False
+    message, expected = node.send_message(peer, "Broken leg"), list_last_receptions(node.store)
+    back_up_endpoint(node)
+    node.database.executescript("DELETE FROM outbox; DELETE FROM inbox WHERE row_id = 2")
+    LAYOUT.database.write_bytes(old_data if has_old_disk else node.database.serialize())
+    run_line("restore copy base")
+    node.database = open_database(LAYOUT.database)
+    node.restart_messenger()
+    assert list_last_receptions(node.store) == expected
+    network.advance_time(3500)
+    assert node.get_message_status(message) == "pending"
+    network.advance_time(200)
+    assert node.get_message_status(message) == "failed"
+
+
+@pytest.mark.parametrize("read_text", ["Old", "New"])
+def test_read_mark_of_one_database_does_not_cover_the_messages_of_the_other(network, read_text):
+    node, peer = network.endpoints
+    peer.send_message(node, Location(46.5, 7.8))
+    network.advance_time(60)
+    for text in "Old", "New":
+        peer.send_message(node, text)
+        network.advance_time(60)
+        if text == read_text:
+            conversations.mark_read(node.store, peer.identity.address, 2)
+        if text == "Old":
+            node.database.execute("DELETE FROM inbox WHERE row_id = 1 AND is_report")  # As an archive does.
+            back_up_endpoint(node)
+            node.database = open_database(":memory:")
+            node.restart_messenger()
+    restore_endpoint(node)
+    row_ids = {message.content: message.row_id for message in node.store.list_inbox()}
+    assert list(row_ids) == ["New", "Old"] and conversations.count_unread_messages(node.store) == 1
+    del row_ids[read_text]
+    assert set(row_ids.values()) <= set(conversations.list_unread_row_ids(node.store, peer.identity.address))

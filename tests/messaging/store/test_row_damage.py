@@ -1,15 +1,22 @@
 """Damage to one row, which must not alter it unnoticed or harm any other."""
 
+import math
 import struct
 
 import pytest
+from support.messaging import MemberNetwork
 
 from ridgemesh.core.errors import StorageError
-from ridgemesh.messaging.model import Location, Notice, NoticeKind
+from ridgemesh.crypto.roster import Role
+from ridgemesh.incident.log import IncidentLog
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Notice, NoticeKind
 from ridgemesh.messaging.store.contacts import list_last_confirmations
 from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.logged_contacts import list_logged_contacts
 from ridgemesh.messaging.store.messages import LOST_MESSAGE_TEXT, EncodedMessage, MessageStore
 from ridgemesh.messaging.store.positions import find_last_sent_fix, list_newest_positions
+from ridgemesh.messaging.store.timeline import generate_timeline_rows
+from ridgemesh.messaging.store.tracks import TrackReader
 from ridgemesh.node.recovery import prepare_database
 
 PAGE_BYTES = 4096
@@ -157,3 +164,34 @@ def test_repetition_of_a_damaged_sos_leaves_the_received_copy_alone(
     network.advance_time(600)
     assert len(network.list_packets(sender)) > packet_count
     assert [message.content for message in recipient.store.list_inbox()] == [sos]
+
+
+def test_no_query_returns_a_position_with_an_altered_time(network, sender, recipient):
+    network.advance_time(0.125)
+    sender.send_message(recipient, Location(46.5, 7.8))
+    network.advance_time(30)
+    (message,), database = recipient.store.list_inbox(), recipient.database
+    database.deserialize(alter_value(recipient, "inbox", struct.pack(">d", message.received_at_s), 1 << 36))
+    for run_query in (
+        lambda: list_newest_positions(recipient.store),
+        lambda: TrackReader(database, 0, math.inf).find_newest_point(message.sender),
+        lambda: list(generate_timeline_rows(database, b"", 0, math.inf, True, True)),
+    ):
+        with pytest.raises(StorageError, match="damaged"):
+            run_query()
+
+
+@pytest.mark.parametrize("page_name", ["lxmf_attempts_by_message", "inbox"])
+def test_replay_keeps_the_limits_on_the_times_of_a_fast_peer(tmp_path, page_name):
+    network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
+    sender, base, peer = network.endpoints
+    base.is_online, peer.clock_error_s = False, 86_400
+    base.reboot_host()
+    sender.messenger.send_message(COMMAND_RECIPIENT, "Segment 3 clear", network.now_s)
+    network.advance_time(30)
+    bodies = [body for (body,) in peer.database.execute("SELECT body FROM incident_log")]
+    IncidentLog(base.store, base.identity.address).merge_entries(bodies, base.get_utc_s(), 0)
+    expected = list_logged_contacts(base.store)
+    reboot_from_file(base, tmp_path, edit_root_page(base, page_name, lambda _: bytes(PAGE_BYTES)))
+    assert base.store.list_inbox() and base.messenger.context.clock.get_steady_s() <= base.get_utc_s()
+    assert list_logged_contacts(base.store) == expected != []

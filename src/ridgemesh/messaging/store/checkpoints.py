@@ -21,6 +21,9 @@ class ClockCheckpoint(NamedTuple):
     boot_start_s: float
     steady_s: float
 
+    def compute_checksum(self) -> int:
+        return compute_row_checksum(*self[1:])
+
 
 def read_checkpoint(store: MessageStore) -> ClockCheckpoint | None:
     rows = store.execute_statement("SELECT boot_id, boot_origin_s, boot_start_s, steady_s FROM clock")
@@ -28,7 +31,7 @@ def read_checkpoint(store: MessageStore) -> ClockCheckpoint | None:
 
 
 def write_checkpoint(store: MessageStore, checkpoint: ClockCheckpoint) -> None:
-    checksum = compute_row_checksum(*checkpoint[1:])
+    checksum = checkpoint.compute_checksum()
     store.execute_statement("REPLACE INTO clock VALUES (0, ?, ?, ?, ?, ?)", *checkpoint, checksum)
 
 

@@ -1,17 +1,17 @@
 """Merges the readable rows of message databases into a new one, and records what the outbox lost."""
 
 import sqlite3
-from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from statistics import median
 from typing import Protocol
 from zlib import crc32
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.sizes import ADDRESS_BYTES
-from ridgemesh.messaging.store.checkpoints import ClockCheckpoint, read_checkpoint, write_checkpoint
+from ridgemesh.messaging.store.checkpoints import ClockCheckpoint, write_checkpoint
 from ridgemesh.messaging.store.damage import (
     create_message_check,
     is_from_later_release,
@@ -19,6 +19,7 @@ from ridgemesh.messaging.store.damage import (
     list_tables,
 )
 from ridgemesh.messaging.store.database import upgrade_schema
+from ridgemesh.messaging.store.log_rows import REPLAY_COUNTER
 from ridgemesh.messaging.store.messages import (
     DAMAGED_DETAILS_PREFIX,
     DAMAGED_TEXT_PREFIX,
@@ -67,11 +68,29 @@ _UNRECORDED_PROOFS = """
         SELECT address FROM contacts WHERE confirmed_at_s IS NOT NULL
         UNION SELECT address FROM logged_contacts
     ) GROUP BY signer"""
-_RECOUNT_UNREAD = """
-    UPDATE conversations SET unread_count = (
-        SELECT count(*) FROM inbox WHERE sender = address AND NOT is_report AND +row_id > read_row_id
-        AND inbox.is_shared = conversations.is_shared
+_DELETE_OWN_LOGGED_CONTACTS = """
+    DELETE FROM logged_contacts WHERE heard_at_s <= (
+        SELECT max(coalesce(heard_at_s, 0), coalesce(confirmed_at_s, 0)) FROM contacts
+        WHERE address = logged_contacts.address
     )"""
+_CLOCK_SHIFTS = {
+    **dict.fromkeys(("inbox", "outbox", "fanouts"), "clock_offset_s = clock_offset_s - ?1"),
+    "logged_contacts": "merged_offset_s = merged_offset_s - ?1",
+    "conversations": "active_at_s = active_at_s + ?1",
+    "contacts": "heard_offset_s = heard_offset_s - ?1, confirmed_offset_s = confirmed_offset_s - ?1,"
+    " received_steady_s = received_steady_s + ?1",
+}
+# The triggers take the last inserted row for the newest, which in a merge it may not be.
+_NEWEST_ROWS = "SELECT *, max(received_at_s - clock_offset_s) AS steady_s FROM inbox NOT INDEXED"
+_SUMMARIZE_TIMES = (
+    "UPDATE contacts SET heard_at_s = received_at_s, heard_offset_s = clock_offset_s"
+    f" FROM ({_NEWEST_ROWS} WHERE NOT is_replicated GROUP BY sender) WHERE address = sender",
+    "UPDATE contacts SET received_steady_s = steady_s, received_by_s = max(received_at_s, created_at_s)"
+    f" FROM ({_NEWEST_ROWS} GROUP BY sender) WHERE address = sender",
+    "UPDATE conversations SET active_at_s = max(active_at_s, steady_s)"
+    f" FROM ({_NEWEST_ROWS} WHERE NOT is_report GROUP BY sender, is_shared) AS newest"
+    " WHERE address = sender AND conversations.is_shared = newest.is_shared",
+)
 
 
 class RestorableLog(Protocol):
@@ -85,6 +104,15 @@ class _Source:
     row_ids: dict[str, dict[int, int]] = field(default_factory=lambda: {"inbox": {}, "outbox": {}})
     invalid_rows: list[tuple[str, Row]] = field(default_factory=list)
     last_times_s: tuple[float, ...] = ()  # The steady time and the Unix time of its newest message.
+    checkpoint: ClockCheckpoint | None = None
+    earlier_row_id_max: dict[str, int] = field(default_factory=dict)  # By table. Its other rows follow that.
+
+    def get_end_times_s(self) -> tuple[float, ...]:
+        """Return `last_times_s`, advanced to the checkpoint if that is later."""
+        if not (self.last_times_s and self.checkpoint):
+            return self.last_times_s
+        delay_s = max(0.0, self.checkpoint.steady_s - self.last_times_s[0])
+        return tuple(time_s + delay_s for time_s in self.last_times_s)
 
 
 class Salvager:
@@ -103,6 +131,7 @@ class Salvager:
         self._saved_at_s = saved_at_s
         self._is_valid_message = create_message_check(target)
         self._last_times_s: tuple[float, ...] = ()
+        self._checkpoint: ClockCheckpoint | None = None
         self._has_marked_rows = False
 
     def merge_files(self, paths: Sequence[Path], is_damaged: bool) -> None:
@@ -115,38 +144,41 @@ class Salvager:
                 if is_from_later_release(source.pages.schema_version, source.pages.definitions):
                     raise InputError(f"{path} has the schema version of a later release")
                 self._copy_source(source)
-            steady_s, utc_s = self._last_times_s or (self._saved_at_s, self._saved_at_s)
-            if self._last_times_s and read_checkpoint(store) is None:
-                # The steady clock would restart at UTC, and the stored lifetimes would end.
-                write_checkpoint(store, ClockCheckpoint("", 0.0, steady_s, steady_s))
+            steady_s, utc_s = self._restore_clock()
+            self._replay_incident_logs(sources, utc_s - steady_s, steady_s)
             for source in reversed(sources):
-                self._replay_incident_log(source, utc_s - steady_s)
                 self._copy_invalid_messages(source)
             for source in sources:
-                self._copy_read_state(source)
+                self._copy_dismissals(source)
                 self._record_lost_messages(source, self._saved_at_s - steady_s)
+            self._merge_read_marks(sources)
             store.execute_statement(ASSIGN_LAST_FIX_KEY)
-            store.execute_statement(_RECOUNT_UNREAD)
+            for statement in _SUMMARIZE_TIMES:
+                store.execute_statement(statement)
             for signer, proven_at_s in store.execute_statement(_UNRECORDED_PROOFS):
                 store.record_contact(signer, proven_at_s, utc_s - steady_s)
             # This counter is a row id of the log, which the replay has renumbered.
-            store.execute_statement("DELETE FROM counters WHERE name = 'log_replay_row_id'")
+            store.execute_statement("DELETE FROM counters WHERE name = ?", REPLAY_COUNTER)
             self._trim_fanouts()
             if is_damaged or self._has_marked_rows:
                 store.advance_counter(RECOVERY_COUNTER, 1)
 
     def _copy_source(self, source: _Source) -> None:
         store = self._store
+        for row in generate_rows(source.pages, "clock"):
+            checkpoint = ClockCheckpoint(*(row[name] for name in ClockCheckpoint._fields))
+            if None not in checkpoint and row["row_checksum"] in (None, checkpoint.compute_checksum()):
+                source.checkpoint = checkpoint
         if self._last_times_s:
-            self._shift_steady_times(source)
+            self._merge_clock(source)
         for table in _TIME_COLUMNS:
+            query = f"SELECT coalesce(max(row_id), 0) FROM {table}"
+            source.earlier_row_id_max[table] = store.execute_statement(query)[0][0]
             for row in generate_rows(source.pages, table):
                 self._copy_message(source, table, row)
-        if source.last_times_s:  # Its steady clock continues.
-            store.execute_statement("DELETE FROM clock")
-        skipped_tables = [*_TIME_COLUMNS, *_DERIVED_TABLES]
-        skipped_tables += ["clock"] * (bool(self._last_times_s) and not source.last_times_s)
-        self._last_times_s = source.last_times_s or self._last_times_s
+        if not self._last_times_s:
+            self._last_times_s, self._checkpoint = source.get_end_times_s(), source.checkpoint
+        skipped_tables = *_TIME_COLUMNS, *_DERIVED_TABLES, "clock"
         for table in list_tables(self._target):
             for row in () if table in skipped_tables else generate_rows(source.pages, table):
                 if table != "counters" or row["value"] > store.get_counter(row["name"]):
@@ -159,29 +191,36 @@ class Salvager:
         for clause in list_mistyped_row_clauses(self._target):
             store.execute_statement(f"DELETE {clause}")
 
-    def _shift_steady_times(self, source: _Source) -> None:
+    def _merge_clock(self, source: _Source) -> None:
         """Move the copied rows to the steady clock of `source`, which differs if its node lost its disk.
 
-        The time between the two newest messages counts only as far as both kinds of clock confirm it.
+        The time between the two databases counts only as far as the steady and the wall times agree on it.
         """
         for table in _TIME_COLUMNS:
             for row in generate_rows(source.pages, table):
                 if not has_altered_details(table, row):
                     _record_time(source, table, row)
-        if source.last_times_s:
-            steady_s, wall_s = (
-                new - old for new, old in zip(source.last_times_s, self._last_times_s, strict=True)
-            )
-            shift_s = steady_s - max(0.0, min(steady_s, wall_s))
-            for table, assignments in {
-                **dict.fromkeys(("inbox", "outbox", "fanouts"), "clock_offset_s = clock_offset_s - ?1"),
-                "logged_contacts": "merged_offset_s = merged_offset_s - ?1",
-                "conversations": "active_at_s = active_at_s + ?1",
-                "contacts": "heard_offset_s = heard_offset_s - ?1,"
-                " confirmed_offset_s = confirmed_offset_s - ?1, received_steady_s = received_steady_s + ?1",
-            }.items():
-                if abs(shift_s) >= _CLOCK_SHIFT_MIN_S:
-                    self._store.execute_statement(f"UPDATE {table} SET {assignments}", shift_s)
+        if not source.last_times_s:
+            return
+        (steady_s, utc_s), (other_steady_s, other_utc_s) = source.get_end_times_s(), self._last_times_s
+        intervals_s = steady_s - other_steady_s, utc_s - other_utc_s
+        shift_s = intervals_s[0] - median([0.0, *intervals_s])
+        if abs(shift_s) >= _CLOCK_SHIFT_MIN_S:
+            other_steady_s += shift_s
+            for table, assignments in _CLOCK_SHIFTS.items():
+                self._store.execute_statement(f"UPDATE {table} SET {assignments}", shift_s)
+        self._last_times_s = max((steady_s, utc_s), (other_steady_s, other_utc_s))
+        # On the same boot, an older checkpoint would add the uptime since then to the age of newer rows.
+        self._checkpoint = source.checkpoint if min(intervals_s) > -_CLOCK_SHIFT_MIN_S else None
+
+    def _restore_clock(self) -> tuple[float, ...]:
+        """Return the last known steady time and its Unix time."""
+        checkpoint, times_s = self._checkpoint, self._last_times_s
+        if times_s and not checkpoint:  # The steady clock would restart at UTC, and end the stored lifetimes.
+            checkpoint = ClockCheckpoint("", 0.0, times_s[0], times_s[0])
+        if checkpoint:
+            write_checkpoint(self._store, checkpoint)
+        return times_s or (checkpoint.steady_s if checkpoint else self._saved_at_s, self._saved_at_s)
 
     def _copy_message(self, source: _Source, table: str, row: Row) -> None:
         is_altered = has_altered_content(row)
@@ -225,7 +264,9 @@ class Salvager:
                 merged = _merge_versions(saved, merged)
                 for name in [table, "urgent_messages"] if table == "inbox" else [table]:
                     store.execute_statement(f"DELETE FROM {name} WHERE row_id = ?", saved["row_id"])
-            elif store.execute_statement(f"SELECT 1 FROM {table} WHERE row_id = ?", row["row_id"]):
+            elif row["row_id"] <= source.earlier_row_id_max[table] or store.execute_statement(
+                f"SELECT 1 FROM {table} WHERE row_id = ?", row["row_id"]
+            ):
                 merged = merged | {"row_id": None}
             if key := merged.get("idempotency_key"):  # A node that lost its disk can have used it again.
                 store.execute_statement(
@@ -244,24 +285,31 @@ class Salvager:
             f"{command} ({', '.join(row)}) VALUES ({format_placeholders(row)})", *row.values()
         )
 
-    def _copy_read_state(self, source: _Source) -> None:
+    def _merge_read_marks(self, sources: list[_Source]) -> None:
+        """A conversation has one mark, which stays before the first message that no source had read."""
+        store = self._store
+        query = "SELECT row_id, sender, is_shared FROM inbox WHERE NOT is_report"
+        unread = {row_id: (sender, is_shared) for row_id, sender, is_shared in store.execute_statement(query)}
+        for source in sources:
+            marks = _read_marks(source)
+            for old_row_id, row_id in source.row_ids["inbox"].items():
+                if row_id in unread and old_row_id <= marks.get(unread[row_id], 0):
+                    del unread[row_id]
+        store.execute_statement(
+            "UPDATE conversations SET unread_count = 0,"
+            " read_row_id = (SELECT coalesce(max(+row_id), 0) FROM inbox"
+            " WHERE sender = address AND NOT is_report AND inbox.is_shared = conversations.is_shared)"
+        )
+        for row_id, conversation in unread.items():
+            store.execute_statement(
+                "UPDATE conversations SET unread_count = unread_count + 1,"
+                " read_row_id = min(read_row_id, ? - 1) WHERE address = ? AND is_shared = ?",
+                row_id,
+                *conversation,
+            )
+
+    def _copy_dismissals(self, source: _Source) -> None:
         store, pages, row_ids = self._store, source.pages, source.row_ids["inbox"]
-        marks = [
-            (row["read_row_id"], row["address"], row["is_shared"])
-            for row in generate_rows(pages, "conversations")
-        ]
-        if _has_read_state_in_contacts(source):
-            records = pages.generate_records("contacts", has_row_ids=False, includes_orphans=False)
-            marks = [(values[4], values[0], None) for _, classes, values in records if classes[4:5] == "i"]
-        old_row_ids = sorted(row_ids)
-        for row_id, *conversation in marks:
-            if count := bisect_right(old_row_ids, row_id):
-                store.execute_statement(
-                    "UPDATE conversations SET read_row_id = max(read_row_id, ?)"
-                    " WHERE address = ? AND is_shared = coalesce(?, is_shared)",
-                    row_ids[old_row_ids[count - 1]],
-                    *conversation,
-                )
         if pages.is_tree_complete("urgent_messages"):  # Otherwise, every urgent message is shown again.
             undismissed = {row["row_id"] for row in generate_rows(pages, "urgent_messages")}
             dismissed = {new for old, new in row_ids.items() if old not in undismissed}
@@ -269,12 +317,29 @@ class Salvager:
                 if row_id in dismissed:
                     store.execute_statement("DELETE FROM urgent_messages WHERE row_id = ?", row_id)
 
-    def _replay_incident_log(self, source: _Source, clock_offset_s: float) -> None:
+    def _replay_incident_logs(
+        self, sources: list[_Source], clock_offset_s: float, last_steady_s: float
+    ) -> None:
         """Restore the messages of the readable entries. The digests are new, so peers supply the rest."""
-        log = self._create_log(self._store)
-        for row in generate_rows(source.pages, "incident_log"):
-            if not row["body"] or row["checksum"] in (None, crc32(row["body"])):
-                log.restore_entry(row["key"], row["body"], clock_offset_s)
+        store = self._store
+        log, contacts = self._create_log(store), store.execute_statement("SELECT * FROM logged_contacts")
+        for source in reversed(sources):
+            for row in generate_rows(source.pages, "incident_log"):
+                if not row["body"] or row["checksum"] in (None, crc32(row["body"])):
+                    log.restore_entry(row["key"], row["body"], clock_offset_s)
+        # An entry does not tell when it was merged, which limited the times of a peer with a fast clock.
+        for table, column in _TIME_COLUMNS.items():
+            statement = f"UPDATE {table} SET clock_offset_s = {column} - ?1"
+            store.execute_statement(f"{statement} WHERE {column} - clock_offset_s > ?1", last_steady_s)
+        store.execute_statement(
+            "UPDATE logged_contacts SET merged_at_s = min(merged_at_s, ?1),"
+            " merged_offset_s = max(merged_offset_s, min(merged_at_s, ?1) - ?2)",
+            self._saved_at_s,
+            last_steady_s,
+        )
+        store.execute_statement(_DELETE_OWN_LOGGED_CONTACTS)
+        for contact in contacts:
+            self._write_row("REPLACE INTO logged_contacts", dict(contact))
 
     def _trim_fanouts(self) -> None:
         """An earlier copy of a fan-out names recipients that have their outbox rows by now."""
@@ -313,6 +378,20 @@ class Salvager:
 
 def _has_read_state_in_contacts(source: _Source) -> bool:
     return b"read_row_id" in source.pages.definitions.get(b"contacts", b"")  # Up to schema 3.
+
+
+def _read_marks(source: _Source) -> dict[tuple[bytes, int], int]:
+    """Return the last read row id by address and `is_shared`."""
+    if not _has_read_state_in_contacts(source):
+        rows = generate_rows(source.pages, "conversations")
+        return {(row["address"], row["is_shared"]): row["read_row_id"] for row in rows}
+    records = source.pages.generate_records("contacts", has_row_ids=False, includes_orphans=False)
+    return {
+        (values[0], is_shared): values[4]
+        for _, classes, values in records
+        for is_shared in (0, 1)
+        if classes[4:5] == "i"
+    }
 
 
 def _read_lost_keys(source: _Source, index: str) -> dict[int, bytes]:
