@@ -11,8 +11,9 @@ receptions that show it to have been behind before the shutdown extend the lifet
 expired waits up to 120 s after the start for such a confirmation. An SOS and its updates neither wait nor fail. The incident log also
 applies a logged failure to the author's own order.
 
-A device that hears no second clock in those 120 s still sends the message, with its original date. Waiting without a limit would block a
-valid message for a wrong clock.
+The first version had two gaps. The tester of history, a model, showed that it left out orders that a coordinator held for a peer. They now
+count too, with their author's stored clock lag. It also sent the message if no clock was heard in those 120 s. The node now asks the
+recipient for its time first. A message is still sent, with its original date, if no clock agrees, or if it is for an outsider.
 
 **Test.** `tests/messaging/delivery/test_downtime.py`, simulated. Its first test fails at f8f1a7b.
 

@@ -1,8 +1,11 @@
 """Time without power counts toward an expiry once a second clock confirms it."""
 
 import pytest
+from support.messaging import MemberNetwork
 
+from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.store.log_rows import EMPTY_PREFIX
 
 WEEK_S = 7 * 86_400
 
@@ -50,3 +53,33 @@ def test_wrong_clock_at_a_reboot_fails_no_message(network, sender, recipient, cl
     recipient.send_message(sender, "After")
     network.advance_time(100)
     assert list(map(sender.get_message_status, messages)) == ["delivered"] * 2
+
+
+def test_silent_recipient_is_asked_for_its_clock_before_an_expired_order(network, sender, recipient):
+    sender.reboot_host()
+    order, alert = submit_messages(sender, recipient)
+    cycle_power(sender, WEEK_S, 0)
+    network.advance_time(300)
+    assert sender.get_message_status(order) == "failed"
+    assert recipient.list_event_contents("shown") == [alert.content]
+
+
+@pytest.mark.parametrize("author_lag_s", [0, 7200])
+@pytest.mark.parametrize(("downtime_s", "expected_status"), [(10, "delivered"), (WEEK_S, "failed")])
+def test_downtime_counts_for_a_replicated_order(downtime_s, expected_status, author_lag_s):
+    network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
+    handheld, author, peer = network.endpoints
+    author.has_route, author.clock_error_s = False, -author_lag_s
+    peer.reboot_host()
+    order, log = author.send_message(handheld, "Cross the river now"), author.messenger.log
+    peer.messenger.log.merge_entries(
+        log.read_batch(EMPTY_PREFIX, log.read_head(), 10**6).bodies, peer.get_utc_s(), 0
+    )
+    arbiter = peer.messenger._shared_outbox._arbiter
+    peer.messenger._shared_outbox._arbiter = arbiter._replace(get_author_time_s=lambda *_: author.get_utc_s())
+    network.advance_time(70)
+    cycle_power(peer, downtime_s, 0)
+    peer.messenger._shared_outbox._arbiter = arbiter._replace(acquire_outbox_lease=lambda *_: True)
+    network.advance_time(300)
+    assert peer.get_message_status(order) == expected_status
+    assert len(handheld.events) == (expected_status == "delivered")

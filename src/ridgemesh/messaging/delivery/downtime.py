@@ -1,6 +1,7 @@
 """The time for which the host was off, which counts toward an expiry once a second clock confirms it.
 
 By its own wall clock, a node cannot tell a day without power from a clock that is now a day ahead.
+If no second clock is heard, the recipient is asked for its time before the message is sent.
 """
 
 import math
@@ -20,12 +21,22 @@ _ALERT_KINDS = (NoticeKind.SOS, NoticeKind.SOS_ACK, NoticeKind.SOS_CANCEL, Notic
 def compute_wall_lifetime_s(context: MessagingContext, message: OutboxMessage, utc_s: float) -> float:
     """Return the time from `utc_s` to the expiry of `message`, or infinity if no downtime counts for it."""
     is_alert = isinstance(message.content, Notice) and message.content.kind in _ALERT_KINDS
-    if (
-        is_alert
-        or message.author
-        or not context.clock.is_before_boot(message.created_at_s, message.clock_offset_s)
-    ):
+    if is_alert or not context.clock.is_before_boot(message.created_at_s, message.clock_offset_s):
         return math.inf
     with suppress(StorageError):  # A clock that was behind before the shutdown must not shorten the lifetime.
-        return message.expires_at_s + find_clock_lag_s(context.store, message.clock_offset_s) - utc_s
+        lag_s: float = context.store.get_counter(_get_counter_name(message)) if message.author else 0
+        lag_s += find_clock_lag_s(context.store, message.clock_offset_s + lag_s)
+        return message.expires_at_s + lag_s - utc_s
     return math.inf
+
+
+def save_author_lag(context: MessagingContext, message: OutboxMessage) -> None:
+    """Store how far the clock of the replicated `message`, whose offset it has, is behind this node's."""
+    lag_s, name = int(context.clock.get_offset_s() - message.clock_offset_s), _get_counter_name(message)
+    with suppress(StorageError):
+        if lag_s > context.store.get_counter(name):
+            context.store.advance_counter(name, lag_s)
+
+
+def _get_counter_name(message: OutboxMessage) -> str:
+    return f"author_lag_s {message.created_at_s!r}"

@@ -19,6 +19,7 @@ from ridgemesh.messaging.delivery.inbox import accept_record
 from ridgemesh.messaging.delivery.order_recovery import create_order_status, save_order_keys
 from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.delivery.records import (
+    CLOCK_QUERY_PREFIX,
     FragmentRecord,
     FragmentStatusRecord,
     MessageRecord,
@@ -152,6 +153,9 @@ class MemberReceiver:
                 return self._confirm_order(reception, message_id) or self._create_proof_packet(
                     reception, message_id, allows_bls, record.variant, record.is_emergency
                 )
+            case QueryRecord() if record.id_prefix == CLOCK_QUERY_PREFIX:
+                status = FragmentStatusRecord(*record, max(0, int(context.get_utc_s())))
+                return create_record_packet(context, reception.sender, status, reception.packet.is_emergency)
             case FragmentRecord() | QueryRecord():
                 return self._receive_fragment_or_query(reception, record, now_s)
         return None

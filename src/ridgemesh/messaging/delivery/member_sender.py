@@ -22,6 +22,8 @@ from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.delivery.proof_matching import ProofMatcher
 from ridgemesh.messaging.delivery.record_factory import RecordFactory
 from ridgemesh.messaging.delivery.records import (
+    CLOCK_QUERY_PREFIX,
+    CREATED_AT_S_MAX,
     ID_PREFIX_BYTES,
     ROUND_COUNT,
     SEQUENCE_COUNT,
@@ -30,6 +32,7 @@ from ridgemesh.messaging.delivery.records import (
     FragmentStatusRecord,
     MessageRecord,
     OrderStatusRecord,
+    QueryRecord,
     encode_canonical_message,
     encode_record,
     parse_message_record,
@@ -65,7 +68,11 @@ class MemberTransfer:
 
     def create_attempt(self, now_s: float) -> list[Packet]:
         requests_ed25519 = self.unanswered_count > 0 and self._sender.aggregates.is_key_missing
-        packets = self._sender.create_packets(self, self.planner.create_records(requests_ed25519), now_s)
+        if self._sender.needs_recipient_time(self.message):
+            records = [encode_record(QueryRecord(CLOCK_QUERY_PREFIX, self.unanswered_count % ROUND_COUNT))]
+        else:
+            records = self.planner.create_records(requests_ed25519)
+        packets = self._sender.create_packets(self, records, now_s)
         self.unanswered_count += 1
         return packets
 
@@ -79,6 +86,10 @@ class MemberSender:
         self._proofs = ProofMatcher(context, outbox)
         self.aggregates = AggregateMatcher(context, outbox)
         self.command_keys = CommandKeys(context)
+        self._time_sources: set[bytes] = set()  # The recipients that have answered a query for their time.
+
+    def needs_recipient_time(self, message: OutboxMessage) -> bool:
+        return message.recipient not in self._time_sources and self._outbox.may_have_expired(message)
 
     def assign_message_ids(
         self, recipients: Sequence[bytes], record: MessageRecord
@@ -259,6 +270,12 @@ class MemberSender:
         ]
 
     def receive_fragment_status(self, sender: Member, status: FragmentStatusRecord, now_s: float) -> None:
+        if status.id_prefix == CLOCK_QUERY_PREFIX:
+            self._outbox.confirm_clock(min(status.received_mask, CREATED_AT_S_MAX), now_s)
+            for address in list_recipient_addresses(sender):
+                if address not in self._time_sources:
+                    self._time_sources.add(address)
+                    self._outbox.restart_attempts(address, now_s)
         for address in list_recipient_addresses(sender) if status == REJECTION else ():
             if self._abbreviator.suspend_abbreviations(address, now_s):
                 self._outbox.restart_attempts(address, now_s)

@@ -22,6 +22,7 @@ from ridgemesh.messaging.delivery.downtime import (
     CLOCK_TOLERANCE_S,
     CONFIRMATION_TIMEOUT_S,
     compute_wall_lifetime_s,
+    save_author_lag,
 )
 from ridgemesh.messaging.delivery.flows import (
     OVERFLOW_INTERVAL_S,
@@ -117,6 +118,7 @@ class Outbox:
 
     def update_message(self, message: OutboxMessage, now_s: float) -> None:
         """Measure the lifetime of the pending `message` again, because its stored times have changed."""
+        save_author_lag(self._context, message)
         entry = self._entries[message.message_id]
         entry.message, entry.expiry_s = message, now_s + self._context.measure_lifetime_s(message)
         if not entry.is_standby:
@@ -301,7 +303,7 @@ class Outbox:
     def _release_entry(self, entry: OutboxEntry, now_s: float) -> None:
         # The wall clock may be wrong, so half of the remaining lifetime is left for attempts.
         hold_s = min(CONFIRMATION_TIMEOUT_S, (entry.expiry_s - self._started_at_s) / 2)
-        if now_s < self._started_at_s + hold_s and self._must_await_clock(entry):
+        if now_s < self._started_at_s + hold_s and self.may_have_expired(entry.message):
             entry.flow.reason = PendingReason.QUEUED
             self._hold_ends_s[entry.flow] = self._started_at_s + hold_s
             self._timer_s = min(self._timer_s, now_s)
@@ -316,8 +318,9 @@ class Outbox:
             entry.flow.resume_at_s = now_s
         self._request_dispatch(now_s)
 
-    def _must_await_clock(self, entry: OutboxEntry) -> bool:
-        lifetime_s = compute_wall_lifetime_s(self._context, entry.message, self._context.get_utc_s())
+    def may_have_expired(self, message: OutboxMessage) -> bool:
+        """Return whether `message` has expired by a wall clock that is not confirmed yet."""
+        lifetime_s = compute_wall_lifetime_s(self._context, message, self._context.get_utc_s())
         return lifetime_s <= 0 and not self._is_clock_confirmed
 
     def _find_heard_time_s(self, entry: OutboxEntry, now_s: float) -> float:

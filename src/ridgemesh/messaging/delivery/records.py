@@ -47,6 +47,8 @@ ROUND_COUNT = 1 << 4
 ORDER_KEY_COUNT = 1 << 44  # Twice what creation times and sequences can express.
 ID_PREFIX_BYTES = 6
 CREATED_AT_S_MAX = 2**32 - 1
+# A query with this prefix gets a status whose `received_mask` is the Unix time.
+CLOCK_QUERY_PREFIX = b"\xff" * ID_PREFIX_BYTES
 UNCHANGED_KEYS = (0, 0)  # As an `EnvelopeHeader`'s `order_keys`, it confirms those of the record.
 
 _MESSAGE_HEADER = struct.Struct(">HI")  # type 3, emergency 1, variant 1, sequence 11 bits; creation time
