@@ -147,3 +147,20 @@ def test_coordinator_without_a_hub_does_not_repeat_an_sos_that_a_peer_may_have_c
     ):
         asyncio.run(feed._send_changes(record_event, None))
     assert len(events) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fast clock looks like a delayed report")
+def test_lone_coordinator_with_a_fast_clock_reports_a_fresh_fix_to_caltopo(monkeypatch):
+    network = MemberNetwork()
+    base, member = network.endpoints
+    base.clock_error_s = 240
+    monkeypatch.setattr(time, "time", base.get_utc_s)
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
+    member.send_message(base, Location(46.5, 7.8))
+    network.advance_time(10)
+    arbiter = Mock(acquire_feed=Mock(side_effect=[True, ConnectionResetError]))
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, arbiter)
+    feed._send_request = lambda query: 200
+    with suppress(ConnectionResetError):
+        asyncio.run(feed._report_positions())
+    assert feed.get_status()["sent_count"] == 1

@@ -15,10 +15,12 @@ from ridgemesh.incident.callouts import answer_callout, list_answers
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.markers import list_markers, remove_marker
 from ridgemesh.incident.team_changes import TEAM_EXPIRY_S, TeamService, get_assignment_status
+from ridgemesh.incident.timeline import Timeline
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind, get_notice
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.groups import list_received_group_messages
+from ridgemesh.messaging.store.incidents import Incident
 from ridgemesh.messaging.store.timeline import generate_timeline_rows
 
 HAZARD = Marker(MarkerKind.HAZARD, Location(46.5, 7.5), "Cornice")
@@ -104,12 +106,16 @@ def test_team_change_that_cannot_be_saved_changes_nothing(rig):
     assert (list_teammate_names(rig.alpha), list_teammate_names(rig.bravo)) == ([], ["member-4"])
 
 
-def test_team_is_told_the_short_addresses_of_a_merged_roster(rig):
+def save_team_before_merge(rig):
     earlier_addresses = encode_members(
         [rig.roster.read_record(m.short_address) for m in (rig.alpha, rig.charlie)]
     )
     with patch("ridgemesh.incident.team_changes.encode_members", return_value=earlier_addresses):
         rig.save_team(rig.day, "Hasty", rig.alpha, rig.bravo)
+
+
+def test_team_is_told_the_short_addresses_of_a_merged_roster(rig):
+    save_team_before_merge(rig)
     with patch.object(type(rig.roster), "get_last_merge_number", return_value=1):
         rig.day.messenger.handle_roster_change(rig.now_s)
     rig.advance_time(30)
@@ -301,3 +307,12 @@ def test_absent_author_does_not_fail_an_order_that_a_peer_has_delivered(fault):
         simulation.advance_time(0.01)
     assert author.get_status(order_id) == "delivered"
     assert author.node.messenger.log.read_head().row_id == 2
+
+
+def test_timeline_names_the_members_of_a_team_from_before_a_roster_merge(rig):
+    save_team_before_merge(rig)
+    address = rig.day.identity.address
+    timeline = Timeline(
+        rig.day.database, Incident(b"", "Search", 0, address, None, None, None), rig.roster, address
+    )
+    assert [event.text for event in timeline.generate_events()][1:] == ["Hasty (member-2, member-3)"]

@@ -8,10 +8,10 @@ from itertools import chain
 from sqlite3 import Connection
 from typing import NamedTuple
 
-from ridgemesh.crypto.roster import Roster
+from ridgemesh.crypto.roster import Member, Roster
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, GROUP_NOTICE_KINDS, NoticeKind
 from ridgemesh.messaging.store.incidents import Incident
-from ridgemesh.messaging.store.timeline import TimelineRow, generate_timeline_rows
+from ridgemesh.messaging.store.timeline import TimelineRow, generate_timeline_rows, list_team_recipients
 
 
 class TimelineEvent(NamedTuple):
@@ -95,15 +95,19 @@ class Timeline:
             delay_s = row.arrival_delay_s
             return "Not available" if delay_s is None else f"Coming in {delay_s // 60} minutes"
         if row.kind == NoticeKind.TEAM:
-            roster, short_addresses = (
-                self.roster,
-                (value for (value,) in struct.iter_unpack(">H", row.members)),
-            )
-            names = [
-                roster.read_record(value).call_sign for value in short_addresses if 0 < value <= len(roster)
-            ]
+            names = [member.call_sign for member in self._list_team_members(row)]
             return f"{row.team} ({', '.join(names)}) {row.text}".strip() if names else "Left the team"
         return row.text or ""
+
+    def _list_team_members(self, row: TimelineRow) -> list[Member]:
+        """A roster merge changes short addresses, so a notice to the whole team is read by its recipients."""
+        roster, short_addresses = self.roster, [value for (value,) in struct.iter_unpack(">H", row.members)]
+        recipients = sorted(
+            filter(None, map(roster.find_record, list_team_recipients(self.database, row.message_id)))
+        )
+        if len(recipients) == len(short_addresses):
+            return recipients
+        return [roster.read_record(value) for value in short_addresses if 0 < value <= len(roster)]
 
     def _get_name(self, address: bytes) -> str:
         member = self.roster.find_record(address)

@@ -71,6 +71,15 @@ class TimelineRow(NamedTuple):
     is_private: int
 
 
+def list_team_recipients(database: Connection, message_id: bytes) -> list[bytes]:
+    """Return the recipients of the team notice of which `message_id` is a sent copy."""
+    query = (
+        "SELECT DISTINCT recipient FROM outbox WHERE notice_kind = 'team'"
+        " AND notice_id = (SELECT notice_id FROM outbox WHERE message_id = ?)"
+    )
+    return [recipient for (recipient,) in database.execute(query, (message_id,))]
+
+
 def generate_timeline_rows(
     database: Connection,
     own_address: bytes,
