@@ -1,0 +1,8 @@
+# A team named the wrong member after a roster merge
+
+- **Found by** the tester of the operator's tools, a model.
+- **Symptom.** After `district merge`, a handheld listed another member as its teammate.
+- **Cause.** A team notice has short addresses, which a merge changes.
+- **Fix.** After a merge, a coordinator sends the list again. Its id is the old id plus one, so a stale coordinator cannot override a later change. The timeline names a notice's recipients if it went to the whole team.
+- **Test.** `test_team_is_told_the_short_addresses_of_a_merged_roster` in `tests/incident/test_shared_views.py`.
+- **Cost.** One notice for each member of an affected team.

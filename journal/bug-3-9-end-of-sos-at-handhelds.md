@@ -1,0 +1,8 @@
+# Teammates and neighbors missed the end of an SOS
+
+- **Found by** the testers of command and of the console, models.
+- **Symptom.** A closed SOS stayed open at teammates. A neighbor showed it as cancelled or, if it had been off, kept its alarm.
+- **Cause.** A closure told only the sender, which broadcast three cancellations.
+- **Fix.** The sender forwards the closure to each handheld that was sent the SOS, also after a restart, and broadcasts the real end for 6 hours. A copy that is still pending is not withdrawn, because no message may fail early; the closure follows it.
+- **Test.** `test_teammate_learns_of_a_closure` in `tests/incident/test_sos_ends.py`.
+- **Cost.** One message for each alerted teammate, and about 17 broadcasts instead of 3. Earlier releases ignore a forwarded closure.

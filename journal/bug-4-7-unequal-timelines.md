@@ -1,0 +1,8 @@
+# Timelines differed with equal digests
+
+- **Found by** the tester of command, a model.
+- **Symptom.** One coordinator's record lacked a message. A shared text was listed twice, a resend as a new call-out, and a repeated answer not at all.
+- **Cause.** Each node kept its own reception time, and the query grouped by author and content.
+- **Fix.** The query groups by notice, and answers by order key. A coordinator that sees two reception times over 1 s apart logs the one nearer to the time of writing. The earliest time was rejected, because one slow clock would move every message out of the incident. Still open: routine positions, differences under 1 s, entries that two coordinators never exchange, and a resend that two sides of a partition save in different orders.
+- **Test.** `test_coordinators_agree_on_the_time_of_a_reception` in `tests/incident/test_shared_views.py`.
+- **Cost.** A new kind of log entry, which earlier releases pass on and count as rejected.

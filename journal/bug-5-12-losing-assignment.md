@@ -1,0 +1,8 @@
+# A later assignment from a slower clock was silently ignored
+
+- **Found by** the tester of command, a model.
+- **Symptom.** It read as delivered, while the handheld kept the earlier one.
+- **Cause.** Versions follow the clocks, and the handheld said nothing.
+- **Fix.** The versions still decide, because arrival order would let a delayed order win. The handheld reports the assignment that it follows. The member then reads as `outdated`, and a repeated `team set` draws a higher version.
+- **Test.** `test_assignment_that_loses_to_an_unknown_one_is_outdated_and_can_be_repeated` in `tests/incident/test_shared_views.py`.
+- **Cost.** One message to `command` for each such conflict.
