@@ -192,6 +192,13 @@ def test_replay_keeps_the_limits_on_the_times_of_a_fast_peer(tmp_path, page_name
     bodies = [body for (body,) in peer.database.execute("SELECT body FROM incident_log")]
     IncidentLog(base.store, base.identity.address).merge_entries(bodies, base.get_utc_s(), 0)
     expected = list_logged_contacts(base.store)
+
+    def replay_as_at_a_start():
+        IncidentLog(base.store, base.identity.address).replay_entries(base.get_utc_s(), 0)
+
+    replay_as_at_a_start()
     reboot_from_file(base, tmp_path, edit_root_page(base, page_name, lambda _: bytes(PAGE_BYTES)))
     assert base.store.list_inbox() and base.messenger.context.clock.get_steady_s() <= base.get_utc_s()
+    network.advance_time(60)
+    replay_as_at_a_start()
     assert list_logged_contacts(base.store) == expected != []

@@ -157,8 +157,8 @@ class Salvager:
                 store.execute_statement(statement)
             for signer, proven_at_s in store.execute_statement(_UNRECORDED_PROOFS):
                 store.record_contact(signer, proven_at_s, utc_s - steady_s)
-            # This counter is a row id of the log, which the replay has renumbered.
-            store.execute_statement("DELETE FROM counters WHERE name = ?", REPLAY_COUNTER)
+            # Unless it has reached 1, this cursor is outdated, because the log's rows are renumbered.
+            store.execute_statement("DELETE FROM counters WHERE name = ? AND value != 1", REPLAY_COUNTER)
             self._trim_fanouts()
             if is_damaged or self._has_marked_rows:
                 store.advance_counter(RECOVERY_COUNTER, 1)
