@@ -1,8 +1,10 @@
 """The first packets of nodes that have just started."""
 
+from itertools import combinations
+
 from support.radio_mesh import RadioMesh, create_settled_mesh
 from support.simulation import create_chain, create_simulation
-from support.traffic import assert_delivered, is_proven
+from support.traffic import assert_delivered, is_proven, list_transmissions
 
 
 def test_root_without_an_uplink_forwards_a_packet_once_its_recipient_registers():
@@ -33,3 +35,11 @@ def test_few_handhelds_of_a_large_roster_register_soon_on_an_idle_channel():
         mesh[f"h{index}"].power_off()
     mesh.advance_time(120)
     assert all(mesh["g0"].radio.has_route(mesh[f"h{index}"].short_address) for index in range(4))
+
+
+def test_power_on_of_forty_relays_in_range_of_each_other_leaves_airtime():
+    names = [*(f"gateway{index}" for index in range(12)), *(f"relay{index}" for index in range(28))]
+    links = [[a, b, 20, 0] for a, b in combinations(names, 2)]
+    simulation = create_simulation(links=links, startup_s=180, backbone={"announces_per_s": 0.1})
+    assert sum(item.airtime_s for item in list_transmissions(simulation)) < 0.8 * 180
+    assert sum(relay.node.radio.has_uplink for relay in simulation.relays) >= 20

@@ -225,6 +225,8 @@ class Transceiver:
             return None
         self.received_count += 1
         if solicitation:
+            if role is not Role.HANDHELD and context.role is not Role.HANDHELD:  # It precedes every beacon.
+                self._router.count_unverified_relay(frame.sender, now_s)
             self._router.receive_solicitation(solicitation, frame.sender, now_s)
         if beacon is None:
             return frame if freshness is Freshness.CURRENT or frame.is_for_nearby else None
@@ -234,7 +236,7 @@ class Transceiver:
             context.clock.advance_to(mesh_time_s, now_s)
             return frame
         if frame.advertisement:
-            self._router.neighbors.record_unverified_beacon(frame.sender, now_s)
+            self._router.count_unverified_relay(frame.sender, now_s)
         elif context.role is not Role.HANDHELD or self._router.parent:
             return None
         if not self._router.evaluate_timebase(frame, beacon, now_s):

@@ -55,6 +55,12 @@ class Router(ABC):
         between = [relays[path_id] for path_id in parent.path if path_id < len(relays)]
         return list(dict.fromkeys([parent.address, *between, self.root]))
 
+    def count_unverified_relay(self, relay: int, now_s: float) -> None:
+        density = self.neighbors.density
+        self.neighbors.record_unverified_beacon(relay, now_s)
+        if self.neighbors.density > density and self._context.role is not Role.HANDHELD:
+            self.budget.yield_to_new_relay(now_s)
+
     def is_detour(self) -> bool:
         """Return whether no uplink is reachable, or only one beyond a gateway that has lost its own."""
         nodes = self._context.own_address, *self.list_ancestors()
