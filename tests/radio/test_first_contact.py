@@ -43,3 +43,14 @@ def test_power_on_of_forty_relays_in_range_of_each_other_leaves_airtime():
     simulation = create_simulation(links=links, startup_s=180, backbone={"announces_per_s": 0.1})
     assert sum(item.airtime_s for item in list_transmissions(simulation)) < 0.8 * 180
     assert sum(relay.node.radio.has_uplink for relay in simulation.relays) >= 20
+
+
+def test_handheld_with_a_working_relay_joins_a_gateway_but_not_its_recording():
+    simulation = create_simulation(links=create_chain("relay0", "handheld0"), gateway_count=1)
+    (handheld,) = simulation.handhelds
+    recording = [item.frame for item in list_transmissions(simulation) if item.node == "gateway0"][-1]
+    handheld.host.receive_frame(recording, 20)
+    simulation.advance_time(30)
+    assert not handheld.node.radio.has_uplink
+    simulation.apply_event("set_links", node=handheld, links=create_chain("relay0", "handheld0", "gateway0"))
+    assert_delivered(simulation, handheld, simulation.coordinators[0])

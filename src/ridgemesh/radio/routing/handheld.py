@@ -251,10 +251,16 @@ class HandheldRouter(Router):
             self.solicitor.reset_backoff(window_s)  # The link works, and the window allows for the others.
             delay_s = self._context.draw_delay_s(0, window_s)
             self.solicitor.start_soliciting(frame.sender, _TIMEBASE_SOLICITATION_COUNT, now_s + delay_s)
-        return frame.advertisement.has_uplink >= self.has_uplink and all(
-            neighbor.has_uplink < frame.advertisement.has_uplink or self.neighbors.is_overdue(neighbor, now_s)
-            for neighbor in self.neighbors
-        )
+        has_uplink = frame.advertisement.has_uplink
+        working_relays = [other for other in self.neighbors if not self.neighbors.is_overdue(other, now_s)]
+        if has_uplink < self.has_uplink or any(other.has_uplink >= has_uplink for other in working_relays):
+            return False
+        if not working_relays or self.solicitor.is_answer(beacon, now_s):
+            return True
+        # Only the sender offers an uplink, but it must echo a nonce before a working relay is given up.
+        due_s = now_s + self._context.draw_delay_s(0, _UPDATE_WINDOW_S)
+        self.solicitor.start_soliciting(frame.sender, _TIMEBASE_SOLICITATION_COUNT, due_s)
+        return False
 
     def is_further_along(self, node: int, entry: QueueEntry) -> bool:
         return node == entry.next_hop or (
