@@ -45,6 +45,11 @@ class Path:
     is_unresponsive: bool = False
     requested_at_s: float = float("-inf")
     superseding_emission_time_s: int = 0  # Still counts if a tunnel restores this path.
+    newer_announce: Announce | None = None  # Of a path that the restoration of this one has displaced.
+
+    @property
+    def latest_announce(self) -> Announce:
+        return self.newer_announce or self.announce
 
     def is_superseded_by(self, other: "Path") -> bool:
         latest_time_s = max(self.announce.emission_time_s, self.superseding_emission_time_s)
@@ -87,6 +92,9 @@ class PathTable:
             current_path = self.paths.get(address)
             if current_path is None or path.hop_count <= current_path.hop_count:
                 path.connection_id = connection_id
+                announce = (current_path or path).latest_announce
+                if announce.emission_time_s > path.latest_announce.emission_time_s:
+                    path.newer_announce = announce
                 insert_bounded(self.paths, address, path, PATH_COUNT_MAX)
             else:
                 del tunnel[address]

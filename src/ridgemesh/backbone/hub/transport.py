@@ -425,7 +425,7 @@ class Hub:
         self._schedule.schedule_rebroadcast(path.announce.address, self._encode_announce(path), due_s)
 
     def _encode_announce(self, path: Path, is_path_response: bool = False) -> bytes:
-        packet = path.announce.to_packet(path.hop_count, is_path_response)
+        packet = path.latest_announce.to_packet(path.hop_count, is_path_response)
         return encode_frame(packet._replace(transport_id=self.transport_id).encode())
 
     def _sweep_tables(self, now_s: float) -> None:
