@@ -85,7 +85,7 @@ class Boundary:
         self._identity = identity
         self._random = random
         self._peer_query_end_s = math.inf
-        self._received_s = now_s
+        self._received_s = self.coordinator_heard_s = now_s
         self._journal = Journal(flash, short_address, identity.private_key)
         self._announces = AnnounceStore(flash)
         self._boots = BootCounter(flash, now_s)
@@ -345,6 +345,10 @@ class Boundary:
         if isinstance(message, Rejection):
             return _VERDICTS[message]
         sender, message_type, content = message
+        if sender.role is Role.COORDINATOR:
+            self.coordinator_heard_s = now_s
+            if message_type == MessageType.HEALTH:
+                return Verdict.ADMITTED
         if message_type == MessageType.DELIVERY:
             return self._receive_delivery(message, now_s)
         if message_type == MessageType.GROUP:

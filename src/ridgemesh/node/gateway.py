@@ -19,6 +19,8 @@ from ridgemesh.node.relay import RouterNode
 from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
 from ridgemesh.radio.network import RadioNetwork
 
+_COMMAND_TIMEOUT_S = 2.2 * GATEWAY_INTERVAL_S  # Coordinators acknowledge each health report.
+
 
 class GatewayNode(RouterNode):
     """It is the `NodePort` of its `boundary`."""
@@ -96,6 +98,7 @@ class GatewayNode(RouterNode):
         self.boundary.handle_timer(now_s)
         self._health.has_flash_failed = self.boundary.whitelist.has_flash_failed
         self.radio.set_uplink_degraded(self._health.has_flash_failed)
+        self.radio.set_command_reachable(now_s < self.boundary.coordinator_heard_s + _COMMAND_TIMEOUT_S)
         self.updates.handle_timer(now_s)
         if now_s >= self._report_due_s:
             self._send_report(now_s)

@@ -225,6 +225,9 @@ class RadioNetwork:
         """With `is_degraded`, advertise a cost at which the nodes that can reach another tree prefer it."""
         self._get_relay_router().is_uplink_degraded = is_degraded
 
+    def set_command_reachable(self, is_reachable: bool) -> None:
+        self._get_relay_router().is_command_reachable = is_reachable
+
     def has_route(self, short_address: int) -> bool:
         return self._get_relay_router().has_route(short_address)
 
@@ -287,6 +290,8 @@ class RadioNetwork:
             router.beacons.record_airtime(airtime_s, now_s)
             if self._congestion.takes_turns:
                 self._congestion.follow_interference(router.neighbors.interference, now_s)
+        if frame.beacon and frame.advertisement:
+            router.command_reach.observe_beacon(frame.sender, frame.beacon)
         router.observe_frame(frame, margin_db, now_s)
         if router.parent != self._parent:
             self._follow_parent(now_s)
@@ -351,6 +356,7 @@ class RadioNetwork:
             self._peers.handle_timer(self._forwarder.accepts_messages, now_s)
         packets = []
         if now_s >= self._router.timer_s:
+            self._router.command_reach.compare_neighbors(now_s)
             self._forwarder.check_dropped_updates(now_s)
             self._forwarder.report_stalled_packets(now_s)
             may_await_route = isinstance(self._router, RelayRouter) and self._router.is_recovering_routes

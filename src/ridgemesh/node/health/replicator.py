@@ -14,6 +14,8 @@ REQUEST_INTERVAL_S = 10.0
 SNAPSHOT_LIFETIME_S = 60.0
 SNAPSHOT_REQUEST = b""
 
+_REPORT_ACK = b""  # It shows a gateway that its uplink reaches a coordinator.
+
 
 def list_collectors(roster: Roster) -> list[int]:
     return roster.list_short_addresses(Role.COORDINATOR)[:COLLECTOR_COUNT]
@@ -32,6 +34,7 @@ class HealthReplicator:
         match self._roster.get_role(source):
             case Role.GATEWAY:
                 self.table.receive_message(source, message, now_s)
+                return [_REPORT_ACK] if message.startswith(source.to_bytes(2)) else []
             case Role.COORDINATOR if message == SNAPSHOT_REQUEST:
                 return self.table.encode_snapshot(now_s)
             case Role.COORDINATOR:

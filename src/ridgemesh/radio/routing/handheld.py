@@ -335,6 +335,8 @@ class HandheldRouter(Router):
             return True
         if best_address != self.registered_relay and self._has_left(registered, now_s):
             return True
+        if self.command_reach.is_avoided(registered.address) > self.command_reach.is_avoided(best_address):
+            return True
         if best.has_uplink > registered.has_uplink:
             return best.heard_s > self._uplink_heard_s + registered.interval_s + _UPLINK_TIMEOUT_S
         gain = self.compute_path_cost(registered, now_s) - self.compute_path_cost(best, now_s)

@@ -18,6 +18,7 @@ from ridgemesh.radio.wire.frame import Frame, Hop
 from ridgemesh.radio.wire.routing_items import (
     ANY_RELAY,
     DEPTH_MAX,
+    NO_COMMAND_NONCE,
     PATH_ID_COUNT,
     Advertisement,
     Beacon,
@@ -52,6 +53,7 @@ class RelayRouter(Router):
         self.beacons = BeaconSchedule(context, self.neighbors, now_s)
         self._last_hops = LastHopMonitor(context)
         self.has_own_uplink = self.is_uplink_degraded = self._is_dense = False
+        self.is_command_reachable = True  # Over its own uplink.
         self._root_cost = 0.0
         self.path_version = context.random.getrandbits(8)
         self._path_id = self._get_path_id(context.own_address)
@@ -93,7 +95,13 @@ class RelayRouter(Router):
         path = b""
         if (parent := self.neighbors.get_neighbor(self.parent)) and parent.address != parent.root:
             path = self._get_path_id(parent.address).to_bytes() + parent.path
-        return self.beacons.create_beacon(self.path_version, self.root, path, now_s)
+        beacon = self.beacons.create_beacon(self.path_version, self.root, path, now_s)
+        lacks_command = (
+            self.command_reach.lacks_command(self.parent) if parent else not self.is_command_reachable
+        )
+        if self.has_uplink and lacks_command:
+            return beacon._replace(nonces=(*beacon.nonces, NO_COMMAND_NONCE))
+        return beacon
 
     def _update_parent(self, now_s: float) -> None:
         own_address = self._context.own_address

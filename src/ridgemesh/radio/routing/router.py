@@ -10,6 +10,7 @@ from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import LinkEstimator, Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.budget import ControlBudget
+from ridgemesh.radio.routing.command_reach import CommandReach
 from ridgemesh.radio.routing.solicitor import Solicitor
 from ridgemesh.radio.wire.addresses import ADDRESS_MASK
 from ridgemesh.radio.wire.frame import PACKET_OVERHEAD_BYTES_MAX, Frame
@@ -23,6 +24,7 @@ class Router(ABC):
         self._context = context
         self.neighbors = LinkEstimator(context, now_s)
         self.budget = ControlBudget(context, self.neighbors, now_s)
+        self.command_reach = CommandReach(context, self.neighbors)
         self.solicitor = Solicitor(context)
         self.parent = 0
         self.timer_s = math.inf
@@ -75,17 +77,18 @@ class Router(ABC):
         return root + (self._context.roster.get_role(root) is not Role.GATEWAY) * (ADDRESS_MASK + 1)
 
     def _find_best_parent(self, candidates: Iterable[Neighbor], hysteresis: float, now_s: float) -> int:
-        """Prefer a tree with an uplink, then the best root among those without, then the lowest cost."""
+        """Prefer an uplink, or else the best root; then a route to a coordinator; then the lowest cost."""
         ranks = [
             (
                 0 if neighbor.has_uplink else self._rank_root(neighbor.root),
+                self.command_reach.is_avoided(neighbor.address),
                 self.compute_path_cost(neighbor, now_s) - hysteresis * (neighbor.address == self.parent),
                 neighbor.address,
             )
             for neighbor in candidates
             if not self.neighbors.is_lost(neighbor, now_s)
         ]
-        return min(ranks)[2] if ranks else 0
+        return min(ranks)[-1] if ranks else 0
 
     def _create_control_packet(self, kind: PacketKind, payload: bytes, now_s: float) -> Packet:
         if self.parent:  # A root delivers its reports to itself.

@@ -1,0 +1,51 @@
+"""Which neighbors lead to a coordinator. Uplinks differ in that if their hubs are not connected."""
+
+import math
+
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.link.estimator import LinkEstimator
+from ridgemesh.radio.wire.routing_items import NO_COMMAND_NONCE, Beacon
+
+_MASK_BITS = 64
+_HOLD_DOWN_S = 75.0  # Gateways notice one change up to a minute apart.
+_HOLD_DOWN_INTERVAL_COUNT = 1.5  # For each hop on which beacons pass it on.
+
+
+class CommandReach:
+    """Only a lasting difference counts, so that no route changes when the last coordinator stops."""
+
+    def __init__(self, context: RadioContext, neighbors: LinkEstimator) -> None:
+        self._context = context
+        self._neighbors = neighbors
+        self._mask = 0  # The relays whose last beacon had `NO_COMMAND_NONCE`.
+        self._difference_start_s = math.inf
+        self._has_alternative = False
+
+    def observe_beacon(self, relay: int, beacon: Beacon) -> None:
+        if NO_COMMAND_NONCE in beacon.nonces:
+            self._mask |= self._get_bit(relay)
+        elif self._mask:
+            self._mask &= ~self._get_bit(relay)
+
+    def lacks_command(self, relay: int) -> bool:
+        return bool(self._mask and self._mask & self._get_bit(relay))
+
+    def is_avoided(self, relay: int) -> bool:
+        return self._has_alternative and self.lacks_command(relay)
+
+    def compare_neighbors(self, now_s: float) -> None:
+        neighbors = [
+            other
+            for other in (self._neighbors if self._mask else ())
+            if other.root and other.has_uplink and not self._neighbors.is_overdue(other, now_s)
+        ]
+        if len({self.lacks_command(other.address) for other in neighbors}) < 2:
+            self._difference_start_s, self._has_alternative = math.inf, False
+            return
+        self._difference_start_s = min(self._difference_start_s, now_s)
+        delay_s = max((len(other.path) + 2) * other.interval_s for other in neighbors)
+        hold_down_s = (_HOLD_DOWN_S + _HOLD_DOWN_INTERVAL_COUNT * delay_s) * self._context.time_scale
+        self._has_alternative |= now_s > self._difference_start_s + hold_down_s
+
+    def _get_bit(self, relay: int) -> int:
+        return 1 << self._context.roster.get_relay_index(relay) % _MASK_BITS
