@@ -390,9 +390,16 @@ class RadioNetwork:
             for neighbor in self._router.neighbors
         ]
 
+    def _is_uplink_overdue(self, now_s: float) -> bool:
+        """Routing keeps a silent relay until it is lost, but a handheld's user must not rely on it."""
+        neighbors = self._router.neighbors
+        return self._is_handheld and all(
+            neighbors.is_overdue(other, now_s) for other in neighbors if other.has_uplink
+        )
+
     def get_status(self, now_s: float) -> dict[str, Any]:
         return {
-            "has_uplink": self._router.has_uplink,
+            "has_uplink": self._router.has_uplink and not self._is_uplink_overdue(now_s),
             "path": self._router.list_ancestors(),
             "neighbors": self.list_neighbors(now_s),
             "handheld_count": len(self.list_routes()),

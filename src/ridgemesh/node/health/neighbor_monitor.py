@@ -12,9 +12,10 @@ from typing import Any, NamedTuple
 from ridgemesh.core.arena import Arena
 from ridgemesh.node.health.report import LinkMargin
 from ridgemesh.node.health.table import RELAY_SILENCE_TIMEOUT_S
+from ridgemesh.radio.link.estimator import NEIGHBOR_COUNT_MAX
 
 OBSERVATION_INTERVAL_S = 15.0  # Between two calls of `observe_neighbors`.
-CHILD_COUNT_MAX = 8
+CHILD_COUNT_MAX = max(NEIGHBOR_COUNT_MAX.values())
 
 _SILENCE_MIN_S = 135.0
 _SILENCE_PER_INTERVAL = 1.1
