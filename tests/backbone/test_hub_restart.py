@@ -42,7 +42,7 @@ def test_request_for_an_unknown_path_is_answered_by_a_stock_client():
     assert stock_client.wait_for_packet(destination=PATH_REQUEST_ADDRESS).body.startswith(identity.address)
     stock_client.send_announce(identity, is_path_response=True)
     assert requester.count_packets(context=Context.PATH_RESPONSE) == 1
-    assert node.find_packets() == []
+    assert [packet.destination for packet in node.find_packets()] == [PATH_REQUEST_ADDRESS]
 
 
 def test_one_requester_cannot_flood_stock_clients():

@@ -13,6 +13,7 @@ from typing import Any
 
 from ridgemesh.backbone.announce import parse_announce
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
+from ridgemesh.backbone.hub.eviction import insert_fairly
 from ridgemesh.backbone.hub.federation import Federation
 from ridgemesh.backbone.hub.ingress import IngressLimiter
 from ridgemesh.backbone.hub.loss_monitor import LossMonitor, Route, WatchedPacket
@@ -268,15 +269,14 @@ class Hub:
         """Ask the peers, whose backlog may hold the path, and the stock clients.
 
         Those open a tunnel and do not announce again, because a stock hub keeps tunnels across a restart.
+        So does a gateway, which then asks an idle handheld for its announce.
         """
         connection = self._connections[connection_id]
         if now_s < connection.next_discovery_s or address == connection.session_address:
             return
         earliest_s = now_s - DISCOVERY_BURST_COUNT * DISCOVERY_INTERVAL_S
         connection.next_discovery_s = max(connection.next_discovery_s, earliest_s) + DISCOVERY_INTERVAL_S
-        recipients = [
-            key for key, other in self._connections.items() if other.tunnel_id and not other.session_address
-        ]
+        recipients = [key for key, other in self._connections.items() if other.tunnel_id]
         if not self.federation.has_connection(connection_id):
             recipients += self.federation.list_peer_connections()
         if recipients:
@@ -340,11 +340,17 @@ class Hub:
                 (path.connection_id, path.hop_count),
                 now_s + LINK_SETUP_TIMEOUT_PER_HOP_S * path.hop_count,
             )
-            insert_bounded(self._links, reply_address, link, LINK_COUNT_MAX)
+            insert_fairly(self._links, reply_address, link, LINK_COUNT_MAX, lambda other: other.initiator[0])
             packet = limit_link_mtu(packet, INTERFACE_MTU_BYTES)
         else:
             entry = _ReverseEntry(connection_id, path.connection_id, now_s + REVERSE_LIFETIME_S)
-            insert_bounded(self._reverse_entries, packet_hash, entry, REVERSE_COUNT_MAX)
+            insert_fairly(
+                self._reverse_entries,
+                packet_hash,
+                entry,
+                REVERSE_COUNT_MAX,
+                lambda other: other.sender_connection_id,
+            )
         transport_id = path.next_hop if path.hop_count > 1 else None
         return self._forward_packet(path.connection_id, packet.replace_route(packet.hop_count, transport_id))
 

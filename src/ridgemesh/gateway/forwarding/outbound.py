@@ -31,7 +31,6 @@ from ridgemesh.radio.translation import create_backbone_packet, create_link_pack
 from ridgemesh.radio.wire.addresses import parse_addresses
 
 _PATH_REQUESTER_COUNT_MAX = 4
-_PATH_REQUEST_RETRY_S = 30
 # At least 900 s. By then a handheld has sent on an accepted link, which renews it, or has discarded it.
 _ACCEPTED_LINK_TICKS = 4
 _RECENT_REPLY_TICKS = REPLY_LIFETIME_TICKS - 1  # The sender of an older packet has retried by itself.
@@ -278,11 +277,14 @@ class OutboundForwarder:
         return Mention(EntryKind.REMOTE, address, entry)
 
     def _find_requester_key(self, address: bytes, source: int) -> bytes:
+        """Replace the oldest request if all keys are taken. A handheld that still waits asks again."""
+        lifetimes = {}
         for key in list_requester_keys(address):
             entry = self._whitelist.get_reply(EntryKind.REMOTE, key)
             if entry is None or entry.handheld in (0, source):
                 return key
-        raise MentionRefusedError(payloads.RefusalReason.TABLE_FULL, _PATH_REQUEST_RETRY_S, address)
+            lifetimes[key] = entry.lifetime_ticks
+        return self._random.choice([key for key in lifetimes if lifetimes[key] == min(lifetimes.values())])
 
     def _send_packet(self, packet: Packet, now_s: float) -> bool:
         """Write `packet`, whose mentions are stored, to the uplink."""
