@@ -25,8 +25,11 @@ class RadioPort(Protocol):
 
     def replace_packet(self, old_packet: Packet, new_packet: Packet, now_s: float) -> bool: ...
 
-    def list_waiting_packets(self) -> list[Packet]:
-        """Return the queued downward packets that have never been transmitted."""
+    def list_waiting_packets(self, destination: int = 0) -> list[Packet]:
+        """Return the queued downward packets that have never been transmitted.
+
+        For a `destination` with a working route, omit those without one.
+        """
 
     def list_mergeable_packets(self) -> list[Packet]:
         """Return the queued downward packets that need another transmission, or probably will."""

@@ -132,7 +132,7 @@ class RadioNetwork:
 
     @property
     def queued_bytes(self) -> int:
-        return self._link.queue.measure_backlog_bytes(self._link.awaits_route)
+        return self._link.queue.measure_backlog_bytes(self._link.is_stalled)
 
     @property
     def queue_capacity_bytes(self) -> int:
@@ -161,9 +161,14 @@ class RadioNetwork:
         if packet.kind is PacketKind.MESSAGE:
             self._link.expect_proof(compute_digest(packet, True))
 
-    def list_waiting_packets(self) -> list[Packet]:
-        """Return the downward packets and fragments that have not been transmitted since they arrived."""
-        entries = (entry for entry in self._link.queue.list_entries() if entry.state < EntryState.RETAINED)
+    def list_waiting_packets(self, destination: int = 0) -> list[Packet]:
+        """Return the downward packets and fragments that have not been transmitted since they arrived.
+
+        For a `destination` with a working route, omit those without one.
+        """
+        entries = [entry for entry in self._link.queue.list_entries() if entry.state < EntryState.RETAINED]
+        if destination and (route := self.list_route(destination)[1:]) and not self._link.is_silent(route[0]):
+            entries = [entry for entry in entries if not self._link.is_stalled(entry)]
         return [self._link.queue.read_packet(entry) for entry in entries if entry.is_unsent_downward]
 
     def list_mergeable_packets(self) -> list[Packet]:

@@ -47,6 +47,10 @@ def _rank_with_age(context: RadioContext, entry: QueueEntry, now_s: float) -> tu
     return rank_entry(entry), 0.0
 
 
+def _is_stalled_retry(link: LinkLayer, entry: QueueEntry) -> bool:
+    return entry.attempt_count > 0 and not entry.is_emergency and link.is_stalled(entry)
+
+
 def _get_group(context: RadioContext, entry: QueueEntry) -> tuple[int, bool]:
     """Packets of one group can share a frame. Those for a relay's own cell are one group."""
     is_for_cell = not entry.is_upward and context.is_handheld(entry.next_hop)
@@ -56,7 +60,13 @@ def _get_group(context: RadioContext, entry: QueueEntry) -> tuple[int, bool]:
 def select_entries(context: RadioContext, link: LinkLayer, free_bytes: int, now_s: float) -> list[QueueEntry]:
     """Return the first due entry, and those that may share its frame, with their next hops."""
     entries = link.list_sendable_entries(now_s)
-    entries.sort(key=lambda entry: (entry.due_s > now_s, _rank_with_age(context, entry, now_s)))
+    entries.sort(
+        key=lambda entry: (
+            entry.due_s > now_s,
+            _is_stalled_retry(link, entry),
+            _rank_with_age(context, entry, now_s),
+        )
+    )
     if not entries or entries[0].due_s > now_s:
         return []
     if link.is_expedited(entries[0].is_emergency, now_s):  # A short frame is more likely to arrive.

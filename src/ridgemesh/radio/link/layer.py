@@ -71,6 +71,8 @@ class Routes(Protocol):
     def is_further_along(self, node: int, entry: QueueEntry) -> bool:
         """Return whether a packet that `node` has taken needs no further attempt from this node."""
 
+    def is_silent_relay(self, next_hop: int) -> bool: ...
+
     def is_unreachable(self, handheld: int) -> bool: ...
 
     def record_ack(self, next_hop: int, acknowledger: int, now_s: float, may_turn: bool = False) -> None:
@@ -188,8 +190,14 @@ class LinkLayer:
         return [entry for entry in self.queue.list_entries() if entry.state == state]
 
     def awaits_route(self, entry: QueueEntry) -> bool:
-        """Such a downward packet uses no airtime, so it is no backlog that holds others back."""
         return bool(entry.attempt_count) and not (entry.is_upward or self._routes.get_next_hop(entry))
+
+    def is_stalled(self, entry: QueueEntry) -> bool:
+        """Return whether a downward packet lacks a working route. It must then hold no other back."""
+        return not entry.is_upward and self.is_silent(self._routes.get_next_hop(entry))
+
+    def is_silent(self, next_hop: int) -> bool:
+        return not next_hop or self._routes.is_silent_relay(next_hop) or self._routes.is_unreachable(next_hop)
 
     def list_sendable_entries(self, now_s: float) -> list[QueueEntry]:
         """Return the waiting entries that have a route, with their next hops."""

@@ -72,8 +72,7 @@ class Forwarder:
         duty_share = min(self._context.parameters.duty_cycle_percent / _FULL_BACKLOG_DUTY_PERCENT, 1)
         limit_bytes = round((limit_bytes + extra_bytes) * duty_share)
         return (
-            queue.used_bytes < limit_bytes
-            or queue.measure_backlog_bytes(self._link.awaits_route) < limit_bytes
+            queue.used_bytes < limit_bytes or queue.measure_backlog_bytes(self._link.is_stalled) < limit_bytes
         )
 
     def send_packets(self, packets: list[Packet], is_upward: bool, now_s: float) -> bool:

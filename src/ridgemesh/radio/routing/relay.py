@@ -40,6 +40,7 @@ _SOLICITATION_COUNT = 3
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
 _PAGING_FAILURE_COUNT = 3
+_SILENT_MISS_COUNT = 3  # Unacknowledged frames since a relay was last heard.
 _ROUTE_RECOVERY_S = 240.0  # Leaves a waiting packet time for its other attempts before it expires.
 
 
@@ -385,6 +386,8 @@ class RelayRouter(Router):
         if next_hop == self.parent:
             self.neighbors.record_failure(next_hop)
             self._update_parent(now_s)
+        elif self.tree.get_parent(next_hop) == self._context.own_address:
+            self.neighbors.record_failure(next_hop)
         else:
             self._count_failure(next_hop)
             if (
@@ -396,6 +399,10 @@ class RelayRouter(Router):
         """Count across packets, because each retry of a sender restarts its packet's attempts."""
         if (record := self.handheld_routes.get_record(handheld)) and record.is_present:
             self.handheld_routes.set_presence(handheld, record.presence + 1)
+
+    def is_silent_relay(self, next_hop: int) -> bool:
+        neighbor = self.neighbors.get_neighbor(next_hop)
+        return neighbor is not None and neighbor.miss_count >= _SILENT_MISS_COUNT
 
     def is_unreachable(self, handheld: int) -> bool:
         record = self.handheld_routes.get_record(handheld)

@@ -126,6 +126,9 @@ class Router(ABC):
     @abstractmethod
     def record_failure(self, next_hop: int, now_s: float) -> None: ...
 
+    def is_silent_relay(self, next_hop: int) -> bool:
+        return False
+
     def is_unreachable(self, handheld: int) -> bool:
         return False
 
