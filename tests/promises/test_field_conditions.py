@@ -82,8 +82,12 @@ def test_clone_in_radio_range_is_reported():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_packet_that_went_toward_a_stopped_gateway_needs_no_retry_by_its_sender(seed):
-    links = create_chain("gateway0", "relay0", "relay1", "relay2", "relay3", "gateway1")
-    simulation = create_simulation(seed, links=links + create_chain("relay1", "handheld0"), startup_s=600)
+    links = create_chain("gateway0", "relay0", "relay1", "handheld0") + create_chain(
+        "relay2", "relay3", "gateway1"
+    )
+    simulation = create_simulation(seed, links=links)  # The trees meet later, so that relay1 joins the first.
+    simulation.apply_event("set_links", node="relay2", links=create_chain("relay1", "relay2", "relay3"))
+    simulation.advance_time(480)
     handheld, coordinator = simulation.handhelds[0], simulation.coordinators[0]
     simulation.crash_node(simulation.gateways[0])
     handheld.send_text(coordinator.address, "Segment 3 clear")
