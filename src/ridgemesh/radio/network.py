@@ -1,7 +1,7 @@
 """The radio network as the layers above see it: best-effort packets between short addresses."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from random import Random
 from typing import Any
 
@@ -79,7 +79,7 @@ class RadioNetwork:
         )
         self._context = context
         authenticator = FrameAuthenticator(district_key, clock, arena, context.time_scale)
-        self.set_district_keys = authenticator.set_district_keys
+        self._authenticator = authenticator
         router = self._router = (
             HandheldRouter(context, now_s) if self._is_handheld else RelayRouter(context, now_s)
         )
@@ -94,6 +94,16 @@ class RadioNetwork:
         self._access = ChannelAccess(context, link, self._transceiver, self._modem, congestion)
         self._parent = 0
         self.route_change_count = 0  # Of a handheld. It includes each restart of its gateway.
+
+    def set_district_keys(self, district_keys: Sequence[bytes]) -> None:
+        """Call this after every change of the membership. It discards the packets of revoked members."""
+        self._authenticator.set_district_keys(district_keys)
+        roster = self._context.roster
+        self._link.cancel_entries(
+            entry
+            for entry in self._link.queue.list_entries()
+            if 0 < entry.source <= len(roster) and roster.get_role(entry.source) is None
+        )
 
     def get_retry_timeout_s(self, destination: int) -> float:
         """Return how long a sender should leave a lost packet to the network's own repair."""
