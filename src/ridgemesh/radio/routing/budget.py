@@ -7,8 +7,8 @@ CONTROL_AIRTIME_SHARE = 0.025
 CONTROL_BURST_S = 6.0
 
 _FULL_SHARE_DENSITY_MAX = 12  # More relays in range divide this many shares.
-_PROMPT_START_DENSITY_MAX = 4
-_YIELD_MAX_S = 5.0  # For each further relay.
+_PROMPT_START_DENSITY_MAX = 3
+_YIELD_MAX_S = 6.0  # For each further relay.
 _GOLDEN_RATIO = 1.618034  # The fractions of its multiples are evenly spread.
 
 
