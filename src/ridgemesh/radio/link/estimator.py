@@ -80,6 +80,11 @@ class Neighbor(NamedTuple):
     root: int = 0  # 0 until a beacon is heard.
     path: bytes = b""
 
+    @property
+    def hop_count(self) -> int:
+        """From this node to the root, through the neighbor."""
+        return 1 + len(self.path) + (self.root != self.address)
+
 
 def _compute_miss_suspicion(neighbor: Neighbor) -> float:
     return -math.log(1 - min(max(neighbor.reception, _RECEPTION_RANGE[0]), _RECEPTION_RANGE[1]))

@@ -37,13 +37,13 @@ class CommandReach:
         neighbors = [
             other
             for other in (self._neighbors if self._mask else ())
-            if other.root and other.has_uplink and not self._neighbors.is_overdue(other, now_s)
+            if other.root and other.has_uplink and not self._neighbors.is_lost(other, now_s)
         ]
         if len({self.lacks_command(other.address) for other in neighbors}) < 2:
             self._difference_start_s, self._has_alternative = math.inf, False
             return
         self._difference_start_s = min(self._difference_start_s, now_s)
-        delay_s = max((len(other.path) + 2) * other.interval_s for other in neighbors)
+        delay_s = max(other.hop_count * other.interval_s for other in neighbors)
         hold_down_s = (_HOLD_DOWN_S + _HOLD_DOWN_INTERVAL_COUNT * delay_s) * self._context.time_scale
         self._has_alternative |= now_s > self._difference_start_s + hold_down_s
 

@@ -367,7 +367,7 @@ class HandheldRouter(Router):
 
     def _count_hops(self) -> int:
         parent = self.neighbors.get_neighbor(self.parent)
-        return 1 + len(parent.path) + (parent.root != parent.address) if parent else 1
+        return parent.hop_count if parent else 1
 
     def is_announce_deferred(self, now_s: float) -> bool:
         """A handheld that starts with its district, deep in a large tree, awaits its gateway's request."""
