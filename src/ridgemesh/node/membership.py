@@ -36,7 +36,9 @@ class Membership:
     store: MembershipStore | None = None  # The simulator keeps this object instead.
     # False until a peer says whether the district still uses keys before the provisioned `district_key`.
     is_key_age_known: bool = True
-    is_key_withheld: bool = False  # The roster was undone and may lack revocations, so no grant is given.
+    is_key_withheld: bool = False  # Revocations before the key may be unknown, so no grant is given.
+    # Members that are revoked in updates which `roster` lacks, but which precede `district_key`.
+    pending_revocations: frozenset[int] = frozenset()
     is_revoked: bool = False
     # A later district key that a relay has pushed. It is not stored, and only decrypts group traffic.
     previewed_key: bytes = field(default=b"", repr=False)

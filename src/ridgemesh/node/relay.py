@@ -1,5 +1,8 @@
 """The relay role, and the base class that it shares with the gateway."""
 
+import math
+from typing import Any
+
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.health.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
@@ -12,7 +15,11 @@ _MOVE_REPORT_DELAY_S = 180.0  # Before the previous parent can report this relay
 
 
 class RouterNode(RadioNode):
-    """What relays and gateways share: group broadcasts and health reports."""
+    """What relays and gateways share: group broadcasts and health reports.
+
+    One that is revoked stops, so that its handhelds move as if it were switched off. A subclass therefore
+    overrides `_get_router_timer` and `_handle_router_timer`.
+    """
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, now_s)
@@ -24,10 +31,30 @@ class RouterNode(RadioNode):
     def _start_observations(self, now_s: float) -> None:
         self._observation_due_s = now_s + self.context.random.uniform(0, OBSERVATION_INTERVAL_S)
 
+    def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
+        if not self.updater.membership.is_revoked:
+            self.radio.receive_frame(frame, margin_db, now_s)
+
+    def handle_modem_ready(self, now_s: float) -> None:
+        if not self.updater.membership.is_revoked:
+            self.radio.handle_modem_ready(now_s)
+
     def get_timer(self) -> float:
-        return min(super().get_timer(), self._broadcaster.timer_s, self._observation_due_s)
+        return math.inf if self.updater.membership.is_revoked else self._get_router_timer()
 
     def handle_timer(self, now_s: float) -> None:
+        if not self.updater.membership.is_revoked:
+            self._handle_router_timer(now_s)
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        status = super().get_status(now_s)
+        status["radio"]["has_uplink"] &= not self.updater.membership.is_revoked
+        return status
+
+    def _get_router_timer(self) -> float:
+        return min(super().get_timer(), self._broadcaster.timer_s, self._observation_due_s)
+
+    def _handle_router_timer(self, now_s: float) -> None:
         if now_s >= self._observation_due_s:
             self._observation_due_s = now_s + OBSERVATION_INTERVAL_S
             self._observe_neighbors(now_s)
@@ -80,20 +107,22 @@ class RelayNode(RouterNode):
         self._reported_parent = 0
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
+        if self.updater.membership.is_revoked:
+            return
         self.radio.receive_frame(frame, margin_db, now_s)
         if now_s >= self._report_deadline_s - _REPORT_WAIT_S and self.radio.has_unsent_upward_packet():
             self._send_report(now_s)
 
-    def get_timer(self) -> float:
-        return min(super().get_timer(), self._report_deadline_s)
+    def _get_router_timer(self) -> float:
+        return min(super()._get_router_timer(), self._report_deadline_s)
 
-    def handle_timer(self, now_s: float) -> None:
+    def _handle_router_timer(self, now_s: float) -> None:
         if self._reported_parent not in (0, self.radio.parent):
             self._reported_parent = 0
             self._report_deadline_s = min(self._report_deadline_s, now_s + _MOVE_REPORT_DELAY_S)
         if now_s >= self._report_deadline_s:
             self._send_report(now_s)
-        super().handle_timer(now_s)
+        super()._handle_router_timer(now_s)
 
     def _send_report(self, now_s: float) -> None:
         self._report_deadline_s = now_s + RELAY_INTERVAL_MAX_S

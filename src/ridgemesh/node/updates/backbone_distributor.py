@@ -27,7 +27,7 @@ from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.crypto.roster_changes import UPDATE_BYTES_MAX, encode_revocation, get_update
 from ridgemesh.crypto.roster_format import ChangeType
 from ridgemesh.node.updates.address_probe import AddressProbe
-from ridgemesh.node.updates.messages import KeyPhase, UpdateMessage, UpdateType, parse_message
+from ridgemesh.node.updates.messages import REQUEST_TYPES, KeyPhase, UpdateMessage, UpdateType, parse_message
 from ridgemesh.node.updates.updater import MembershipUpdater
 
 _POLL_INTERVAL_S = 60.0
@@ -143,8 +143,7 @@ class BackboneDistributor:
         self, peer: Member, request: UpdateMessage, now_s: float
     ) -> UpdateMessage | None:
         """Serve the updates up to the revocation of `peer`, so that it stops accepting messages."""
-        is_request = request.message_type in (UpdateType.REQUEST, UpdateType.BATCH_REQUEST)
-        if not is_request or self._updater.is_forked(request):
+        if request.message_type not in REQUEST_TYPES or self._updater.is_forked(request):
             return None
         revocation = encode_revocation(peer.short_address)
         updates = map(

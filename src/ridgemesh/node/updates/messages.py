@@ -29,6 +29,12 @@ class UpdateType(IntEnum):
     PROBE = 6
     KEY_PREVIEW = 7
     BATCH_REQUEST = 8
+    EARLY_KEY_REQUEST = 9
+    EARLY_KEY_GRANT = 10
+
+
+REQUEST_TYPES = UpdateType.REQUEST, UpdateType.BATCH_REQUEST, UpdateType.EARLY_KEY_REQUEST
+GRANT_TYPES = UpdateType.KEY_GRANT, UpdateType.EARLY_KEY_GRANT
 
 
 class UpdateMessage(NamedTuple):
@@ -72,7 +78,7 @@ def parse_message(data: bytes) -> UpdateMessage:
     payload_bytes = len(data) - _HEADER.size
     if (
         payload_bytes < 0
-        or (data[0] in (UpdateType.REQUEST, UpdateType.BATCH_REQUEST) and payload_bytes != REQUEST.size)
+        or (data[0] in REQUEST_TYPES and payload_bytes != REQUEST.size)
         or (data[0] == UpdateType.KEY_PREVIEW and payload_bytes % PREVIEW.size)
         or (data[0] == UpdateType.CONFLICT and payload_bytes < CONFLICT_HEADER.size)
     ):

@@ -14,6 +14,8 @@ from ridgemesh.node.context import NodeContext
 from ridgemesh.node.updates.key_preview import KeyPreviewer
 from ridgemesh.node.updates.key_schedule import KEY_SWITCH_AGE_S
 from ridgemesh.node.updates.messages import (
+    GRANT_TYPES,
+    REQUEST_TYPES,
     KeyPhase,
     UpdateMessage,
     UpdateType,
@@ -34,6 +36,9 @@ _BOOT_INTERVAL_S = 30.0  # A handheld that starts during a transition sends with
 _ROUTER_SILENCE_MAX_S = 1200.0  # A handheld advertises once no router has done so for half to all of this.
 _TRIGGER_INTERVAL_S = 15.0  # Between advertisements that other nodes' frames cause.
 _RESPONSE_AIRTIME_SHARE = 0.3
+_CHUNK_DUTY_CYCLE_SHARE = 0.5  # Messages keep the rest.
+_CHUNK_BURST_S = 180.0  # The time in which the duty cycle's credit fills.
+_UPDATE_COUNT_BEFORE_KEY_MAX = 8
 _ROUTER_WINDOW_S = 3.0
 _HANDHELD_WINDOW_MIN_S = 10.0
 _EXPEDITED_WINDOW_S = 45.0  # A cell of 20 handhelds needs this long for its key grants.
@@ -93,7 +98,10 @@ class RadioDistributor:
         self._server_margin_db = 0.0
         self._is_request_urgent = False  # This node and a neighbor may refuse each other's frames.
         self._request_count = 0  # Since the last useful response.
-        self._pending_request: tuple[int, UpdateMessage] | None = None
+        self._pending_requests: dict[bool, tuple[int, UpdateMessage]] = {}  # By whether it needs a chunk.
+        self._chunk_allowed_s = -math.inf
+        self._long_update_end_number = 0
+        self._early_epoch = 0  # That of a neighbor's key which must not wait for the updates before it.
         if not self._is_handheld:
             self.handle_membership_change(now_s)
         elif updater.version != self._advertised_version:  # No other node may have this version yet.
@@ -103,12 +111,8 @@ class RadioDistributor:
 
     def take_frame(self, now_s: float) -> bytes | None:
         message: UpdateMessage | None
-        if self._pending_request and self._response_due_s <= now_s:
-            target, request = self._pending_request
-            self._pending_request, self._response_due_s = None, math.inf
-            if message := self._updater.create_response(target, request, _CHUNK_BYTES, now_s):
-                airtime_s = self._parameters.get_airtime_s(len(self._encode_frame(target, message)))
-                self._response_allowed_s = now_s + airtime_s / _RESPONSE_AIRTIME_SHARE
+        if self._response_due_s <= now_s:
+            target, message = self._take_response(now_s)
         elif self._request_due_s <= now_s:
             target, message = self._server, self._take_request(now_s)
         elif self._previewer.due_s <= now_s < self._advertisement_due_s:
@@ -135,11 +139,11 @@ class RadioDistributor:
             self._receive_conflict(frame.sender, message, is_addressed, margin_db or 0.0, now_s)
         elif updater.is_forked(message):
             self._receive_forked_message(frame.sender, message, is_addressed, now_s)
-        elif updater.is_behind(message) or (is_addressed and message.message_type == UpdateType.KEY_GRANT):
+        elif updater.is_behind(message) or (is_addressed and message.message_type in GRANT_TYPES):
             self._receive_newer_message(frame.sender, message, is_addressed, margin_db or 0.0, now_s)
         elif message.message_type == UpdateType.ADVERTISEMENT and updater.is_ahead(message):
             self.handle_stale_neighbor(frame.sender, now_s)
-        elif message.message_type == UpdateType.REQUEST and is_addressed:
+        elif message.message_type in REQUEST_TYPES and is_addressed:
             self._schedule_response(frame.sender, message, now_s)
         elif message.version == updater.version:
             self._receive_equal_message(frame.sender, message, now_s)
@@ -153,7 +157,7 @@ class RadioDistributor:
             self._stop_requests()  # This node's own timer has reached the server's phase.
         if self._is_handheld and self._idle_due_s < math.inf:  # Another node in range serves this version.
             self._advertisement_due_s = self._idle_due_s
-            if self._membership.roster.get_role(sender) in ROUTER_ROLES:
+            if self._is_router(sender):
                 self._advertisement_interval_s = _ADVERTISEMENT_INTERVAL_MAX_S
                 self._restart_advertisements(_ROUTER_SILENCE_MAX_S, now_s)
 
@@ -214,10 +218,35 @@ class RadioDistributor:
 
     def _schedule_response(self, requester: int, request: UpdateMessage, earliest_s: float) -> None:
         """A relay's request replaces a handheld's, because a whole subtree waits for the answer."""
-        get_role, pending = self._membership.roster.get_role, self._pending_request
-        if not pending or (get_role(requester) in ROUTER_ROLES and get_role(pending[0]) not in ROUTER_ROLES):
-            self._pending_request = requester, request
-            self._response_due_s = max(earliest_s, self._response_allowed_s)
+        is_for_chunk = (
+            request.message_type == UpdateType.REQUEST and request.version[0] < self._membership.roster.number
+        )
+        pending = self._pending_requests.get(is_for_chunk)
+        if not pending or (self._is_router(requester) and not self._is_router(pending[0])):
+            self._pending_requests[is_for_chunk] = requester, request
+            self._update_response_due_time(earliest_s)
+
+    def _is_router(self, short_address: int) -> bool:
+        return self._membership.roster.get_role(short_address) in ROUTER_ROLES
+
+    def _take_response(self, now_s: float) -> tuple[int, UpdateMessage | None]:
+        """A key goes before a chunk, which can also wait for the duty cycle."""
+        is_for_chunk = min(self._pending_requests)
+        target, request = self._pending_requests.pop(is_for_chunk)
+        if message := self._updater.create_response(target, request, _CHUNK_BYTES, now_s):
+            airtime_s = self._parameters.get_airtime_s(len(self._encode_frame(target, message)))
+            self._response_allowed_s = now_s + airtime_s / _RESPONSE_AIRTIME_SHARE
+            if is_for_chunk:
+                share = _CHUNK_DUTY_CYCLE_SHARE * self._parameters.duty_cycle_percent / 100
+                self._chunk_allowed_s = max(self._chunk_allowed_s, now_s - _CHUNK_BURST_S) + airtime_s / share
+        self._update_response_due_time(now_s)
+        return target, message
+
+    def _update_response_due_time(self, earliest_s: float) -> None:
+        times_s = (
+            self._chunk_allowed_s if is_for_chunk else earliest_s for is_for_chunk in self._pending_requests
+        )
+        self._response_due_s = max(earliest_s, self._response_allowed_s, min(times_s, default=math.inf))
 
     def _receive_forked_message(
         self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
@@ -265,13 +294,19 @@ class RadioDistributor:
         self, sender: int, message: UpdateMessage, is_addressed: bool, margin_db: float, now_s: float
     ) -> None:
         updater = self._updater
-        if self._membership.roster.get_role(sender) in ROUTER_ROLES:
+        if self._is_router(sender):
             self._router_expiry_s = now_s + _ADVERTISEMENT_INTERVAL_MAX_S * self._time_scale
         if not self._server or margin_db > self._server_margin_db:
             self._server, self._server_margin_db = sender, margin_db
         # Every node in range uses a chunk, whichever of them asked for it.
         is_usable = is_addressed or message.message_type == UpdateType.UPDATE_CHUNK
-        if is_usable and updater.receive_response(sender, message, now_s):
+        if message.version[0] > self._membership.roster.number + _UPDATE_COUNT_BEFORE_KEY_MAX:
+            self._long_update_end_number = message.version[0]
+            self._early_epoch = max(self._early_epoch, message.version[1])
+        is_useful = is_usable and updater.receive_response(sender, message, now_s)
+        # A long run of other nodes' chunks must not postpone a handheld's request for the key.
+        is_key_awaited = self._is_handheld and message.version[1] > self._membership.key_epoch
+        if is_useful and (is_addressed or not is_key_awaited):
             self._request_count, self._request_due_s = 0, math.inf
         if message.message_type == UpdateType.KEY_PREVIEW and updater.receive_preview(sender, message, now_s):
             self._request_count, self._request_due_s = 0, math.inf
@@ -303,7 +338,11 @@ class RadioDistributor:
         self._request_due_s = now_s + delay_s + self._draw_request_backoff_s()
         if self._request_count % _REQUESTS_PER_SERVER == 0:
             self._server, self._request_due_s = _NO_ADDRESS, math.inf
-        return self._updater.create_request()
+        request = self._updater.create_request()
+        # Every third attempt asks for a chunk, because the server may be unable to grant the key.
+        if self._early_epoch > self._membership.key_epoch and self._request_count % 3:
+            return request._replace(message_type=UpdateType.EARLY_KEY_REQUEST)
+        return request
 
     def _take_advertisement(self, now_s: float) -> UpdateMessage | None:
         if self._is_handheld and self._updater.is_excluded:
@@ -330,6 +369,8 @@ class RadioDistributor:
             self._update_due_time()
         updater = self._updater
         is_new = updater.version != self._advertised_version
+        if self._server and updater.version[0] < self._long_update_end_number:
+            is_new = updater.version[1] != self._advertised_version[1]  # Its requests show the roster.
         if not self._is_handheld:
             is_new |= updater.phase != self._advertised_phase
         self._advertised_version, self._advertised_phase = updater.version, updater.phase

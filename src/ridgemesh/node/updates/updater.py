@@ -3,13 +3,16 @@
 import hmac
 import math
 import struct
+from collections import OrderedDict
 from collections.abc import Iterable
 from copy import deepcopy
 from typing import Any, Protocol
 
 from ridgemesh.core.arena import Arena
+from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.key_chain import (
+    KEY_EPOCH_MAX,
     UNKNOWN_EPOCH,
     KeyAges,
     KeyGrant,
@@ -18,6 +21,7 @@ from ridgemesh.crypto.key_chain import (
     unwrap_grant,
     wrap_grant,
 )
+from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.crypto.roster_changes import (
     UPDATE_BYTES_MAX,
     apply_update,
@@ -25,6 +29,7 @@ from ridgemesh.crypto.roster_changes import (
     get_update,
     undo_changes,
 )
+from ridgemesh.crypto.roster_format import ChangeType
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.updates.alerts import AlertTable
@@ -35,6 +40,7 @@ from ridgemesh.node.updates.messages import (
     NONCE_BYTES,
     PREVIEW,
     REQUEST,
+    REQUEST_TYPES,
     KeyPhase,
     UpdateMessage,
     UpdateType,
@@ -42,6 +48,9 @@ from ridgemesh.node.updates.messages import (
 )
 
 _PREVIEW_EPOCH_COUNT_MAX = 3
+_GRANT_ADDRESS_COUNT_MAX = 16  # They fit the smallest MTU. An intermediate key's age takes the room of two.
+_UNLISTED_REVOCATIONS = 0xFF
+_LATER_CHUNK_COUNT_MAX = 1024
 _CHECKPOINT_INTERVAL_S = 300.0  # A restart discards at most this much of a key's age.
 
 
@@ -62,8 +71,8 @@ class MembershipObserver(Protocol):
 class MembershipUpdater:
     """Changes `membership` in place, after storing the change, and then calls `observer`.
 
-    A key is accepted only after the roster that starts its epoch. A node that holds a key therefore knows
-    every revocation that precedes it, and can be trusted to pass it on.
+    A node passes a key on only if it knows every revocation that precedes it, either from its roster or from
+    the early grant that brought the key ahead of that roster.
     """
 
     STATE_BYTES = UPDATE_BYTES_MAX + AlertTable.STATE_BYTES
@@ -87,6 +96,8 @@ class MembershipUpdater:
         self._buffer = arena.allocate_buffer("roster_update", UPDATE_BYTES_MAX)
         self._undone_signature = b""  # That of the first roster of the history that this node has left.
         self._received_bytes = 0
+        self._is_handheld = context.role is Role.HANDHELD
+        self._later_chunks: OrderedDict[tuple[int, int], bytes] = OrderedDict()  # By number and offset.
         self._last_error: str | None = None
         first_key = derive_earlier_key(membership.district_key, membership.key_epoch)
         self.tag_key = hmac.digest(first_key, b"ridgemesh update tag 1", "sha256")
@@ -174,12 +185,13 @@ class MembershipUpdater:
         membership, number = self.membership, request.version[0] + 1
         if self.is_forked(request):
             return self.create_conflict(request.version[0])
-        if request.message_type != UpdateType.REQUEST:
+        if request.message_type not in REQUEST_TYPES:
             return None
         offset, nonce = REQUEST.unpack(request.payload)
-        if chunk := self.create_chunk(number, offset, chunk_bytes):
+        is_early = request.message_type == UpdateType.EARLY_KEY_REQUEST
+        if not is_early and (chunk := self.create_chunk(number, offset, chunk_bytes)):
             return chunk
-        member = membership.roster.get_member(requester)
+        member = self._get_entitled_member(requester)
         has_key = membership.key_epoch > 0 and not membership.is_key_withheld
         if (
             member is None
@@ -187,8 +199,11 @@ class MembershipUpdater:
             or request.version > (membership.roster.number, membership.key_epoch)
         ):
             return None
-        payload = wrap_grant(self.identity, member.public_key, self._create_grant(now_s), nonce)
-        return self.create_message(UpdateType.KEY_GRANT, payload)
+        message_type, prefix = UpdateType.KEY_GRANT, b""
+        if is_early or membership.key_epoch > membership.roster.key_epoch:
+            message_type, prefix = UpdateType.EARLY_KEY_GRANT, self._encode_revocations(number)
+        payload = wrap_grant(self.identity, member.public_key, self._create_grant(now_s), nonce + prefix)
+        return self.create_message(message_type, prefix + payload)
 
     def create_chunk(self, number: int, offset: int, chunk_bytes: int) -> UpdateMessage | None:
         """Return a part of the update that leads to roster `number`, or None if the log lacks it."""
@@ -201,7 +216,7 @@ class MembershipUpdater:
     def create_preview(self, handhelds: Iterable[int]) -> UpdateMessage:
         """Return the newest key, masked for each of `handhelds` that is not revoked."""
         key, epoch = self.membership.district_key, self.membership.key_epoch
-        members = filter(None, map(self.membership.roster.get_member, handhelds))
+        members = filter(None, map(self._get_entitled_member, handhelds))
         items = (
             PREVIEW.pack(m.short_address, mask_key(key, epoch, self.identity, m.public_key)) for m in members
         )
@@ -254,6 +269,8 @@ class MembershipUpdater:
             if message.message_type == UpdateType.KEY_GRANT and member and self._nonce:
                 grant = unwrap_grant(self.identity, member.public_key, message.payload, self._nonce)
                 return self._apply_grant(grant, now_s)
+            if message.message_type == UpdateType.EARLY_KEY_GRANT and member and self._nonce:
+                return self._receive_early_grant(member, message.payload, now_s)
         except (MalformedPacketError, StorageError, struct.error) as error:
             self._last_error = str(error)
         return False
@@ -306,7 +323,7 @@ class MembershipUpdater:
             "roster_number": membership.roster.number,
             "roster_fingerprint": membership.roster.get_fingerprint().hex(),
             "key_epoch": membership.key_epoch,
-            "accepts_old_key": membership.base_epoch < membership.roster.key_epoch,
+            "accepts_old_key": membership.base_epoch < max(membership.key_epoch, membership.roster.key_epoch),
             "is_revoked": membership.is_revoked,
             "last_update_error": self._last_error,
             "alerts": self.alerts.list_alerts(),
@@ -328,6 +345,16 @@ class MembershipUpdater:
         self._received_bytes = 0
 
     def _receive_chunk(self, payload: bytes, now_s: float) -> bool:
+        """A handheld keeps the later chunks that it overhears, so that it requests only those it missed."""
+        roster, (number, offset, _) = self.membership.roster, CHUNK_HEADER.unpack_from(payload)
+        if self._is_handheld and (number, offset) > (roster.number + 1, self._received_bytes):
+            insert_bounded(self._later_chunks, (number, offset), payload, _LATER_CHUNK_COUNT_MAX)
+        is_useful = self._apply_chunk(payload, now_s)
+        while payload := self._later_chunks.pop((roster.number + 1, self._received_bytes), b""):
+            self._apply_chunk(payload, now_s)
+        return is_useful
+
+    def _apply_chunk(self, payload: bytes, now_s: float) -> bool:
         number, offset, size_bytes = CHUNK_HEADER.unpack_from(payload)
         data = payload[CHUNK_HEADER.size :]
         end = offset + len(data)
@@ -343,6 +370,30 @@ class MembershipUpdater:
             self.apply_update(bytes(self._buffer[:end]), now_s)
         return True
 
+    def _get_entitled_member(self, short_address: int) -> Member | None:
+        is_revoked = short_address in self.membership.pending_revocations
+        return None if is_revoked else self.membership.roster.get_member(short_address)
+
+    def _encode_revocations(self, first_number: int) -> bytes:
+        """Return the count and the short addresses of those revoked from roster `first_number` on."""
+        roster = self.membership.roster
+        entries = filter(None, map(roster.read_log_entry, range(first_number, roster.number + 1)))
+        addresses = {index for change_type, index, _ in entries if change_type == ChangeType.REVOCATION}
+        pending = self.membership.pending_revocations
+        addresses.update(address for address in pending if address > len(roster) or roster.get_role(address))
+        if len(addresses) > _GRANT_ADDRESS_COUNT_MAX - 2 * len(self.membership.key_ages[2:]):
+            return bytes([_UNLISTED_REVOCATIONS])
+        return struct.pack(f">B{len(addresses)}H", len(addresses), *sorted(addresses))
+
+    def _receive_early_grant(self, sender: Member, payload: bytes, now_s: float) -> bool:
+        (count,) = struct.unpack_from("B", payload)
+        addresses = None if count == _UNLISTED_REVOCATIONS else struct.unpack_from(f">x{count}H", payload)
+        offset = 1 + 2 * len(addresses or ())
+        grant = unwrap_grant(
+            self.identity, sender.public_key, payload[offset:], self._nonce + payload[:offset]
+        )
+        return self._apply_key(grant, addresses, now_s)
+
     def _create_grant(self, now_s: float) -> KeyGrant:
         key, epoch = self.membership.district_key, self.membership.key_epoch
         if not self.membership.is_key_age_known:
@@ -351,9 +402,15 @@ class MembershipUpdater:
         return KeyGrant(key, epoch, ages[0][0], ages[-1][1], ages[1:-1])
 
     def _apply_grant(self, grant: KeyGrant, now_s: float) -> bool:
-        """Return whether `grant` had a key for this node, or changed its phase."""
+        return grant.epoch <= self.membership.roster.key_epoch and self._apply_key(grant, (), now_s)
+
+    def _apply_key(self, grant: KeyGrant, revocations: Iterable[int] | None, now_s: float) -> bool:
+        """Return whether `grant` had a key for this node, or changed its phase.
+
+        `revocations` are those before the key that this node's roster lacks, or None if they are unknown.
+        """
         membership = self.membership
-        if not membership.key_epoch <= grant.epoch <= membership.roster.key_epoch:
+        if not membership.key_epoch <= grant.epoch <= KEY_EPOCH_MAX:
             return False
         if derive_earlier_key(grant.key, grant.epoch - membership.key_epoch) != membership.district_key:
             raise MalformedPacketError(f"key of epoch {grant.epoch} is not in the authority's chain")
@@ -372,7 +429,8 @@ class MembershipUpdater:
         membership.base_epoch, membership.key_ages = base_epoch, ages
         if not membership.is_key_age_known:
             self._boot_epoch = 0  # The provisioned key may have been published only just now.
-        membership.is_key_age_known, membership.is_key_withheld = is_age_known, False
+        membership.is_key_age_known, membership.is_key_withheld = is_age_known, revocations is None
+        membership.pending_revocations = membership.pending_revocations.union(revocations or ())
         membership.previewed_key = b""
         self._schedule, self._send_epoch_min = schedule, 0
         self._checkpoint_due_s = now_s + _CHECKPOINT_INTERVAL_S

@@ -1,0 +1,102 @@
+"""An update that takes the radio longer than a key replacement, and the revocation of a running router."""
+
+import pytest
+from support.membership import create_addition, create_district, revoke_node
+from support.simulation import create_chain
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_revocation
+from ridgemesh.messaging.model import MessageStatus
+from ridgemesh.node.updates.messages import UpdateType
+from ridgemesh.testbed.sim.authority import publish_changes
+
+
+def assert_order_is_delivered(simulation, handheld, timeout_s):
+    (base,) = simulation.coordinators
+    message_id = base.send_text(handheld.address, "Leave the gully")
+    simulation.wait_until(lambda: base.get_status(message_id) is MessageStatus.DELIVERED, timeout_s)
+
+
+@pytest.fixture(autouse=True)
+def spread_requests_as_in_a_large_district(monkeypatch):
+    monkeypatch.setattr("ridgemesh.node.updates.radio_distributor._WINDOW_PER_MEMBER_S", 1000)
+
+
+@pytest.mark.slow
+def test_key_overtakes_a_long_update_but_reaches_no_revoked_device():
+    simulation = create_district(radio={"duty_cycle_percent": 10}, startup_s=600)
+    (distant, lost, near), (base,) = simulation.handhelds, simulation.coordinators
+    additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(120))
+    publish_changes(simulation.district, base.host, *additions)
+    revoke_node(simulation, lost)
+    for _ in range(13):
+        simulation.advance_time(300)
+        assert_order_is_delivered(simulation, near, timeout_s=60)
+        assert_order_is_delivered(simulation, distant, timeout_s=120)
+    assert distant.host.membership.roster.number < base.host.membership.roster.number
+    assert (distant.host.membership.key_epoch, lost.host.membership.key_epoch) == (1, 0)
+
+
+@pytest.mark.parametrize(("revocation_count", "expected_epoch"), [(16, 1), (17, 0)])
+def test_relay_passes_an_early_key_on_only_if_it_knows_every_revocation(revocation_count, expected_epoch):
+    simulation = create_district(links=None, relay_count=1, handheld_count=18, startup_s=0)
+    (gateway,), (relay,), (member, *others) = simulation.gateways, simulation.relays, simulation.handhelds
+    lost = others[:revocation_count]
+    revocations = (encode_revocation(node.host.membership.short_address) for node in lost)
+    publish_changes(simulation.district, gateway.host, *revocations, KEY_REPLACEMENT)
+    for server, node in (gateway, relay), (relay, member), *((relay, node) for node in lost):
+        updater, server_updater = node.node.updater, server.node.updater
+        for request_type in UpdateType.EARLY_KEY_REQUEST, UpdateType.REQUEST:
+            request = updater.create_request()._replace(message_type=request_type)
+            address = updater.membership.short_address
+            if response := server_updater.create_response(address, request, 1, server.host.now_s):
+                assert len(response.encode()) <= 88
+                updater.receive_response(server_updater.membership.short_address, response, node.host.now_s)
+    assert (relay.host.membership.key_epoch, member.host.membership.key_epoch) == (1, expected_epoch)
+    assert not any(node.host.membership.key_epoch for node in lost)
+
+
+def test_handheld_needs_only_the_chunk_that_it_missed():
+    simulation = create_district(startup_s=0)
+    gateway, handheld = simulation.gateways[0], simulation.handhelds[0]
+    publish_changes(simulation.district, gateway.host, *[KEY_REPLACEMENT] * 3)
+    for number in 3, 4, 2:
+        chunk = gateway.node.updater.create_chunk(number, 0, 74)
+        handheld.node.updater.receive_response(0, chunk, handheld.host.now_s)
+    assert handheld.host.membership.roster.number == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a relay must fetch every earlier update first")
+def test_relay_refuses_a_device_within_minutes_of_a_revocation_that_follows_many_additions():
+    simulation = create_district()
+    lost, roster = simulation.handhelds[1], simulation.relays[0].host.membership.roster
+    additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(120))
+    publish_changes(simulation.district, simulation.coordinators[0].host, *additions)
+    revoke_node(simulation, lost)
+    simulation.advance_time(600)
+    assert roster.is_revoked(lost.address)
+
+
+@pytest.mark.parametrize("name", ["gateway0", "relay0"])
+def test_handheld_leaves_a_router_that_knows_of_its_revocation(name):
+    chain = ["gateway0", "handheld0"] if name == "gateway0" else ["gateway0", "relay0", "handheld0"]
+    simulation = create_district(links=create_chain(*chain, "gateway1"), startup_s=0)
+    router, spare = simulation.nodes[name], simulation.gateways[1]
+    simulation.crash_node(spare)
+    simulation.advance_time(300)
+    simulation.restart_node(spare)
+    simulation.advance_time(120)
+    revoke_node(simulation, router)
+    simulation.wait_until(lambda: router.host.membership.is_revoked)
+    revoked_s = simulation.scheduler.now_s
+    simulation.advance_time(5)
+    status = router.get_node_status()["radio"]
+    assert not status["has_uplink"]
+    assert_order_is_delivered(
+        simulation, simulation.handhelds[0], revoked_s + 300 - simulation.scheduler.now_s
+    )
+    assert router.get_node_status()["radio"]["frames_sent"] == status["frames_sent"]
+    simulation.crash_node(router)
+    simulation.restart_node(router)
+    simulation.advance_time(120)
+    assert router.get_node_status()["radio"]["frames_sent"] == 0
