@@ -53,7 +53,7 @@ class RadioBacklog:
             return True
         waiting_bytes = sum(
             len(other.payload)
-            for other in self._attachments.radio.list_waiting_packets()
+            for other in self._attachments.radio.list_waiting_packets(packet.destination)
             if other.kind in _MESSAGE_KINDS and _classify_message(other) == _classify_message(packet)
         )
         return waiting_bytes >= _CLASS_BACKLOG_BYTES
