@@ -11,7 +11,7 @@ full flow table counted as a flood, and no proof ever credited a link request.
 **Fix.** The handheld still reads messages of its last closed links. Members' routine packets wait from 80 s on. A new flow replaces the one
 with the smallest count, and inherits that. A proof on an accepted link credits the requests.
 
-What remains is airtime that does not exist: 160 s or 3,000 bytes in the queue, or a third of the gateway's time, which with the next two
+What remains is airtime that does not exist: 160 s or 4,500 bytes in the queue, or a third of the gateway's time, which with the next two
 hops is all of it.
 
 **Test.** `tests/gateway/test_outsider_limits.py`: `test_members_leave_room_for_a_reply_under_a_duty_cycle`,

@@ -6,7 +6,7 @@
 
 **Cause.** The gateway assumed a flood after 16 s of unproven airtime, which arrives before the first proof can.
 
-**Fix.** The limit is 32 s, more than the queue holds. A flow with a malformed packet, or with an unproven burst in the last 15 minutes,
+**Fix.** The limit is 32 s, and replies may fill 4,500 bytes of the queue instead of 3,000, at which the eighth was still lost. A flow with a malformed packet, or with an unproven burst in the last 15 minutes,
 keeps 16 s.
 
 **Test.** `tests/gateway/test_outsider_limits.py`: `test_burst_of_eight_long_replies_is_admitted`, simulated. Each fails at f8f1a7b.

@@ -14,7 +14,7 @@ from ridgemesh.gateway.forwarding.limiter import RateLimiter
 from ridgemesh.gateway.forwarding.retries import RetryDetector
 
 STOCK_ATTEMPT_TIMES_S = (0, 11, 17, 27, 39)
-FULL_BACKLOG_BYTES = 3100
+FULL_BACKLOG_BYTES = 4600
 PROOF = payloads.OutboundProof(bytes(16), bytes(64))
 
 

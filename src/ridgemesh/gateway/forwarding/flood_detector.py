@@ -4,7 +4,7 @@ import struct
 
 from ridgemesh.core.arena import Arena
 
-# More than the radio queue holds, so a burst of replies meets that limit first.
+# About as much as the radio queue holds for replies.
 _UNPROVEN_AIRTIME_MS_MAX = 32_000
 # What a proof deducts. A flow with an earlier unproven burst, or a malformed packet, starts from this too.
 _CREDIT_MS = 16_000

@@ -28,8 +28,8 @@ _OPEN_POOL = Limit(b"open", 0.06, 24)
 _RESERVED_POOL = Limit(b"reserved", 0.15, 90)
 # The next two hops of a packet keep the gateway from transmitting for twice as long again.
 _SPARE_POOL = Limit(b"spare", 1 / 3, 60)
-# Members' routine messages stop at half of this, so they leave room for outsiders' replies.
-_SPARE_BACKLOG_BYTES_MAX = 2 * CONGESTED_BACKLOG_BYTES
+# Members' routine messages stop at a third of this, so they leave room for outsiders' replies.
+_SPARE_BACKLOG_BYTES_MAX = 3 * CONGESTED_BACKLOG_BYTES
 # Each stranger's message can cause a path response, so strangers wait while those exceed this limit.
 _LOOKUP_LIMIT = Limit(b"lookup", 0.02, 8)
 _POOL_COUNT = 3
