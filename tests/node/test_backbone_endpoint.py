@@ -149,14 +149,17 @@ def test_ratchet_is_used_and_the_proven_token_mode_is_remembered(backbone):
     client, ratchet = generate_identity(backbone.random), generate_identity(backbone.random)
     coordinator.send_message(client.address, "first")
     backbone.advance_time(1)
-    coordinator.inject_packet(create_announce(client, 1, ratchet=ratchet.public_key[:32]).to_packet())
+    announce = create_announce(client, 1, ratchet=ratchet.public_key[:32]).to_packet()
+    coordinator.inject_packet(announce)
     backbone.advance_time(70)
     packet_hash = coordinator.list_packets(client.address)[1].compute_hash()
     coordinator.inject_packet(create_proof(packet_hash, ratchet.sign(packet_hash)))
     assert coordinator.events == []
     coordinator.inject_packet(create_proof(packet_hash, client.sign(packet_hash)))
     coordinator.send_message(client.address, "second")
-    backbone.advance_time(1)
+    backbone.advance_time(0.5)
+    coordinator.inject_packet(announce)  # The answer to the lookup that precedes each text.
+    backbone.advance_time(0.5)
 
     bodies = [packet.body for packet in coordinator.list_packets(client.address)]
     modes = [decrypt_with_identity(client, body, [ratchet.exchange_key])[1] for body in bodies]
