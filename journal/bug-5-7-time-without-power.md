@@ -15,6 +15,10 @@ The first version had two gaps. The tester of history, a model, showed that it l
 count too, with their author's stored clock lag. It also sent the message if no clock was heard in those 120 s. The node now asks the
 recipient for its time first. A message is still sent, with its original date, if no clock agrees, or if it is for an outsider.
 
+The same tester found a regression: a clock correction before the reboot counted as downtime, and failed an emergency early. The node now
+stores each forward step for its pending messages. A slow clock that is corrected during the boot itself still looks like downtime, unless an
+earlier reception or GPS report shows that it was slow.
+
 **Test.** `tests/messaging/delivery/test_downtime.py`, simulated. Its first test fails at f8f1a7b.
 
 **Cost.** A reboot that moves the clock past a message's expiry delays that message by up to 120 s.

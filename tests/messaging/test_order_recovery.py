@@ -156,16 +156,18 @@ def test_next_shift_without_the_log_of_a_fast_clock_writes_the_newest_order(netw
 
 def test_pending_message_of_a_restored_backup_stays_older(network, sender, recipient):
     sender.has_route = False
-    sender.send_message(recipient, "Send the helicopter", expiry_s=3600)
+    message = sender.send_message(recipient, "Send the helicopter", expiry_s=DAY_S)
     backup = open_database(":memory:")
     sender.database.backup(backup)
+    sender.store.mark_failed(message.message_id)
+    sender.restart_messenger()
     network.advance_time(4000)
     sender.has_route = True
     sender.send_message(recipient, "Cancel the helicopter")
     network.advance_time(60)
     sender.database = backup
     sender.reboot_host()
-    network.advance_time(180)  # It first awaits a second clock.
+    network.advance_time(60)
     texts = list_texts(recipient, sender.identity.address)
     assert texts == [("Send the helicopter", True), ("Cancel the helicopter", False)]
 

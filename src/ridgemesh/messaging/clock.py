@@ -21,7 +21,7 @@ from ridgemesh.messaging.store.messages import MessageStore
 
 CHECKPOINT_INTERVAL_S = 60.0  # A power loss discards at most this much steady time.
 
-_CLOCK_STEP_MIN_S = 2.0
+CLOCK_STEP_MIN_S = 2.0
 # A host with no battery-backed clock resumes at the time of its shutdown, up to this long after a checkpoint.
 _SHUTDOWN_DURATION_S_MAX = 2 * CHECKPOINT_INTERVAL_S
 
@@ -86,7 +86,7 @@ class SteadyClock:
         step_s = self.get_offset_s() - clock_offset_s
         if self.is_before_boot(utc_s, clock_offset_s):
             step_s = min(step_s, 0.0)  # The time without power looks like a forward step.
-        return utc_s + (round(step_s) if abs(step_s) >= _CLOCK_STEP_MIN_S else 0)
+        return utc_s + (round(step_s) if abs(step_s) >= CLOCK_STEP_MIN_S else 0)
 
     def save_checkpoint(self) -> None:
         assert self._host is not None

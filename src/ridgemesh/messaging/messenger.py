@@ -10,7 +10,7 @@ from ridgemesh.core.payloads import Payload
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
-from ridgemesh.messaging.clock import CHECKPOINT_INTERVAL_S
+from ridgemesh.messaging.clock import CHECKPOINT_INTERVAL_S, CLOCK_STEP_MIN_S
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.broadcasts import Broadcaster
 from ridgemesh.messaging.delivery.command_keys import MISSING_KEY_WARNING
@@ -67,6 +67,7 @@ class Messenger:
         self.broadcasts = Broadcaster(context, self._outbox, self._handle_received_notice)
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
         self._clock = context.clock
+        self._clock_offset_s = math.inf  # The clock may have been set while the node was stopped.
         self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S if context.host else math.inf
         self._damage_counts = {
             name: self.store.get_counter(name) for name in (RECOVERY_COUNTER, LOST_MESSAGE_COUNTER)
@@ -259,6 +260,9 @@ class Messenger:
 
     def handle_timer(self, now_s: float) -> None:
         self._replies.handle_timer(now_s)
+        if self.context.host and abs(self._clock.get_offset_s() - self._clock_offset_s) > CLOCK_STEP_MIN_S:
+            self._clock_offset_s = self._clock.get_offset_s()
+            self._outbox.record_clock_step()
         if now_s >= self._checkpoint_timer_s:
             self._clock.save_checkpoint()
             self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S

@@ -83,3 +83,16 @@ def test_downtime_counts_for_a_replicated_order(downtime_s, expected_status, aut
     network.advance_time(300)
     assert peer.get_message_status(order) == expected_status
     assert len(handheld.events) == (expected_status == "delivered")
+
+
+def test_clock_correction_before_a_reboot_is_no_downtime(network, sender, recipient):
+    sender.clock_error_s = -7200
+    sender.reboot_host()
+    network.advance_time(1)
+    order, _ = submit_messages(sender, recipient)
+    sender.clock_error_s = 0
+    network.advance_time(5)
+    cycle_power(sender, 10, 0)
+    recipient.send_message(sender, "Radio check")
+    network.advance_time(30)
+    assert sender.get_message_status(order) == "delivered"

@@ -24,19 +24,19 @@ def compute_wall_lifetime_s(context: MessagingContext, message: OutboxMessage, u
     if is_alert or not context.clock.is_before_boot(message.created_at_s, message.clock_offset_s):
         return math.inf
     with suppress(StorageError):  # A clock that was behind before the shutdown must not shorten the lifetime.
-        lag_s: float = context.store.get_counter(_get_counter_name(message)) if message.author else 0
+        lag_s: float = context.store.get_counter(_get_counter_name(message))
         lag_s += find_clock_lag_s(context.store, message.clock_offset_s + lag_s)
         return message.expires_at_s + lag_s - utc_s
     return math.inf
 
 
-def save_author_lag(context: MessagingContext, message: OutboxMessage) -> None:
-    """Store how far the clock of the replicated `message`, whose offset it has, is behind this node's."""
+def save_clock_lag(context: MessagingContext, message: OutboxMessage) -> None:
+    """Store how far the clock that dated `message` is behind this node's present one."""
     lag_s, name = int(context.clock.get_offset_s() - message.clock_offset_s), _get_counter_name(message)
     with suppress(StorageError):
-        if lag_s > context.store.get_counter(name):
+        if lag_s > 1 + context.store.get_counter(name):
             context.store.advance_counter(name, lag_s)
 
 
 def _get_counter_name(message: OutboxMessage) -> str:
-    return f"author_lag_s {message.created_at_s!r}"
+    return f"clock_lag_s {message.created_at_s:.3f}"

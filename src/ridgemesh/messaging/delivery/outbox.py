@@ -22,7 +22,7 @@ from ridgemesh.messaging.delivery.downtime import (
     CLOCK_TOLERANCE_S,
     CONFIRMATION_TIMEOUT_S,
     compute_wall_lifetime_s,
-    save_author_lag,
+    save_clock_lag,
 )
 from ridgemesh.messaging.delivery.flows import (
     OVERFLOW_INTERVAL_S,
@@ -118,12 +118,20 @@ class Outbox:
 
     def update_message(self, message: OutboxMessage, now_s: float) -> None:
         """Measure the lifetime of the pending `message` again, because its stored times have changed."""
-        save_author_lag(self._context, message)
+        save_clock_lag(self._context, message)
         entry = self._entries[message.message_id]
         entry.message, entry.expiry_s = message, now_s + self._context.measure_lifetime_s(message)
         if not entry.is_standby:
             heapq.heappush(self._expiry_heap, (entry.expiry_s, message.message_id))
             self._timer_s = min(self._timer_s, entry.expiry_s)
+
+    def record_clock_step(self) -> None:
+        """Keep a step of the wall clock from counting as time without power after the next boot."""
+        for message in {
+            entry.message.created_at_s: entry.message for entry in self._entries.values()
+        }.values():
+            if not self._context.clock.is_before_boot(message.created_at_s, message.clock_offset_s):
+                save_clock_lag(self._context, message)
 
     def confirm_clock(self, other_utc_s: float, now_s: float) -> None:
         """Count the time without power if the wall clock agrees with another clock's `other_utc_s`."""

@@ -53,9 +53,11 @@ def list_proving_outsiders(store: MessageStore) -> list[tuple[bytes, float]]:
 
 def find_clock_lag_s(store: MessageStore, clock_offset_s: float) -> float:
     """Return the most by which recent messages show the wall clock with `clock_offset_s` to be behind."""
-    query = (
-        "SELECT max(created_at_s - received_at_s) FROM inbox WHERE abs(clock_offset_s - ?) < ?"
-        " AND row_id > (SELECT max(row_id) FROM inbox) - ?"
+    selection = "WHERE abs(clock_offset_s - ?1) < ?2 AND row_id > (SELECT max(row_id) FROM {}) - ?3"
+    query = (  # A sent report has the time of the GPS receiver.
+        f"SELECT max(lag_s) FROM (SELECT created_at_s - received_at_s AS lag_s FROM inbox"
+        f" {selection.format('inbox')} UNION ALL SELECT written_at_s - created_at_s FROM outbox"
+        f" {selection.format('outbox')})"
     )
     (lag_s,) = store.execute_statement(query, clock_offset_s, _OFFSET_TOLERANCE_S, _RECENT_ROW_COUNT)[0]
     return max(0.0, lag_s or 0.0)
