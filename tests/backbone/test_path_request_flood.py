@@ -1,5 +1,6 @@
 """Another client requests the path to a node's address without pause."""
 
+import pytest
 from support.hubs import RawPeer, SessionDriver, VirtualHarness
 
 from ridgemesh.backbone.packet import Context, create_path_request
@@ -29,3 +30,17 @@ def test_session_stays_ready_and_reconnects(hub):
     assert driver.session.is_ready and driver.attempt_count == 1
     driver.reset_connection()
     driver.wait_for_reports(2, timeout_s=15)
+
+
+LACKS_HUB_ID = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an echo request needs the hub's id"
+)
+
+
+@pytest.mark.parametrize(
+    "hub", ["ours", pytest.param("stock", marks=[pytest.mark.interop, LACKS_HUB_ID])], indirect=True
+)
+def test_session_that_starts_during_the_flood_becomes_ready(hub):
+    driver = SessionDriver(hub, is_paced=True)
+    start_flood(hub, driver.identity.address)
+    driver.wait_for_reports(1, timeout_s=12)

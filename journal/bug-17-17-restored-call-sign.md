@@ -1,0 +1,14 @@
+# A restored tunnel published a withdrawn call sign (open on stock hubs)
+
+**Found by:** the tester of clients and connectors, a model
+
+**Symptom:** After an old gateway returned, the hub served the announce with the call sign again.
+
+**Cause:** A tunnel restores its own, older announce.
+
+**Fix:** The built-in hub serves the newer announce that the restoration displaced. On a stock hub, a gateway would have to fetch the hub's announce for each
+handheld and request a new one. Its filter drops those announces, and that was not changed.
+
+**Test:** `tests/backbone/test_restored_announce.py`, an expected failure against rns 0.9.3. The finder's script passes on real processes.
+
+**Cost:** None.
