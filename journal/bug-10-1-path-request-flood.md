@@ -7,7 +7,8 @@
 **Cause:** Each request replaced the one pending response and restarted its delay. A stock hub fails the same test.
 
 **Fix:** The built-in hub keeps responses for each connection. For stock hubs, a session also sends a data packet to itself from the third unanswered probe on.
-That needs the hub's id, so a node that starts during such a flood at a stock hub cannot register.
+That needs the hub's id, which any announce gives.
+A node that starts during such a flood therefore waits for the stock hub's next announce.
 
 **Test:** `tests/backbone/test_path_request_flood.py`, also against rns 0.9.3. The remaining case is an expected failure there. The finder's script passes on
 real processes.

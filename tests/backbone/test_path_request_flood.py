@@ -40,7 +40,15 @@ LACKS_HUB_ID = pytest.mark.xfail(
 @pytest.mark.parametrize(
     "hub", ["ours", pytest.param("stock", marks=[pytest.mark.interop, LACKS_HUB_ID])], indirect=True
 )
-def test_session_that_starts_during_the_flood_becomes_ready(hub):
+def test_session_that_starts_during_the_flood_registers_at_a_quiet_hub(hub):
     driver = SessionDriver(hub, is_paced=True)
     start_flood(hub, driver.identity.address)
+    driver.wait_for_reports(1, timeout_s=12)
+
+
+def test_session_that_starts_during_the_flood_registers_at_a_hub_with_announces(hub):
+    driver = SessionDriver(hub, is_paced=True)
+    start_flood(hub, driver.identity.address)
+    hub.advance_time(3.5)
+    RawPeer(hub).register_identity()
     driver.wait_for_reports(1, timeout_s=12)

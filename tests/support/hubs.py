@@ -308,7 +308,7 @@ class SessionDriver:
                 self._peer = RawPeer(self._harnesses[self._hub_index])
                 self.session.handle_connected(now_s)
             for packet in self._peer.read_packets():
-                self.session.record_activity(now_s)
+                self.session.record_activity(now_s, encode_frame(packet.encode()))
                 if packet.packet_type == PacketType.ANNOUNCE and packet.destination == self.identity.address:
                     self.session.receive_own_announce(packet, now_s)
                 elif not self.session.receive_echo(packet.body, now_s):

@@ -17,12 +17,13 @@ A federated hub that reports being cut off from most of its peers ranks behind a
 
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from enum import StrEnum
 from random import Random
 from typing import Any
 
 from ridgemesh.backbone.announce import create_announce, parse_announce
-from ridgemesh.backbone.framing import encode_frame
+from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.packet import (
     BackbonePacket,
     Context,
@@ -30,6 +31,7 @@ from ridgemesh.backbone.packet import (
     PacketType,
     create_path_request,
     create_tunnel_synthesis,
+    parse_packet,
 )
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import UplinkPort
@@ -118,7 +120,8 @@ class UplinkSession:
         self._has_announced = False  # Since the current registration began.
         self._needs_replay = False  # The hub may lack announces even if it returns the latest checkpoint.
         self._probe_count = 0  # Consecutive probes without an answer.
-        self._echo_nonce: bytes | None = None
+        self._echo_request: BackbonePacket | None = None
+        self._echo_hub_id: bytes | None = None  # From another announce on this connection.
         self._backoff_s = BACKOFF_MIN_S
         self._failback_interval_s = FAILBACK_MIN_S
         self._failback_s = now_s  # The earliest time for the next attempt.
@@ -147,6 +150,7 @@ class UplinkSession:
 
     def handle_connected(self, now_s: float) -> None:
         self.connection_count += 1
+        self._echo_hub_id = self._echo_request = None
         self._received_at_s = now_s
         self._write_packet(create_tunnel_synthesis(self._identity, self._random))
         self._start_registration(now_s)
@@ -156,9 +160,14 @@ class UplinkSession:
         if self.state is not UplinkState.DISCONNECTED:
             self._schedule_connection(0 if self.is_ready else self.hub_index + 1, now_s)
 
-    def record_activity(self, now_s: float) -> None:
-        """Record that bytes arrived from the hub, whatever they hold."""
+    def record_activity(self, now_s: float, data: bytes = b"") -> None:
+        """Record that `data` arrived from the hub. While probes fail, any announce gives the hub's id."""
         self._received_at_s = now_s
+        if self._echo_hub_id is None and self._probe_count >= _ECHO_PROBE_COUNT_MIN - 1:
+            with suppress(MalformedPacketError):
+                packets = map(parse_packet, FrameSplitter().split_packets(data))
+                hub_ids = (p.transport_id for p in packets if p.packet_type == PacketType.ANNOUNCE)
+                self._echo_hub_id = next(hub_ids, None)
 
     def receive_own_announce(self, packet: BackbonePacket, now_s: float) -> None:
         """Handle an announce for this node's address. An unsolicited one costs no signature check."""
@@ -187,11 +196,11 @@ class UplinkSession:
 
     def receive_echo(self, body: bytes, now_s: float) -> bool:
         """Return whether `body`, of a data packet for this node's address, is the last echo request."""
-        if body != self._echo_nonce or self.hub_id is None:
+        if (request := self._echo_request) is None or body != request.body:
             return False
-        self._echo_nonce = None
-        if self.is_connected:
-            self._confirm_path(self.hub_id, False, now_s)
+        self._echo_request = None
+        if self.is_connected and request.transport_id:
+            self._confirm_path(request.transport_id, False, now_s)
         return True
 
     def _confirm_path(self, hub_id: bytes, is_latest: bool, now_s: float) -> None:
@@ -340,9 +349,10 @@ class UplinkSession:
             self._needs_replay = False
         address = self._identity.address
         self._write_packet(create_path_request(address, self._random))
-        if self.hub_id and self._probe_count >= _ECHO_PROBE_COUNT_MIN:
-            self._echo_nonce = nonce = self._random.randbytes(_ECHO_NONCE_BYTES)
-            self._write_packet(BackbonePacket(PacketType.DATA, address, nonce, transport_id=self.hub_id))
+        if (hub_id := self._echo_hub_id or self.hub_id) and self._probe_count >= _ECHO_PROBE_COUNT_MIN:
+            nonce = self._random.randbytes(_ECHO_NONCE_BYTES)
+            self._echo_request = BackbonePacket(PacketType.DATA, address, nonce, transport_id=hub_id)
+            self._write_packet(self._echo_request)
 
     def _publish_address(self, now_s: float) -> None:
         self._announced_at_s = now_s

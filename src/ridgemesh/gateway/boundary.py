@@ -174,7 +174,7 @@ class Boundary:
         self._advance_phase(now_s)
 
     def receive_uplink_bytes(self, data: bytes, now_s: float) -> None:
-        self._session.record_activity(now_s)
+        self._session.record_activity(now_s, data)
         if self._is_online() and now_s > self._received_s + SILENCE_TIMEOUT_S:
             # After a pause, packets that waited in the socket look like replays, so have them resent.
             self._attachments.send_all_observations(True, now_s)
