@@ -86,7 +86,7 @@ class BackboneEndpointNode(EndpointNode):
         self._session.handle_closed(now_s)
 
     def receive_uplink_bytes(self, data: bytes, now_s: float) -> None:
-        self._session.record_activity(now_s)
+        self._session.record_activity(now_s, data)
         for packet_bytes in self._splitter.split_packets(data):
             try:
                 self._receive_packet(parse_packet(packet_bytes), now_s)
