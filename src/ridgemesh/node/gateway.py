@@ -84,17 +84,27 @@ class GatewayNode(RouterNode):
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self.boundary.handle_uplink_connected(now_s)
+        self._close_revoked_uplink(now_s)
 
     def handle_uplink_closed(self, now_s: float) -> None:
         self.boundary.handle_uplink_closed(now_s)
 
     def receive_uplink_bytes(self, data: bytes, now_s: float) -> None:
         self.boundary.receive_uplink_bytes(data, now_s)
+        self._close_revoked_uplink(now_s)
 
-    def get_timer(self) -> float:
-        return min(super().get_timer(), self.boundary.get_timer(), self.updates.timer_s, self._report_due_s)
+    def _close_revoked_uplink(self, now_s: float) -> None:
+        """The hub then routes no handheld's packets to this gateway."""
+        if self.updater.membership.is_revoked and self.context.uplink:
+            self.context.uplink.close_connection()
+            self.boundary.handle_uplink_closed(now_s)
 
-    def handle_timer(self, now_s: float) -> None:
+    def _get_router_timer(self) -> float:
+        return min(
+            super()._get_router_timer(), self.boundary.get_timer(), self.updates.timer_s, self._report_due_s
+        )
+
+    def _handle_router_timer(self, now_s: float) -> None:
         self.boundary.handle_timer(now_s)
         self._health.has_flash_failed = self.boundary.whitelist.has_flash_failed
         self.radio.set_uplink_degraded(self._health.has_flash_failed)
@@ -102,7 +112,7 @@ class GatewayNode(RouterNode):
         self.updates.handle_timer(now_s)
         if now_s >= self._report_due_s:
             self._send_report(now_s)
-        super().handle_timer(now_s)
+        super()._handle_router_timer(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return super().get_status(now_s) | self.boundary.get_status()
