@@ -4,6 +4,7 @@ import math
 
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.fragments import is_link_fragment
 from ridgemesh.radio.link.layer import LinkLayer, needs_ack, rank_entry
 from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
 from ridgemesh.radio.wire.frame import encode_hop
@@ -23,7 +24,7 @@ def _is_starved(context: RadioContext, entry: QueueEntry, now_s: float) -> bool:
 def measure_starved_bytes(context: RadioContext, link: LinkLayer, now_s: float) -> int:
     """Return the room that the next frame must have for the first of the starved packets, or 0."""
     entries = [entry for entry in link.list_sendable_entries(now_s) if _is_starved(context, entry, now_s)]
-    first = min(entries, key=lambda entry: _rank_with_age(context, entry, now_s), default=None)
+    first = min(entries, key=lambda entry: _rank_with_age(context, link, entry, now_s), default=None)
     return _measure_entry_bytes(context, link, first) if first else 0
 
 
@@ -32,15 +33,20 @@ def _measure_entry_bytes(context: RadioContext, link: LinkLayer, entry: QueueEnt
     return len(encode_hop(link.queue.read_hop(entry), context.own_address, is_handheld, True))
 
 
-def _rank_with_age(context: RadioContext, entry: QueueEntry, now_s: float) -> tuple[int, float]:
+def _rank_with_age(
+    context: RadioContext, link: LinkLayer, entry: QueueEntry, now_s: float
+) -> tuple[int, float]:
     """Old downward packets that were never transmitted precede proofs and retries, the oldest first.
 
-    A flood's backlog is that old, so the short packets of a reply link's handshake precede them too.
+    A flood's backlog is that old, so link packets precede them too, in their order of arrival.
     Starved probes follow all other old packets, because there can be one for each handheld.
     """
     age_max_s = _OVERDUE_AGE_S * context.time_scale
-    if entry.kind == PacketKind.LINK:
-        return rank_entry(entry), -math.inf
+    is_downward_fragment = entry.kind == PacketKind.FRAGMENT and not entry.is_upward
+    if entry.kind == PacketKind.LINK or (
+        is_downward_fragment and is_link_fragment(link.queue.read_packet(entry))
+    ):
+        return min(rank_entry(entry), 1), -math.inf
     if entry.is_unsent_downward and (age_s := compute_age_s(entry.queued_stamp, now_s)) > age_max_s:
         is_last = entry.payload_bytes <= PROBE_BYTES_MAX and _is_starved(context, entry, now_s)
         return min(rank_entry(entry), 1), -age_max_s if is_last else -age_s
@@ -64,7 +70,7 @@ def select_entries(context: RadioContext, link: LinkLayer, free_bytes: int, now_
         key=lambda entry: (
             entry.due_s > now_s,
             _is_stalled_retry(link, entry),
-            _rank_with_age(context, entry, now_s),
+            _rank_with_age(context, link, entry, now_s),
         )
     )
     if not entries or entries[0].due_s > now_s:
