@@ -188,6 +188,8 @@ class LxmfEndpoint:
                     self._continue_transfers(
                         b"", lambda transfer: transfer.handle_link_established(link), now_s
                     )
+            case link, LinkSignal.CLOSED:
+                self._reply_links.handle_link_closed(link, now_s)
             case link, LinkSignal.IDENTIFIED if link.peer_public_key:
                 if self._links.find_reply_link(link.peer_public_key) is link:
                     self._outbox.restart_attempts(compute_address(link.peer_public_key), now_s)

@@ -35,6 +35,7 @@ class _Contact:
     expires_at_s: float = -math.inf
     next_link_s: float = -math.inf
     pending_link: Link | None = None
+    link: Link | None = None  # The newest that was established.
 
 
 class ReplyLinks:
@@ -90,10 +91,17 @@ class ReplyLinks:
             if contact.pending_link is None:
                 contact.next_link_s = self.timer_s = now_s
 
+    def handle_link_closed(self, link: Link, now_s: float) -> None:
+        """A stock client closes a link when a proof is late."""
+        contact = self._contacts.get(link.peer_public_key or b"")
+        if contact and contact.link is link and contact.pending_link is None:
+            contact.next_link_s = self.timer_s = now_s
+
     def handle_link_established(self, link: Link, now_s: float) -> None:
         contact = self._contacts.get(link.peer_public_key or b"")
         if contact and contact.pending_link is link:
             contact.pending_link, contact.next_link_s = None, now_s + _REPLACEMENT_INTERVAL_S
+            contact.link = link
             link.send_identity(self._context.identity)
             self._links.flush_packets(now_s)
 
