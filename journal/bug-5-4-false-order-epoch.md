@@ -16,6 +16,9 @@ Two options were rejected on paper. Refreshing the label leaves every attempt th
 messages costs bytes at each first contact, has no meaning for the several authors of `command`, and makes the order depend on the order in
 which a log is merged.
 
+The tester of history, a model, found that the first version kept a countermand below an earlier order if the two coordinators' logs had merged
+before its delivery. Only a key from the same author now counts as known.
+
 **Test.** `tests/messaging/test_order_recovery.py`: `test_countermand_from_a_fast_clock_stays_newest_and_a_resend_is_shown_once`, simulated.
 It fails at f8f1a7b.
 

@@ -228,10 +228,8 @@ class MemberSender:
             return None
         if is_position_report(message):
             is_newest = fix_key == store.get_last_order_key("fix_order_key")
-            return (
-                () if is_newest or not has_proven_key(store, "fix_order_key", message.recipient, 0) else None
-            )
-        is_overtaken = not fix_key and has_proven_key(store, "order_key", message.recipient, key)
+            return () if is_newest or not has_proven_key(store, "fix_order_key", message, 0) else None
+        is_overtaken = not fix_key and has_proven_key(store, "order_key", message, key)
         return UNCHANGED_KEYS if is_overtaken else None
 
     def _list_attempt_keys(

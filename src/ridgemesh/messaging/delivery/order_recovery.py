@@ -47,10 +47,10 @@ def save_order_keys(context: MessagingContext, message_id: bytes, is_shared: boo
 
 
 def raise_pending_keys(context: MessagingContext, recipient: bytes, status: OrderStatusRecord) -> None:
-    """Move the pending messages for `recipient` above each key in `status` that this database lacks."""
+    """Move the pending messages for `recipient` above each key in `status` that their authors lacked."""
     with context.store.open_transaction():
         for stream, newest in zip(STREAMS, status.newest_keys, strict=True):
-            if newest.key > _ADOPTED_KEY_MAX or has_sent_key(context.store, stream, newest.key):
+            if newest.key > _ADOPTED_KEY_MAX:
                 continue
             last_key = newest.key
             for message in list_pending_in_order(context.store, stream, recipient):
@@ -63,6 +63,8 @@ def raise_pending_keys(context: MessagingContext, recipient: bytes, status: Orde
 
 def _is_newer(context: MessagingContext, message: OutboxMessage, stream: str, newest: KeyAge) -> bool:
     """Return False for a resend, an old fix, or a message from a backup, if `newest` arrived after it."""
+    if has_sent_key(context.store, stream, newest.key, message.author):
+        return False  # Another coordinator's key proves nothing, because the logs may have merged since.
     age_s = context.clock.estimate_age_s(message.created_at_s, message.clock_offset_s)
     age_s += max(0, message.created_at_s - message.written_at_s)
     if stream == "fix_order_key" and isinstance(message.content, Notice):

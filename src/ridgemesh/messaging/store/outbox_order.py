@@ -6,8 +6,9 @@ from ridgemesh.messaging.store.messages import MessageStore
 STREAMS = ("order_key", "fix_order_key")
 
 
-def has_sent_key(store: MessageStore, stream: str, key: int) -> bool:
-    return bool(store.execute_statement(f"SELECT 1 FROM outbox WHERE {stream} = ? LIMIT 1", key))
+def has_sent_key(store: MessageStore, stream: str, key: int, author: bytes | None) -> bool:
+    query = f"SELECT 1 FROM outbox WHERE {stream} = ? AND author IS ? LIMIT 1"
+    return bool(store.execute_statement(query, key, author))
 
 
 def list_pending_in_order(store: MessageStore, stream: str, recipient: bytes) -> list[OutboxMessage]:
@@ -17,9 +18,9 @@ def list_pending_in_order(store: MessageStore, stream: str, recipient: bytes) ->
     return store.select_outbox(clause, recipient)
 
 
-def has_proven_key(store: MessageStore, stream: str, recipient: bytes, above_key: int) -> bool:
+def has_proven_key(store: MessageStore, stream: str, message: OutboxMessage, above_key: int) -> bool:
     query = (
-        f"SELECT 1 FROM outbox WHERE {stream} > ? AND +recipient = ? AND signature IS NOT NULL"
-        f" ORDER BY {stream} DESC LIMIT 1"
+        f"SELECT 1 FROM outbox WHERE {stream} > ? AND +recipient = ? AND author IS ?"
+        f" AND signature IS NOT NULL ORDER BY {stream} DESC LIMIT 1"
     )
-    return bool(store.execute_statement(query, above_key, recipient))
+    return bool(store.execute_statement(query, above_key, message.recipient, message.author))
