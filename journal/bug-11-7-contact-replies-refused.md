@@ -14,6 +14,9 @@ with the smallest count, and inherits that. A proof on an accepted link credits 
 What remains is airtime that does not exist: 160 s or 4,500 bytes in the queue, or a third of the gateway's time, which with the next two
 hops is all of it.
 
+With only these changes, one of two replies still starved on real processes, behind the client's new handshakes. The fragments of a link packet now
+rank with link packets, in their order of arrival.
+
 **Test.** `tests/gateway/test_outsider_limits.py`: `test_members_leave_room_for_a_reply_under_a_duty_cycle`,
 `test_replies_to_eight_handhelds_all_get_spare_airtime` and `test_proven_links_of_a_contact_are_no_flood`, simulated. Each fails at f8f1a7b.
 So does `test_message_that_its_link_s_close_overtakes_is_shown` in `tests/messaging/lxmf/test_link_lifetimes.py`.

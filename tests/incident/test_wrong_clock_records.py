@@ -1,12 +1,17 @@
 """Markers and answers from a sender with a wrong clock have the recipient's time."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from ridgemesh.daemon.api.mailbox import create_inbox_record
+from ridgemesh.daemon.feeds.cot_feed import CotFeed
 from ridgemesh.incident.callouts import answer_callout, list_answers
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.markers import list_markers
+from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import Location, Marker, MarkerKind, get_notice
+from ridgemesh.messaging.store.positions import Position
 
 pytestmark = pytest.mark.parametrize("clock_error_s", [-3 * 365 * 86_400, -7200, 7200])
 
@@ -29,3 +34,13 @@ def test_arrival_time_counts_from_the_reception_of_the_answer(network, sender, r
     (answer,) = list_answers(sender.messenger.context, get_notice(callout).notice_id)
     arrives_at_s = create_inbox_record(sender.store.list_inbox()[0])["answer"]["arrives_at_s"]
     assert [answer.answered_at_s, arrives_at_s - 1800] == pytest.approx([sender.get_utc_s()] * 2, abs=10)
+
+
+def test_old_fix_of_an_sos_is_old_in_the_tak_feed(network, sender, recipient, clock_error_s):
+    sender.clock_error_s = clock_error_s
+    position = Position(sender.identity.address, Location(46, 7), sender.get_utc_s() - 3600)
+    SosService(sender.messenger).send_alert(position, network.now_s, recipients=[recipient.identity.address])
+    network.advance_time(10)
+    service = SosService(recipient.messenger)
+    fix = CotFeed._get_fix(Mock(_sos=service), service.list_alerts()[0])
+    assert fix.fixed_at_s == pytest.approx(recipient.get_utc_s() - 3600, abs=10)

@@ -194,7 +194,7 @@ class CotFeed:
 
     def _get_fix(self, alert: SosAlert) -> Position | None:
         notice, author = get_notice(alert.message), self._sos.get_author(alert.message)
-        fixed_at_s = alert.message.created_at_s - notice.fix_age_s
+        fixed_at_s = alert.message.written_at_s - notice.fix_age_s
         return Position(author, notice.location, fixed_at_s) if notice.location else None
 
     def _list_marker_events(self, utc_s: float) -> dict[Hashable, Callable[[], bytes]]:
