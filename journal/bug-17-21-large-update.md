@@ -6,6 +6,8 @@
 - **Fix.** Partial. An early grant brings the key first, with the revocations that a relay needs to pass it on. Chunks get half of the duty cycle, and a handheld keeps later chunks.
   In single simulated runs with two relays, 24 handhelds, 5% loss and 120 additions, every handheld had the key after 21 minutes, and orders took at most 32 s.
   Without the kept chunks and with an advertisement after each update, the median handheld had 74 of 123 rosters after 6 hours, and orders took up to 618 s; those additions were longer. A third of the duty cycle took about an hour more than half.
+  In one simulated run of the default district at 1,000 messages an hour, 592 of 600 handhelds had the key at the switch, against none at f8f1a7b, and 93% of messages were on time, against 65%.
+  While handhelds that were behind their relay still advertised, it was 569 and 88%.
   **Still open:** the roster took 2.7 hours to reach the relays, and 1.7 without a duty cycle, because each chunk is requested singly. Until then, relays refuse the new members, and accept the revoked one for up to an hour. A faster transfer needs one signature for many changes.
 - **Test.** `tests/provisioning/test_large_updates.py`, with an expected failure for the open part.
 - **Cost.** Two new message types, and up to 1,024 chunks in a handheld's memory. Under a duty cycle, a long update has half of the airtime that it had.

@@ -348,6 +348,9 @@ class RadioDistributor:
         if self._is_handheld and self._updater.is_excluded:
             self._advertisement_due_s = self._idle_due_s = math.inf
             return None
+        if self._is_handheld and self._server and now_s < self._router_expiry_s:  # A router is ahead of it.
+            self._restart_advertisements(_ROUTER_SILENCE_MAX_S, now_s)
+            return None
         interval_s = min(2 * self._advertisement_interval_s, _ADVERTISEMENT_INTERVAL_MAX_S)
         self._advertisement_interval_s = interval_s
         if self._updater.phase.scheduled_send_epoch < self._membership.key_epoch:
