@@ -114,6 +114,8 @@ def format_inbox_message(message: InboxRecord) -> str:
         detail = f"to command  {detail}"
     if message["sent_by"]:
         detail = f"sent by {escape_text(message['sent_by'])}  {detail}"
+    if message.get("is_delayed"):
+        detail += "  DELAYED"
     if message["is_late"]:
         detail += "  ARRIVED LATE"
     return _format_message(message, "from", message["sender"], detail)

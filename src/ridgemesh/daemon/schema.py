@@ -48,6 +48,7 @@ class MailboxRecord(TypedDict):
     notice: NotRequired[NoticeRecord]
     marker_kind: NotRequired[str]
     answer: NotRequired[AnswerFields]
+    is_delayed: NotRequired[bool]  # Only of a received message.
     created_at_s: float
     is_emergency: bool
     is_private: bool  # It is between a member and one named coordinator.
