@@ -6,10 +6,11 @@
 
 **Cause:** They were in borrowed memory.
 
-**Fix:** They are in 120 checksummed slots on flash. A copy can now outlast the removals, so a gateway that comes online sends its copies to each coordinator.
-The flash grew instead of the announce store shrinking, which would have moved stored announces.
+**Fix:** They are in 120 checksummed slots at the end of the flash. A copy can now outlast the removals, so a gateway that comes online sends its copies to each
+coordinator. A first version extended the file to 1 MiB. The tester of storage, a model, found that release 0.2.0 then refused to start.
 
-**Test:** `tests/incident/test_alert_backup.py`, the last four tests. Simulated only.
+**Test:** `tests/incident/test_alert_backup.py`, and the file's size in `tests/gateway/test_flash_faults.py`. Simulated only: `benchmarks/sos_shift_change.py
+9002 2000 --restart-gateway` showed 60 of 60 alerts within 2 s.
 
-**Cost:** `flash.bin` grows from 1,000,000 to 1,048,576 bytes, which earlier releases refuse. An unchanged copy writes 800 bytes an hour. A gateway with failed
-flash stores no copy.
+**Cost:** The announce cache has 1,937 slots instead of 2,535. In a larger roster, the announces of the lost slots are fetched again. An unchanged copy writes
+800 bytes an hour. A gateway with failed flash stores no copy.

@@ -138,5 +138,5 @@ def test_overfull_announce_store_never_returns_another_members_announce():
     for member in members:
         store.save_announce(member, StoredAnnounce(member.short_address, False, bytes(64)))
     stored = {member: announce for member in members if (announce := store.load_announce(member))}
-    assert len(stored) == 2535 and members[-1] in stored
+    assert len(stored) == 1937 and members[-1] in stored
     assert all(announce.emission_time_s == member.short_address for member, announce in stored.items())

@@ -48,8 +48,13 @@ def test_entries_reach_flash_once_it_works_again():
     rig.assert_reachable(handheld)
 
 
-@pytest.mark.parametrize("size_bytes", [1_000_000, FLASH_SIZE_BYTES + 4096])
+@pytest.mark.parametrize("size_bytes", [900_000, FLASH_SIZE_BYTES + 4096])
 def test_flash_file_of_another_size_opens_with_its_content(tmp_path, size_bytes):
     (path := tmp_path / "flash.bin").write_bytes(b"x" * size_bytes)
     with closing(FileFlash(path)) as flash:
         assert flash.read(0, FLASH_SIZE_BYTES).count(b"x") == min(size_bytes, FLASH_SIZE_BYTES)
+
+
+def test_flash_file_has_the_size_that_earlier_releases_accept(tmp_path):
+    FileFlash(path := tmp_path / "flash.bin").close()
+    assert path.stat().st_size == 1_000_000

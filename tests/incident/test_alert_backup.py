@@ -168,4 +168,4 @@ def test_refreshes_keep_a_copy_with_one_renewal_an_hour():
         rig.journal.advance_tick()
         assert rig.list_copies() == [content]
     assert rig.cache.written_bytes <= 10 * 2 * 400
-    assert not any(rig.flash.data[8192:1_000_000])  # The records and announces.
+    assert not any(rig.flash.data[8192:951_600])  # The records and announces.

@@ -11,7 +11,7 @@ from typing import Protocol
 
 from ridgemesh.core.lora import LoraSettings
 
-FLASH_SIZE_BYTES = 1_048_576
+FLASH_SIZE_BYTES = 1_000_000
 LORA_PACKET_BYTES_MAX = 255
 
 # An RNode's CSMA waits for `CSMA_IDLE_SLOT_COUNT` slots and a random number of further ones. That range

@@ -15,11 +15,12 @@ from ridgemesh.gateway.whitelist.journal import (
     has_valid_checksum,
 )
 
-ANNOUNCES_END_OFFSET = 1_000_000
+ANNOUNCES_END_OFFSET = 951_600  # The copies of SOS alerts follow.
 
 _SLOT = struct.Struct(">8sI?64s")  # address prefix, then a `StoredAnnounce`
 _SLOT_BYTES = _SLOT.size + CHECKSUM_BYTES
 _SLOT_COUNT = (ANNOUNCES_END_OFFSET - JOURNAL_END_OFFSET) // _SLOT_BYTES
+_INDEX_MODULUS = 2535  # The slot count of release 0.2.0, whose announces thus keep their slots.
 _WAY_COUNT = 3
 
 
@@ -44,7 +45,7 @@ class StoredAnnounce(NamedTuple):
 def _list_offsets(member: Member) -> list[int]:
     """Return the slots that may hold the announce. Up to `_SLOT_COUNT` members, each gets its first."""
     indexes = range(member.short_address, member.short_address + _WAY_COUNT)
-    return [JOURNAL_END_OFFSET + index % _SLOT_COUNT * _SLOT_BYTES for index in indexes]
+    return [JOURNAL_END_OFFSET + index % _INDEX_MODULUS % _SLOT_COUNT * _SLOT_BYTES for index in indexes]
 
 
 class AnnounceStore:
