@@ -85,6 +85,27 @@ def test_reply_link_is_replaced_within_a_minute_of_a_restart(simulation, name):
     simulation.wait_until(lambda: find_reply_link(simulation) not in (link, None), timeout_s=60)
 
 
+def test_reply_link_that_its_peer_closes_is_replaced(simulation):
+    simulation.apply_event("backbone_flood", kind="data", rate_per_s=5, duration_s=900, target="handheld0")
+    simulation.advance_time(90)
+    outsider, link = simulation.outsiders[0], find_reply_link(simulation)
+    link.close()
+    call_node(outsider, outsider.node.messenger._outsiders._links.flush_packets)
+    simulation.wait_until(lambda: find_reply_link(simulation), timeout_s=30)
+
+
+def test_long_message_on_a_reply_link_overtakes_the_flood(simulation):
+    (gateway,), (handheld,), random = simulation.gateways, simulation.handhelds, Random(1)
+    for _ in range(60):
+        inject_packet(
+            simulation, gateway, BackbonePacket(PacketType.DATA, handheld.address, random.randbytes(96))
+        )
+    simulation.wait_until(lambda: find_reply_link(simulation))
+    send_text(simulation.outsiders[0], handheld, "x" * 100)
+    simulation.wait_until(handheld.list_inbox_contents)
+    assert gateway.get_node_status()["radio"]["queued_bytes"] > 500
+
+
 @pytest.mark.parametrize("is_valid", [False, True], ids=["decryptable junk", "a stranger's texts"])
 def test_flood_that_the_handheld_can_decrypt_opens_a_reply_link(simulation, is_valid):
     (gateway,), (handheld,), random = simulation.gateways, simulation.handhelds, Random(1)
@@ -101,3 +122,14 @@ def test_flood_that_the_handheld_can_decrypt_opens_a_reply_link(simulation, is_v
         inject_packet(simulation, gateway, BackbonePacket(PacketType.DATA, identity.address, body))
         simulation.advance_time(2)
     assert gateway.get_node_status()["radio"]["airtime_s"] - start_airtime_s < 0.15 * 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the handheld must look up the stranger's key")
+def test_stranger_s_message_creates_no_whitelist_entry(simulation):
+    def count_entries():
+        return simulation.gateways[0].get_node_status()["whitelist"]["remote_addresses"]["count"]
+
+    entry_count = count_entries()
+    send_text(simulation.outsiders[1], simulation.handhelds[0], "Seen at the hut")
+    simulation.advance_time(60)
+    assert count_entries() == entry_count
