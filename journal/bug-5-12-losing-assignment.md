@@ -6,3 +6,8 @@
 - **Fix.** The versions still decide, because arrival order would let a delayed order win. The handheld reports the assignment that it follows. The member then reads as `outdated`, and a repeated `team set` draws a higher version.
 - **Test.** `test_assignment_that_loses_to_an_unknown_one_is_outdated_and_can_be_repeated` in `tests/incident/test_shared_views.py`.
 - **Cost.** One message to `command` for each such conflict.
+
+The tester of the console, a model, also saw a delayed "Yes" read as the answer to a later question, because its sender's fast clock hid the
+delay. The envelope's label already states that an attempt is over 10 minutes old, and now follows the steady clock. The API shows it as
+`is_delayed`, and the command line as `DELAYED`. The test is `test_text_that_waited_is_marked_although_a_fast_clock_hides_it` in
+`tests/messaging/test_order_recovery.py`.

@@ -5,8 +5,10 @@ from unittest.mock import Mock, patch
 import pytest
 from support.messaging import MemberNetwork
 
+from ridgemesh.cli.output import format_inbox_message
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
+from ridgemesh.daemon.api.mailbox import create_inbox_record
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
@@ -182,3 +184,31 @@ def test_failed_resend_is_sent_again_after_the_clock_was_set_back(network, recip
             base.messenger, base.store.get_outbox_message(message.message_id), network.now_s
         )
         assert message.status == "pending"
+
+
+@pytest.mark.parametrize("outage_s", [30, 900])
+def test_countermand_stays_newest_if_the_fast_clock_s_log_arrives_first(network, recipient, outage_s):
+    base, post = network.endpoints[2:]
+    base.clock_error_s = 3600
+    base.send_message(recipient, "Enter")
+    network.advance_time(60)
+    post.has_route = False
+    post.send_message(recipient, "Do NOT enter")
+    copy_log(base, post)
+    network.advance_time(outage_s)
+    post.has_route = True
+    network.advance_time(300)
+    assert list_texts(recipient, COMMAND_RECIPIENT) == [("Enter", False), ("Do NOT enter", False)]
+
+
+@pytest.mark.parametrize(("outage_s", "is_delayed"), [(60, False), (1800, True)])
+def test_text_that_waited_is_marked_although_a_fast_clock_hides_it(
+    network, sender, recipient, outage_s, is_delayed
+):
+    sender.clock_error_s, sender.has_route = outage_s, False
+    sender.send_message(recipient, "Yes")
+    network.advance_time(outage_s)
+    sender.has_route = True
+    network.advance_time(300)
+    record = create_inbox_record(recipient.store.list_inbox()[0], "alpha")
+    assert (record["is_delayed"], "DELAYED" in format_inbox_message(record)) == (is_delayed, is_delayed)

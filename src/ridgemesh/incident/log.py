@@ -43,7 +43,6 @@ from ridgemesh.messaging.model import (
 from ridgemesh.messaging.store import log_rows
 from ridgemesh.messaging.store.conversations import dismiss_urgent_message
 from ridgemesh.messaging.store.inbox_order import (
-    PROMPT_AGE_S_MAX,
     WrittenOrder,
     raise_order_keys,
     save_inbox_message,
@@ -318,7 +317,6 @@ class IncidentLog:
             self._save_contact(entry.author, time_s, utc_s, clock_offset_s)
         # A time after `utc_s` means that a clock is wrong. It is kept, and only its steady time is limited.
         row_offset_s = clock_offset_s + max(time_s - utc_s, 0)
-        entry = entry._replace(is_prompt=entry.is_prompt and time_s <= utc_s + PROMPT_AGE_S_MAX)
         messages: list[_Message] = []
         for message_id, recipient in entry.copies:
             if recipient == COMMAND_RECIPIENT and entry.author != self._own_address:

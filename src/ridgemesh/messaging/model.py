@@ -218,7 +218,7 @@ class InboxMessage:
     is_late: bool = False  # A message that the sender wrote later arrived first.
     clock_offset_s: float = 0
     author: bytes | None = None  # The coordinator that wrote it, if `sender` is `command`.
-    is_prompt: bool = False  # It was sent soon after it was written.
+    is_prompt: bool | None = None  # It was sent soon after it was written. None before schema 3.
 
     @property
     def sent_at_s(self) -> float:

@@ -97,12 +97,18 @@ def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None
     return record
 
 
+def _is_delayed(message: InboxMessage) -> bool:
+    """A notice may come from a broadcast or a repetition, which says nothing about its age."""
+    return message.is_prompt is False and not isinstance(message.content, Notice)
+
+
 def create_inbox_record(message: InboxMessage, call_sign: str | None = None) -> InboxRecord:
     return {
         **_format_message(message, call_sign),
         "sender": message.sender.hex(),
         "received_at_s": message.received_at_s,
         "is_late": message.is_late,
+        "is_delayed": call_sign is not None and _is_delayed(message),
         "is_to_command": message.is_to_command,
         "author": message.author.hex() if message.author else None,
         "sent_by": None,

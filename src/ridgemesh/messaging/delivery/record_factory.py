@@ -94,11 +94,11 @@ class RecordFactory:
         self._last_fix_key = max(self._last_fix_key, store.get_last_order_key("fix_order_key"))
 
     def is_prompt(self, message: OutboxMessage) -> bool:
-        """Return whether neither the clock nor a later message shows `message` to be old."""
-        streams = (message.order_key, self._last_key), (message.fix_order_key, self._last_fix_key)
-        return self._context.get_utc_s() - message.written_at_s <= PROMPT_AGE_S_MAX and all(
-            key is None or last_key - key <= PROMPT_AGE_S_MAX * SEQUENCE_COUNT for key, last_key in streams
-        )
+        """Return whether neither its age nor a later fix shows `message` to be old."""
+        age_s = self._context.clock.estimate_age_s(message.created_at_s, message.clock_offset_s)
+        fix_key = self._last_fix_key if message.fix_order_key is None else message.fix_order_key
+        lag_s = (self._last_fix_key - fix_key) / SEQUENCE_COUNT
+        return max(age_s + message.created_at_s - message.written_at_s, lag_s) <= PROMPT_AGE_S_MAX
 
     def _draw_key(self, time_s: int) -> int:
         return time_s * SEQUENCE_COUNT + self._context.random.randrange(SEQUENCE_COUNT)

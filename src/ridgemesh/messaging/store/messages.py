@@ -582,7 +582,7 @@ def _parse_inbox_row(row: sqlite3.Row) -> InboxMessage:
     return InboxMessage(
         **_parse_message_row("inbox", row, "sender", "received_at_s", "author"),
         is_to_command=bool(row["is_to_command"]),
-        is_prompt=bool(row["is_prompt"]),
+        is_prompt=None if row["assigned_order_key"] is None else bool(row["is_prompt"]),
         is_late=row["successor_row_id"] is not None,
     )
 
