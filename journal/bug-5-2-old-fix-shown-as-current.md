@@ -11,6 +11,9 @@ in a suspension.
 **Fix.** The tracker measures the age by `CLOCK_BOOTTIME` alone. A stored fix from before the boot has an unknown age, sent as the largest
 value, unless the wall clock shows time without power. That also covers hosts that resume at their shutdown time.
 
+The tester of these fixes, a model, found that an SOS with an unknown age then backdated the reports that it overtook. Such a fix no longer
+limits its predecessors, and takes the time of the newest of them.
+
 **Test.** `tests/messaging/test_own_position.py`: `test_fix_from_before_a_power_cycle_is_never_current`, and
 `test_fix_for_an_sos_is_comparable_with_the_system_clock` in `tests/daemon/test_tracker.py`. Each fails at f8f1a7b.
 

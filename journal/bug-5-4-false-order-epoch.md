@@ -19,6 +19,10 @@ which a log is merged.
 The tester of history, a model, found that the first version kept a countermand below an earlier order if the two coordinators' logs had merged
 before its delivery. Only a key from the same author now counts as known.
 
+The tester of these fixes, a model, reversed a countermand with a skew of 5 minutes. Any distance between two authors now starts the exchange.
+The tester of storage, a model, found that delayed messages failed beside release 0.2.0. The unrequested headers now have forms that it
+ignores, and its answer to an order status gets the proof.
+
 **Test.** `tests/messaging/test_order_recovery.py`: `test_countermand_from_a_fast_clock_stays_newest_and_a_resend_is_shown_once`, simulated.
 It fails at f8f1a7b.
 

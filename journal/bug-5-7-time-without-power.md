@@ -19,6 +19,9 @@ The same tester found a regression: a clock correction before the reboot counted
 stores each forward step for its pending messages. A slow clock that is corrected during the boot itself still looks like downtime, unless an
 earlier reception or GPS report shows that it was slow.
 
+The tester of these fixes, a model, revived an expired order with one text from a clock that was a day ahead. The earlier lag is now the
+median over the senders, without those that exceed the wall clock's whole step.
+
 **Test.** `tests/messaging/delivery/test_downtime.py`, simulated. Its first test fails at f8f1a7b.
 
 **Cost.** A reboot that moves the clock past a message's expiry delays that message by up to 120 s.

@@ -11,6 +11,13 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.api.mailbox import create_inbox_record
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.delivery.records import (
+    UNCHANGED_KEYS,
+    EnvelopeHeader,
+    FragmentStatusRecord,
+    split_envelope_header,
+)
+from ridgemesh.messaging.delivery.replies import create_record_packet
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.conversations import list_conversation_messages
@@ -147,9 +154,10 @@ def test_sender_with_a_new_database_follows_the_keys_of_each_recipient(network, 
         lose_database(sender, -DAY_S)
 
 
-def test_next_shift_without_the_log_of_a_fast_clock_writes_the_newest_order(network, recipient):
+@pytest.mark.parametrize("skew_s", [300, 3600])
+def test_next_shift_without_the_log_of_a_fast_clock_writes_the_newest_order(network, recipient, skew_s):
     base, post = network.endpoints[2:]
-    base.clock_error_s = 3600
+    base.clock_error_s = skew_s
     for coordinator, text in (base, "Enter"), (post, "Return"), (post, "Rest"):
         coordinator.send_message(recipient, text)
         network.advance_time(60)
@@ -212,3 +220,24 @@ def test_text_that_waited_is_marked_although_a_fast_clock_hides_it(
     network.advance_time(300)
     record = create_inbox_record(recipient.store.list_inbox()[0], "alpha")
     assert (record["is_delayed"], "DELAYED" in format_inbox_message(record)) == (is_delayed, is_delayed)
+
+
+def test_unrequested_order_headers_are_valid_in_release_0_2():
+    for order_keys in (), UNCHANGED_KEYS:
+        header = EnvelopeHeader(order_keys=order_keys)
+        assert header.encode() in (b"\xf0", b"\xf1\0\0")  # No field, and the author 0.
+        assert split_envelope_header(header.encode() + b"record") == (header, b"record")
+
+
+def test_sender_that_takes_an_order_status_for_a_query_gets_its_proof(network, sender, recipient):
+    def answer_query(member, status, now_s):
+        reply = FragmentStatusRecord(status.id_prefix, status.round_number, 0)
+        sender.send_packet(create_record_packet(sender.messenger.context, member, reply, False), now_s)
+
+    sender.send_message(recipient, "Before")
+    network.advance_time(10)
+    lose_database(sender, -DAY_S)
+    sender.messenger._members.receive_order_status = answer_query
+    message = sender.send_message(recipient, "After")
+    network.advance_time(20)
+    assert sender.get_message_status(message) == "delivered"

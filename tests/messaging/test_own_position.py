@@ -82,3 +82,18 @@ def test_sos_from_a_fast_clock_does_not_backdate_the_gps_track(network, sender, 
 def test_position_for_an_outsider_keeps_its_accuracy_for_an_sos(network, sender):
     sender.messenger.send_message(bytes(16), Location(46, 7, 0, 3000), network.now_s)
     assert sender.messenger.context.find_own_position().location.accuracy_m == 3000
+
+
+def test_sos_with_a_fix_of_unknown_age_backdates_no_pending_report(network, sender, recipient):
+    sender.reboot_host()
+    sender.has_route, start_s = False, network.get_utc_s()
+    for lat in 45, 46:
+        send_report(sender, recipient, lat, 0)
+    sender.reboot_host()
+    assert (
+        send_alert(sender, recipient, sender.messenger.context.find_own_position()).fix_age_s == FIX_AGE_S_MAX
+    )
+    sender.has_route = True
+    network.advance_time(60)
+    track = list_track(recipient.store, sender.identity.address)
+    assert [point.fixed_at_s - start_s for point in track] == [0, 10, 10]

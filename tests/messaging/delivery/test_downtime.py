@@ -96,3 +96,14 @@ def test_clock_correction_before_a_reboot_is_no_downtime(network, sender, recipi
     recipient.send_message(sender, "Radio check")
     network.advance_time(30)
     assert sender.get_message_status(order) == "delivered"
+
+
+def test_one_member_s_fast_clock_extends_no_lifetime(network, sender, recipient):
+    sender.reboot_host()
+    network.endpoints[2].clock_error_s = 86_400
+    network.endpoints[2].send_message(sender, "Radio check")
+    network.advance_time(30)
+    order, _ = submit_messages(sender, recipient)
+    cycle_power(sender, 8 * 3600, 0)
+    network.advance_time(300)
+    assert sender.get_message_status(order) == "failed"

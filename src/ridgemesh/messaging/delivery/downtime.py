@@ -25,7 +25,9 @@ def compute_wall_lifetime_s(context: MessagingContext, message: OutboxMessage, u
         return math.inf
     with suppress(StorageError):  # A clock that was behind before the shutdown must not shorten the lifetime.
         lag_s: float = context.store.get_counter(_get_counter_name(message))
-        lag_s += find_clock_lag_s(context.store, message.clock_offset_s + lag_s)
+        offset_s = message.clock_offset_s + lag_s
+        step_s = context.clock.get_offset_s() - offset_s  # The lag and the downtime together.
+        lag_s += find_clock_lag_s(context.store, offset_s, step_s + CLOCK_TOLERANCE_S)
         return message.expires_at_s + lag_s - utc_s
     return math.inf
 

@@ -158,17 +158,26 @@ class MemberReceiver:
                 return create_record_packet(context, reception.sender, status, reception.packet.is_emergency)
             case FragmentRecord() | QueryRecord():
                 return self._receive_fragment_or_query(reception, record, now_s)
+            case FragmentStatusRecord():  # Release 0.2.0 answers an order status in this way.
+                is_coordinator = reception.sender.role is Role.COORDINATOR
+                if saved_id := self._find_saved_id(reception, record.id_prefix, is_coordinator):
+                    is_emergency = reception.packet.is_emergency
+                    return self._create_proof_packet(
+                        reception, saved_id, False, record.round_number, is_emergency
+                    )
         return None
+
+    def _find_saved_id(self, reception: _Reception, id_prefix: bytes, is_from_command: bool) -> bytes | None:
+        store = self._context.store
+        message_id = store.find_inbox_id(reception.author.address, id_prefix)
+        return message_id or (store.find_inbox_id(COMMAND_RECIPIENT, id_prefix) if is_from_command else None)
 
     def _receive_fragment_or_query(
         self, reception: _Reception, record: FragmentRecord | QueryRecord, now_s: float
     ) -> Packet | None:
         packet, sender, is_new = reception.packet, reception.sender, False
         requests_reply = isinstance(record, QueryRecord) or record.requests_status
-        store = self._context.store
-        message_id = store.find_inbox_id(reception.author.address, record.id_prefix)
-        if message_id is None and reception.is_from_command:
-            message_id = store.find_inbox_id(COMMAND_RECIPIENT, record.id_prefix)
+        message_id = self._find_saved_id(reception, record.id_prefix, reception.is_from_command)
         if message_id is None:
             if isinstance(record, FragmentRecord):
                 self._reassemblies.add_fragment(sender.short_address, record)

@@ -76,6 +76,11 @@ class MemberTransfer:
         self.unanswered_count += 1
         return packets
 
+    def encode_header(self, header: EnvelopeHeader) -> bytes:
+        """Omit an optional order field beside another field, because release 0.2.0 cannot read that."""
+        is_optional = not (self.is_order_requested or any(header.order_keys or ()))
+        return (header._replace(order_keys=None) if is_optional and any(header[:2]) else header).encode()
+
 
 class MemberSender:
     def __init__(self, context: MessagingContext, outbox: Outbox) -> None:
@@ -244,11 +249,14 @@ class MemberSender:
             if author.address != context.identity.address:
                 header = header._replace(author=author.short_address)
             recipient = context.roster.read_record(transfer.destination)
-            return [(self.command_keys.get_outbound_key(recipient), header.encode())]
+            return [(self.command_keys.get_outbound_key(recipient), transfer.encode_header(header))]
         search_index = transfer.unanswered_count - (not message.is_emergency)
         keys = self._list_send_keys(message.recipient, search_index if search_index >= 0 else None)
         salt_header = header._replace(salt=transfer.salt or b"")
-        return [(key, (header if key.salt == transfer.salt else salt_header).encode()) for key in keys]
+        return [
+            (key, transfer.encode_header(header if key.salt == transfer.salt else salt_header))
+            for key in keys
+        ]
 
     def receive_order_status(self, sender: Member, status: OrderStatusRecord, now_s: float) -> None:
         for transfer in self._find_transfers(sender, status.id_prefix):

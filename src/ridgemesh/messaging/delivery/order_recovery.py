@@ -33,7 +33,7 @@ def create_order_status(context: MessagingContext, message_id: bytes) -> OrderSt
     if not any(conflicts):
         return None
     newest_keys = tuple(
-        KeyAge(newest.key, int(context.clock.estimate_age_s(*newest[1:]))) if newest else KeyAge()
+        KeyAge(newest.key, round(context.clock.estimate_age_s(*newest[1:]))) if newest else KeyAge()
         for newest in conflicts
     )
     return OrderStatusRecord(message_id[:ID_PREFIX_BYTES], context.random.randrange(ROUND_COUNT), newest_keys)

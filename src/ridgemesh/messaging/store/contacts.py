@@ -1,5 +1,6 @@
 """Queries for when each correspondent was last heard."""
 
+from statistics import median_high
 from typing import NamedTuple
 
 from ridgemesh.messaging.store.messages import MessageStore
@@ -51,16 +52,20 @@ def list_proving_outsiders(store: MessageStore) -> list[tuple[bytes, float]]:
     return [(public_key, time_s) for public_key, time_s in store.execute_statement(query, _RECENT_ROW_COUNT)]
 
 
-def find_clock_lag_s(store: MessageStore, clock_offset_s: float) -> float:
-    """Return the most by which recent messages show the wall clock with `clock_offset_s` to be behind."""
+def find_clock_lag_s(store: MessageStore, clock_offset_s: float, lag_s_max: float) -> float:
+    """Return how far most recent senders show the wall clock with `clock_offset_s` to be behind.
+
+    A sender that shows more than `lag_s_max` has a fast clock itself.
+    """
     selection = "WHERE abs(clock_offset_s - ?1) < ?2 AND row_id > (SELECT max(row_id) FROM {}) - ?3"
     query = (  # A sent report has the time of the GPS receiver.
-        f"SELECT max(lag_s) FROM (SELECT created_at_s - received_at_s AS lag_s FROM inbox"
-        f" {selection.format('inbox')} UNION ALL SELECT written_at_s - created_at_s FROM outbox"
-        f" {selection.format('outbox')})"
+        f"SELECT max(created_at_s - received_at_s) FROM inbox {selection.format('inbox')} GROUP BY sender"
+        f" UNION ALL SELECT max(written_at_s - created_at_s) FROM outbox {selection.format('outbox')}"
+        " AND is_report AND written_at_s > created_at_s + ?2"
     )
-    (lag_s,) = store.execute_statement(query, clock_offset_s, _OFFSET_TOLERANCE_S, _RECENT_ROW_COUNT)[0]
-    return max(0.0, lag_s or 0.0)
+    rows = store.execute_statement(query, clock_offset_s, _OFFSET_TOLERANCE_S, _RECENT_ROW_COUNT)
+    lags_s: list[float] = [lag_s for (lag_s,) in rows if lag_s is not None and lag_s <= lag_s_max]
+    return max(0.0, median_high(lags_s or [0.0]))
 
 
 def find_contact_time_s(store: MessageStore, address: bytes) -> float | None:

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, SEQUENCE_COUNT
 from ridgemesh.messaging.model import (
     EXPIRY_S_MAX,
+    FIX_AGE_S_MAX,
     Answer,
     InboxMessage,
     Location,
@@ -59,7 +60,15 @@ def save_inbox_message(
     Call it in a transaction.
     """
     if not is_duplicate(store, message, order):
-        return store.add_inbox_message(message, **compute_order_columns(store, message, order), **columns)
+        columns |= compute_order_columns(store, message, order)
+        if order.fix_key is not None:  # A later fix of unknown age is at least as new as this one.
+            store.execute_statement(
+                "UPDATE inbox SET assigned_fixed_at_s = ?1"
+                " WHERE sender = ?2 AND fix_order_key > ?3 AND fix_age_s = ?4 AND fixed_at_s < ?1",
+                *(columns["assigned_fixed_at_s"], message.sender, columns["assigned_fix_order_key"]),
+                FIX_AGE_S_MAX,
+            )
+        return store.add_inbox_message(message, **columns)
     copy = _find_notice_copy(store, message, order) if isinstance(message.content, Notice) else None
     return copy and _complete_notice(store, copy, message)
 
@@ -173,13 +182,14 @@ def list_conflicting_keys(store: MessageStore, message_id: bytes) -> list[Newest
     """Return each stream's newest key, if it arrived before `message_id` and is far above that message's.
 
     Any distance counts for a key that is ahead of its time, because the sender's clock will not catch up.
+    It also counts between two authors, each of which has its own clock.
     """
     query = (
         "SELECT newest.{stream} % ?1, newest.received_at_s, newest.clock_offset_s FROM inbox AS saved"
         " CROSS JOIN inbox AS newest ON newest.row_id = (SELECT row_id FROM inbox WHERE sender = saved.sender"
         " AND {condition} ORDER BY {stream} DESC, row_id DESC LIMIT 1) WHERE saved.message_id = ?2"
         " AND newest.row_id < saved.row_id AND newest.{stream} - saved.{stream}"
-        " > iif(saved.{stream} % ?1 / ?4 > saved.created_at_s, 0, ?3)"
+        " > iif(saved.{stream} % ?1 / ?4 > saved.created_at_s OR saved.author IS NOT newest.author, 0, ?3)"
         " AND EXISTS (SELECT 1 FROM inbox WHERE row_id = saved.row_id AND {condition})"
     )
     queries = (query.format(stream=stream, condition=condition) for stream, condition in _STREAMS.items())
@@ -243,12 +253,12 @@ class _Neighbor(NamedTuple):
 
 
 def _find_neighbor(
-    store: MessageStore, sender: bytes, stream: str, key: int, *, is_successor: bool
+    store: MessageStore, sender: bytes, stream: str, key: int, *, is_successor: bool, condition: str = "1"
 ) -> _Neighbor | None:
     operator, direction = (">", "ASC") if is_successor else ("<=", "DESC")
     rows = store.execute_statement(
         f"SELECT {stream}, list_row_id, fixed_at_s, created_at_s - fix_age_s, is_report FROM inbox"
-        f" WHERE sender = ? AND {_STREAMS[stream]} AND {stream} {operator} ?"
+        f" WHERE sender = ? AND {_STREAMS[stream]} AND {stream} {operator} ? AND {condition}"
         f" ORDER BY {stream} {direction}, row_id {direction} LIMIT 1",
         sender,
         key,
@@ -268,7 +278,10 @@ def _compute_fix_time_s(store: MessageStore, message: InboxMessage, fix_key: int
     fix_age_s = message.content.fix_age_s if isinstance(message.content, Notice) else 0
     sender_time_s = message.created_at_s - fix_age_s
     time_s = message.sent_at_s - fix_age_s
-    if successor := _find_neighbor(store, message.sender, "fix_order_key", fix_key, is_successor=True):
+    is_dated = f"fix_age_s < {FIX_AGE_S_MAX}"
+    if successor := _find_neighbor(
+        store, message.sender, "fix_order_key", fix_key, is_successor=True, condition=is_dated
+    ):
         # A report has the time of the GPS receiver, and an SOS that of the sender's clock.
         is_comparable = successor.is_report == is_position_report(message) or time_s != sender_time_s
         interval_s = successor.sender_fixed_at_s - sender_time_s if is_comparable else 0
