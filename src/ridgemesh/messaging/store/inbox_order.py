@@ -75,7 +75,7 @@ def save_inbox_message(
 
 def is_duplicate(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> bool:
     """Return whether `message` is already saved. It first replaces a damaged copy with the same id."""
-    return store.merge_duplicate(message) or _has_other_copy(store, message, order)
+    return store.merge_duplicate(message) or find_other_copy(store, message, order) is not None
 
 
 def _find_notice_copy(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> InboxMessage | None:
@@ -135,13 +135,13 @@ def _move_to_shared_conversation(store: MessageStore, message: InboxMessage) -> 
     )
 
 
-def _has_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> bool:
-    """Return whether `message` is saved under another id, as happens when its sender resends it."""
+def find_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> InboxMessage | None:
+    """Return the row that has `message` under another id, as happens when its sender resends it."""
     content = message.content
     if isinstance(content, Notice):
-        return _find_notice_copy(store, message, order) is not None
+        return _find_notice_copy(store, message, order)
     if isinstance(content, Location) or not order.is_key_unique:
-        return False
+        return None
     value: bytes | int
     if isinstance(content, Answer):
         selection, value = "notice_kind = 'answer' AND notice_id = ? AND +sender = ?", content.callout_prefix
@@ -153,7 +153,7 @@ def _has_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOr
         f"WHERE {selection} AND created_at_s = ? AND coalesce((assigned_order_key - ?) % ?, 0) = 0",
         *(value, message.sender, message.created_at_s, order.key, SEQUENCE_COUNT),
     )
-    return any(copy.content == content for copy in copies)
+    return next((copy for copy in copies if copy.content == content), None)
 
 
 def compute_order_columns(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> dict[str, Any]:

@@ -549,7 +549,7 @@ def _encode_content(content: Content) -> dict[str, Any]:
     return values | location_values | {"notice_kind": content.kind}
 
 
-def _parse_content(row: sqlite3.Row) -> Content:
+def parse_content(row: sqlite3.Row | dict[str, Any]) -> Content:
     location = None if row["lat"] is None else Location(*(row[name] for name in LOCATION_COLUMNS))
     text: str = row["text"]
     if row["notice_kind"] is None:
@@ -574,7 +574,7 @@ def _parse_message_row(table: str, row: sqlite3.Row, *extra_columns: str) -> dic
     if checksum is not None and checksum != compute_row_checksum(*_ROW_VALUE_GETTERS[table](row)):
         raise DamagedRowError(row["row_id"])
     names = "row_id", "message_id", "created_at_s", "clock_offset_s", *extra_columns
-    fields = {name: row[name] for name in names} | {"content": _parse_content(verify_row(row))}
+    fields = {name: row[name] for name in names} | {"content": parse_content(verify_row(row))}
     return fields | {name: bool(row[name]) for name in ("is_emergency", "is_point")}
 
 
