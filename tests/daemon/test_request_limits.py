@@ -135,3 +135,14 @@ def test_fix_of_an_alert_is_not_shown_as_newer_than_it_is():
     alert = {"created_at_s": 9000, "received_at_s": 1800, "fix_age_s": 600}
     assert _format_fix_time(alert) == f"at {format_time(1200)}"
     assert "unknown" in _format_fix_time(alert | {"fix_age_s": FIX_AGE_S_MAX})
+
+
+def test_text_may_start_with_a_negative_number(directories):
+    arguments = "-10C, hypothermic", "-5", "--location", "-43.5,170.1", "--json"
+    alert = json.loads(invoke_command(directories["Air Desk"], "sos", "send", *arguments).stdout)
+    assert (alert["text"], alert["location"]["lat"]) == ("-10C, hypothermic -5", -43.5)
+
+
+def test_event_stream_leaves_the_callers_own_error_unchanged(directories):
+    with pytest.raises(FileNotFoundError), NodeClient(directories["Base"]).open_event_stream():
+        raise FileNotFoundError

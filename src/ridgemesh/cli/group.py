@@ -15,6 +15,7 @@ from ridgemesh.cli.output import (
     print_record,
     print_records,
 )
+from ridgemesh.cli.text_command import TextCommand
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.field_schema import ReceivedGroupRecord
@@ -64,7 +65,7 @@ def command() -> None:
     """Send or answer a group message or call-out, and see who is missing."""
 
 
-@command.command("send")
+@command.command("send", cls=TextCommand)
 @click.argument("words", nargs=-1, required=True, metavar="TEXT...")
 @node_option
 @click.option("--team", "teams", multiple=True, metavar="NAME", help="Send to this team. Repeatable.")

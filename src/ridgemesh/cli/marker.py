@@ -14,6 +14,7 @@ from ridgemesh.cli.output import (
     print_record,
     print_records,
 )
+from ridgemesh.cli.text_command import TextCommand
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.field_schema import MarkerRecord, MarkerRequest
 from ridgemesh.messaging.model import MarkerKind
@@ -32,7 +33,7 @@ def command() -> None:
     """Send, list or remove clues, hazards and waypoints."""
 
 
-@command.command("send")
+@command.command("send", cls=TextCommand)
 @click.argument("kind", type=click.Choice([kind.value for kind in MarkerKind], case_sensitive=False))
 @click.argument("words", nargs=-1, metavar="[NOTE]...")
 @node_option

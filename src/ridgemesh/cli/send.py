@@ -11,6 +11,7 @@ from ridgemesh.cli.node_options import expiry_option, json_option, node_option
 from ridgemesh.cli.number_range import NumberRange
 from ridgemesh.cli.output import format_outbox_message, print_record
 from ridgemesh.cli.standard_output import discard_unwritable_output
+from ridgemesh.cli.text_command import TextCommand
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.schema import SendRequest
@@ -24,7 +25,7 @@ WAIT_EXIT_CODES = {
 }
 
 
-@click.command("send")
+@click.command("send", cls=TextCommand)
 @click.argument("recipient")
 @click.argument("words", nargs=-1, metavar="[TEXT]...")
 @node_option

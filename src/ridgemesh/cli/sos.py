@@ -15,6 +15,7 @@ from ridgemesh.cli.output import (
     print_record,
     print_records,
 )
+from ridgemesh.cli.text_command import TextCommand
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.incident_schema import SosRecord, SosRequest
@@ -67,7 +68,7 @@ def command() -> None:
     """Send, list, acknowledge, cancel or close an SOS."""
 
 
-@command.command("send")
+@command.command("send", cls=TextCommand)
 @click.argument("words", nargs=-1, metavar="[TEXT]...")
 @node_option
 @click.option(

@@ -3,7 +3,7 @@
 import json
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from contextlib import closing, contextmanager
 from copy import copy
 from http import HTTPStatus
@@ -297,11 +297,17 @@ class NodeClient:
     @contextmanager
     def open_event_stream(self) -> Iterator[Iterator[EventRecord]]:
         """Yield every event from entry until the stream ends. To fill a gap, enter and then list."""
-        with self._open_response("GET", "/events") as response:
-            response.readline()  # The node sends its first line after subscribing.
+
+        def generate_lines() -> Generator[bytes, None, None]:
+            with self._open_response("GET", "/events") as response:
+                yield from response
+
+        # The generator keeps the caller's own errors out of `_open_response`.
+        with closing(generate_lines()) as lines:
+            next(lines, None)  # The node sends its first line after subscribing.
             yield (
                 json.loads(line.removeprefix(b"data:"))
-                for line in response
+                for line in lines
                 if line.startswith(b"data:") and line.endswith(b"\n")
             )
 
