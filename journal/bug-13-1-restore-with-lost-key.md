@@ -11,3 +11,6 @@
 **Test.** `tests/node/test_restore.py::test_restore_replaces_a_corrupt_file`.
 
 **Cost.** None.
+
+**Later.** The tester of storage, a model, then found on real processes that an empty `config.toml` was not replaced, because it was only read and not parsed. Any invalid one is now replaced, and kept in
+`state.replaced-N`. The test is `test_restore_replaces_an_empty_configuration`.

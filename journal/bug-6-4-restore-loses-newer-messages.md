@@ -22,3 +22,6 @@ The testers of recorded histories and of the operator's tools, both models, foun
 
 **Cost.** A restore onto a node takes as long as a recovery of both files, needs space for the backup and the result, and always writes the current schema.
 Positions that the node archived after the backup return.
+
+**Later.** The tester of storage, a model, then found on real processes that the merge listed a whole and a truncated SOS separately, and dropped the backup's idempotency keys.
+The merge now finds copies with the inbox's own `find_other_copy`, keeps the longer text, and takes a missing key from the backup. Both tests are in `tests/node/test_restore.py`.

@@ -5,4 +5,4 @@
 - **Cause.** `_apply_grant` made the node's own sending epoch its oldest accepted one, and one timer served all keys.
 - **Fix.** `KeySchedule` holds a lower bound of each publication's age, and schedules merge by the greater age. The sending epoch and the accepted epochs follow from it separately. Wall clocks were rejected: one fast clock would retire a key in the whole district.
 - **Test.** `test_restart_between_two_key_replacements_splits_nothing`, `test_handheld_that_gets_a_second_key_after_its_switch_stays_reachable` and the seeded `test_nodes_in_contact_exchange_messages_after_any_history`, simulated, in `tests/provisioning/test_key_convergence.py`.
-- **Cost.** During a transition, `district.key` is longer and is rewritten every 5 minutes, and an advertisement has up to 6 more bytes. A grant has 4 more for each overlapping publication. Earlier releases cannot read the longer file or grant.
+- **Cost.** During a transition, `district.ages` is rewritten every 5 minutes, and an advertisement has up to 6 more bytes. A grant has 4 more for each overlapping publication. Earlier releases cannot read the longer grant.

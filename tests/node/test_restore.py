@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -223,3 +224,48 @@ def test_read_mark_of_one_database_does_not_cover_the_messages_of_the_other(netw
     assert list(row_ids) == ["New", "Old"] and conversations.count_unread_messages(node.store) == 1
     del row_ids[read_text]
     assert set(row_ids.values()) <= set(conversations.list_unread_row_ids(node.store, peer.identity.address))
+
+
+@pytest.mark.parametrize("texts", [("Fall near the hut", "Fall"), ("Fall", "Fall near the hut")])
+def test_whole_and_truncated_copies_of_an_sos_become_one_message(network, texts):
+    (node, peer), sos = network.endpoints, Notice(NoticeKind.SOS)
+    peer.send_message(node, "Radio check")  # The two copies get different row ids.
+    network.advance_time(30)
+    for text in texts:
+        peer.messenger.send_notice(
+            [node.identity.address], replace(sos, text=text), network.now_s, 3600, True
+        )
+        network.advance_time(30)
+        if text == texts[0]:
+            back_up_endpoint(node)
+            node.database = open_database(":memory:")
+            node.reboot_host()
+    restore_endpoint(node)
+    contents = [message.content for message in node.store.list_inbox()]
+    assert contents == [replace(sos, text="Fall near the hut"), "Radio check"]
+
+
+def test_backup_supplies_the_idempotency_key_that_the_incident_log_lacks(network):
+    node, peer = network.endpoints
+    message = node.send_message(peer, "Go left", idempotency_key="1")
+    back_up_endpoint(node)
+    node.store.update_outbox_message(message.row_id, idempotency_key=None, request_hash=None)
+    restore_endpoint(node)
+    assert node.send_message(peer, "Go left", idempotency_key="1").message_id == message.message_id
+
+
+def test_restore_replaces_an_empty_configuration():
+    run_line("backup copy --node base")
+    LAYOUT.config.write_bytes(b"")
+    run_line("restore copy base")
+    load_node(LAYOUT.directory)
+
+
+def test_key_ages_leave_the_key_file_readable_by_earlier_releases_and_may_be_lost():
+    membership, ages = load_node(LAYOUT.directory).membership, ((0, 3600),)
+    key_file = LAYOUT.district_key.read_bytes()
+    membership.store.save_district_key(membership.district_key, 0, 0, ages)
+    assert LAYOUT.district_key.read_bytes() == key_file
+    assert load_node(LAYOUT.directory).membership.key_ages == ages
+    LAYOUT.key_ages.write_bytes(b"corrupt")
+    assert load_node(LAYOUT.directory).membership.key_ages == ()

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.messaging.store.snapshot import copy_database
+from ridgemesh.node.config_file import parse_config
 from ridgemesh.node.directory import ProvisionedNode, load_node, load_roster, lock_directory
 from ridgemesh.node.files import (
     convert_storage_errors,
@@ -76,7 +77,7 @@ def _list_lost_files(backup: NodeLayout, layout: NodeLayout) -> list[Path]:
     read_key = partial(read_key_file, is_secret=False)
     paths: list[Path] = []
     readers: dict[Path, Callable[[Path], object]] = {
-        layout.config: read_text_file,
+        layout.config: lambda path: parse_config(read_text_file(path)),
         layout.identity_key: partial(read_key, kind="identity"),
         layout.district_key: partial(read_key, kind="district"),
         layout.group_secret: partial(read_key, kind="group"),

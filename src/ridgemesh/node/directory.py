@@ -5,7 +5,7 @@ import mmap
 import os
 import struct
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -31,7 +31,7 @@ from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.membership import Membership
 
-_DISTRICT_KEY = struct.Struct(">32sHH")  # key, its epoch, oldest accepted epoch. Key ages may follow.
+_DISTRICT_KEY = struct.Struct(">32sHH")  # key, its epoch, oldest accepted epoch
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,8 +57,8 @@ def generate_api_token() -> bytes:
     return f"{os.urandom(32).hex()}\n".encode()
 
 
-def _format_district_key(key: bytes, epoch: int, base_epoch: int, key_ages: KeyAges = ()) -> bytes:
-    data = _DISTRICT_KEY.pack(key, epoch, base_epoch) + encode_key_ages(key_ages)
+def _format_district_key(key: bytes, epoch: int, base_epoch: int) -> bytes:
+    data = _DISTRICT_KEY.pack(key, epoch, base_epoch)
     return format_key("district", data).encode()
 
 
@@ -84,8 +84,14 @@ class _DirectoryStore:
             return _map_file(self.layout.roster)
 
     def save_district_key(self, key: bytes, epoch: int, base_epoch: int, key_ages: KeyAges = ()) -> None:
-        data = _format_district_key(key, epoch, base_epoch, key_ages)
+        data = _format_district_key(key, epoch, base_epoch)
         with convert_storage_errors(f"write {self.layout.district_key}"):
+            if key_ages:  # They are lower bounds, so they are valid beside an earlier or later key.
+                write_private_file(
+                    self.layout.key_ages, format_key("ages", encode_key_ages(key_ages)).encode()
+                )
+            else:
+                self.layout.key_ages.unlink(missing_ok=True)
             write_private_file(self.layout.district_key, data)
 
     def save_revocation(self, update: bytes) -> None:
@@ -201,12 +207,14 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity, checks_
         )
     key_data = read_key_file(layout.district_key, "district", checks_modes)
     district_key, key_epoch, base_epoch = _DISTRICT_KEY.unpack_from(key_data)
-    key_ages = parse_key_ages(key_data[_DISTRICT_KEY.size :])
+    key_ages: KeyAges = ()
+    if base_epoch != UNKNOWN_EPOCH:
+        with suppress(InputError):  # Peers supply lost ages.
+            key_ages = parse_key_ages(read_key_file(layout.key_ages, "ages", is_secret=False))
     if key_epoch > roster.key_epoch:
         # A restored roster lacks revocations, so the node must not pass the newer key on until it has them.
         district_key = derive_earlier_key(district_key, key_epoch - roster.key_epoch)
         key_epoch, base_epoch = roster.key_epoch, min(base_epoch, roster.key_epoch)
-        key_ages = tuple(item for item in key_ages if item[0] <= key_epoch)
     group_secret = (
         read_key_file(layout.group_secret, "group", checks_modes) if role in ENDPOINT_ROLES else b""
     )
@@ -219,6 +227,6 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity, checks_
         min(base_epoch, key_epoch),
         _DirectoryStore(layout),
         is_key_age_known=base_epoch != UNKNOWN_EPOCH,
-        key_ages=key_ages,
+        key_ages=tuple(item for item in key_ages if item[0] <= key_epoch),
         is_revoked=layout.revocation.exists(),
     )

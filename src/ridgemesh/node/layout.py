@@ -20,6 +20,7 @@ class NodeLayout:
         self.api_token = directory / "api.token"
         # Written by the running node.
         self.api_port = directory / "api.port"
+        self.key_ages = directory / "district.ages"
         self.revocation = directory / "revocation.bin"
         self.state_directory = directory / "state"
         self.database = self.state_directory / "messages.sqlite"

@@ -6,7 +6,7 @@ not include SQLite's recovery extension. The file format is in the SQLite manual
 
 import os
 import struct
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, suppress
 from functools import lru_cache
 from pathlib import Path
@@ -42,6 +42,11 @@ class RawRecord(NamedTuple):
     row_id: int
     classes: str
     values: list[Any]
+
+
+class RecordChecks(NamedTuple):
+    is_recognized: Callable[[RawRecord], bool]
+    count_checksums: Callable[[RawRecord], int]  # Those that match, or 0 if one does not.
 
 
 class _Cell(NamedTuple):
@@ -106,11 +111,13 @@ class PageReader:
         free_numbers = generate_free_page_numbers(self._read_page, header.first_trunk_number)
         self._orphans = numbers.difference(*self._trees.values(), free_numbers)
 
-    def generate_records(self, name: str, has_row_ids: bool, includes_orphans: bool) -> Iterator[RawRecord]:
+    def generate_records(
+        self, name: str, has_row_ids: bool, includes_orphans: bool, checks: RecordChecks | None = None
+    ) -> Iterator[RawRecord]:
         """Yield the records of a table or index, a table's in order of row id. Some may be of another one.
 
         With `includes_orphans`, those of the pages that no root leads to are among them. An outdated
-        version of a row may precede the current one.
+        version of a row may precede the current one. With `checks`, a bit of a row's header is corrected.
         """
         numbers = sorted(self._trees.get(name, set()) | (self._orphans if includes_orphans else set()))
         if has_row_ids:
@@ -118,7 +125,37 @@ class PageReader:
             numbers = [n for n in numbers if n < 0 or n in tree or self._kinds[n] == _TABLE_LEAF]
             numbers.sort(key=lambda n: median_low([cell.row_id for cell in self._list_rows(n)] or [0]))
         for number in numbers:
-            yield from map(_parse_record, (self._list_rows if has_row_ids else self._list_keys)(number))
+            records = list(map(_parse_record, (self._list_rows if has_row_ids else self._list_keys)(number)))
+            if checks and number in self._trees.get(name, ()) and self._kinds.get(number) == _TABLE_LEAF:
+                page = self._read_page(number)
+                offsets = _list_cell_offsets(page, 0)
+                if sum(map(checks.is_recognized, records)) == len(offsets) - 1:
+                    records += filter(
+                        None, (self._correct_header(page, offset, checks) for offset in offsets)
+                    )
+                    records.sort(key=lambda record: record.row_id)
+            yield from records
+
+    def _correct_header(self, page: bytes, start: int, checks: RecordChecks) -> RawRecord | None:
+        """Return the unreadable row at `start`, if exactly one flip of a bit in its header verifies it."""
+
+        def parse_row(data: bytes) -> RawRecord | None:
+            with suppress(*_PARSE_ERRORS):
+                if checks.is_recognized(record := _parse_record(self._parse_cell(data, start, True))):
+                    return record
+            return None
+
+        if parse_row(page):
+            return None
+        candidates = (
+            parse_row(page[:offset] + bytes([page[offset] ^ 1 << bit]) + page[offset + 1 :])
+            for offset in range(start, min(start + _RECORD_HEADER_BYTES_MAX, len(page)))
+            for bit in range(8)
+        )
+        counts = [(checks.count_checksums(record), record) for record in candidates if record]
+        count_max = max([1, *(count for count, _ in counts)])
+        verified = [record for count, record in counts if count == count_max]
+        return verified[0] if len(verified) == 1 else None
 
     def is_tree_complete(self, table: str) -> bool:
         """Return whether every page of `table`, which has row ids, is well formed."""

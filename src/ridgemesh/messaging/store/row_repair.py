@@ -17,7 +17,7 @@ from ridgemesh.messaging.store.checksums import (
 from ridgemesh.messaging.store.damage import list_tables
 from ridgemesh.messaging.store.database import SCHEMA_VERSION, open_database, upgrade_schema
 from ridgemesh.messaging.store.messages import DAMAGED_DETAILS_PREFIX, DAMAGED_TEXT_PREFIX, LOCATION_COLUMNS
-from ridgemesh.messaging.store.pages import PageReader
+from ridgemesh.messaging.store.pages import PageReader, RawRecord, RecordChecks
 
 Row = dict[str, Any]
 
@@ -83,8 +83,19 @@ def generate_rows(pages: PageReader, table: str) -> Iterator[Row]:
             name: row[name].decode(errors="replace") for name in text_names if type(row[name]) is bytes
         }
 
-    for record in pages.generate_records(table, has_row_ids, len(columns) >= _DISTINCTIVE_COLUMN_COUNT_MIN):
-        if not _matches_table(table, record.classes):
+    def is_recognized(record: RawRecord) -> bool:
+        return _matches_table(table, record.classes)
+
+    def count_checksums(record: RawRecord) -> int:
+        row = decode_texts(defaults | dict(zip(defaults, record.values, strict=False)))
+        if row["row_id"] is not None or has_altered_content(row) or has_altered_details(table, row):
+            return 0
+        return sum(row[name] is not None for name in ("checksum", "row_checksum"))
+
+    checks = RecordChecks(is_recognized, count_checksums) if table in ROW_CHECKSUM_COLUMNS else None
+    includes_orphans = len(columns) >= _DISTINCTIVE_COLUMN_COUNT_MIN
+    for record in pages.generate_records(table, has_row_ids, includes_orphans, checks):
+        if not is_recognized(record):
             continue
         stored = dict(zip(defaults, record.values, strict=False))
         row = defaults | stored
@@ -105,6 +116,11 @@ def generate_rows(pages: PageReader, table: str) -> Iterator[Row]:
                 _correct_bit(
                     row, "checksum", content_names, lambda r: _compute_content_checksum(decode_texts(r))
                 )
+            for name in (
+                "altitude_m",
+                "accuracy_m",
+            ):  # The checksum does not distinguish 0 from an empty value.
+                row[name] = row[name] or (None if row["lat"] is None else 0)
         yield decode_texts(row)
 
 
@@ -198,5 +214,11 @@ def _generate_neighbors(value: object) -> Iterator[object]:
     elif isinstance(value, int):
         yield from (value ^ 1 << bit for bit in range(63))
         yield from (value ^ -1 << sign_bit for sign_bit in range(7, 64, 8))
+        yield struct.unpack(">d", value.to_bytes(8, signed=True))[0]  # Their serial types differ in one bit.
+    for size_bytes in 3, 4:  # So do those of an integer and a string of these sizes.
+        if isinstance(value, bytes) and len(value) == size_bytes:
+            yield int.from_bytes(value, signed=True)
+        elif isinstance(value, int):
+            yield (value % 256**size_bytes).to_bytes(size_bytes)
     if value in (None, 0, 1, b""):  # These are stored in the record's header alone.
         yield from (None, 0, 1, b"")

@@ -11,6 +11,8 @@ from zlib import crc32
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.sizes import ADDRESS_BYTES
+from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT
+from ridgemesh.messaging.model import InboxMessage
 from ridgemesh.messaging.store.checkpoints import ClockCheckpoint, write_checkpoint
 from ridgemesh.messaging.store.damage import (
     create_message_check,
@@ -19,6 +21,7 @@ from ridgemesh.messaging.store.damage import (
     list_tables,
 )
 from ridgemesh.messaging.store.database import upgrade_schema
+from ridgemesh.messaging.store.inbox_order import WrittenOrder, find_other_copy
 from ridgemesh.messaging.store.log_rows import REPLAY_COUNTER
 from ridgemesh.messaging.store.messages import (
     DAMAGED_DETAILS_PREFIX,
@@ -30,6 +33,7 @@ from ridgemesh.messaging.store.messages import (
     EncodedMessage,
     MessageStore,
     format_placeholders,
+    parse_content,
 )
 from ridgemesh.messaging.store.pages import PageReader
 from ridgemesh.messaging.store.row_repair import (
@@ -254,13 +258,26 @@ class Salvager:
         query = f"SELECT {', '.join(row)} FROM {table} WHERE {condition}"
         return next(map(dict, self._store.execute_statement(query, *map(row.get, names))), None)
 
+    def _find_earlier_copy(self, source: _Source, table: str, row: Row) -> Row | None:
+        """Return the row of an earlier source that shows the same received message under another id."""
+        if table != "inbox" or not source.earlier_row_id_max[table] or row["assigned_order_key"] is None:
+            return None
+        with suppress(TypeError, ValueError):  # An invalid row is rejected when it is written.
+            fields = row["sender"], parse_content(row), row["created_at_s"], row["received_at_s"]
+            message = InboxMessage(0, row["message_id"], *fields, row["is_emergency"], author=row["author"])
+            order = WrittenOrder(row["assigned_order_key"] % ORDER_KEY_COUNT, None, False)
+            copy = find_other_copy(self._store, message, order)
+            if copy and copy.row_id <= source.earlier_row_id_max[table]:
+                return self._find_message(table, row | {"message_id": copy.message_id})
+        return None
+
     def _merge_message(self, source: _Source, table: str, row: Row) -> bool:
         """Save `row`, under its row id if that is free. Return False if the result would be invalid."""
         store, row_ids, merged = self._store, source.row_ids[table], row
         if successor_row_id := row.get("successor_row_id"):
             merged = row | {"successor_row_id": row_ids.get(successor_row_id, successor_row_id)}
         with suppress(ConstraintError), store.open_transaction():
-            if saved := self._find_message(table, row):
+            if saved := self._find_message(table, row) or self._find_earlier_copy(source, table, row):
                 merged = _merge_versions(saved, merged)
                 for name in [table, "urgent_messages"] if table == "inbox" else [table]:
                     store.execute_statement(f"DELETE FROM {name} WHERE row_id = ?", saved["row_id"])
@@ -422,6 +439,16 @@ def _merge_versions(earlier: Row, later: Row) -> Row:
     if "status" in merged and later["text"] != LOST_MESSAGE_TEXT:
         best = max(merged, later, earlier, key=_rank_outcome)
         merged = merged | {name: best[name] for name in _OUTCOME_COLUMNS}
+    if "status" in merged:  # A row from the incident log does not know its request.
+        merged = merged | {
+            name: merged[name] or earlier[name] for name in ("idempotency_key", "request_hash")
+        }
+    elif earlier["message_id"] != later["message_id"] and not (_is_marked(earlier) or _is_marked(later)):
+        # A shared row has the id of its entry in the incident log.
+        merged = max(later, earlier, key=lambda row: len(row["text"] or ""))
+        shared = max(merged, later, earlier, key=lambda row: row["is_to_command"])
+        merged = merged | {name: shared[name] for name in ("message_id", "is_to_command")}
+        merged["is_emergency"] = earlier["is_emergency"] or later["is_emergency"]
     return merged | {"row_id": earlier["row_id"]}
 
 
