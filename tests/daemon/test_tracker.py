@@ -119,3 +119,12 @@ def test_congestion_slows_reports_but_makes_nobody_overdue(interval_s, get_level
     for now_s in range(3001):
         tracker._handle_fix(Fix(Location(46.5, 7.25), now_s), now_s)
     assert [request["fix_time_s"] for request in requests] == expected_times_s
+
+
+def test_fix_that_waited_in_the_socket_keeps_its_age(monkeypatch):
+    monkeypatch.setattr(time, "clock_gettime", lambda clock_id: now_s)
+    tracker, ages_s = PositionTracker(TcpAddress("127.0.0.1", 1), None, 600, [].append, lambda: 0, 1800), []
+    for fix_time_s, now_s in (0, 0), (1, 90), (2, 90), (3, 91):  # The last two intervals agree again.
+        tracker._handle_fix(Fix(Location(46.5, 7.25), fix_time_s), now_s)
+        ages_s.append(tracker.get_status()["fix_age_s"])
+    assert ages_s == [0, 89, 88, 0]

@@ -97,3 +97,11 @@ def test_sos_with_a_fix_of_unknown_age_backdates_no_pending_report(network, send
     network.advance_time(60)
     track = list_track(recipient.store, sender.identity.address)
     assert [point.fixed_at_s - start_s for point in track] == [0, 10, 10]
+
+
+def test_older_fix_does_not_become_the_newest_after_a_short_power_cycle(sender, recipient):
+    sender.reboot_host()
+    send_report(sender, recipient, 47, 0)
+    sender.reboot_host()
+    send_report(sender, recipient, 46, 3600)
+    assert list_newest_latitudes(sender, recipient) == [47, 47]

@@ -11,7 +11,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, get_notice
 from ridgemesh.messaging.notices import resend_notice
-from ridgemesh.messaging.store.conversations import list_conversations
+from ridgemesh.messaging.store.conversations import list_conversation_messages, list_conversations
 
 LONG_TEXT = Random(0).randbytes(100).hex()
 
@@ -60,3 +60,14 @@ def test_fragmented_sos_reaches_the_next_shift_through_a_gateway():
     simulation.crash_node(handheld)
     simulation.restart_node(night)
     simulation.wait_until(night.list_inbox_contents, timeout_s=60)
+
+
+def test_assignment_that_loses_is_listed_before_the_one_in_force(network, sender):
+    for coordinator, version, text in zip(network.endpoints[1:], (2, 1), ("STOP", "Enter"), strict=True):
+        notice = Notice(NoticeKind.TEAM, version.to_bytes(6), text, team="Hasty")
+        coordinator.messenger.send_notice(
+            [sender.identity.address], notice, network.now_s, 60, False, is_shared=True
+        )
+        network.advance_time(30)
+    messages = list_conversation_messages(sender.store, COMMAND_RECIPIENT)
+    assert [(m.content.text, m.is_late) for m in messages if m.author] == [("STOP", False), ("Enter", True)]

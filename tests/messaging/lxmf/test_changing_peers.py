@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -83,3 +84,9 @@ def test_frequent_reports_try_both_ciphers(sender, client):
 def test_message_with_only_an_unsupported_field_is_marked_and_not_proven(field):
     message = create_message(generate_identity(Random(1)), bytes(16), 1.0, b"", fields={field: b"at the hut"})
     assert (has_attachment(message), extract_content(message)) == (True, "[unsupported attachment]")
+
+
+def test_excessive_stamp_cost_is_looked_up_once_in_half_an_hour(network, sender, client):
+    client.stamp_cost, network.transmit_packet = 20, Mock(wraps=network.transmit_packet)
+    assert send_message(sender, client, "Road is open", 1500) == "pending"
+    assert network.transmit_packet.call_count == 1

@@ -20,6 +20,7 @@ LINE_BYTES_MAX = 65_536
 
 _WATCH_COMMAND = b'?WATCH={"enable":true,"json":true};\n'
 _STORAGE_RETRY_S = 10.0
+_FIX_DELAY_S_MAX = 3.0
 _MODE_2D = 2
 _MODE_3D = 3
 _IDLE_LEVEL = 1.0
@@ -77,7 +78,7 @@ class PositionTracker:
         self._recipient = recipient
         self._send_message = send_message
         self._connection = Reconnector(f"gpsd {address}")
-        self._fix_received_s = self._reported_s = self._report_due_s = -math.inf
+        self._fix_received_s = self._read_at_s = self._reported_s = self._report_due_s = -math.inf
         self._report_count = 0
         self._report_error: str | None = None
 
@@ -113,8 +114,15 @@ class PositionTracker:
         previous_fix, self.fix = self.fix, fix
         if previous_fix is not None and previous_fix.time_s == fix.time_s:
             return
-        self._fix_received_s = now_s
-        if self._recipient is None or now_s < self._report_due_s:
+        interval_s = fix.time_s - previous_fix.time_s if previous_fix else 0
+        # Reports that waited in the socket, as during a pause, arrive late and then all at once.
+        is_live = interval_s / 2 <= now_s - self._read_at_s <= interval_s + _FIX_DELAY_S_MAX
+        if is_live or interval_s <= 0 or isinstance(fix, UndatedFix):
+            self._fix_received_s = now_s
+        else:
+            self._fix_received_s = min(now_s, self._fix_received_s + interval_s)
+        self._read_at_s, is_old = now_s, now_s - self._fix_received_s > _FIX_DELAY_S_MAX
+        if self._recipient is None or is_old or now_s < self._report_due_s:
             return
         # The level is not read again before the new due time, so the end of congestion causes no burst.
         self._report_due_s = self._reported_s + self._compute_interval_s()

@@ -14,9 +14,18 @@ from ridgemesh.messaging.delivery.records import (
     encode_short_location,
     parse_message_record,
 )
-from ridgemesh.messaging.model import Content, Location, Notice, NoticeKind, OutboxMessage, get_notice
+from ridgemesh.messaging.model import (
+    FIX_AGE_S_MAX,
+    Content,
+    Location,
+    Notice,
+    NoticeKind,
+    OutboxMessage,
+    get_notice,
+)
 from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
 from ridgemesh.messaging.store.messages import DAMAGED_DETAILS_PREFIX, DAMAGED_TEXT_PREFIX
+from ridgemesh.messaging.store.positions import find_last_sent_fix
 
 _CURRENT_FIX_AGE_S_MAX = 2.0
 
@@ -108,8 +117,10 @@ class RecordFactory:
 
         Ages decide whether it is the newest, because either fix's time may be from a wrong clock.
         """
-        if age_s > _CURRENT_FIX_AGE_S_MAX and (last_fix := self._context.find_own_position()):
-            lag_s = age_s - (self._context.get_utc_s() - last_fix.fixed_at_s)
+        is_dated = _CURRENT_FIX_AGE_S_MAX < age_s != FIX_AGE_S_MAX
+        if is_dated and (last_fix := find_last_sent_fix(self._context.store)):
+            elapsed_s = self._context.clock.estimate_age_s(last_fix.created_at_s, last_fix.clock_offset_s)
+            lag_s = age_s - elapsed_s - last_fix.fix_age_s % FIX_AGE_S_MAX  # An unknown age adds nothing.
             if lag_s > _CURRENT_FIX_AGE_S_MAX:
                 last_key = self._context.store.get_last_order_key("fix_order_key")
                 return key if key < last_key else max(0, last_key - round(lag_s) * SEQUENCE_COUNT)

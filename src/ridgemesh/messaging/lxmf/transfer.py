@@ -210,7 +210,8 @@ class OutsiderTransfer:
         also lose its ratchets. A ridgemesh node announces neither a cost nor a ratchet.
         """
         is_new_report = is_position_report(self._message) and not self._attempt_count
-        age_s_max = _ANNOUNCE_REFRESH_S if is_new_report else _CURRENT_LOOKUP_AGE_S_MAX
+        is_blocked = peer.stamp_cost > STAMP_COST_MAX
+        age_s_max = _ANNOUNCE_REFRESH_S if is_new_report or is_blocked else _CURRENT_LOOKUP_AGE_S_MAX
         if (
             not (peer.ratchet or peer.stamp_cost)
             or self._keys.get_lookup_age_s(peer.address, now_s) <= age_s_max
