@@ -1,6 +1,7 @@
 """Several tabs, several coordinators and a slow node lose no input and give no wrong answer."""
 
 import signal
+import time
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import pytest
 from playwright.sync_api import expect
 from support.browser import PHONE, click_button, click_link, send_text
 from support.commands import run_directory, run_line
+from support.inboxes import add_inbox_messages
 from support.processes import bind_socket, wait_until
 
 pytestmark = pytest.mark.browser
@@ -132,6 +134,33 @@ def test_draft_that_is_typed_during_a_slow_send_is_kept(start_node, open_console
     expect(page.locator(".message .text")).to_have_text("No")
     page.reload()
     assert text.input_value() == "No pulse"
+
+
+@pytest.mark.parametrize("is_request_lost", [False, True])
+def test_typing_during_a_send_starts_a_new_text(start_node, open_console, is_request_lost):
+    page = open_console(start_node("Base")[1])
+    click_link(page, "Team 1")
+    text, routes = page.get_by_label("Message", exact=True), []
+    page.route("**/api/v1/outbox", lambda route: routes.append(route))
+    text.press_sequentially("Go to sector 1\n2 people wait")
+    wait_until(lambda: page.wait_for_timeout(10) or routes)
+    routes[0].abort() if is_request_lost else routes[0].continue_()
+    expect(page.locator("form.composer button")).to_be_enabled()
+    assert text.input_value() == "Go to sector 1\n" * is_request_lost + "2 people wait"
+
+
+def test_silent_team_is_counted_and_listed_first(start_member, open_console):
+    client = start_member("east")
+    client.save_team({"name": "Hasty", "members": ["Ann"]})
+    addresses = {member["call_sign"]: bytes.fromhex(member["address"]) for member in client.list_members()}
+    messages = [
+        (addresses[name], time.time() - age_s, "Fine") for name, age_s in (("Ben", 3 * 3600), ("Ann", 900))
+    ]
+    add_inbox_messages(Path("d/nodes/east"), messages)
+    page = open_console(client, PHONE)
+    expect(page.locator("#overdue-count")).to_have_text("1")
+    click_link(page, "Teams")
+    expect(page.locator("summary .line:first-child")).to_have_text(["RidgeOverdue", "HastyIn contact"])
 
 
 def test_standby_coordinator_does_not_list_members_as_missing(start_member, open_console):

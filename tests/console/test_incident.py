@@ -10,7 +10,7 @@ from support.browser import PHONE, click_button, click_link, send_text
 pytestmark = pytest.mark.browser
 
 
-def test_map_shows_newest_position_age_track_and_overdue_team(cluster, open_console, save_screenshot):
+def test_map_shows_newest_position_age_track_and_team_contact(cluster, open_console, save_screenshot):
     page = open_console(cluster.clients["Base"])
     click_link(page, "Map")
     expect(page.locator(".graticule-label").first).to_be_attached()
@@ -42,10 +42,9 @@ def test_map_shows_newest_position_age_track_and_overdue_team(cluster, open_cons
     expect(row).to_contain_text("46.55832, 7.83521")
 
     phone = open_console(cluster.clients["Base"], PHONE)
-    expect(phone.locator("#overdue-count")).to_have_text("1")
     click_link(phone, "Teams")
     expect(phone.locator("summary .line:first-child")).to_have_text(
-        ["Dog unitOverdue", "GullyIn contact", "RidgeIn contact"]
+        ["Dog unitIn contact", "GullyIn contact", "RidgeIn contact"]  # An old fix counts at its arrival.
     )
     phone.get_by_text("Dog unit").click()
     save_screenshot(phone, "phone-teams")

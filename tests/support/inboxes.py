@@ -12,14 +12,14 @@ from ridgemesh.node.layout import NodeLayout
 
 
 def add_inbox_messages(directory, messages, clock_error_s=0):
-    """Save each (call sign, Unix time, content) of `messages`, in one commit."""
+    """Save each (call sign or address, Unix time, content) of `messages`, in one commit."""
     layout = NodeLayout(directory)
     layout.state_directory.mkdir(exist_ok=True)
     with closing(open_database(layout.database)) as database:
         store = MessageStore(database)
         with store.open_transaction():
             for call_sign, time_s, content in messages:
-                sender = create_identity(call_sign).address
+                sender = call_sign if isinstance(call_sign, bytes) else create_identity(call_sign).address
                 is_emergency = isinstance(content, Notice) and content.kind is NoticeKind.SOS
                 store.add_inbox_message(
                     InboxMessage(

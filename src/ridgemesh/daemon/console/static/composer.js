@@ -47,14 +47,14 @@ export function createComposer({ key, address, is_private: isPrivate }, handleSe
   };
   const submitMessage = async () => {
     if (!text.value.trim()) return;
-    await draft.submit("/outbox", {
+    const submission = draft.submitAndClear("/outbox", {
       to: address,
       text: text.value,
       expiry_s: Number(expiry.value),
       is_emergency: emergency.checked,
       is_private: isPrivate,
     });
-    showOptions(false);
+    await submission.finally(() => showOptions(false));
     handleSent();
   };
   const label = "Send a marker";

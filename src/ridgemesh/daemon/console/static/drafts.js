@@ -42,6 +42,21 @@ export class Draft {
     return this.postRequest(path, { ...body, idempotency_key: this.#idempotencyKey });
   }
 
+  /** Like `submit`, but free the controls at once for the next `text`. A failure puts this one back. */
+  async submitAndClear(path, body) {
+    const [values, submittedKey] = [this.#readValues(), this.#idempotencyKey];
+    const request = this.submit(path, body);
+    this.#writeValues(this.#defaults);
+    try {
+      return await request;
+    } catch (error) {
+      const draft = newestDrafts.get(this.#storageKey);
+      if (draft.#idempotencyKey === submittedKey) draft.#writeValues(values);
+      else draft.#prependValues(values);
+      throw error;
+    }
+  }
+
   /** Post `body`. On success reset the draft, unless it was edited meanwhile, in any view or tab. */
   async postRequest(path, body) {
     const submittedKey = this.#idempotencyKey;
@@ -65,6 +80,13 @@ export class Draft {
       this.reset();
       location.hash = route;
     });
+  }
+
+  #prependValues(values) {
+    const edits = Object.entries(this.#readValues()).filter(([name, value]) => value !== this.#defaults[name]);
+    const text = [values.text, this.#controls.text.value].filter(Boolean).join("\n");
+    this.#writeValues({ ...values, ...Object.fromEntries(edits), text });
+    this.#renewKey();
   }
 
   #renewKey() {
