@@ -6,3 +6,4 @@
 - **Fix.** The sender forwards the closure to each handheld that was sent the SOS, also after a restart, and broadcasts the real end for 6 hours. A copy that is still pending is not withdrawn, because no message may fail early; the closure follows it.
 - **Test.** `test_teammate_learns_of_a_closure` in `tests/incident/test_sos_ends.py`.
 - **Cost.** One message for each alerted teammate, and about 17 broadcasts instead of 3. Earlier releases ignore a forwarded closure.
+- **Follow-up.** The tester of this change, a model, found that the closure of a destroyed radio's SOS never reaches its teammates, because only the sender forwards it. **This is open.** A coordinator does not know whom the sender alerted, and time ran out before a design for that (`test_teammate_learns_of_the_closure_of_a_destroyed_radios_sos`).

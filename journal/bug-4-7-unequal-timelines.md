@@ -6,3 +6,4 @@
 - **Fix.** The query groups by notice, and answers by order key. A coordinator that sees two reception times over 1 s apart logs the one nearer to the time of writing. The earliest time was rejected, because one slow clock would move every message out of the incident. Still open: routine positions, differences under 1 s, entries that two coordinators never exchange, and a resend that two sides of a partition save in different orders.
 - **Test.** `test_coordinators_agree_on_the_time_of_a_reception` in `tests/incident/test_shared_views.py`.
 - **Cost.** A new kind of log entry, which earlier releases pass on and count as rejected.
+- **Follow-up.** The tester of this change, a model, found that the times of long texts were never compared, since a commit request omits them. Each coordinator now logs its time for a message of over 200 bytes (`test_coordinators_agree_on_the_reception_times_of_texts_of_any_length`).

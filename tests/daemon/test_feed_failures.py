@@ -164,3 +164,40 @@ def test_lone_coordinator_with_a_fast_clock_reports_a_fresh_fix_to_caltopo(monke
     with suppress(ConnectionResetError):
         asyncio.run(feed._report_positions())
     assert feed.get_status()["sent_count"] == 1
+
+
+def test_caltopo_feed_claims_its_lease_before_it_reports_a_fresh_fix_after_an_old_one(monkeypatch):
+    network, claims, report_claims = MemberNetwork(), [], []
+    base, member = network.endpoints
+    monkeypatch.setattr(time, "time", network.get_utc_s)
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
+
+    async def send_fixes():
+        task = asyncio.create_task(feed._report_positions())
+        for age_s in 300, 10:
+            await asyncio.sleep(0.01)
+            member.send_message(base, Location(46.5, 7.8))
+            network.advance_time(age_s)
+        while not (report_claims or task.done()):
+            await asyncio.sleep(0.01)
+
+    arbiter = Mock(acquire_feed=lambda server_name, is_working: claims.append(is_working) or True)
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, arbiter)
+    feed._send_request = lambda query: report_claims.append(claims[-1]) or 200
+    asyncio.run(asyncio.wait_for(send_fixes(), 60))
+    assert report_claims == [True]
+
+
+def test_delayed_fix_does_not_make_a_standby_caltopo_feed_forward(monkeypatch):
+    network = MemberNetwork()
+    base, member = network.endpoints
+    monkeypatch.setattr(time, "time", network.get_utc_s)
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
+    arbiter = Mock(acquire_feed=Mock(side_effect=[True, ConnectionResetError]))  # The holder has withdrawn.
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, arbiter)
+    feed._read_positions()
+    member.send_message(base, Location(46.5, 7.8))
+    network.advance_time(300)
+    with suppress(ConnectionResetError):
+        asyncio.run(feed._report_positions())
+    assert not feed.get_status()["is_log_forwarded"]

@@ -98,3 +98,39 @@ def test_order_is_confirmed_only_once_a_peer_has_it(tmp_path, resources):
         message_id = request.result()["message_id"]
     author.kill_node()
     assert not answered_early and peer.client.get_outbox_message(message_id)["text"] == LONG_TEXT
+
+
+def test_one_stalled_reply_does_not_delay_proofs_after_its_peer_has_stopped():
+    simulation = create_command_district()
+    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.apply_event("pause", node=peer.name, duration_s=9)
+    submit_message(base, handheld.address, "Report")
+    simulation.advance_time(14)
+    simulation.crash_node(peer)
+    message_id = submit_message(handheld, COMMAND_RECIPIENT, "Glove found")
+    simulation.wait_until(lambda: handheld.get_status(message_id) == "delivered", 12)
+
+
+@pytest.mark.parametrize("delay_s", [0, 3, 6])
+def test_order_during_a_slow_join_waits_for_the_online_peer(delay_s):
+    simulation = create_command_district(latency_s=1)
+    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(base)
+    simulation.advance_time(60)
+    simulation.restart_node(base)
+    simulation.wait_until(lambda: base.get_node_status()["uplink"]["state"] == "registering")
+    simulation.advance_time(delay_s)
+    order_id = submit_message(base, handheld.address, "Return")
+    simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
+    assert peer.store.has_outbox_message(order_id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow join outlasts the response's wait")
+def test_order_during_a_slow_join_has_a_second_copy_when_the_request_returns():
+    simulation = create_command_district(latency_s=2)
+    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(base)
+    simulation.restart_node(base)
+    order_id = submit_message(base, handheld.address, "Return")
+    simulation.advance_time(replication.REPLICA_TIMEOUT_S)
+    assert peer.store.has_outbox_message(order_id)

@@ -1,6 +1,7 @@
 """Teams, markers, answers and the timeline, after resends, partitions and failures."""
 
 import csv
+from random import Random
 from unittest.mock import patch
 
 import pytest
@@ -21,6 +22,7 @@ from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.groups import list_received_group_messages
 from ridgemesh.messaging.store.incidents import Incident
+from ridgemesh.messaging.store.log_rows import find_logged_reception
 from ridgemesh.messaging.store.timeline import generate_timeline_rows
 
 HAZARD = Marker(MarkerKind.HAZARD, Location(46.5, 7.5), "Cornice")
@@ -122,9 +124,12 @@ def test_team_is_told_the_short_addresses_of_a_merged_roster(rig):
     assert list_teammate_names(rig.alpha) == ["member-3"]
 
 
-def test_assignment_that_loses_to_an_unknown_one_is_outdated_and_can_be_repeated(rig):
+@pytest.mark.parametrize("is_released", [False, True])
+def test_assignment_that_loses_to_an_unknown_one_is_outdated_and_can_be_repeated(rig, is_released):
     rig.night.clock_error_s = -300
     rig.save_team(rig.day, "North", rig.alpha)
+    if is_released:
+        rig.save_team(rig.day, "North", rig.bravo)
     rig.save_team(rig.night, "South", rig.alpha)
     assert get_status(rig.night, rig.alpha) == "outdated"
     rig.save_team(rig.night, "South")
@@ -258,6 +263,19 @@ def test_coordinators_agree_on_the_time_of_a_reception(rig, content):
     rig.advance_time(10)
     exchange_logs(rig.day, rig.night)
     assert list_timeline_rows(rig.night) == list_timeline_rows(rig.day)
+
+
+def test_coordinators_agree_on_the_reception_times_of_texts_of_any_length():
+    simulation = create_command_district()
+    (day, night), handheld = simulation.coordinators, simulation.handhelds[0]
+    night.host.utc_error_s -= 300
+    for size_bytes in range(60, 400, 20):
+        message_id = submit_message(handheld, COMMAND_RECIPIENT, Random(1).randbytes(size_bytes).hex())
+        simulation.advance_time(60)
+        day_s, night_s = (
+            find_logged_reception(node.store, message_id).received_at_s for node in (day, night)
+        )
+        assert day_s == night_s
 
 
 @pytest.mark.parametrize("delimiter", ",;\t")

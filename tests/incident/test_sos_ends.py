@@ -195,6 +195,17 @@ def test_teammate_learns_of_a_closure(rig, is_restarted):
     assert list_states(rig.teammate) == list_states(rig.sender) == ["closed"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the sender forwards a closure")
+def test_teammate_learns_of_the_closure_of_a_destroyed_radios_sos(rig):
+    notice_id = rig.alert_team()
+    rig.base.is_online = True
+    rig.network.advance_time(120)
+    rig.sender.is_online = False
+    rig.call_service(rig.base, SosService.close_alert, notice_id)
+    rig.network.advance_time(1800)
+    assert list_states(rig.teammate) == ["closed"]
+
+
 @pytest.mark.parametrize(
     ("expected", "is_restarted"), [("cancelled", False), ("closed", False), ("cancelled", True)]
 )

@@ -149,3 +149,21 @@ def test_long_submission_is_not_uploaded_for_coordinators_that_are_off():
     simulation.advance_time(5)
     datagrams = [call.args for call in send_datagram.call_args_list]
     assert sum(len(data) for peer, data, _ in datagrams if peer == absent.host.membership.short_address) < 500
+
+
+def test_resumed_peer_with_a_fast_clock_takes_over_an_order_from_its_pause():
+    simulation = create_command_district()
+    (author, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    peer.host.utc_error_s += 3600
+    restart_with_steady_clock(simulation, peer)
+    simulation.advance_time(20)
+    simulation.crash_node(handheld)
+    simulation.apply_event("pause", node=peer.name, duration_s=55)
+    simulation.advance_time(30)
+    order_id = submit_message(author, handheld.address, "Return", expiry_s=3600)
+    simulation.advance_time(30)
+    simulation.crash_node(author)
+    simulation.advance_time(60)
+    assert peer.get_status(order_id) == "pending"
+    simulation.restart_node(handheld)
+    simulation.wait_until(lambda: peer.get_status(order_id) == "delivered", 600)

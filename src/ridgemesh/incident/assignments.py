@@ -103,13 +103,18 @@ def _read_sent_assignments(context: MessagingContext) -> dict[bytes, Assignment]
     return assignments
 
 
-def _read_own_assignment(context: MessagingContext) -> dict[bytes, Assignment]:
+def find_own_notice(context: MessagingContext) -> InboxMessage | None:
+    """Return the newest team notice from a coordinator, which may release this member from its team."""
     for message in list_received_team_notices(context.store):
-        sender, notice = context.find_member(message.sender), message.content
-        if message.sender != COMMAND_RECIPIENT and not (sender and sender.role is Role.COORDINATOR):
-            continue
-        if not (isinstance(notice, Notice) and notice.team):
-            break
-        addresses = [context.identity.address, *decode_members(context, notice)]
-        return dict.fromkeys(addresses, Assignment(notice, message))
-    return {}
+        sender = context.find_member(message.sender)
+        if message.sender == COMMAND_RECIPIENT or (sender and sender.role is Role.COORDINATOR):
+            return message if isinstance(message.content, Notice) else None
+    return None
+
+
+def _read_own_assignment(context: MessagingContext) -> dict[bytes, Assignment]:
+    message = find_own_notice(context)
+    if message is None or not (notice := get_notice(message)).team:
+        return {}
+    addresses = [context.identity.address, *decode_members(context, notice)]
+    return dict.fromkeys(addresses, Assignment(notice, message))

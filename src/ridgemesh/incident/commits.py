@@ -70,7 +70,7 @@ class CommitTracker:
             self._reset_unanswered_counts()
         if peer not in self._round_trips_s:
             self._round_trips_s[peer] = 0.0
-            self._send_message(peer, CommitRequest(create_request_id(now_s), [], []), now_s)
+            self._probe_peer(peer, now_s)
 
     def get_round_trip_s(self) -> float:
         """Return that of the slowest online peer."""
@@ -78,7 +78,10 @@ class CommitTracker:
 
     def receive_reply(self, peer: int, reply: CommitReply, now_s: float) -> None:
         """Call `record_peer` first."""
-        self._round_trips_s[peer] = measure_round_trip_s(reply.request_id, now_s)
+        round_trip_s = measure_round_trip_s(reply.request_id, now_s)
+        if round_trip_s > self._round_trips_s[peer] + _INTERVAL_MAX_S:  # The peer may have been stalled.
+            self._probe_peer(peer, now_s)
+        self._round_trips_s[peer] = round_trip_s
         saved_keys = self._pending.keys() & reply.saved_keys
         for key in saved_keys:
             del self._pending[key]
@@ -130,6 +133,9 @@ class CommitTracker:
         for peer in peers:
             for request in requests:
                 self._send_message(peer, request, now_s)
+
+    def _probe_peer(self, peer: int, now_s: float) -> None:
+        self._send_message(peer, CommitRequest(create_request_id(now_s), [], []), now_s)
 
     def _has_peer(self) -> bool:
         return bool(self.online_peers) or self._is_awaiting_peers()

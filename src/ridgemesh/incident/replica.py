@@ -93,11 +93,10 @@ class Replica:
         self._send_datagram = send_datagram
         self._server = BatchServer(self._log, self._send_message, is_uplink_congested)
         self._fetcher = BatchFetcher(self._log, self._send_message, self.merge_entries)
-        self.commits = CommitTracker(
-            self._log, self._send_message, self._list_peers, lambda: bool(self._awaited_peers)
-        )
+        self.commits = CommitTracker(self._log, self._send_message, self._list_peers, self._is_awaiting_peers)
         self._failure_count, self._failed_at_s = 0, -math.inf  # Of the store.
-        self._active_at_s, self._resumed_at_s = now_s, -math.inf
+        self._active_at_s = now_s
+        self._rejoin_at_s = math.inf  # Finite after a pause, while datagrams may be hours old.
         self._announced = self._log.read_head()  # The last head that any coordinator announced.
         self._change_count = self._log.change_count
         self._log_checked_at_s = now_s
@@ -154,7 +153,8 @@ class Replica:
 
     def get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
         """Return how long after its expiry a message of `author` can still get a timely proof from a peer."""
-        if self._is_joining or self._is_reply_expected(now_s) or not self._fetcher.is_idle:
+        is_joining = self._is_joining or self._rejoin_at_s < math.inf
+        if is_joining or self._is_reply_expected(now_s) or not self._fetcher.is_idle:
             return math.inf
         if self.leases.is_leased_to_peer(lease_id := self._get_lease_id(author), now_s):
             lag_s = max(_LAG_S_MAX, _CHANGE_DELAY_RANGE_S[1] + self.commits.get_round_trip_s())
@@ -216,6 +216,7 @@ class Replica:
         return min(
             announce_at_s,
             self._reply_deadline_s,
+            self._rejoin_at_s,
             self._fetcher.timer_s,
             self._server.timer_s,
             self.commits.timer_s,
@@ -223,6 +224,9 @@ class Replica:
 
     def handle_timer(self, now_s: float) -> None:
         self._detect_pause(now_s)
+        if now_s >= self._rejoin_at_s:  # The replies repeat the clocks that were ignored.
+            self._rejoin_at_s = math.inf
+            self._request_replies(now_s)
         if self._log.unreplicated_keys and self._log.submitted_bytes != self._submitted_bytes:
             # The claim states the clock by which the new messages expire, so it must precede them.
             self.acquire_lease(get_outbox_lease_id(self._context.short_address), now_s)
@@ -266,8 +270,13 @@ class Replica:
             return ReplicaState.CATCHING_UP
         return ReplicaState.CURRENT if is_confirmed or not self._list_peers() else ReplicaState.ALONE
 
+    def _is_awaiting_peers(self) -> bool:
+        """Return whether an online peer may not have had the time to answer yet."""
+        is_early = self._active_at_s < self._slow_reply_deadline_s
+        return bool(self._awaited_peers or (is_early and self._list_peers()))
+
     def _is_reply_expected(self, now_s: float) -> bool:
-        """Return whether the uplink is too slow for any peer to have answered. Proofs do not wait."""
+        """Return whether the uplink is too slow for any peer to have answered."""
         return (
             now_s < self._slow_reply_deadline_s and self._heard_at_s == -math.inf and bool(self._list_peers())
         )
@@ -287,12 +296,12 @@ class Replica:
     def _detect_pause(self, now_s: float) -> None:
         """Join again after a pause, in which a peer may have delivered this node's messages."""
         if now_s > max(self._active_at_s, self._announce_at_s) + _PAUSE_S_MIN:
-            self._resumed_at_s = now_s
+            self._rejoin_at_s = now_s + _LAG_S_MAX
             self._request_replies(now_s)
         self._active_at_s = now_s
 
     def _receive_lease_message(self, peer: int, message: LeaseClaim | LeaseClock, now_s: float) -> None:
-        if now_s > self._resumed_at_s + _LAG_S_MAX:  # Otherwise it may have waited in the socket for hours.
+        if self._rejoin_at_s == math.inf:
             self.leases.record_clock(message, now_s)
         if isinstance(message, LeaseClaim):
             self.leases.receive_claim(peer, message, now_s)

@@ -12,12 +12,20 @@ from ridgemesh.incident.assignments import (
     decode_members,
     encode_members,
     encode_version,
+    find_own_notice,
     list_assigned_members,
     read_assignments,
     read_reported_ids,
 )
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus, Notice, NoticeKind, OutboxMessage
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    MessageStatus,
+    Notice,
+    NoticeKind,
+    OutboxMessage,
+    get_notice,
+)
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 from ridgemesh.messaging.store.teams import get_newest_team_notice_id, list_failed_departures
 
@@ -110,19 +118,18 @@ class TeamService:
                 )
 
     def report_newer_assignment(self, notice: Notice, now_s: float) -> None:
-        """At a handheld, tell `command` once which assignment prevails over the received `notice`."""
+        """At a handheld, tell `command` once which notice prevails over the received `notice`."""
         context = self._context
-        own = read_assignments(context).get(context.identity.address)
+        own_message = find_own_notice(context)
         received = list_received_copies(context.store, NoticeKind.TEAM, notice.notice_id)
-        if not (own and any(map(context.is_from_coordinator, received))):
+        if not (own_message and any(map(context.is_from_coordinator, received))):
             return
-        reports = list_sent_copies(context.store, NoticeKind.TEAM, own.notice.notice_id)
-        if (
-            context.get_author(received[0]) != context.get_author(own.message)
-            and (notice.team, notice.text) != (own.notice.team, own.notice.text)
-            and all(report.status is MessageStatus.FAILED for report in reports)
+        own = get_notice(own_message)
+        reports = list_sent_copies(context.store, NoticeKind.TEAM, own.notice_id)
+        if (notice.team, notice.text) != (own.team, own.text) and all(
+            report.status is MessageStatus.FAILED for report in reports
         ):
-            self._send_notice([COMMAND_RECIPIENT], own.notice, now_s)
+            self._send_notice([COMMAND_RECIPIENT], own, now_s)
 
     def _check_role(self) -> None:
         if self._context.incident_log is None:

@@ -17,7 +17,7 @@ from ridgemesh.messaging.store.positions import Position
 CALTOPO_FIX_AGE_MAX_S = 180
 
 _OLD_FIX_ERROR = (
-    f"the last fix was over {CALTOPO_FIX_AGE_MAX_S} s old on arrival; check this computer's clock"
+    f"the last fix was over {CALTOPO_FIX_AGE_MAX_S} s old on arrival; it was delayed, or this clock is fast"
 )
 
 
@@ -50,9 +50,11 @@ class CalTopoFeed:
     async def _report_positions(self) -> None:
         while True:
             server_name = self._base_url.netloc + self._path
-            self._is_log_forwarded = self._arbiter.acquire_feed(server_name, not self.get_status()["error"])
             # A request can take seconds, so the store is read again after each.
             self._read_positions()
+            may_forward = self._arbiter.acquire_feed(server_name, not self.get_status()["error"])
+            # A delayed fix makes every feed withdraw, which is no reason for a standby feed to start.
+            self._is_log_forwarded = may_forward and (self._is_log_forwarded or not self._is_last_fix_old)
             due_entries = [
                 (member, position)
                 for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded)
