@@ -5,10 +5,12 @@ import socket
 from contextlib import suppress
 from unittest.mock import Mock
 
+import pytest
 from support.processes import TIMEOUT_S, bind_socket
 
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.daemon.hub_server import HubServer
+from ridgemesh.daemon.receive_window import ReceiveWindow
 from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.node.config import TcpAddress
 
@@ -48,6 +50,7 @@ def test_receive_window_holds_the_announces_of_a_satellite_round_trip():
         )
         uplink.open_connection(0)
         await asyncio.wait_for(connected.wait(), TIMEOUT_S)
+        uplink._connection._window.record_read(100 * 130_000, asyncio.get_running_loop().time() + 100)
         sent_bytes = 0
         with hub_socket.accept()[0] as connection, suppress(TimeoutError):
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8192)
@@ -60,3 +63,14 @@ def test_receive_window_holds_the_announces_of_a_satellite_round_trip():
     with bind_socket() as hub_socket:
         hub_socket.listen()
         assert 2 * 300 * ANNOUNCE_BYTES < asyncio.run(measure_window_bytes(hub_socket)) < 500_000
+
+
+@pytest.mark.parametrize("link_bytes_per_s", [8000, 32_000, 130_000])
+def test_window_fills_the_link_but_queues_only_seconds_in_it(link_bytes_per_s):
+    connection, round_trip_s = Mock(), 0.7
+    window = ReceiveWindow(connection, 0)
+    for now_s in range(1, 5):
+        window.record_read(
+            min(link_bytes_per_s, connection.setsockopt.call_args.args[2] / round_trip_s), now_s
+        )
+    assert round_trip_s < connection.setsockopt.call_args.args[2] / link_bytes_per_s < 5

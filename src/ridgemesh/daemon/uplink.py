@@ -9,12 +9,11 @@ from contextlib import suppress
 from ridgemesh.daemon.connection import BoundedConnection
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.read_coalescer import ReadCoalescer
+from ridgemesh.daemon.receive_window import ReceiveWindow
 from ridgemesh.node.config import TcpAddress
 
-# Fixed sizes disable the kernel's autotuning, which would otherwise queue megabytes of a flood.
+# A fixed size disables the kernel's autotuning, which would otherwise queue megabytes.
 SEND_BUFFER_BYTES = 32_768
-# 300 announces a second, each sent twice, are about 130 kB/s. This window carries them at a 1.4 s round trip.
-RECEIVE_BUFFER_BYTES = 196_608
 WRITE_BUFFER_BYTES_MAX = 4096
 READ_SIZE_BYTES = 16_384
 
@@ -53,15 +52,14 @@ class _HubConnection(BoundedConnection):
             return
         connection = transport.get_extra_info("socket")
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SEND_BUFFER_BYTES)
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-        if hasattr(socket, "TCP_WINDOW_CLAMP"):  # Linux keeps the limit that the default buffer has set.
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, RECEIVE_BUFFER_BYTES)
+        self._window = ReceiveWindow(connection, asyncio.get_running_loop().time())
         self._coalescer = ReadCoalescer(transport, asyncio.get_running_loop())
         _logger.info("hub %s connected", self.address)
         self._driver.call_handler(self._driver.node.handle_uplink_connected)
 
     def receive_bytes(self, data: bytes) -> None:
         if not self.is_closed:
+            self._window.record_read(len(data), asyncio.get_running_loop().time())
             self._coalescer.record_read(len(data))
             self._driver.call_handler(self._driver.node.receive_uplink_bytes, data)
 
