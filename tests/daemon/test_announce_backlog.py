@@ -9,7 +9,7 @@ import pytest
 from support.processes import TIMEOUT_S, bind_socket
 
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
-from ridgemesh.daemon.hub_server import HubServer
+from ridgemesh.daemon.hub_server import HubServer, _ClientConnection
 from ridgemesh.daemon.receive_window import ReceiveWindow
 from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.node.config import TcpAddress
@@ -74,3 +74,11 @@ def test_window_fills_the_link_but_queues_only_seconds_in_it(link_bytes_per_s):
             min(link_bytes_per_s, connection.setsockopt.call_args.args[2] / round_trip_s), now_s
         )
     assert round_trip_s < connection.setsockopt.call_args.args[2] / link_bytes_per_s < 5
+
+
+@pytest.mark.parametrize("is_peer", [False, True])
+def test_only_a_peer_hub_may_fall_behind_by_a_burst_of_announces(is_peer):
+    connection = _ClientConnection(Mock(**{"hub.federation.has_connection.return_value": is_peer}), 1)
+    connection.transport = Mock(is_closing=lambda: False, get_write_buffer_size=lambda: 5000 * 300)
+    connection.receive_bytes(b"hello")
+    assert connection.send_bytes(b"path") == is_peer

@@ -20,6 +20,7 @@ from ridgemesh.node.config import TcpAddress
 
 CONNECTION_COUNT_MAX = 900  # Below the common default limit of 1,024 file descriptors.
 WRITE_BUFFER_BYTES_MAX = 262_144
+PEER_WRITE_BUFFER_BYTES_MAX = 4_194_304  # The paths of 16,000 announces. Losing one ends the connection.
 ANNOUNCE_QUEUE_BYTES_MAX = 262_144
 
 _ANNOUNCE_CHUNK_BYTES = 16_384  # Also the limit on unsent bytes in the kernel.
@@ -142,6 +143,8 @@ class _ClientConnection(BoundedConnection):
 
     def receive_bytes(self, data: bytes) -> None:
         self._server.driver.call_handler(self._server.hub.receive_bytes, self._id, data)
+        if self._server.hub.federation.has_connection(self._id):
+            self._write_buffer_bytes_max = PEER_WRITE_BUFFER_BYTES_MAX
 
     def connection_lost(self, exc: Exception | None) -> None:
         if self._server.connections.pop(self._id, None):
