@@ -2,7 +2,7 @@
 
 import pytest
 from support.simulation import create_chain, create_simulation
-from support.traffic import assert_delivered, list_radio_packets
+from support.traffic import assert_delivered, list_radio_packets, reboot_nodes
 
 from ridgemesh.core.radio_packet import PacketKind
 
@@ -27,3 +27,33 @@ def test_absence_of_every_coordinator_changes_no_route(links):
     simulation.apply_event("crash", node="coordinator0", duration_s=600, disk="keep")
     simulation.advance_time(1200)
     assert PacketKind.ATTACH not in {packet.kind for packet in list_radio_packets(simulation, 600)}
+
+
+def start_post(links, is_late=False):
+    """gateway0 and the outsider use one hub, and gateway1 and the coordinator another."""
+    simulation = create_simulation(links=links, backbone=IDLE_BACKBONE, outsider_count=1)
+    simulation.add_hub()
+    for name in "gateway0", "outsider0":
+        simulation.runner.backbone.start_outage(name)
+    if is_late:
+        reboot_nodes(simulation, simulation.gateways[1:], downtime_s=60)
+    simulation.advance_time(500)
+    return simulation, simulation.handhelds[0], simulation.coordinators[0]
+
+
+def test_handheld_joins_a_post_that_has_another_timebase():
+    simulation, handheld, coordinator = start_post(create_chain("gateway0", "handheld0", "gateway1"), True)
+    assert_delivered(simulation, coordinator, handheld, 20)
+
+
+def test_restart_of_a_gateway_without_a_coordinator_attracts_no_handheld():
+    simulation, handheld, coordinator = start_post(HANDHELD_BETWEEN + create_chain("gateway0", "relay0"))
+    reboot_nodes(simulation, simulation.gateways[:1])
+    simulation.advance_time(60)
+    assert_delivered(simulation, handheld, coordinator, 20)
+
+
+def test_handheld_of_a_post_reaches_an_outsider_through_the_other_tree():
+    simulation, handheld, coordinator = start_post(HANDHELD_BETWEEN)
+    assert_delivered(simulation, handheld, simulation.outsiders[0])
+    assert_delivered(simulation, handheld, coordinator, 20)

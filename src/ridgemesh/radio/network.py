@@ -306,7 +306,7 @@ class RadioNetwork:
             if self._congestion.takes_turns:
                 self._congestion.follow_interference(router.neighbors.interference, now_s)
         if frame.beacon and frame.advertisement:
-            router.command_reach.observe_beacon(frame.sender, frame.beacon)
+            router.command_reach.observe_beacon(frame)
         router.observe_frame(frame, margin_db, now_s)
         if router.parent != self._parent:
             self._follow_parent(now_s)
@@ -334,6 +334,12 @@ class RadioNetwork:
             if self._peers and report.lost_handhelds:
                 self._peers.send_heartbeat(self._forwarder.accepts_messages, report.lost_handhelds, now_s)
         return True
+
+    def _has_emergency_for_command(self) -> bool:
+        return any(
+            entry.is_emergency and entry.is_upward and not self._context.is_handheld(entry.destination)
+            for entry in self._link.queue.list_entries()
+        )
 
     def _is_full(self) -> bool:
         return not (self._is_handheld or self._forwarder.accepts_messages)
@@ -371,7 +377,7 @@ class RadioNetwork:
             self._peers.handle_timer(self._forwarder.accepts_messages, now_s)
         packets = []
         if now_s >= self._router.timer_s:
-            self._router.command_reach.compare_neighbors(now_s)
+            self._router.command_reach.compare_neighbors(self._has_emergency_for_command, now_s)
             self._forwarder.check_dropped_updates(now_s)
             self._forwarder.report_stalled_packets(now_s)
             may_await_route = isinstance(self._router, RelayRouter) and self._router.is_recovering_routes

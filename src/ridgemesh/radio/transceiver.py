@@ -4,11 +4,12 @@ import math
 from typing import Protocol
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.builder import measure_starved_bytes, select_entries
 from ridgemesh.radio.link.layer import LinkLayer
+from ridgemesh.radio.link.queue import EntryState
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.wire.authentication import FrameAuthenticator, Freshness
@@ -26,6 +27,13 @@ from ridgemesh.radio.wire.frame import (
 )
 from ridgemesh.radio.wire.routing_items import encode_beacon, encode_solicitation
 
+_OUTSIDER_KINDS = (
+    PacketKind.FRAGMENT,
+    PacketKind.GATEWAY_CONTROL,
+    PacketKind.OUTSIDER_DATA,
+    PacketKind.OUTSIDER_PROOF,
+    PacketKind.LINK,
+)
 _RESERVED_BYTES = 4  # A next hop, and padding.
 _CONFIRMATION_LIFETIME_S = 20.0  # By then another handheld has usually confirmed a later frame.
 _UPDATE_INTERVAL_MAX_S = 600.0  # Starved packets cannot delay a revocation for ever.
@@ -112,7 +120,12 @@ class Transceiver:
         frame = Frame(self._context.own_address, (), acks, link.feedback.list_indications())
         if isinstance(router, HandheldRouter):
             kinds = {entry.kind for entry in link.queue.list_entries()}
-            router.select_relay(now_s, PacketKind.FRAGMENT in kinds)
+            waiting_entries = link.list_entries(EntryState.WAITING)
+            is_for_outsider = bool(waiting_entries) and all(
+                entry.destination == UPLINK_ADDRESS and entry.kind in _OUTSIDER_KINDS
+                for entry in waiting_entries
+            )
+            router.select_relay(now_s, PacketKind.FRAGMENT in kinds, is_for_outsider)
             if now_s >= max(router.peer_time.due_s, router.budget.ready_s):
                 frame = frame._replace(beacon=router.peer_time.take_beacon(router.parent, now_s))
         else:

@@ -1,14 +1,28 @@
 """Which neighbors lead to a coordinator. Uplinks differ in that if their hubs are not connected."""
 
 import math
+from collections.abc import Callable
 
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import LinkEstimator
-from ridgemesh.radio.wire.routing_items import NO_COMMAND_NONCE, Beacon
+from ridgemesh.radio.wire.frame import Frame
+from ridgemesh.radio.wire.routing_items import NO_COMMAND_NONCE
 
 _MASK_BITS = 64
+_CLAIM_UPTIME_MIN_S = 136.0  # Until then, a gateway only assumes that it reaches a coordinator.
 _HOLD_DOWN_S = 75.0  # Gateways notice one change up to a minute apart.
 _HOLD_DOWN_INTERVAL_COUNT = 1.5  # For each hop on which beacons pass it on.
+
+
+def reaches_command(frame: Frame) -> bool:
+    """Return whether `frame` has a beacon that shows a route to a coordinator."""
+    beacon, has_uplink = frame.beacon, frame.advertisement and frame.advertisement.has_uplink
+    return bool(
+        beacon
+        and has_uplink
+        and beacon.uptime_s >= _CLAIM_UPTIME_MIN_S
+        and NO_COMMAND_NONCE not in beacon.nonces
+    )
 
 
 class CommandReach:
@@ -21,23 +35,29 @@ class CommandReach:
         self._difference_start_s = math.inf
         self._has_alternative = False
 
-    def observe_beacon(self, relay: int, beacon: Beacon) -> None:
-        if NO_COMMAND_NONCE in beacon.nonces:
-            self._mask |= self._get_bit(relay)
-        elif self._mask:
-            self._mask &= ~self._get_bit(relay)
+    def observe_beacon(self, frame: Frame) -> None:
+        if frame.beacon and NO_COMMAND_NONCE in frame.beacon.nonces:
+            self._mask |= self._get_bit(frame.sender)
+        elif self._mask and reaches_command(frame):
+            self._mask &= ~self._get_bit(frame.sender)
+
+    def end_hold_down(self) -> None:
+        self._has_alternative = True
 
     def lacks_command(self, relay: int) -> bool:
         return bool(self._mask and self._mask & self._get_bit(relay))
 
-    def is_avoided(self, relay: int) -> bool:
-        return self._has_alternative and self.lacks_command(relay)
+    def is_avoided(self, relay: int, is_for_outsider: bool = False) -> bool:
+        """Where hubs differ, the one with a coordinator is usually a command post without internet."""
+        return self._has_alternative and self.lacks_command(relay) != is_for_outsider
 
-    def compare_neighbors(self, now_s: float) -> None:
+    def compare_neighbors(self, has_emergency: Callable[[], bool], now_s: float) -> None:
         neighbors = [
             other
             for other in (self._neighbors if self._mask else ())
-            if other.root and other.has_uplink and not self._neighbors.is_lost(other, now_s)
+            if other.root
+            and (other.has_uplink or self.lacks_command(other.address))
+            and not self._neighbors.is_lost(other, now_s)
         ]
         if len({self.lacks_command(other.address) for other in neighbors}) < 2:
             self._difference_start_s, self._has_alternative = math.inf, False
@@ -45,7 +65,7 @@ class CommandReach:
         self._difference_start_s = min(self._difference_start_s, now_s)
         delay_s = max(other.hop_count * other.interval_s for other in neighbors)
         hold_down_s = (_HOLD_DOWN_S + _HOLD_DOWN_INTERVAL_COUNT * delay_s) * self._context.time_scale
-        self._has_alternative |= now_s > self._difference_start_s + hold_down_s
+        self._has_alternative |= now_s > self._difference_start_s + hold_down_s or has_emergency()
 
     def _get_bit(self, relay: int) -> int:
         return 1 << self._context.roster.get_relay_index(relay) % _MASK_BITS

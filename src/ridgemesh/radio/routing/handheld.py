@@ -9,6 +9,7 @@ from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.beacons import estimate_busy_share
+from ridgemesh.radio.routing.command_reach import reaches_command
 from ridgemesh.radio.routing.peer_time import PeerTime
 from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.tables import AddressTable
@@ -95,10 +96,10 @@ class HandheldRouter(Router):
             self._search_target = destination
         self.solicitor.start_soliciting(self._search_target, 1, due_s)
 
-    def select_relay(self, now_s: float, has_fragments: bool = False) -> None:
+    def select_relay(self, now_s: float, has_fragments: bool = False, is_for_outsider: bool = False) -> None:
         """Fragments are reassembled at the root, so the relay of the first is preferred for the others."""
         hysteresis = _FRAGMENT_HYSTERESIS if has_fragments else _HANDHELD_HYSTERESIS
-        self.parent = self._find_best_parent(self.neighbors, hysteresis, now_s)
+        self.parent = self._find_best_parent(self.neighbors, hysteresis, now_s, is_for_outsider)
 
     def compute_path_cost(self, neighbor: Neighbor, now_s: float) -> float:
         """Without an uplink, packets rarely go to the root, so only the link counts."""
@@ -244,7 +245,7 @@ class HandheldRouter(Router):
             return self.peer_time.evaluate_timebase(frame.sender, beacon, now_s)
         if not self.parent or self._is_handover(beacon, now_s):
             return True
-        if frame.sender == self.parent:
+        if frame.sender == self.parent and not self.command_reach.is_avoided(self.parent):
             if not self.registered_relay or self.solicitor.is_answer(beacon, now_s):
                 return True
             window_s = self._compute_shared_window_s() / 2
@@ -253,11 +254,15 @@ class HandheldRouter(Router):
             self.solicitor.start_soliciting(frame.sender, _TIMEBASE_SOLICITATION_COUNT, now_s + delay_s)
         has_uplink = frame.advertisement.has_uplink
         working_relays = [other for other in self.neighbors if not self.neighbors.is_overdue(other, now_s)]
-        if has_uplink < self.has_uplink or any(other.has_uplink >= has_uplink for other in working_relays):
+        competitors = [other.address for other in working_relays if other.has_uplink >= has_uplink]
+        is_better = reaches_command(frame) and all(map(self.command_reach.lacks_command, competitors))
+        if has_uplink < self.has_uplink or (competitors and not is_better):
             return False
         if not working_relays or self.solicitor.is_answer(beacon, now_s):
+            if competitors:
+                self.command_reach.end_hold_down()  # They cannot verify this handheld's frames any more.
             return True
-        # Only the sender offers an uplink, but it must echo a nonce before a working relay is given up.
+        # The sender offers a better uplink, but it must echo a nonce before a working relay is given up.
         due_s = now_s + self._context.draw_delay_s(0, _UPDATE_WINDOW_S)
         self.solicitor.start_soliciting(frame.sender, _TIMEBASE_SOLICITATION_COUNT, due_s)
         return False

@@ -76,12 +76,14 @@ class Router(ABC):
         """Gateways come first, so that the loss of their uplinks reverses none of their branches."""
         return root + (self._context.roster.get_role(root) is not Role.GATEWAY) * (ADDRESS_MASK + 1)
 
-    def _find_best_parent(self, candidates: Iterable[Neighbor], hysteresis: float, now_s: float) -> int:
+    def _find_best_parent(
+        self, candidates: Iterable[Neighbor], hysteresis: float, now_s: float, is_for_outsider: bool = False
+    ) -> int:
         """Prefer an uplink, or else the best root; then a route to a coordinator; then the lowest cost."""
         ranks = [
             (
                 0 if neighbor.has_uplink else self._rank_root(neighbor.root),
-                self.command_reach.is_avoided(neighbor.address),
+                self.command_reach.is_avoided(neighbor.address, is_for_outsider),
                 self.compute_path_cost(neighbor, now_s) - hysteresis * (neighbor.address == self.parent),
                 neighbor.address,
             )
