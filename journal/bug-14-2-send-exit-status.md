@@ -6,3 +6,4 @@
 - **Fix.** Ctrl-C gives 130, a closed pipe 141, and another I/O error 2. `send` keeps its message's status even if it cannot print.
 - **Test.** `tests/daemon/test_request_limits.py`.
 - **Cost.** Scripts see the new statuses.
+- **Later.** The tester of this fix, a model, found that a full standard error still changed the status. Both streams are now handled.

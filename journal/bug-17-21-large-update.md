@@ -11,3 +11,6 @@
   **Still open:** the roster took 2.7 hours to reach the relays, and 1.7 without a duty cycle, because each chunk is requested singly. Until then, relays refuse the new members, and accept the revoked one for up to an hour. A faster transfer needs one signature for many changes.
 - **Test.** `tests/provisioning/test_large_updates.py`, with an expected failure for the open part.
 - **Cost.** Two new message types, and up to 1,024 chunks in a handheld's memory. Under a duty cycle, a long update has half of the airtime that it had.
+- **Later.** The tester of these fixes, a model, found two faults on real processes. A handheld beside an unlisted gateway made two useless early requests before each chunk, and its SOS waited 8 minutes.
+  It now makes none to such a server, and ever fewer to any other. A restart also discarded an early key, which is now kept but not granted. Each has a test in the same file.
+  The default district's run then had 578 handhelds with the key at the switch, and 95% of messages on time.

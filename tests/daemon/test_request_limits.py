@@ -146,3 +146,9 @@ def test_text_may_start_with_a_negative_number(directories):
 def test_event_stream_leaves_the_callers_own_error_unchanged(directories):
     with pytest.raises(FileNotFoundError), NodeClient(directories["Base"]).open_event_stream():
         raise FileNotFoundError
+
+
+def test_send_keeps_its_exit_status_if_both_outputs_are_full(directories):
+    command = [*RIDGEMESH, "send", "Team 1", "Return", "--node", directories["Base"]]
+    with Path("/dev/full").open("w") as output:
+        assert subprocess.run(command, stdout=output, stderr=output, timeout=TIMEOUT_S).returncode == 0

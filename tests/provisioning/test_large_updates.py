@@ -1,13 +1,21 @@
 """An update that takes the radio longer than a key replacement, and the revocation of a running router."""
 
+from dataclasses import replace
+from random import Random
+
 import pytest
-from support.membership import create_addition, create_district, revoke_node
+from support.membership import boot_as, create_addition, create_district, revoke_node
 from support.simulation import create_chain
 
-from ridgemesh.crypto.roster import Role
-from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_revocation
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.crypto.key_chain import derive_district_key
+from ridgemesh.crypto.roster import Role, create_member
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_addition, encode_revocation
 from ridgemesh.messaging.model import MessageStatus
+from ridgemesh.node.config import ModemAddress, NodeConfig
+from ridgemesh.node.directory import load_node, provision_node
 from ridgemesh.node.updates.messages import UpdateType
+from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 from ridgemesh.testbed.sim.authority import publish_changes
 
 
@@ -100,3 +108,32 @@ def test_handheld_leaves_a_router_that_knows_of_its_revocation(name):
     simulation.restart_node(router)
     simulation.advance_time(120)
     assert router.get_node_status()["radio"]["frames_sent"] == 0
+
+
+def test_handheld_catches_up_promptly_from_a_gateway_that_it_cannot_take_a_key_from():
+    simulation = create_district(links=create_chain("gateway0", "handheld0"))
+    (gateway,), (handheld,), (base,) = simulation.gateways, simulation.handhelds, simulation.coordinators
+    simulation.crash_node(handheld)
+    identity = generate_identity(Random(0))
+    additions = [create_addition(Role.HANDHELD, f"new {index}") for index in range(8)]
+    additions.append(encode_addition(create_member(0, identity.public_key, Role.GATEWAY, "Spare")))
+    publish_changes(simulation.district, base.host, KEY_REPLACEMENT, *additions)
+    membership = base.host.membership
+    boot_as(gateway, identity, replace(membership, short_address=len(membership.roster)))
+    simulation.restart_node(handheld)
+    simulation.wait_until(lambda: handheld.node.updater.version == base.node.updater.version, timeout_s=240)
+
+
+def test_restart_keeps_an_early_key_but_grants_it_to_nobody(tmp_path):
+    simulation = create_district(startup_s=0)
+    district, relay, handheld = simulation.district, simulation.relays[0], simulation.handhelds[0]
+    identity, address = relay.node.updater.identity, relay.host.membership.short_address
+    update_file = parse_update_file(encode_update_file(district.authority, district.roster))
+    config = NodeConfig(Role.RELAY, ModemAddress("kiss+tcp", "127.0.0.1:1"))
+    provision_node(tmp_path / "relay", config, identity, update_file.unwrap_credentials(identity, address))
+    key = derive_district_key(district.authority, 1)
+    load_node(tmp_path / "relay").membership.store.save_district_key(key, 1, 1, ())
+    boot_as(relay, identity, load_node(tmp_path / "relay").membership)
+    assert relay.node.updater.list_district_keys() == [key]
+    requester, request = handheld.host.membership.short_address, handheld.node.updater.create_request()
+    assert relay.node.updater.create_response(requester, request, 74, relay.host.now_s) is None

@@ -1,8 +1,9 @@
 """The `ridgemesh` command. A subcommand's module is imported only when it is used."""
 
 import signal
+from contextlib import suppress
 from importlib import import_module
-from typing import Any
+from typing import IO, Any
 
 import click
 
@@ -50,6 +51,11 @@ _SIGNAL_EXIT_CODE_BASE = 128
 
 class _CommandError(click.ClickException):
     exit_code = ERROR_EXIT_CODE
+
+    def show(self, file: IO[Any] | None = None) -> None:
+        with suppress(OSError):
+            super().show(file)
+        discard_unwritable_output()
 
 
 class _LazyGroup(click.Group):

@@ -2,6 +2,7 @@
 
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import click
@@ -100,6 +101,7 @@ def command(
     try:
         print_record(message, format_outbox_message, as_json)
     except OSError as error:  # The exit status still gives the outcome, so that nobody sends it again.
+        with suppress(OSError):
+            click.echo(f"The message is {message['status']}, but cannot be printed: {error}", err=True)
         discard_unwritable_output()
-        click.echo(f"The message is {message['status']}, but cannot be printed: {error}", err=True)
     sys.exit(exit_code)

@@ -14,7 +14,6 @@ from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.key_chain import (
     UNKNOWN_EPOCH,
     KeyAges,
-    derive_earlier_key,
     encode_key_ages,
     parse_key_ages,
 )
@@ -211,10 +210,6 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity, checks_
     if base_epoch != UNKNOWN_EPOCH:
         with suppress(InputError):  # Peers supply lost ages.
             key_ages = parse_key_ages(read_key_file(layout.key_ages, "ages", is_secret=False))
-    if key_epoch > roster.key_epoch:
-        # A restored roster lacks revocations, so the node must not pass the newer key on until it has them.
-        district_key = derive_earlier_key(district_key, key_epoch - roster.key_epoch)
-        key_epoch, base_epoch = roster.key_epoch, min(base_epoch, roster.key_epoch)
     group_secret = (
         read_key_file(layout.group_secret, "group", checks_modes) if role in ENDPOINT_ROLES else b""
     )
@@ -228,5 +223,7 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity, checks_
         _DirectoryStore(layout),
         is_key_age_known=base_epoch != UNKNOWN_EPOCH,
         key_ages=tuple(item for item in key_ages if item[0] <= key_epoch),
+        # An early key or a restored roster: the revocations before the key are unknown.
+        is_key_withheld=key_epoch > roster.key_epoch,
         is_revoked=layout.revocation.exists(),
     )

@@ -100,7 +100,7 @@ class RadioDistributor:
         self._request_count = 0  # Since the last useful response.
         self._pending_requests: dict[bool, tuple[int, UpdateMessage]] = {}  # By whether it needs a chunk.
         self._chunk_allowed_s = -math.inf
-        self._long_update_end_number = 0
+        self._long_update_end_number = self._early_request_count = 0
         self._early_epoch = 0  # That of a neighbor's key which must not wait for the updates before it.
         if not self._is_handheld:
             self.handle_membership_change(now_s)
@@ -326,12 +326,13 @@ class RadioDistributor:
                 or not self._has_common_keys(parse_key_phase(message.payload))
             )
         ):
-            self._is_request_urgent, self._request_due_s = True, math.inf
+            self._is_request_urgent, self._request_due_s, self._early_request_count = True, math.inf, 0
         if self._request_due_s == math.inf:
             window_s = _ROUTER_WINDOW_S if is_addressed else self._compute_window_s(now_s)
             self._request_due_s = now_s + self._draw_delay_s(0, window_s) + self._draw_request_backoff_s()
 
     def _take_request(self, now_s: float) -> UpdateMessage:
+        server = self._server
         self._request_count += 1
         self._server_margin_db -= _FAILURE_PENALTY_DB  # Its response restores the margin.
         delay_s = self._draw_delay_s(_RESPONSE_TIMEOUT_S, _RESPONSE_TIMEOUT_S + self._compute_window_s(now_s))
@@ -339,9 +340,14 @@ class RadioDistributor:
         if self._request_count % _REQUESTS_PER_SERVER == 0:
             self._server, self._request_due_s = _NO_ADDRESS, math.inf
         request = self._updater.create_request()
-        # Every third attempt asks for a chunk, because the server may be unable to grant the key.
-        if self._early_epoch > self._membership.key_epoch and self._request_count % 3:
-            return request._replace(message_type=UpdateType.EARLY_KEY_REQUEST)
+        # A grant from a server that the roster lacks cannot be decrypted.
+        if self._early_epoch > self._updater.version[1] and self._membership.roster.get_role(server):
+            self._early_request_count += 1
+            # Ever more requests are for chunks, because the server may be unable to grant the key.
+            if self._early_request_count.bit_count() == 1:
+                return request._replace(message_type=UpdateType.EARLY_KEY_REQUEST)
+        else:
+            self._early_request_count = 0
         return request
 
     def _take_advertisement(self, now_s: float) -> UpdateMessage | None:
