@@ -7,7 +7,7 @@ import pytest
 from support.frames import encode_packet_frame
 from support.simulation import create_scenario_document
 
-from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_tunnel_synthesis
+from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof, create_tunnel_synthesis
 from ridgemesh.core import payloads
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.gateway.peers.messages import DeliveryResult, Result
@@ -54,10 +54,10 @@ class Script:
             "gateway0", BackbonePacket(PacketType.DATA, address, bytes(96)), True
         )
 
-    def receive_reply(self, at_s, content=REPLY, gateway="gateway0", delivery_id=None):
+    def receive_reply(self, at_s, content=REPLY, gateway="gateway0", delivery_id=None, age_s=0):
         self._scheduler.run_until(at_s)
         reply = self._create_packet("coordinator0", "handheld0", content)
-        packet = self._tag_packet(gateway, reply, delivery_id=delivery_id)
+        packet = self._tag_packet(gateway, reply, delivery_id=delivery_id, age_s=age_s)
         self._checker.record_uplink_packet(gateway, packet, is_outbound=False)
 
     def receive_command_reply(self, at_s, content, alternative_id, delivery_id=None):
@@ -71,11 +71,15 @@ class Script:
             "gateway0", self._tag_packet("gateway0", reply, alternative_id, delivery_id=delivery_id), False
         )
 
-    def receive_outsider_reply(self, at_s):
+    def receive_outsider_reply(self, at_s, is_proven=False):
         self._scheduler.run_until(at_s)
         address = self._district.identities["handheld0"].address
         packet = BackbonePacket(PacketType.DATA, address, at_s.to_bytes(2) * 120)
         self._checker.record_uplink_packet("gateway0", packet, is_outbound=False)
+        if is_proven:
+            self._checker.record_uplink_packet(
+                "gateway0", create_proof(packet.compute_hash(), bytes(64)), True
+            )
         return packet.body
 
     def defer_reply(self, delivery_id, retry_delay_s):
@@ -173,9 +177,16 @@ class Script:
     def _create_packet(self, source, destination, content):
         return Packet(PacketKind.MESSAGE, self._addresses[source], self._addresses[destination], content)
 
-    def _tag_packet(self, recipient, packet, alternative_id=None, delivery_id=None):
+    def _tag_packet(self, recipient, packet, alternative_id=None, delivery_id=None, age_s=0):
         body = len(self._channel_packets).to_bytes(8)
-        self._channel_packets[body] = ChannelPacket(packet.payload, packet, True, alternative_id, delivery_id)
+        self._channel_packets[body] = ChannelPacket(
+            packet.payload,
+            packet,
+            True,
+            alternative_id,
+            delivery_id,
+            sender_clock_s=5000 + self._scheduler.now_s - age_s,
+        )
         return BackbonePacket(PacketType.DATA, self._district.identities[recipient].address, body)
 
     def _receive_payload(self, gateway, handheld, payload):
@@ -275,6 +286,18 @@ def test_pause_excuses_only_a_reply_that_is_too_old_for_its_challenge(
     assert script.count_outcomes() == expected_outcomes
 
 
+@pytest.mark.parametrize(
+    ("age_s", "expected_outcome"), [(35, "gateway_down"), (10, "gateway_down"), (8, "dropped")]
+)
+def test_pause_does_not_excuse_a_reply_whose_challenge_must_be_answered(script, age_s, expected_outcome):
+    script.receive_reply(1, OTHER_REPLY)
+    script.transmit_reply(2, OTHER_REPLY)
+    script.inject_fault("gateway0", "pause", 10, 50)
+    script.receive_reply(50, delivery_id=7, age_s=age_s)
+    script.challenge_reply()
+    assert script.count_outcomes() == {"forwarded": 1, expected_outcome: 1}
+
+
 @pytest.mark.parametrize(("second_id", "expected_outcomes"), [(7, {}), (8, {"dropped": 1})])
 def test_repeated_delivery_needs_only_one_transmission(script, second_id, expected_outcomes):
     script.receive_reply(0, delivery_id=7)
@@ -317,11 +340,11 @@ def test_decoded_frame_covers_only_its_own_content(script):
 @pytest.mark.parametrize(
     ("queued_sizes", "refusal_count", "expected_outcomes"),
     [
-        ([3000, 3000, None], None, {"congested": 2}),
-        ([3000, None, 3000], None, {"congested": 1, "dropped": 1}),  # One refusal is another packet's.
-        ([1000, 1000, None], None, {"dropped": 2}),
+        ([4501, 4501, None], None, {"congested": 2}),
+        ([4501, None, 4501], None, {"congested": 1, "dropped": 1}),  # One refusal is another packet's.
+        ([1000, 4500, None], None, {"dropped": 2}),
         ([None, None, None], None, {"dropped": 2}),
-        ([None, None, 3000], 2, {"congested": 1, "dropped": 1}),  # The log has overwritten one refusal.
+        ([None, None, 4501], 2, {"congested": 1, "dropped": 1}),  # The log has overwritten one refusal.
     ],
 )
 def test_congestion_needs_the_refusal_of_that_packet_at_a_full_queue(
@@ -336,6 +359,30 @@ def test_congestion_needs_the_refusal_of_that_packet_at_a_full_queue(
 
 
 @pytest.mark.parametrize(
+    ("arrival_times_s", "is_proven", "is_excused"),
+    [
+        (range(18), False, True),
+        (range(14), False, False),
+        (range(18), True, False),
+        ([*range(18), *range(100, 110)], False, True),
+        ([*range(18), *range(100, 106)], False, False),
+        ([*range(18), *range(1000, 1010)], False, False),
+        (range(40), True, True),
+        (range(32), True, False),
+        (range(0, 700, 7), True, False),
+    ],
+)
+def test_refusal_at_a_short_queue_needs_an_exceeded_airtime_limit(
+    script, arrival_times_s, is_proven, is_excused
+):
+    """Each reply takes 2 s, and the gateway refuses the last one."""
+    script.contact_outsider()
+    bodies = [script.receive_outsider_reply(at_s, is_proven) for at_s in arrival_times_s]
+    script.report_status(arrival_times_s[-1] + 1, refusals=[(bodies[-1], 2000)])
+    assert script.count_outcomes(1700).get("congested", 0) == is_excused
+
+
+@pytest.mark.parametrize(
     ("delivery_id", "retry_delay_s", "expected_outcome"),
     [(7, 12, "deferred"), (8, 12, "dropped"), (7, 0, "dropped"), (7, 1, "dropped")],
 )
@@ -345,7 +392,7 @@ def test_members_reply_is_excused_only_by_its_own_deferral_behind_a_backlog(
     script.occupy_channel(0.9)
     script.receive_reply(40, delivery_id=7)
     script.defer_reply(delivery_id, retry_delay_s)
-    script.report_status(60, refusals=[(b"other packet", 3000)], refusal_count=9)
+    script.report_status(60, refusals=[(b"other packet", 4501)], refusal_count=9)
     assert script.count_outcomes() == {expected_outcome: 1}
 
 

@@ -24,7 +24,7 @@ from ridgemesh.testbed.sim.simulator import Simulator
 
 IDLE_BACKBONE = {"announces_per_s": 0.1}
 # A retry with the same bytes hides a drop if it is transmitted before a status has shown the loss.
-DETECTED_SHARE_MIN = 0.5
+DETECTED_SHARE_MIN = 0.85
 
 
 def list_details(report):
@@ -193,6 +193,29 @@ def test_outsiders_replies_under_a_low_duty_cycle(monkeypatch, fault):
     report = simulation.create_report()
     assert bool(list_details(report)) == bool(fault)
     assert fault or simulation.runner.recorder.boundary.count_reply_outcomes()["congested"]
+
+
+@pytest.mark.parametrize(("duty_cycle_percent", "queued_bytes_max"), [(100, 1600), (100, 3000), (10, 1550)])
+def test_refusals_before_the_queue_is_full(monkeypatch, duty_cycle_percent, queued_bytes_max):
+    simulation = create_simulation(
+        handheld_count=6,
+        outsider_count=6,
+        backbone=IDLE_BACKBONE,
+        radio={"duty_cycle_percent": duty_cycle_percent},
+    )
+    pairs = list(zip(simulation.handhelds, simulation.outsiders, strict=True))
+    for handheld, outsider in pairs:
+        handheld.send_text(outsider.address, "Is the road open?")
+        simulation.advance_time(100)
+    monkeypatch.setattr(
+        RadioBacklog,
+        "is_drain_time_exceeded",
+        lambda self: self._attachments.radio.queued_bytes > queued_bytes_max,
+    )
+    for index, (handheld, outsider) in enumerate(pairs * 3):
+        outsider.send_text(handheld.address, f"The road is open to km {index}")
+    simulation.advance_time(300)
+    assert any("dropped a reply" in detail for detail in list_details(simulation.create_report()))
 
 
 def test_dropped_responses_to_simultaneous_requests_for_one_path(monkeypatch):

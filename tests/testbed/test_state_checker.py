@@ -22,6 +22,19 @@ def test_gateway_that_takes_a_megabyte_at_boot_breaks_p3(monkeypatch, owner, meg
     assert [(violation["promise"], violation["node"]) for violation in violations] == [("P3", "gateway0")]
 
 
+@pytest.mark.parametrize(("role", "name"), [(Role.GATEWAY, "gateway0"), (Role.RELAY, "relay0")])
+def test_table_of_100_routes_outside_the_arena_breaks_p3(role, name):
+    def create_oversized_node(context, now_s):
+        node = create_node(context, now_s)
+        if context.role is role:
+            node.cache = {address: address + 1000 for address in range(1000, 1100)}
+        return node
+
+    simulation = create_simulation(relay_count=1, node_factory=create_oversized_node, startup_s=1)
+    violations = simulation.create_report()["violations"]
+    assert [(violation["promise"], violation["node"]) for violation in violations] == [("P3", name)]
+
+
 def test_peak_state_bytes_follows_the_entries_in_use():
     small, large = (
         create_simulation(handheld_count=count, startup_s=300).create_report() for count in (1, 11)

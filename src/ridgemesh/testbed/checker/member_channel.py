@@ -3,7 +3,13 @@
 from typing import NamedTuple
 
 from ridgemesh.backbone.member_channel import MessageType
-from ridgemesh.backbone.member_codec import BodyType, DistrictCodec, decrypt_message, derive_pairwise_key
+from ridgemesh.backbone.member_codec import (
+    CLOCK_TICKS_PER_S,
+    BodyType,
+    DistrictCodec,
+    decrypt_message,
+    derive_pairwise_key,
+)
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.radio_packet import Packet
 from ridgemesh.core.result_cache import cache_in_simulation
@@ -29,6 +35,8 @@ class ChannelPacket(NamedTuple):
     delivery_id: int | None = None  # Shared by a sender's repetitions on the backbone, but not by a retry.
     result: DeliveryResult | None = None
     origin: int = 0  # The sender of a message that is neither a delivery nor its result.
+    session_id: int = 0  # Of the boot in which the sender stamped `member_packet`.
+    sender_clock_s: float = 0  # In that stamp.
 
     @property
     def is_radio_message(self) -> bool:
@@ -61,7 +69,15 @@ class MemberChannelDecoder:
             delivery = parse_delivery(plaintext[1:])
             if delivery.packet.kind in MEMBER_KINDS:
                 alternative_id = delivery.delivery_id if delivery.flags & DeliveryFlag.ALTERNATIVE else None
-                return ChannelPacket(plaintext, delivery.packet, True, alternative_id, delivery.delivery_id)
+                return ChannelPacket(
+                    plaintext,
+                    delivery.packet,
+                    True,
+                    alternative_id,
+                    delivery.delivery_id,
+                    session_id=stamp.session_id,
+                    sender_clock_s=stamp.clock_ticks / CLOCK_TICKS_PER_S,
+                )
             return ChannelPacket(plaintext, is_tagged=True, delivery_id=delivery.delivery_id)
         if stamp.body_type == BodyType.MESSAGE and plaintext[:1] == bytes([MessageType.DELIVERY_RESULT]):
             return ChannelPacket(plaintext, is_tagged=True, result=parse_result(plaintext[1:]))

@@ -6,31 +6,36 @@ from dataclasses import dataclass
 from typing import Any
 
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.testbed.checker.outsider_airtime import OutsiderAirtime
 
 STATUS_AGE_MAX_S = 10  # A process's status may describe a time this long before it is recorded.
-FULL_QUEUE_BYTES = 1500
-FULL_QUEUE_DRAIN_TIME_S = 120  # If the duty cycle forbids sending a queue sooner, the next packet is late.
+FULL_QUEUE_BYTES = 4500
+FULL_QUEUE_DRAIN_TIME_S = 160
+_QUEUED_BYTES_PER_AIR_BYTE = 0.95  # A short packet's queue entry is smaller than its frame.
 _MODEM_FRAME_COUNT = 8
 _MODEM_IDLE_TIME_S = 15  # No modem holds a frame for this long while the channel is clear.
 
 
 @dataclass(slots=True)
 class _Overflow:
-    """Refusals at a full queue that the gateway's log had overwritten before a status listed them."""
+    """Refusals that the gateway's log had overwritten before a status listed them."""
 
     start_s: float
     end_s: float
     refusal_count: int
+    queued_bytes: int  # The most at any refusal that the status did list.
 
 
 class RadioLoad:
     def __init__(self, radio: RadioParameters) -> None:
-        self._full_queue_bytes = min(FULL_QUEUE_BYTES, FULL_QUEUE_DRAIN_TIME_S / radio.get_drain_time_s(1))
+        drained_bytes = FULL_QUEUE_DRAIN_TIME_S / radio.get_drain_time_s(1)
+        self._full_queue_bytes = min(FULL_QUEUE_BYTES, _QUEUED_BYTES_PER_AIR_BYTE * drained_bytes)
+        self.outsider_airtime = OutsiderAirtime(radio)
         self.transmitted_at_s = -math.inf  # The gateway's latest frame with a packet.
         self._frame_times_s: list[float] = []  # Of the gateway and its neighbors.
         self._total_airtimes_s = [0.0]
         self._own_frame_times_s: list[float] = []
-        self._refused_checksums: set[int] = set()
+        self._queued_sizes: dict[int, int] = {}  # At each refusal, by body checksum.
         self._overflows: list[_Overflow] = []
         self._refusal_count = 0
         self._status_at_s = -math.inf
@@ -44,23 +49,25 @@ class RadioLoad:
         if self._status_at_s <= booted_at_s <= now_s:
             self._refusal_count = 0
         refusals, refusal_count = backlog["latest_refusals"], backlog["refusal_count"]
-        checksums = [
-            item["body_crc32"] for item in refusals if item["queued_bytes"] >= self._full_queue_bytes
-        ]
-        self._refused_checksums.update(checksums)
-        if checksums and (overwritten_count := refusal_count - self._refusal_count - len(refusals)) > 0:
-            self._overflows.append(_Overflow(self._status_at_s - STATUS_AGE_MAX_S, now_s, overwritten_count))
+        queued_sizes = {item["body_crc32"]: item["queued_bytes"] for item in refusals}
+        self._queued_sizes |= queued_sizes
+        if refusals and (overwritten_count := refusal_count - self._refusal_count - len(refusals)) > 0:
+            start_s = self._status_at_s - STATUS_AGE_MAX_S
+            self._overflows.append(_Overflow(start_s, now_s, overwritten_count, max(queued_sizes.values())))
         self._refusal_count, self._status_at_s = refusal_count, now_s
 
     def consume_refusal(self, body_checksum: int, arrival_s: float) -> bool:
-        """Return whether the gateway refused this very packet at a full queue.
+        """Return whether the gateway refused this very packet at a full queue or beyond an airtime limit.
 
         If its log overflowed around `arrival_s`, each overwritten entry explains one packet.
         """
-        if body_checksum in self._refused_checksums:
-            return True
+        is_limited = self.outsider_airtime.is_limit_exceeded(body_checksum, self._queued_sizes)
+        queued_bytes_min = 0 if is_limited else self._full_queue_bytes
+        if body_checksum in self._queued_sizes:
+            return self._queued_sizes[body_checksum] > queued_bytes_min
         for overflow in self._overflows:
-            if overflow.refusal_count and overflow.start_s <= arrival_s <= overflow.end_s:
+            is_applicable = overflow.refusal_count and overflow.queued_bytes > queued_bytes_min
+            if is_applicable and overflow.start_s <= arrival_s <= overflow.end_s:
                 overflow.refusal_count -= 1
                 return True
         return False

@@ -1,7 +1,7 @@
 """P5: a reply that reaches a gateway must be transmitted by that gateway or by a peer that it is handed to.
 
 A missing reply is a violation unless the scenario or the medium shows a cause that no gateway could avoid,
-or the gateway refused that very packet at a full queue. Such replies are counted by their cause.
+or the gateway refused that very packet at a promised limit. Such replies are counted by their cause.
 """
 
 import math
@@ -45,6 +45,7 @@ class _Copy:
     has_no_replica: bool
     alternative_id: tuple[int, int] | None
     is_during_flood: bool
+    stamp_age_s: float  # Infinite if no earlier packet has shown the sender's clock.
     recipient: str | None = None  # The node to which `gateway` has handed or returned it.
     handed_at_s: float = math.inf
     retry_at_s: float | None = None  # When `gateway` has told its sender to offer it again.
@@ -68,6 +69,7 @@ class ReplyChecker:
         self._delivery_ids: dict[bytes, int | None] = {}  # By content; of the arrival that made it pending.
         self._flood_ends_s: dict[str, float] = {}  # By handheld.
         self._flood_times_s: dict[str, float] = {}  # By handheld: the latest reply during a flood.
+        self._clock_offsets_s: dict[int, float] = {}  # By session id: the least arrival time minus stamp.
 
     def record_flood(self, handheld: str, end_s: float) -> None:
         self._flood_ends_s[handheld] = max(end_s, self._flood_ends_s.get(handheld, end_s))
@@ -84,6 +86,7 @@ class ReplyChecker:
 
     def record_outbound_packet(self, gateway: str, packet: BackbonePacket, decoded: ChannelPacket) -> None:
         self.contacts.record_outbound_packet(gateway, packet, decoded)
+        self.loads[gateway].outsider_airtime.record_outbound_packet(packet)
         if decoded.result:
             self._record_result(gateway, decoded.result)
         content = self._find_content(decoded.plaintext)
@@ -100,7 +103,14 @@ class ReplyChecker:
 
     def record_inbound_packet(self, gateway: str, packet: BackbonePacket, decoded: ChannelPacket) -> None:
         now_s = self._context.scheduler.now_s
+        if decoded.member_packet and not self._context.was_interrupted(
+            gateway, now_s - _SOCKET_READ_S, now_s, "pause"
+        ):
+            offset_s = self._clock_offsets_s.get(decoded.session_id, math.inf)
+            self._clock_offsets_s[decoded.session_id] = min(offset_s, now_s - decoded.sender_clock_s)
         reply = self.contacts.find_reply(gateway, packet, decoded)
+        if reply and not reply.is_from_member:
+            self.loads[gateway].outsider_airtime.record_reply(reply, packet)
         content = self._find_content(decoded.plaintext)
         copies = self._pending.get(content)
         # The transmission of a sender's retry must not hide that an earlier copy was dropped.
@@ -164,9 +174,11 @@ class ReplyChecker:
     def _is_stale(self, copy: _Copy, gateway: str) -> bool:
         """Return whether `gateway` read a member's reply after a pause that makes it look like a replay."""
         times_s = copy.received_at_s - STALE_PAUSE_S, copy.received_at_s - _SOCKET_READ_S
+        round_trip_s = 4 * self._context.scenario.backbone.latency_s + _SOCKET_READ_S
         return (
             copy.gateway == gateway
             and copy.reply.is_from_member
+            and copy.stamp_age_s + round_trip_s >= STALE_PAUSE_S
             and all(self._context.was_interrupted(gateway, time_s, time_s, "pause") for time_s in times_s)
         )
 
@@ -196,6 +208,7 @@ class ReplyChecker:
             has_no_replica,
             self._alternative_ids.get(reply.content),
             is_during_flood,
+            now_s - decoded.sender_clock_s - self._clock_offsets_s.get(decoded.session_id, -math.inf),
         )
 
     def _find_content(self, plaintext: bytes) -> bytes:

@@ -2,11 +2,13 @@
 
 from typing import Any
 
+from ridgemesh.crypto.roster import Role
 from ridgemesh.testbed.checker.context import CheckContext
 
 KEY_BYTES_MAX = 2048  # Keys, own addresses and constants are no routing state.
 # The interpreter's records of a node's parts: object headers, attribute tables and bound methods.
-OBJECT_BYTES_MAX = 98_304
+# They take about 29,000 and 56,000 bytes, so the limits leave no room for a table.
+OBJECT_BYTES_MAX = {Role.RELAY: 32_768, Role.GATEWAY: 61_440}
 # Python boxes the counters, timers and other scalars that a node keeps beside its arena.
 HEAP_GROWTH_BYTES_MAX = 8192
 
@@ -28,11 +30,11 @@ class StateChecker:
         self.peak_allocated_bytes = max(self.peak_allocated_bytes, state["allocated_bytes"])
         self.peak_heap_bytes = max(self.peak_heap_bytes, heap_bytes)
         self.peak_heap_growth_bytes = max(self.peak_heap_growth_bytes, growth_bytes)
-        budget_bytes = self._context.scenario.state_budget_bytes
+        budget_bytes, role = self._context.scenario.state_budget_bytes, self._context.scenario.roles[name]
         for description, size_bytes, limit_bytes in (
             ("arena has", state["allocated_bytes"], budget_bytes),
             ("buffers have", state["buffer_bytes"], budget_bytes + KEY_BYTES_MAX),
-            ("objects beside the buffers have", state["object_bytes"], OBJECT_BYTES_MAX),
+            ("objects beside the buffers have", state["object_bytes"], OBJECT_BYTES_MAX[role]),
             ("heap grew by", growth_bytes, HEAP_GROWTH_BYTES_MAX),
         ):
             if size_bytes > limit_bytes:
