@@ -95,7 +95,7 @@ def test_orders_of_two_authors_are_shown_in_written_order_and_resent_once():
     (first, second, third), handheld = simulation.coordinators, simulation.handhelds[0]
     simulation.crash_node(handheld)
     first_order = send_order(first, handheld, "Climb", expiry_s=60)
-    simulation.advance_time(900)  # The gateway has then dropped its copy too.
+    simulation.advance_time(70)
     simulation.crash_node(first)
     simulation.restart_node(handheld)
     send_order(second, handheld, "Do NOT climb")

@@ -39,6 +39,19 @@ def test_district_without_updates_sends_no_update_frame():
     assert all(parse_frame(frame).update is None for frame in list_frames(simulation))
 
 
+def test_congestion_slows_update_frames_but_a_revocation_still_spreads(monkeypatch):
+    frame_counts = []
+    for level in 0.0, 5.0:
+        monkeypatch.setattr(RadioNetwork, "congestion_level", level)
+        simulation = create_district()
+        revoke_node(simulation, simulation.handhelds[1])
+        simulation.advance_time(60)
+        frame_counts.append(sum(parse_frame(frame).update is not None for frame in list_frames(simulation)))
+        simulation.advance_time(240)
+        assert list_outdated_nodes(simulation) == [simulation.handhelds[1]]
+    assert frame_counts[1] < 0.8 * frame_counts[0]
+
+
 @pytest.mark.parametrize(("level", "minimum_s", "maximum_s"), [(0, 8, 16), (3, 17, 30), (7.5, 31, 78)])
 def test_advertisements_back_off_and_a_revocation_still_spreads(monkeypatch, level, minimum_s, maximum_s):
     monkeypatch.setattr(RadioNetwork, "congestion_level", level)
