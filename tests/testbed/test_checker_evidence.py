@@ -7,7 +7,15 @@ import pytest
 from support.frames import encode_packet_frame
 from support.simulation import create_scenario_document
 
-from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof, create_tunnel_synthesis
+from ridgemesh.backbone.packet import (
+    BackbonePacket,
+    Context,
+    DestinationType,
+    PacketType,
+    compute_link_id,
+    create_proof,
+    create_tunnel_synthesis,
+)
 from ridgemesh.core import payloads
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.gateway.peers.messages import DeliveryResult, Result
@@ -81,6 +89,18 @@ class Script:
                 "gateway0", create_proof(packet.compute_hash(), bytes(64)), True
             )
         return packet.body
+
+    def receive_link_proof_after_close(self, gateway, handheld, is_same_link):
+        """Have handheld0 request a link through gateway0, and `gateway` decode a close by `handheld`."""
+        address = self._district.identities["outsider0"].address
+        request = BackbonePacket(PacketType.LINK_REQUEST, address, bytes(64))
+        link_id = compute_link_id(request)
+        self._receive_payload("gateway0", "handheld0", payloads.OutboundLinkRequest(address, request.body))
+        prefix = (link_id if is_same_link else address)[: payloads.PREFIX_BYTES]
+        self._receive_payload(gateway, handheld, payloads.LinkData(prefix, Context.LINK_CLOSE, b""))
+        self._checker.record_uplink_packet("gateway0", request, is_outbound=True)
+        proof = BackbonePacket(PacketType.PROOF, link_id, bytes(range(96)), DestinationType.LINK)
+        self._checker.record_uplink_packet("gateway0", proof, is_outbound=False)
 
     def defer_reply(self, delivery_id, retry_delay_s):
         result = DeliveryResult(delivery_id, self._addresses["handheld0"], Result.BUSY, retry_delay_s)
@@ -394,6 +414,22 @@ def test_members_reply_is_excused_only_by_its_own_deferral_behind_a_backlog(
     script.defer_reply(delivery_id, retry_delay_s)
     script.report_status(60, refusals=[(b"other packet", 4501)], refusal_count=9)
     assert script.count_outcomes() == {expected_outcome: 1}
+
+
+@pytest.mark.parametrize(
+    ("gateway", "handheld", "is_same_link", "expected_outcomes"),
+    [
+        ("gateway0", "handheld0", True, {}),
+        ("gateway0", "handheld0", False, {"dropped": 1}),
+        ("gateway0", "handheld1", True, {"dropped": 1}),
+        ("gateway1", "handheld0", True, {"dropped": 1}),
+    ],
+)
+def test_link_proof_is_a_reply_unless_its_handheld_has_closed_that_link(
+    script, gateway, handheld, is_same_link, expected_outcomes
+):
+    script.receive_link_proof_after_close(gateway, handheld, is_same_link)
+    assert script.count_outcomes() == expected_outcomes
 
 
 def test_deferral_does_not_excuse_the_next_offer(script):

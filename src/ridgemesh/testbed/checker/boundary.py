@@ -9,9 +9,9 @@ from copy import deepcopy
 from itertools import chain
 from typing import Any
 
-from ridgemesh.backbone.packet import BackbonePacket
+from ridgemesh.backbone.packet import BackbonePacket, Context
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.payloads import PREFIX_BYTES, PathAnnounce
+from ridgemesh.core.payloads import PREFIX_BYTES, LinkData, PathAnnounce
 from ridgemesh.core.radio_packet import Packet
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.wire.frame import extract_packets, parse_frame
@@ -156,6 +156,9 @@ class BoundaryChecker:
                 for address in self._mentions.list_reply_addresses(packet):
                     self._reply_addresses[packet.source, address[:PREFIX_BYTES]].add(address)
                     self._replies.contacts.record_reply_address(name, address, packet.source)
+                payload = decode_payload(packet)
+                if isinstance(payload, LinkData) and payload.context == Context.LINK_CLOSE:
+                    self._replies.contacts.record_link_close(name, packet.source, payload.link_prefix)
 
     def _list_contents(self, item: Packet, fragments: FragmentCollector) -> list[tuple[Packet, bytes]]:
         """Return each packet that a gateway's `item` completes, with its content on the backbone."""

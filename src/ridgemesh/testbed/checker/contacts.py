@@ -5,7 +5,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
-from ridgemesh.core.payloads import COMMAND_ADDRESS
+from ridgemesh.core.payloads import COMMAND_ADDRESS, PREFIX_BYTES
 from ridgemesh.core.sizes import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
@@ -54,6 +54,11 @@ class ContactLog:
         self._requests: dict[tuple[str, bytes], _Request] = {}  # By gateway and reply address; forwarded.
         self._contact_times_s: dict[tuple[int, int], float] = {}  # By handheld and peer.
         self._servers: dict[int, tuple[str, float]] = {}
+        self._closed_links: set[tuple[str, int, bytes]] = set()  # Decoding gateway, handheld and id prefix.
+
+    def record_link_close(self, gateway: str, handheld: int, link_prefix: bytes) -> None:
+        """The close of a pending link is seen only on the radio, because it has no key for the backbone."""
+        self._closed_links.add((gateway, handheld, link_prefix))
 
     def record_reply_address(self, gateway: str, address: bytes, handheld: int) -> None:
         self._requesters[address] = self._local_requesters[gateway, address] = handheld
@@ -90,6 +95,9 @@ class ContactLog:
             return None
         elif request := self._requests.get((gateway, packet.destination)):
             handheld, contacted_at_s, is_anonymous = request
+            is_closed = (gateway, handheld, packet.destination[:PREFIX_BYTES]) in self._closed_links
+            if is_closed and packet.destination_type is DestinationType.LINK:
+                return None
             content = _extract_content(packet)
             if packet.destination_type is not DestinationType.LINK or packet.context == Context.LINK_CLOSE:
                 del self._requests[gateway, packet.destination]
