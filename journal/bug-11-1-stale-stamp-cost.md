@@ -19,3 +19,9 @@ f8f1a7b.
 
 **Cost.** Each text to such a peer takes one more round trip: a path request for a 16-byte address, and an announce of 170 bytes plus its
 name. That is about 1.6 s for each hop at 1 kbit/s, by calculation.
+
+The tester of these fixes, a model, lost an emergency and a fifth text to unanswered look-ups. The likely cause of the latter is that the
+radio's duplicate filter passes only four identical packets. A message without a current announce now has a stamp of cost 16, which took
+0.07 to 0.18 s in five runs on the development machine, and an emergency no longer waits. An excessive cost was also looked up every 10 s,
+and now every 30 minutes. The tests are `test_text_without_a_current_announce_has_the_highest_stamp` and
+`test_excessive_stamp_cost_is_looked_up_once_in_half_an_hour`.

@@ -2,7 +2,7 @@
 
 from contextlib import suppress
 from random import Random
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -67,10 +67,13 @@ def test_text_follows_the_current_stamp_cost_and_ratchet(network, sender, client
     assert client.messages[-1].stamp
 
 
-def test_emergency_leaves_although_its_lookup_gets_no_answer(sender, client):
+@pytest.mark.parametrize(("is_emergency", "duration_s"), [(True, 5), (False, 50)])
+def test_text_without_a_current_announce_has_the_highest_stamp(sender, client, is_emergency, duration_s):
     assert send_message(sender, client, "first", 90) == "received"
     client.answers_lookups = False
-    assert send_message(sender, client, "Help", 20, is_emergency=True) == "received"
+    with patch("ridgemesh.messaging.lxmf.transfer.generate_stamp", return_value=bytes(32)) as generate_stamp:
+        assert send_message(sender, client, "Help", duration_s, is_emergency=is_emergency) == "received"
+    assert client.messages[-1].stamp and generate_stamp.call_args.args[1] == 16
 
 
 def test_frequent_reports_try_both_ciphers(sender, client):

@@ -21,7 +21,6 @@ _ANNOUNCE_REFRESH_S = 1800
 _RADIO_ANNOUNCE_REFRESH_S = 86_400
 _CURRENT_LOOKUP_AGE_S_MAX = 10.0
 _REFRESH_TIMEOUT_FACTOR = 1.5  # Of the lookup timeout, which allows one repetition.
-_EMERGENCY_REFRESH_TIMEOUT_S = 15.0
 _PREFIX_LIFETIME_S = 1500  # A gateway holds a mentioned address for at least 1,800 s.
 _CONFIRMED_MODE_ATTEMPT_COUNT = 3
 _LAST_PART_ATTEMPT_COUNT = 4
@@ -77,13 +76,15 @@ class OutsiderTransfer:
         self._repair_at_s = math.inf
         self._refresh_deadline_s = math.inf  # Negative infinity if the next attempt continues an exchange.
         self._refresh_checked_s = -math.inf
+        self._stamp_cost_min = 0
 
     def prepare_attempt(self, now_s: float) -> PendingReason | None:
         if self._context.is_revoked(self._message.recipient):  # The roster lacked it at submission.
             return PendingReason.NO_ROUTE
         peer = self._keys.get_peer(self._message.recipient)
         must_wait = peer is None or self._must_await_refresh(peer, now_s)
-        if peer is None or must_wait or self._is_refresh_due(peer):
+        is_ratchet_suspect = self._stamp_cost_min and self._attempt_count
+        if peer is None or must_wait or is_ratchet_suspect or self._is_refresh_due(peer):
             self._keys.request_key(self._message.recipient, self._message.is_emergency, now_s)
         if peer is None or must_wait:
             return PendingReason.AWAITING_KEY
@@ -198,9 +199,9 @@ class OutsiderTransfer:
     def _stamp_part(self, peer: Peer) -> LxmfMessage:
         """Return the current part, with a stamp if `peer` announced a cost."""
         index, part = self._part_index, self._parts[self._part_index]
-        if peer.stamp_cost > self._stamp_costs[index]:
-            self._parts[index] = part._replace(stamp=generate_stamp(part.message_id, peer.stamp_cost))
-            self._stamp_costs[index] = peer.stamp_cost
+        if (cost := max(peer.stamp_cost, self._stamp_cost_min)) > self._stamp_costs[index]:
+            self._parts[index] = part._replace(stamp=generate_stamp(part.message_id, cost))
+            self._stamp_costs[index] = cost
         return self._parts[index]
 
     def _must_await_refresh(self, peer: Peer, now_s: float) -> bool:
@@ -217,15 +218,15 @@ class OutsiderTransfer:
             or self._keys.get_lookup_age_s(peer.address, now_s) <= age_s_max
         ):
             return False
-        is_emergency = self._message.is_emergency
-        timeout_s = min(
-            _REFRESH_TIMEOUT_FACTOR * self._context.lookup_timeout_s,
-            _EMERGENCY_REFRESH_TIMEOUT_S if is_emergency else math.inf,
+        timeout_s = (
+            0 if self._message.is_emergency else _REFRESH_TIMEOUT_FACTOR * self._context.lookup_timeout_s
         )
         is_interrupted = now_s - self._refresh_checked_s > _CURRENT_LOOKUP_AGE_S_MAX  # As by an outage.
         if self._refresh_deadline_s == math.inf or (is_interrupted and self._refresh_deadline_s > -math.inf):
             self._refresh_deadline_s = now_s + timeout_s
         self._refresh_checked_s = now_s
+        if -math.inf < self._refresh_deadline_s <= now_s:
+            self._stamp_cost_min = STAMP_COST_MAX  # It satisfies whichever cost the peer has set.
         return now_s < self._refresh_deadline_s
 
     def _is_refresh_due(self, peer: Peer) -> bool:
