@@ -21,3 +21,7 @@ heard.
 `test_order_is_delivered_behind_a_callout_to_absent_members`. They are simulated, and fail at f8f1a7b.
 
 **Cost.** A sender can have one more window of attempts in flight, and one more attempt every 10 s for each full window.
+
+The tester of these fixes, a model, showed that a long call-out still waited for absent members if its coordinator had started after the
+others attached. The coordinator now asks the gateways for their handhelds, at most every 5 minutes, and serves those first. The test is
+`test_long_callout_goes_first_to_members_that_attached_before_the_coordinator_started`.

@@ -18,3 +18,6 @@ limits its predecessors, and takes the time of the newest of them.
 `test_fix_for_an_sos_is_comparable_with_the_system_clock` in `tests/daemon/test_tracker.py`. Each fails at f8f1a7b.
 
 **Cost.** After a reboot of under two minutes, the age is unknown even with a correct clock, until the next fix.
+
+The tester of these fixes, a model, also found that a GPS report that had waited in a paused node's socket counted as current. Reports that
+arrive out of step with their own times are now dated from the previous one. The test is `test_fix_that_waited_in_the_socket_keeps_its_age`.

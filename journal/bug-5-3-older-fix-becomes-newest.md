@@ -15,3 +15,6 @@ submission. The API looks a repeated request up first.
 `test_future_fix_time_does_not_freeze_the_position`. Each fails at f8f1a7b.
 
 **Cost.** None.
+
+The tester of these fixes, a model, found a regression: after a short power cycle the last fix's age was unknown, so any older fix replaced
+it. The comparison now uses the estimated age. The test is `test_older_fix_does_not_become_the_newest_after_a_short_power_cycle`.

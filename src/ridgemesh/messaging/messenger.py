@@ -233,6 +233,13 @@ class Messenger:
     def handle_route_change(self, now_s: float) -> None:
         self._outsiders.handle_route_change(now_s)
 
+    @property
+    def needs_attachments(self) -> bool:
+        return self._outbox.needs_attachments
+
+    def record_attachment(self, address: bytes, now_s: float) -> None:
+        self._outbox.record_attachment(address, now_s)
+
     def confirm_clock(self, gps_time_s: float, now_s: float) -> None:
         self._outbox.confirm_clock(gps_time_s, now_s)
 

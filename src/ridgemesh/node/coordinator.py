@@ -10,7 +10,7 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
-from ridgemesh.gateway.peers.messages import MEMBER_KINDS
+from ridgemesh.gateway.peers.messages import MEMBER_KINDS, parse_attachment_batch
 from ridgemesh.incident.alert_backup import AlertBackup
 from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.shared_outbox import OutboxArbiter
@@ -21,6 +21,8 @@ from ridgemesh.node.health.trace import Tracer
 from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
 from ridgemesh.node.updates.updater import MembershipUpdater
+
+_ATTACHMENT_QUERY_INTERVAL_S = 300.0
 
 
 class CoordinatorNode(BackboneEndpointNode):
@@ -60,6 +62,7 @@ class CoordinatorNode(BackboneEndpointNode):
             self.replica.commits,
             lambda: self.messenger.store.failure_count,
         )
+        self._attachment_query_due_s = now_s
         self._pacer = AnnouncePacer(self._session, self._channel, now_s)
         self._health = HealthReplicator(roster, short_address, now_s)
         self._tracer = Tracer(roster, short_address)
@@ -101,6 +104,13 @@ class CoordinatorNode(BackboneEndpointNode):
         self.updater.handle_timer(now_s)
         self._updates.handle_timer(now_s)
         self.messenger.handle_timer(now_s)
+        if (
+            self.messenger.needs_attachments
+            and self._session.is_ready
+            and now_s >= self._attachment_query_due_s
+        ):
+            self._attachment_query_due_s = now_s + _ATTACHMENT_QUERY_INTERVAL_S
+            self._channel.send_to_members(self._list_gateways(), MessageType.OBSERVATIONS, b"", now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return super().get_status(now_s) | {
@@ -193,3 +203,10 @@ class CoordinatorNode(BackboneEndpointNode):
         elif message.message_type != MessageType.DELIVERY or self._session.is_ready:
             # The sender repeats an earlier delivery, whose queued proof would not wait for a replica.
             self._transport.receive_message(message, now_s)
+            is_answer = (
+                message.message_type == MessageType.OBSERVATIONS and now_s < self._attachment_query_due_s
+            )
+            if is_answer and message.sender.role is Role.GATEWAY:
+                for handheld, _ in parse_attachment_batch(message.content).observations:
+                    if member := self._channel.roster.get_member(handheld):
+                        self.messenger.record_attachment(member.address, now_s)

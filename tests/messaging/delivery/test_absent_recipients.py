@@ -137,3 +137,16 @@ def test_callout_is_resent_when_its_recipient_attaches(off_s):
     for member in members:
         simulation.restart_node(member)
     simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=100)
+
+
+def test_long_callout_goes_first_to_members_that_attached_before_the_coordinator_started():
+    simulation = create_district(1)
+    coordinator, members = simulation.coordinators[0], simulation.handhelds[5::25]
+    simulation.crash_node(coordinator)
+    for member in members:
+        simulation.restart_node(member)
+    simulation.advance_time(200)
+    simulation.restart_node(coordinator)
+    simulation.advance_time(60)
+    send_callout(coordinator, LONG_TEXT)
+    simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=120)

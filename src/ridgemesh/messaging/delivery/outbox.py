@@ -73,6 +73,7 @@ class Outbox:
         # The end of the wait of each message that may have expired while the host was off.
         self._hold_ends_s: dict[Flow, float] = {}
         self._started_at_s = now_s
+        self.needs_attachments = False  # A group's copies wait for members of unknown presence.
         self._is_clock_confirmed = False
         self._timer_s = self._dispatch_at_s = math.inf
         self._attempt_count = self._timeout_count = 0
@@ -217,6 +218,13 @@ class Outbox:
                 self._detach_entry(entry, now_s)
                 entry.flow.waiting.appendleft(entry)
         self.end_backoff(address, now_s)
+
+    def record_attachment(self, address: bytes, now_s: float) -> None:
+        """Serve the waiting messages of a member that a gateway lists before those of unlisted ones."""
+        self._heard_times_s[address] = now_s
+        if flow := self._flows.get((address, FlowPriority.ROUTINE)):
+            flow.record_contact(now_s)
+            self._request_dispatch(now_s)
 
     def release_group_copies(self, address: bytes, now_s: float) -> None:
         """Give first attempts to the copies for `address` that await a broadcast's proof or a repair."""
@@ -381,6 +389,7 @@ class Outbox:
         ready_flows = flows
         while ready_flows:  # Round robin: one attempt per flow in each pass.
             ready_flows = [f for f in ready_flows if self._has_slot(f) and self._start_attempt(f, now_s)]
+        self.needs_attachments = any(f.window is WindowKind.GROUP and f.is_absent(now_s) for f in flows)
         overflow_at_s = self._start_overflow_attempts(flows, now_s)
         resume_times_s = (flow.resume_at_s for flow in self._flows.values() if flow.resume_at_s > now_s)
         self._dispatch_at_s = min((overflow_at_s, *resume_times_s))
