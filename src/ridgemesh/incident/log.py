@@ -61,6 +61,7 @@ _COPY_COUNT_MAX = 16  # In one entry, which then fills about three packets.
 _READ_ROW_COUNT_MAX = 250
 _CONTACT_INTERVAL_S = 60  # The incident log gets at most one contact of a member in this time.
 _CONTACT_RESOLUTION_S = 5  # Coordinators that hear the same packet then mostly log the same entry.
+_COMPARED_BYTES_MAX = 200  # A commit request may omit a longer message, and with it its reception time.
 _RECEPTION_TOLERANCE_S = 1.0  # Without it, each message would cost an entry for each coordinator.
 
 _Message = InboxMessage | OutboxMessage
@@ -127,6 +128,8 @@ class IncidentLog:
         self.append_entry(
             MessageEntry(message.sender, copies, plaintext, message.received_at_s, is_prompt=is_prompt)
         )
+        if len(plaintext) > _COMPARED_BYTES_MAX:
+            self.append_entry(ReceptionEntry(message.message_id, message.received_at_s))
 
     def append_contact(self, address: bytes, heard_at_s: float, clock_offset_s: float) -> None:
         interval_index = (heard_at_s - clock_offset_s) // _CONTACT_INTERVAL_S
