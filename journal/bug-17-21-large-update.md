@@ -14,3 +14,5 @@
 - **Later.** The tester of these fixes, a model, found two faults on real processes. A handheld beside an unlisted gateway made two useless early requests before each chunk, and its SOS waited 8 minutes.
   It now makes none to such a server, and ever fewer to any other. A restart also discarded an early key, which is now kept but not granted. Each has a test in the same file.
   The default district's run then had 578 handhelds with the key at the switch, and 95% of messages on time.
+  A gateway that had just started also spent its little credit on chunks, as at f8f1a7b, and carried no SOS for 4 minutes. Chunks now start without a burst, and get a fifth of the duty cycle for 6 minutes.
+  On six simulated seeds, three orders took 159 to over 400 s before, 130 to 229 s without the burst, 98 to 135 s with beacons first as well, and 31 to 47 s with the smaller share, against 5 s with no update.

@@ -1,6 +1,7 @@
 """An update that takes the radio longer than a key replacement, and the revocation of a running router."""
 
 from dataclasses import replace
+from itertools import combinations
 from random import Random
 
 import pytest
@@ -137,3 +138,14 @@ def test_restart_keeps_an_early_key_but_grants_it_to_nobody(tmp_path):
     assert relay.node.updater.list_district_keys() == [key]
     requester, request = handheld.host.membership.short_address, handheld.node.updater.create_request()
     assert relay.node.updater.create_response(requester, request, 74, relay.host.now_s) is None
+
+
+def test_gateway_that_has_just_started_carries_orders_during_a_long_update():
+    names = ["gateway0", *(f"handheld{index}" for index in range(6))]
+    links = [[a, b, 20, 0] for a, b in combinations(names, 2)]
+    simulation = create_district(links=links, radio={"duty_cycle_percent": 10}, startup_s=4)
+    additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(80))
+    publish_changes(simulation.district, simulation.coordinators[0].host, *additions)
+    for handheld in simulation.handhelds:
+        simulation.advance_time(75)
+        assert_order_is_delivered(simulation, handheld, timeout_s=90)

@@ -37,6 +37,7 @@ _ROUTER_SILENCE_MAX_S = 1200.0  # A handheld advertises once no router has done 
 _TRIGGER_INTERVAL_S = 15.0  # Between advertisements that other nodes' frames cause.
 _RESPONSE_AIRTIME_SHARE = 0.3
 _CHUNK_DUTY_CYCLE_SHARE = 0.5  # Messages keep the rest.
+_BOOT_CHUNK_SHARE = 0.2  # After a start, beacons and attachments need the credit first.
 _CHUNK_BURST_S = 180.0  # The time in which the duty cycle's credit fills.
 _UPDATE_COUNT_BEFORE_KEY_MAX = 8
 _ROUTER_WINDOW_S = 3.0
@@ -99,7 +100,8 @@ class RadioDistributor:
         self._is_request_urgent = False  # This node and a neighbor may refuse each other's frames.
         self._request_count = 0  # Since the last useful response.
         self._pending_requests: dict[bool, tuple[int, UpdateMessage]] = {}  # By whether it needs a chunk.
-        self._chunk_allowed_s = -math.inf
+        self._chunk_allowed_s = now_s  # The duty cycle starts without credit.
+        self._credit_full_s = now_s + 2 * _CHUNK_BURST_S
         self._long_update_end_number = self._early_request_count = 0
         self._early_epoch = 0  # That of a neighbor's key which must not wait for the updates before it.
         if not self._is_handheld:
@@ -237,7 +239,9 @@ class RadioDistributor:
             airtime_s = self._parameters.get_airtime_s(len(self._encode_frame(target, message)))
             self._response_allowed_s = now_s + airtime_s / _RESPONSE_AIRTIME_SHARE
             if is_for_chunk:
-                share = _CHUNK_DUTY_CYCLE_SHARE * self._parameters.duty_cycle_percent / 100
+                duty_cycle = self._parameters.duty_cycle_percent / 100
+                is_credit_low = duty_cycle < 1 and now_s < self._credit_full_s
+                share = duty_cycle * (_BOOT_CHUNK_SHARE if is_credit_low else _CHUNK_DUTY_CYCLE_SHARE)
                 self._chunk_allowed_s = max(self._chunk_allowed_s, now_s - _CHUNK_BURST_S) + airtime_s / share
         self._update_response_due_time(now_s)
         return target, message
