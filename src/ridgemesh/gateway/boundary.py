@@ -362,6 +362,8 @@ class Boundary:
         elif message_type == MessageType.ALERT_COPY and sender.role is Role.COORDINATOR:
             with self._count_storage_errors():
                 self._alerts.receive_message(sender.short_address, content, now_s)
+        elif message_type == MessageType.OBSERVATIONS and sender.role is Role.COORDINATOR:
+            self._attachments.answer_query(sender.short_address, now_s)
         elif sender.role is Role.GATEWAY:
             self._receive_peer_message(sender.short_address, message_type, content, now_s)
         else:

@@ -157,6 +157,14 @@ class Attachments:
         if (observations := self._take_observations(-1, now_s)) or has_come_online:
             self._send_batch(recipients, AttachmentBatch(observations, has_come_online), now_s)
 
+    def answer_query(self, coordinator: int, now_s: float) -> None:
+        """List the attached handhelds. None counts as recent, so the coordinator repeats no packet."""
+        observations = [
+            Observation(handheld, max(self._get_age_s(handheld, entry, now_s), 2 * RECENT_OBSERVATION_S))
+            for handheld, entry in self._iterate_handhelds(LocalEntry(is_attached=True).encode())
+        ]
+        self._send_batch([coordinator], AttachmentBatch(observations), now_s)
+
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self.timer_s:
             self.timer_s = math.inf
