@@ -7,8 +7,8 @@ from ridgemesh.testbed.checker.context import CheckContext
 
 KEY_BYTES_MAX = 2048  # Keys, own addresses and constants are no routing state.
 # The interpreter's records of a node's parts: object headers, attribute tables and bound methods.
-# They take about 29,000 and 56,000 bytes, so the limits leave no room for a table.
-OBJECT_BYTES_MAX = {Role.RELAY: 32_768, Role.GATEWAY: 61_440}
+# They peak at about 31,000 and 58,000 bytes. A dict of 100 routes exceeds each limit.
+OBJECT_BYTES_MAX = {Role.RELAY: 36_864, Role.GATEWAY: 63_488}
 # Python boxes the counters, timers and other scalars that a node keeps beside its arena.
 HEAP_GROWTH_BYTES_MAX = 8192
 
