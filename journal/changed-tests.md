@@ -1,0 +1,46 @@
+# Review of the tests that changed after f8f1a7b
+
+A model that wrote none of these changes read each one that removes or alters a line of a test, a rig, the testbed or a benchmark.
+The reviewer's own changes are in `bug-16-3-loosened-tests.md` and `bug-16-4-checker-excuses.md`.
+
+## Not as strict
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `promises/test_stability.py`, bursts of emergencies | Three cases that passed became strict expected failures, including both of `sos-12` on 31 seeds. Two that failed now pass. | The bug is open (`bug-12-8-emergency-bursts.md`). The author's 60 further seeds neither show nor exclude a regression of a few seconds. |
+
+## Limits that follow the cost of a fix
+
+The old tests were right for the old product. The new ones bind the new value as tightly.
+
+| Test | Change |
+| --- | --- |
+| `backbone/test_announce_pacing.py` | Two waits grow with the slot interval, from 1.34 to 1.8 s. A new test tries 100 phases of two hubs. |
+| `gateway/test_outsider_replies.py` | A flood's first burst admits exactly 15 packets instead of 7, and a full queue has 4,600 bytes instead of 3,100. Later bursts and the guaranteed share are unchanged. |
+| The same, a stranger's retries | The packets have 272 bytes instead of 96, because short packets of equal size now pass. |
+| `gateway/test_capacity.py` | The flash holds exactly 1,937 announces instead of 2,535. |
+
+## The old test was wrong, and the new one is as strict
+
+| Test | What the old one required |
+| --- | --- |
+| `daemon/test_tracker.py`, three tests | That an undated fix is discarded, a private report goes to `command`, and a live fix is old if the clock is fast |
+| `gateway/test_whitelist.py`, failed flash | That a member's message is refused. The new test, for outsiders, fails if the flash works. |
+| `incident/test_field_work.py` | `delivered` for a member whose list lacks a teammate |
+| `incident/test_alert_backup.py`, two tests | That the whitelist overwrites SOS copies. The new tests add a power loss. |
+| `node/test_backup.py` | That a restore loses a newer position |
+| `console/test_incident.py` | That a team is overdue just after its report arrived. `test_silent_team_is_counted_and_listed_first` now checks the badge and the order. |
+| `backbone/test_hub_restart.py` | That no node gets a request for an unknown path |
+| `promises/test_field_conditions.py`, a stopped gateway | A route that it did not force. The old form failed on 2 of 60 seeds, both while waiting for that route. The new one passed on all 60, with the same limits. |
+
+## No assertion is weaker
+
+| Files | Change |
+| --- | --- |
+| `provisioning/test_duplicates.py` | An expected failure now has to pass. |
+| `node/test_backbone_endpoint.py`, `console/test_composing.py` | The test answers a new lookup, or also waits for the Send button. |
+| `daemon/test_serial_modems.py` and the RNode stand-ins | The stand-ins answer the state query. One test postpones it to keep its exact list of commands. |
+| `daemon/test_announce_backlog.py` | The receive window now follows the throughput, so the test supplies one. Its bounds are unchanged. |
+| `gateway/test_paths.py`, `incident/test_replication.py`, `messaging/store/test_deferred_check.py`, `radio/test_link_layer.py` | They follow an internal interface. |
+| `upgrade/test_release_directories.py`, `messaging/test_order_recovery.py`, `incident/test_shared_views.py` | They have more cases. |
+| `support/gateway_rig.py`, `support/hubs.py`, `support/inboxes.py`, `testbed/sim/authority.py` | They have new parameters or follow an internal interface. |
