@@ -16,6 +16,8 @@ from ridgemesh.testbed.scenario.model import parse_event, parse_scenario
 pytestmark = pytest.mark.interop
 
 LINK_SETUP_S = 30  # The handshake shares the channel with the start of the flood.
+# The first attempt uses AES-256, which the client cannot decrypt. The second one has `TIMEOUT_S`.
+FIRST_TEXT_TIMEOUT_S = 80 + TIMEOUT_S
 
 
 def send_text(node, recipient, text, timeout_s=TIMEOUT_S, **fields):
@@ -33,20 +35,15 @@ class Conversation:
         self.address = bytes.fromhex(self.node.get_status()["address"])
         self.display_name = client.resolve_path(self.address, TIMEOUT_S)
         client.send_announce()
-        self._is_key_length_known = False
 
     def send_from_client(self, text, is_direct=False):
         self.client.send_message(self.address, text, is_direct)
         self.client.wait_for_event("delivered", TIMEOUT_S, content=text)
         (message,) = (message for message in self.node.list_inbox() if message["text"] == text)
         assert (message["sender"], message["display_name"]) == (self.client.address.hex(), "Stock")
-        self._is_key_length_known = True
 
     def send_to_client(self, text, is_direct=False, timeout_s=TIMEOUT_S):
         """Return the texts that the client shows."""
-        if not self._is_key_length_known:  # The first attempt uses AES-256, which this client cannot decrypt.
-            timeout_s += TIMEOUT_S
-        self._is_key_length_known = True
         # A stock client proves before it stores, so its proof gives "received" and not "delivered".
         assert (
             send_text(self.node, self.client.address.hex(), text, timeout_s, is_direct=is_direct)
@@ -143,7 +140,7 @@ def test_replies_arrive_after_a_gateway_restart_and_a_move(stock):
     def run_steps(directories, apply_event):
         gateways = [NodeClient(directories[f"gateway{index}"]) for index in range(2)]
         conversation = Conversation(directories["handheld0"], client)
-        conversation.send_to_client("Is the road open?")
+        conversation.send_to_client("Is the road open?", timeout_s=FIRST_TEXT_TIMEOUT_S)
         apply_event(type="crash", node="gateway0", duration_s=5)
         wait_until(lambda: not gateways[0].is_running())
         wait_until(
@@ -168,7 +165,7 @@ def test_stock_client_replies_to_a_flooded_handheld(stock):
     def run_steps(directories, apply_event):
         gateway = NodeClient(directories["gateway0"])
         conversation = Conversation(directories["handheld0"], client)
-        conversation.send_to_client("Is the road open?")
+        conversation.send_to_client("Is the road open?", timeout_s=FIRST_TEXT_TIMEOUT_S)
         apply_event(type="backbone_flood", kind="data", rate_per_s=50, duration_s=900, target="handheld0")
         wait_until(lambda: gateway.get_status()["whitelist"]["links"]["count"] == 1)
         address = bytes.fromhex(NodeClient(directories["handheld0"]).get_status()["address"])
