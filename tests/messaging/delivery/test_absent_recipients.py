@@ -150,3 +150,14 @@ def test_long_callout_goes_first_to_members_that_attached_before_the_coordinator
     simulation.advance_time(60)
     send_callout(coordinator, LONG_TEXT)
     simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=120)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handheld does not know who is attached")
+def test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it_never_heard():
+    network = create_network(1, absent_count=130)
+    members = network.endpoints[2::30]
+    for member in members:
+        member.is_online = True
+    submit_backlog(network.endpoints[1], "group")
+    network.advance_time(300)
+    assert all(member.list_event_contents("shown") for member in members)

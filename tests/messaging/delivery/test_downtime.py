@@ -107,3 +107,13 @@ def test_one_member_s_fast_clock_extends_no_lifetime(network, sender, recipient)
     cycle_power(sender, 8 * 3600, 0)
     network.advance_time(300)
     assert sender.get_message_status(order) == "failed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from time without power")
+def test_clock_correction_during_a_reboot_is_no_downtime(network, sender, recipient):
+    sender.clock_error_s = -7200
+    sender.reboot_host()
+    order, _ = submit_messages(sender, recipient)
+    cycle_power(sender, 10, 0)
+    network.advance_time(300)
+    assert sender.get_message_status(order) == "delivered"
