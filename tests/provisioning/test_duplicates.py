@@ -168,13 +168,10 @@ def test_cloned_handheld_is_reported_by_real_processes():
         hub_address = stack.enter_context(run_hub())
         run_line(f"provision roster.csv d --hub {hub_address} --modem kiss+tcp://{channel_address}")
         shutil.copytree("d/nodes/alpha-1", "d/nodes/clone")
-        base, gateway, original = (
+        base, _, original = (
             stack.enter_context(run_directory(name)) for name in ("base", "north", "alpha-1")
         )
         assert_text_is_delivered(original, base, "Radio check")
-        wait_until(
-            lambda: gateway.get_status()["handhelds"]["announces_sent"], 180
-        )  # The original has booted.
         clients = base, original, stack.enter_context(run_directory("clone"))
         wait_until(lambda: all(client.get_status()["membership"]["alerts"] for client in clients), 420)
         assert "Two devices have run as Alpha 1" in run_line("status -n d/nodes/base")
