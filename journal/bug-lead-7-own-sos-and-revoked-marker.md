@@ -1,6 +1,6 @@
 # A coordinator's long SOS gained copies, and a revoked member's marker stayed
 
-**Found by.** A tester, a model, as a lead. The fixer of delivery, a model, reproduced both in simulation, and not on real processes.
+**Found by.** A tester, a model, as a lead. The developer of delivery, a model, reproduced both in simulation, and not on real processes.
 
 **Symptom.** After a restart, a coordinator's own long SOS had a failed and an unprovable pending copy. Removing a revoked member's private
 marker was refused.
