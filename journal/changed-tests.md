@@ -40,6 +40,7 @@ The old tests were right for the old product. The new ones bind the new value as
 | `provisioning/test_duplicates.py` | An expected failure now has to pass. |
 | `node/test_backbone_endpoint.py`, `console/test_composing.py` | The test answers a new lookup, or also waits for the Send button. |
 | `daemon/test_serial_modems.py` and the RNode stand-ins | The stand-ins answer the state query. One test postpones it to keep its exact list of commands. |
+| `messaging/lxmf/test_changing_peers.py` | An emergency has 5 s instead of 20 s. The stamp generator is a stub, and the test checks the cost that it gets. |
 | `daemon/test_announce_backlog.py` | The receive window now follows the throughput, so the test supplies one. Its bounds are unchanged. |
 | `gateway/test_paths.py`, `incident/test_replication.py`, `messaging/store/test_deferred_check.py`, `radio/test_link_layer.py` | They follow an internal interface. |
 | `upgrade/test_release_directories.py`, `messaging/test_order_recovery.py`, `incident/test_shared_views.py` | They have more cases. |
