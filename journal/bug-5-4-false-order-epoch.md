@@ -23,6 +23,9 @@ The tester of these fixes, a model, reversed a countermand with a skew of 5 minu
 The tester of storage, a model, found that delayed messages failed beside release 0.2.0. The unrequested headers now have forms that it
 ignores, and its answer to an order status gets the proof.
 
+The last tester of recorded histories, a model, found that a resend by another coordinator overtook its countermand if the author's clock was
+2 minutes fast, because its age mixed two clocks. Such a resend now keeps its key (`tests/messaging/test_resend_order.py`).
+
 **Test.** `tests/messaging/test_order_recovery.py`: `test_countermand_from_a_fast_clock_stays_newest_and_a_resend_is_shown_once`, simulated.
 It fails at f8f1a7b.
 
@@ -30,3 +33,8 @@ It fails at f8f1a7b.
 newest is shown at once, but its proof takes one more round trip, with a status of 39 bytes. The first version paid that for every late
 resend, which `test_resend_keeps_its_date_and_is_shown_once` caught. A sender that holds the proof of a later message now confirms its
 keys in advance, in 2 bytes.
+
+**Still open.** The last tester of recorded histories also reversed two orders by correcting the recipient's slow clock in a reboot, which counted as the key's age.
+Time without power now counts only while the key lies in the recipient's future. So a countermand from a slower clock stays below its order if its author lacked that
+order and the recipient was off for longer than the clocks differ. The recipient cannot tell the two cases apart. `tests/messaging/test_resend_order.py` has both.
+Likewise, an order whose author's clock stopped without power overtook its countermand. A message of unknown age now keeps its key, even if it is the countermand.

@@ -19,10 +19,16 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, OutboxMessage
 from ridgemesh.messaging.store.inbox_order import (
     PROMPT_AGE_S_MAX,
     RESTART_GAP_KEYS,
+    NewestKey,
     list_conflicting_keys,
     raise_order_keys,
 )
-from ridgemesh.messaging.store.outbox_order import STREAMS, has_sent_key, list_pending_in_order
+from ridgemesh.messaging.store.outbox_order import (
+    STREAMS,
+    has_sent_key,
+    is_resend_of_other_author,
+    list_pending_in_order,
+)
 
 _ADOPTED_KEY_MAX = ORDER_KEY_COUNT // 2 - 2**32  # A recipient must not be able to exhaust a sender's keys.
 
@@ -33,7 +39,7 @@ def create_order_status(context: MessagingContext, message_id: bytes) -> OrderSt
     if not any(conflicts):
         return None
     newest_keys = tuple(
-        KeyAge(newest.key, round(context.clock.estimate_age_s(*newest[1:]))) if newest else KeyAge()
+        KeyAge(newest.key, round(_get_key_age_s(context, newest))) if newest else KeyAge()
         for newest in conflicts
     )
     return OrderStatusRecord(message_id[:ID_PREFIX_BYTES], context.random.randrange(ROUND_COUNT), newest_keys)
@@ -61,10 +67,20 @@ def raise_pending_keys(context: MessagingContext, recipient: bytes, status: Orde
                     save_order_keys(context, message.message_id, message.is_shared, *keys)
 
 
+def _get_key_age_s(context: MessagingContext, newest: NewestKey) -> float:
+    """Time without power may be a clock correction, so it counts only against a key from the future."""
+    clock, is_future = context.clock, newest.key // SEQUENCE_COUNT > context.get_utc_s()
+    return clock.estimate_age_s(*newest[1:]) if is_future else clock.measure_age_s(*newest[1:])
+
+
 def _is_newer(context: MessagingContext, message: OutboxMessage, stream: str, newest: KeyAge) -> bool:
     """Return False for a resend, an old fix, or a message from a backup, if `newest` arrived after it."""
     if has_sent_key(context.store, stream, newest.key, message.author):
         return False  # Another coordinator's key proves nothing, because the logs may have merged since.
+    if is_resend_of_other_author(context.store, message):
+        return False  # Its `written_at_s` is by another clock, so its age is unknown.
+    if context.clock.is_age_unknown(message.created_at_s, message.clock_offset_s):
+        return False
     age_s = context.clock.estimate_age_s(message.created_at_s, message.clock_offset_s)
     age_s += max(0, message.created_at_s - message.written_at_s)
     if stream == "fix_order_key" and isinstance(message.content, Notice):

@@ -24,3 +24,11 @@ def has_proven_key(store: MessageStore, stream: str, message: OutboxMessage, abo
         f" AND signature IS NOT NULL ORDER BY {stream} DESC LIMIT 1"
     )
     return bool(store.execute_statement(query, above_key, message.recipient, message.author))
+
+
+def is_resend_of_other_author(store: MessageStore, message: OutboxMessage) -> bool:
+    query = (
+        "SELECT 1 FROM outbox WHERE order_key = ? AND +recipient = ? AND author IS NOT ?"
+        " AND +status = 'failed' LIMIT 1"
+    )
+    return bool(store.execute_statement(query, message.order_key, message.recipient, message.author))

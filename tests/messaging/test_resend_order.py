@@ -1,0 +1,101 @@
+"""A resent or overtaken order stays older than its countermand, whatever the clocks say."""
+
+import pytest
+from support.command import exchange_logs
+from support.messaging import MemberNetwork
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.messaging.model import COMMAND_RECIPIENT
+from ridgemesh.messaging.notices import resend_message
+from ridgemesh.messaging.store.conversations import list_conversation_messages
+
+
+@pytest.mark.parametrize("skew_s", [0, 120])
+def test_resend_by_another_coordinator_stays_older_than_its_countermand(skew_s):
+    network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
+    handheld, base, post = network.endpoints
+    base.clock_error_s = skew_s
+    for endpoint in network.endpoints:
+        endpoint.reboot_host()
+    network.advance_time(10)
+    handheld.is_online = False
+    order = base.send_message(handheld, "Enter", expiry_s=5)
+    network.advance_time(30)
+    handheld.is_online = True
+    base.send_message(handheld, "Do NOT enter")
+    network.advance_time(300)
+    exchange_logs(base, post)
+    network.advance_time(10)
+    resend_message(post.messenger, post.store.get_outbox_message(order.message_id), network.now_s)
+    network.advance_time(60)
+    messages = reversed(list_conversation_messages(handheld.store, COMMAND_RECIPIENT))
+    texts = [(message.content, message.is_late) for message in messages]
+    assert texts == [("Enter", True), ("Do NOT enter", False)]
+
+
+@pytest.mark.parametrize("lag_s", [0, 600])
+def test_overtaken_order_stays_older_after_a_reboot_corrects_the_recipient_s_clock(lag_s):
+    network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
+    handheld, base, post = network.endpoints
+    handheld.clock_error_s = -lag_s
+    for endpoint in network.endpoints:
+        endpoint.reboot_host()
+    network.advance_time(10)
+    base.has_route = False
+    base.send_message(handheld, "Enter")
+    network.advance_time(60)
+    post.send_message(handheld, "Do NOT enter")
+    network.advance_time(60)
+    handheld.clock_error_s = 0
+    handheld.reboot_host()
+    base.has_route = True
+    network.advance_time(300)
+    messages = reversed(list_conversation_messages(handheld.store, COMMAND_RECIPIENT))
+    texts = [(message.content, message.is_late) for message in messages]
+    assert texts == [("Enter", True), ("Do NOT enter", False)]
+
+
+AGE_IS_TOO_LOW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it omits time without power")
+
+
+@pytest.mark.parametrize("skew_s", [3600, pytest.param(900, marks=AGE_IS_TOO_LOW)])
+def test_countermand_from_a_slower_clock_is_newest_at_a_recipient_that_was_off(skew_s):
+    network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
+    handheld, base, post = network.endpoints
+    base.clock_error_s = skew_s
+    for endpoint in network.endpoints:
+        endpoint.reboot_host()
+    base.send_message(handheld, "Enter")
+    network.advance_time(60)
+    handheld.is_online = False
+    del network.timer_owners[handheld.short_address]
+    network.advance_time(600)
+    post.send_message(handheld, "Do NOT enter")
+    network.advance_time(600)
+    handheld.reboot_host()
+    handheld.is_online = True
+    network.advance_time(900)
+    messages = reversed(list_conversation_messages(handheld.store, COMMAND_RECIPIENT))
+    assert [message.content for message in messages] == ["Enter", "Do NOT enter"]
+
+
+@pytest.mark.parametrize("lost_time_s", [0, 600])
+def test_overtaken_order_stays_older_if_its_author_s_clock_stopped_without_power(lost_time_s):
+    network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
+    handheld, base, post = network.endpoints
+    for endpoint in network.endpoints:
+        endpoint.reboot_host()
+    network.advance_time(10)
+    base.has_route = False
+    base.send_message(handheld, "Enter")
+    del network.timer_owners[base.short_address]  # The host is off until `reboot_host`.
+    network.advance_time(60)
+    post.send_message(handheld, "Do NOT enter")
+    network.advance_time(540)
+    base.clock_error_s = -lost_time_s
+    base.reboot_host()
+    base.has_route = True
+    network.advance_time(300)
+    messages = reversed(list_conversation_messages(handheld.store, COMMAND_RECIPIENT))
+    texts = [(message.content, message.is_late) for message in messages]
+    assert texts == [("Enter", True), ("Do NOT enter", False)]
