@@ -7,3 +7,5 @@
 - **Test.** `test_teammate_learns_of_a_closure` in `tests/incident/test_sos_ends.py`.
 - **Cost.** One message for each alerted teammate, and about 17 broadcasts instead of 3. Earlier releases ignore a forwarded closure.
 - **Follow-up.** The tester of this change, a model, found that the closure of a destroyed radio's SOS never reaches its teammates, because only the sender forwards it. **This is open.** A coordinator does not know whom the sender alerted, and time ran out before a design for that (`test_teammate_learns_of_the_closure_of_a_destroyed_radios_sos`).
+
+The sender first built a new record for each repetition of a closure, and coordinators kept different ones. Seed 14 of `test_equal_logs_give_equal_views` showed it. It now repeats one record until it restarts.

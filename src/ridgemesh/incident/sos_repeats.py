@@ -6,9 +6,11 @@ repetitions at emergency priority. journal/sos.md has the measurements.
 """
 
 import math
+from collections import OrderedDict
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
+from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.radio_packet import Packet
 from ridgemesh.crypto.envelope import TAG_BYTES
@@ -44,6 +46,7 @@ _AGE_SHARE = 0.1  # The interval grows with the age of an SOS that is acknowledg
 _STALE_AGE_S = 72 * 3600
 # This many other alerts in this time are a burst, in which repetitions yield to the alerts without a proof.
 _BURST_ALERT_COUNT, _BURST_DURATION_S = 3, 600.0
+_CLOSURE_COUNT_MAX = 64
 _RECIPIENT_COUNT_MAX = 2  # Of one repetition. More named recipients take turns.
 _FULL_RATE_ALERT_COUNT = 2  # More alerts of one node share the airtime of this many.
 # A repetition that is still queued after this time is slow. A lost acknowledgement can cause one,
@@ -115,6 +118,7 @@ class SosRepeater:
         self._broadcasts = broadcasts
         self._fanout = fanout
         self._alerts: dict[bytes, _Alert] = {}
+        self._closure_records: OrderedDict[bytes, MessageRecord] = OrderedDict()  # By notice id.
         self._hold_down_end_s = now_s
         for notice_id in list_own_alert_ids(self._store):
             self._add_alert(notice_id, now_s)
@@ -334,7 +338,11 @@ class SosRepeater:
     def _create_end_record(self, end: InboxMessage | OutboxMessage) -> MessageRecord:
         if isinstance(end, OutboxMessage):
             return self._create_record(end)
-        return self._members.records.create_record(end.content, False)
+        notice_id = get_notice(end).notice_id
+        if notice_id not in self._closure_records:  # Equal repetitions are one entry of the incident log.
+            record = self._members.records.create_record(end.content, False)
+            insert_bounded(self._closure_records, notice_id, record, _CLOSURE_COUNT_MAX)
+        return self._closure_records[notice_id]
 
     def _find_end(self, notice_id: bytes) -> InboxMessage | OutboxMessage | None:
         """Return this node's cancellation, or else a coordinator's closure."""
