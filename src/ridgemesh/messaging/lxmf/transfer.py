@@ -77,6 +77,7 @@ class OutsiderTransfer:
         self._refresh_deadline_s = math.inf  # Negative infinity if the next attempt continues an exchange.
         self._refresh_checked_s = -math.inf
         self._stamp_cost_min = 0
+        self._started_at_s = math.inf
 
     def prepare_attempt(self, now_s: float) -> PendingReason | None:
         if self._context.is_revoked(self._message.recipient):  # The roster lacked it at submission.
@@ -84,7 +85,8 @@ class OutsiderTransfer:
         peer = self._keys.get_peer(self._message.recipient)
         must_wait = peer is None or self._must_await_refresh(peer, now_s)
         is_ratchet_suspect = self._stamp_cost_min and self._attempt_count
-        if peer is None or must_wait or is_ratchet_suspect or self._is_refresh_due(peer):
+        self._started_at_s = min(self._started_at_s, now_s)
+        if peer is None or must_wait or is_ratchet_suspect or self._is_refresh_due(peer, now_s):
             self._keys.request_key(self._message.recipient, self._message.is_emergency, now_s)
         if peer is None or must_wait:
             return PendingReason.AWAITING_KEY
@@ -229,7 +231,13 @@ class OutsiderTransfer:
             self._stamp_cost_min = STAMP_COST_MAX  # It satisfies whichever cost the peer has set.
         return now_s < self._refresh_deadline_s
 
-    def _is_refresh_due(self, peer: Peer) -> bool:
+    def _is_refresh_due(self, peer: Peer, now_s: float) -> bool:
+        looked_up_at_s = now_s - self._keys.get_lookup_age_s(peer.address, now_s)
+        if (
+            peer.stamp_cost > STAMP_COST_MAX
+            and looked_up_at_s < self._started_at_s - _CURRENT_LOOKUP_AGE_S_MAX
+        ):
+            return True  # The peer may have lowered its cost before this message.
         age_s = abs(self._context.get_utc_s() - peer.fetched_at_s)
         if self._context.profile.is_radio:
             return age_s > _RADIO_ANNOUNCE_REFRESH_S
