@@ -7,3 +7,5 @@
 - **Test.** `tests/daemon/test_request_limits.py`.
 - **Cost.** Scripts see the new statuses.
 - **Later.** The tester of this fix, a model, found that a full standard error still changed the status. Both streams are now handled.
+
+The tester of the later fixes, a model, found that an error exited with 1 if a standard stream was closed, because the fix flushed it (`tests/daemon/test_closed_streams.py`).

@@ -12,3 +12,5 @@ The first version left the sent text in the box meanwhile. The tester of that ch
 **Test.** `test_draft_that_is_typed_during_a_slow_send_is_kept` and `test_typing_during_a_send_starts_a_new_text` in `tests/console/test_concurrent_use.py`, on real processes.
 
 **Cost.** If a send fails after more was typed, both texts share the box under a new key, so the first may be sent twice.
+
+The tester of the later fixes, a model, found that typing during a send overwrote the only stored copy of the unconfirmed text. The stored draft now has both (`tests/console/test_unconfirmed_text.py`).

@@ -12,3 +12,5 @@ delay. The envelope's label already states that an attempt is over 10 minutes ol
 `is_delayed`, and the command line as `DELAYED`. The test is `test_text_that_waited_is_marked_although_a_fast_clock_hides_it` in
 `tests/messaging/test_order_recovery.py`.
 - **Follow-up.** The tester of this change, a model, found that a handheld whose newest notice was a release reported nothing. It now does, and also if both notices have one author. Reporting again for each losing assignment was tried and undone, because coordinators then kept different reports in their timelines.
+
+The tester of the later fixes, a model, found that a fast clock gave a current fix that mark. Positions no longer get it (`tests/messaging/test_delay_mark.py`).

@@ -6,7 +6,7 @@ import sys
 
 def discard_unwritable_output() -> None:
     """Keep the interpreter's last flush from failing, which would replace the exit status."""
-    for stream in sys.stdout, sys.stderr:
+    for stream in filter(None, (sys.stdout, sys.stderr)):  # A closed one is None.
         try:
             stream.flush()
         except OSError:

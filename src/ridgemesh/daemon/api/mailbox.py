@@ -98,8 +98,8 @@ def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None
 
 
 def _is_delayed(message: InboxMessage) -> bool:
-    """A notice may come from a broadcast or a repetition, which says nothing about its age."""
-    return message.is_prompt is False and not isinstance(message.content, Notice)
+    """A notice may be a repetition, and a position has its fix's time, so neither shows a delay."""
+    return message.is_prompt is False and not isinstance(message.content, Notice | Location)
 
 
 def create_inbox_record(message: InboxMessage, call_sign: str | None = None) -> InboxRecord:

@@ -4,6 +4,7 @@ import { postJson } from "./api.js";
 import { createButton } from "./dom.js";
 
 const newestDrafts = new Map(); // By storage key. A view that is opened again has new controls.
+const unconfirmedDrafts = new Map(); // By storage key: what this page has cleared and is still sending.
 
 const getProperty = (control) => (control.type === "checkbox" ? "checked" : "value");
 export const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
@@ -34,6 +35,8 @@ export class Draft {
     const saved = this.#loadDraft();
     this.#idempotencyKey = saved?.idempotencyKey ?? generateKey();
     this.#writeValues({ ...this.#defaults, ...saved?.values });
+    const abandoned = !unconfirmedDrafts.has(this.#storageKey) && saved?.unconfirmed;
+    if (abandoned && abandoned.submittedKey !== this.#idempotencyKey) this.#prependValues(abandoned.values);
     for (const control of Object.values(controls)) control.addEventListener("input", () => this.#renewKey());
   }
 
@@ -45,6 +48,7 @@ export class Draft {
   /** Like `submit`, but free the controls at once for the next `text`. A failure puts this one back. */
   async submitAndClear(path, body) {
     const [values, submittedKey] = [this.#readValues(), this.#idempotencyKey];
+    unconfirmedDrafts.set(this.#storageKey, { values, submittedKey });
     const request = this.submit(path, body);
     this.#writeValues(this.#defaults);
     try {
@@ -54,6 +58,10 @@ export class Draft {
       if (draft.#idempotencyKey === submittedKey) draft.#writeValues(values);
       else draft.#prependValues(values);
       throw error;
+    } finally {
+      unconfirmedDrafts.delete(this.#storageKey);
+      const saved = this.#loadDraft();
+      if (saved) saveItem(this.#storageKey, { ...saved, unconfirmed: undefined });
     }
   }
 
@@ -99,7 +107,11 @@ export class Draft {
   }
 
   #saveValues() {
-    saveItem(this.#storageKey, { values: this.#readValues(), idempotencyKey: this.#idempotencyKey });
+    saveItem(this.#storageKey, {
+      values: this.#readValues(),
+      idempotencyKey: this.#idempotencyKey,
+      unconfirmed: unconfirmedDrafts.get(this.#storageKey),
+    });
   }
 
   #readValues() {
