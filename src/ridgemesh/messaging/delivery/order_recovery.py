@@ -79,13 +79,13 @@ def _is_newer(context: MessagingContext, message: OutboxMessage, stream: str, ne
         return False  # Another coordinator's key proves nothing, because the logs may have merged since.
     if is_resend_of_other_author(context.store, message):
         return False  # Its `written_at_s` is by another clock, so its age is unknown.
-    if context.clock.is_age_unknown(message.created_at_s, message.clock_offset_s):
-        return False
+    is_from_command = message.is_shared and message.recipient != COMMAND_RECIPIENT
+    if is_from_command and context.clock.is_age_unknown(message.created_at_s, message.clock_offset_s):
+        return False  # Another coordinator may have written while this host was off.
     age_s = context.clock.estimate_age_s(message.created_at_s, message.clock_offset_s)
     age_s += max(0, message.created_at_s - message.written_at_s)
     if stream == "fix_order_key" and isinstance(message.content, Notice):
         age_s += message.content.fix_age_s
     # The margin covers the transit of the status. Another coordinator may have written within it.
-    is_from_command = message.is_shared and message.recipient != COMMAND_RECIPIENT
     has_margin = not is_from_command and newest.key - getattr(message, stream) > RESTART_GAP_KEYS
     return age_s < newest.age_s + (PROMPT_AGE_S_MAX if has_margin else 0)
