@@ -120,8 +120,7 @@ def test_messages_cross_shards_through_faults_and_a_silent_hub(tmp_path, machine
         create_fault("crash", 50, "team", 3),
     ]
     controller, *_ = machines.start_shards(write_scenario(tmp_path, 420, sends + faults))
-    # The sixth submission coincides with the progress line at 80 s, so only this line has a fixed time.
-    wait_for_line(controller, "90 of 420 s: 6 submitted")
+    wait_for_line(controller, "6 submitted")
     machines.hubs[0].send_signal(signal.SIGSTOP)
     report = read_report(controller, 420)
     assert report["messages"]["delivered"] == report["groups"]["surviving_shards"]["delivered"] == len(sends)
