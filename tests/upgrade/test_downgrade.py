@@ -9,7 +9,7 @@ NAMES = "day", "night"
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("commit", ["8669a8f", "f8f1a7b"])
+@pytest.mark.parametrize("commit", ["8669a8f", "f8f1a7b", "5c3f3af"])
 def test_backups_from_before_the_upgrade_run_in_the_earlier_release(tmp_path, commit):
     with ExitStack() as resources:
         old_environment = extract_release(commit, tmp_path / "old")

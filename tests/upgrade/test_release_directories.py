@@ -77,7 +77,13 @@ def test_recordings_cover_the_released_format_versions(district):
         roster[len(ROSTER_MAGIC)],
         int(card[len(CARD_PREFIX)]),
     )
-    expected = {"9cc69d4": (1, 1, 1), "8c54041": (2, 1, 1), "8669a8f": (3, 2, 2), "f8f1a7b": (5, 3, 2)}
+    expected = {
+        "9cc69d4": (1, 1, 1),
+        "8c54041": (2, 1, 1),
+        "8669a8f": (3, 2, 2),
+        "f8f1a7b": (5, 3, 2),
+        "5c3f3af": (6, 3, 2),
+    }
     assert versions == expected[district]
 
 
