@@ -14,6 +14,4 @@ difference has lasted. A higher advertised cost would have saturated in deep tre
 **Cost:** One backbone message a minute from each collector to each gateway, and 4 bytes in each beacon while no coordinator is reachable. The move takes
 minutes.
 
-**Also open.** The tester of the later fixes, a model, found that outsiders can be unreachable while gateways use hubs that are not connected. A handheld sends their packets to the hub without a
-coordinator, which need not have internet, and a relay sends everything to the one with a coordinator. Time ran out before a retry on the other tree was built. The fix stays, because the
-earlier bug kept an SOS from the only coordinator. `tests/radio/test_separate_hubs.py` has the expected failures.
+This fix cut handhelds off from outsiders, which `bug-12-3-outsiders-beside-a-post.md` corrects.

@@ -9,9 +9,8 @@ and stayed pending, which was a regression.
 to all packets.
 
 **Fix:** A beacon counts as a route to a coordinator only after 136 s of uptime, and an emergency ends the hold-down. A handheld changes its timebase for such a
-route. Packets for outsiders take the other tree. That is impossible if the two trees have different timebases, because a handheld has one clock: this case is
-open.
+route. `bug-12-3-outsiders-beside-a-post.md` describes how packets reach outsiders.
 
-**Test:** `tests/radio/test_command_reach.py`, with one expected failure. On real processes, the SOS took 2 s and 166 s, and the outsider proved the emergency.
+**Test:** `tests/radio/test_command_reach.py`. On real processes, the SOS took 2 s and 166 s, and the outsider proved the emergency.
 
-**Cost:** A handheld that has changed its timebase for a post reaches no outsider.
+**Cost:** None that remains.

@@ -59,7 +59,6 @@ def test_handheld_of_a_post_reaches_an_outsider_through_the_other_tree():
     assert_delivered(simulation, handheld, coordinator, 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handheld follows only one timebase")
 def test_handheld_of_a_post_with_another_timebase_reaches_an_outsider():
     simulation, handheld, _ = start_post(create_chain("gateway0", "handheld0", "gateway1"), True)
     assert_delivered(simulation, handheld, simulation.outsiders[0])

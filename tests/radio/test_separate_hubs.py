@@ -1,13 +1,23 @@
 """Routes to outsiders while gateways use hubs that are not connected."""
 
+from random import Random
+
 import pytest
 from support.simulation import create_chain, create_simulation
-from support.traffic import is_proven
+from support.traffic import assert_delivered, assert_two_way_contact, is_proven, reboot_nodes
+
+RELAYS = [f"relay{index}" for index in range(4)]
+TOPOLOGIES = {
+    "handheld between gateways": create_chain("gateway0", "handheld0", "gateway1"),
+    "handheld between relays": create_chain("gateway0", "relay0", "handheld0", "relay1", "gateway1"),
+    "below a common relay": create_chain("gateway0", "relay0", "gateway1")
+    + create_chain(*RELAYS[:3], "handheld0"),
+    "middle of a chain": create_chain("gateway0", *RELAYS, "gateway1") + create_chain("relay2", "handheld0"),
+    "adjacent branch": create_chain("gateway0", "relay0", "gateway1", "relay1", "handheld0")
+    + create_chain(*RELAYS[:2]),
+}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Outsiders' packets avoid the coordinator's hub."
-)
 def test_outsider_on_the_coordinators_hub_is_reached_beside_an_isolated_gateway():
     links = create_chain("gateway0", "handheld0", "relay0", "gateway1")
     simulation = create_simulation(links=links, backbone={"announces_per_s": 0.1}, outsider_count=1)
@@ -20,7 +30,6 @@ def test_outsider_on_the_coordinators_hub_is_reached_beside_an_isolated_gateway(
     assert is_proven(handheld, message_id)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A relay sends every packet to the post.")
 def test_handheld_behind_a_relay_of_a_post_reaches_an_outsider():
     links = create_chain("gateway0", "relay0", "relay1", "gateway1") + create_chain("relay0", "handheld0")
     simulation = create_simulation(links=links, backbone={"announces_per_s": 0.1}, outsider_count=1)
@@ -32,3 +41,27 @@ def test_handheld_behind_a_relay_of_a_post_reaches_an_outsider():
     message_id = handheld.send_text(simulation.outsiders[0].address, "Send the helicopter", is_emergency=True)
     simulation.advance_time(600)
     assert is_proven(handheld, message_id)
+
+
+@pytest.mark.parametrize("restarted_gateway", [None, "gateway0", "gateway1"])
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_handheld_converses_with_a_coordinator_and_outsiders_on_both_hubs(
+    topology, restarted_gateway, seed=1
+):
+    """A restart creates another timebase. The texts need fragments, which must not mix between the trees."""
+    simulation = create_simulation(
+        seed, links=TOPOLOGIES[topology], backbone={"announces_per_s": 0.1}, outsider_count=2
+    )
+    simulation.add_hub()
+    for name in "gateway0", "outsider0":
+        simulation.runner.backbone.start_outage(name)
+    if restarted_gateway:
+        reboot_nodes(simulation, [simulation.nodes[restarted_gateway]], downtime_s=60)
+    simulation.advance_time(1200)
+    (handheld,), (coordinator,) = simulation.handhelds, simulation.coordinators
+    text = Random(seed).randbytes(110).hex()
+    message_ids = [handheld.send_text(peer.address, text) for peer in (coordinator, *simulation.outsiders)]
+    simulation.wait_until(lambda: all(is_proven(handheld, message_id) for message_id in message_ids), 600)
+    for outsider in simulation.outsiders:
+        assert_delivered(simulation, outsider, handheld, 300)
+    assert_two_way_contact(simulation, handheld, coordinator, 120)

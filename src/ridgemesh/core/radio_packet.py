@@ -25,6 +25,20 @@ class PacketKind(IntEnum):
     HEALTH = 10  # A relay's report for the coordinators.
 
 
+_OUTSIDER_KINDS = (
+    PacketKind.FRAGMENT,
+    PacketKind.GATEWAY_CONTROL,
+    PacketKind.OUTSIDER_DATA,
+    PacketKind.OUTSIDER_PROOF,
+    PacketKind.LINK,
+)
+
+
+def is_for_outsider(kind: int, destination: int) -> bool:
+    """Return whether a packet is part of a handheld's traffic to outsiders, which includes its announce."""
+    return destination == UPLINK_ADDRESS and kind in _OUTSIDER_KINDS
+
+
 class Packet(NamedTuple):
     kind: PacketKind
     source: int

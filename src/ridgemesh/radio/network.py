@@ -9,7 +9,7 @@ from ridgemesh.core.arena import Arena, Region
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.payloads import is_outsider_contact
 from ridgemesh.core.ports import ModemPort, RadioParameters
-from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet, PacketKind, is_for_outsider
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.access.contention import ChannelAccess
@@ -153,8 +153,10 @@ class RadioNetwork:
         assert len(packet.payload) <= PAYLOAD_BYTES_MAX
         if not self.can_reach(packet.destination, now_s):
             return False
-        if isinstance(self._router, HandheldRouter) and is_outsider_contact(packet):
-            self._router.outsider_contact_s = now_s
+        if isinstance(self._router, HandheldRouter) and is_for_outsider(packet.kind, packet.destination):
+            self._router.outsider_packet_s = now_s
+            if is_outsider_contact(packet):
+                self._router.outsider_contact_s = now_s
         fragments = fragment_packet(packet, self._payload_bytes_max)
         is_upward = self._is_handheld or packet.destination == UPLINK_ADDRESS
         if packet.kind is PacketKind.HEALTH and is_upward and isinstance(self._router, RelayRouter):

@@ -4,12 +4,11 @@ import math
 from typing import Protocol
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.radio_packet import UPLINK_ADDRESS, PacketKind
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.builder import measure_starved_bytes, select_entries
 from ridgemesh.radio.link.layer import LinkLayer
-from ridgemesh.radio.link.queue import EntryState
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.wire.authentication import FrameAuthenticator, Freshness
@@ -27,13 +26,6 @@ from ridgemesh.radio.wire.frame import (
 )
 from ridgemesh.radio.wire.routing_items import encode_beacon, encode_solicitation
 
-_OUTSIDER_KINDS = (
-    PacketKind.FRAGMENT,
-    PacketKind.GATEWAY_CONTROL,
-    PacketKind.OUTSIDER_DATA,
-    PacketKind.OUTSIDER_PROOF,
-    PacketKind.LINK,
-)
 _RESERVED_BYTES = 4  # A next hop, and padding.
 _CONFIRMATION_LIFETIME_S = 20.0  # By then another handheld has usually confirmed a later frame.
 _UPDATE_INTERVAL_MAX_S = 600.0  # Starved packets cannot delay a revocation for ever.
@@ -120,12 +112,7 @@ class Transceiver:
         frame = Frame(self._context.own_address, (), acks, link.feedback.list_indications())
         if isinstance(router, HandheldRouter):
             kinds = {entry.kind for entry in link.queue.list_entries()}
-            waiting_entries = link.list_entries(EntryState.WAITING)
-            is_for_outsider = bool(waiting_entries) and all(
-                entry.destination == UPLINK_ADDRESS and entry.kind in _OUTSIDER_KINDS
-                for entry in waiting_entries
-            )
-            router.select_relay(now_s, PacketKind.FRAGMENT in kinds, is_for_outsider)
+            router.select_relay(now_s, PacketKind.FRAGMENT in kinds)
             if now_s >= max(router.peer_time.due_s, router.budget.ready_s):
                 frame = frame._replace(beacon=router.peer_time.take_beacon(router.parent, now_s))
         else:
@@ -250,8 +237,8 @@ class Transceiver:
             return frame
         if frame.advertisement:
             self._router.count_unverified_relay(frame.sender, now_s)
-        elif context.role is not Role.HANDHELD or self._router.parent:
-            return None
+        elif self._router.parent if context.role is Role.HANDHELD else not beacon.root:
+            return None  # A relay takes a handheld's time only if that comes from another relay.
         if not self._router.evaluate_timebase(frame, beacon, now_s):
             return None
         context.clock.adopt_timebase(beacon.timebase_id, mesh_time_s, now_s)

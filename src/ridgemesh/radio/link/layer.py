@@ -71,6 +71,12 @@ class Routes(Protocol):
     def is_further_along(self, node: int, entry: QueueEntry) -> bool:
         """Return whether a packet that `node` has taken needs no further attempt from this node."""
 
+    def get_secondary_hop(self, entry: QueueEntry) -> int:
+        """Return the next hop if that leads to another hub than the parent does, and otherwise 0."""
+
+    def needs_second_copy(self, entry: QueueEntry) -> bool:
+        """Return whether a packet for an outsider, which its next hop has taken, goes to the parent too."""
+
     def is_silent_relay(self, next_hop: int) -> bool: ...
 
     def is_unreachable(self, handheld: int) -> bool: ...
@@ -278,7 +284,8 @@ class LinkLayer:
             is_taken = (entry.digest, entry.attempt_id) in forwarded or (
                 frame.acks and _has_frame_id(self._get_recent_frame_ids(entry, now_s), frame.acks)
             )
-            is_taken = is_taken and (sender == entry.next_hop or not entry.flags & REPEATED_FLAG)
+            if is_taken and (entry.flags & REPEATED_FLAG or self._routes.get_secondary_hop(entry)):
+                is_taken = sender == entry.next_hop
             if is_taken and self._routes.is_further_along(sender, entry):
                 taken_entries.append(entry)
             elif entry.state == EntryState.SENT and entry.next_hop == sender:
@@ -314,13 +321,26 @@ class LinkLayer:
                 )
         fragments = [entry for entry in entries if self._is_handheld and entry.kind == PacketKind.FRAGMENT]
         finished_entries = [e for e in entries if not e.flags & AWAITS_PROOF_FLAG and e not in fragments]
-        return finished_entries + (self._accept_fragments(fragments, now_s) if fragments else [])
+        for is_first_copy in False, True:  # The two groups can have different routes.
+            if group := [entry for entry in fragments if entry.is_first_outsider_copy == is_first_copy]:
+                finished_entries += self._accept_fragments(group, now_s)
+        return [entry for entry in finished_entries if not self._start_second_copy(entry, now_s)]
+
+    def _start_second_copy(self, entry: QueueEntry, now_s: float) -> bool:
+        """Return whether the acknowledged `entry` stays queued for the parent."""
+        if is_needed := entry.is_first_outsider_copy and self._routes.needs_second_copy(entry):
+            flags = entry.flags | REPEATED_FLAG
+            self._release_entry(
+                entry._replace(flags=flags, next_hop=0, attempt_count=0, frame_ids=b""), now_s
+            )
+        return is_needed
 
     def _accept_fragments(self, entries: list[QueueEntry], now_s: float) -> list[QueueEntry]:
         """Keep a handheld's fragments until one relay has had them all, since two trees cannot join them."""
         for entry in entries:
             self.queue.store_entry(entry._replace(state=EntryState.ACCEPTED, due_s=now_s + self._lifetime_s))
-        fragments = [entry for entry in self.queue.list_entries() if entry.kind == PacketKind.FRAGMENT]
+        group = PacketKind.FRAGMENT, entries[0].is_first_outsider_copy
+        fragments = [e for e in self.queue.list_entries() if (e.kind, e.is_first_outsider_copy) == group]
         strays = [
             e for e in fragments if e.state == EntryState.ACCEPTED and e.next_hop != entries[0].next_hop
         ]

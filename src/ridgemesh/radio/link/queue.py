@@ -8,7 +8,7 @@ from hashlib import blake2s
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Region
-from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.core.radio_packet import Packet, PacketKind, is_for_outsider
 from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.radio.wire.frame import ACK_BYTES, Hop
 
@@ -18,7 +18,8 @@ _HEADER = struct.Struct(f">4sBdHHHB{FRAME_IDS_BYTES + 1}pBBHHHB")
 _UPWARD_FLAG = 0x01
 _EMERGENCY_FLAG = 0x02
 AWAITS_PROOF_FLAG = 0x04
-REPEATED_FLAG = 0x08  # The packet has been accepted before, and now asks its relay for a retained proof.
+# The packet has been accepted before. It now asks its relay for a retained proof, or goes to a second hub.
+REPEATED_FLAG = 0x08
 _ATTEMPT_ID_SHIFT = 4
 _STAMPS_PER_S = 8
 _STAMP_MODULUS = 2**16
@@ -80,6 +81,10 @@ class QueueEntry(NamedTuple):
     def is_unsent_downward(self) -> bool:
         """Whether the packet was admitted for the way down and has not been transmitted since."""
         return not (self.attempt_count or self.is_upward)
+
+    @property
+    def is_first_outsider_copy(self) -> bool:
+        return is_for_outsider(self.kind, self.destination) and not self.flags & REPEATED_FLAG
 
     @property
     def attempt_id(self) -> int:

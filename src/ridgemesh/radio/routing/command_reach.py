@@ -6,7 +6,7 @@ from collections.abc import Callable
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import LinkEstimator
 from ridgemesh.radio.wire.frame import Frame
-from ridgemesh.radio.wire.routing_items import NO_COMMAND_NONCE
+from ridgemesh.radio.wire.routing_items import NO_COMMAND_NONCE, SECONDARY_ROUTE_NONCE
 
 _MASK_BITS = 64
 _CLAIM_UPTIME_MIN_S = 136.0  # Until then, a gateway only assumes that it reaches a coordinator.
@@ -32,6 +32,7 @@ class CommandReach:
         self._context = context
         self._neighbors = neighbors
         self._mask = 0  # The relays whose last beacon had `NO_COMMAND_NONCE`.
+        self._secondary_mask = 0  # Likewise for `SECONDARY_ROUTE_NONCE`.
         self._difference_start_s = math.inf
         self._has_alternative = False
 
@@ -40,6 +41,10 @@ class CommandReach:
             self._mask |= self._get_bit(frame.sender)
         elif self._mask and reaches_command(frame):
             self._mask &= ~self._get_bit(frame.sender)
+        if frame.beacon and SECONDARY_ROUTE_NONCE in frame.beacon.nonces:
+            self._secondary_mask |= self._get_bit(frame.sender)
+        elif self._secondary_mask:
+            self._secondary_mask &= ~self._get_bit(frame.sender)
 
     def end_hold_down(self) -> None:
         self._has_alternative = True
@@ -47,9 +52,11 @@ class CommandReach:
     def lacks_command(self, relay: int) -> bool:
         return bool(self._mask and self._mask & self._get_bit(relay))
 
-    def is_avoided(self, relay: int, is_for_outsider: bool = False) -> bool:
-        """Where hubs differ, the one with a coordinator is usually a command post without internet."""
-        return self._has_alternative and self.lacks_command(relay) != is_for_outsider
+    def has_secondary_route(self, relay: int) -> bool:
+        return bool(self._secondary_mask and self._secondary_mask & self._get_bit(relay))
+
+    def is_avoided(self, relay: int) -> bool:
+        return self._has_alternative and self.lacks_command(relay)
 
     def compare_neighbors(self, has_emergency: Callable[[], bool], now_s: float) -> None:
         neighbors = [

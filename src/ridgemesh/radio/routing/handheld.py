@@ -15,7 +15,14 @@ from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.addresses import encode_addresses
 from ridgemesh.radio.wire.frame import Frame
-from ridgemesh.radio.wire.routing_items import ANY_RELAY, UPTIME_MAX_S, UPTIME_STEP_S, Beacon, Solicitation
+from ridgemesh.radio.wire.routing_items import (
+    ANY_RELAY,
+    NO_COMMAND_NONCE,
+    UPTIME_MAX_S,
+    UPTIME_STEP_S,
+    Beacon,
+    Solicitation,
+)
 
 _HANDHELD_HYSTERESIS = 0.6
 _FRAGMENT_HYSTERESIS = 2.0
@@ -45,6 +52,8 @@ _CLEAR_FRAME_COUNT = 3  # Replaces that margin without signal reports.
 _ABSENCE_INTERVAL_COUNT = 3  # A relay on a clear link is not missed for this many of its intervals.
 _MOVE_SILENCE_S = 25.0  # Of the registered relay, before another relay's appearance counts as a move.
 _TIMEBASE_SOLICITATION_COUNT = 5
+_MERGE_MEMBER_COUNT = 20  # In a larger roster, only a share of the handhelds reacts to each beacon.
+_CLOCK_LAG_MAX_S = 2.0  # A relay whose clock is further behind rejects some of this node's frames.
 _PEER_COUNT = 48
 _DIRECT_ATTEMPT_COUNT = 2
 _BLIND_BYTES_MAX = 64
@@ -75,6 +84,7 @@ class HandheldRouter(Router):
         self._tree_size = handheld_count / max(gateway_count, 1)
         self._update_due_s = math.inf
         self.outsider_contact_s = -math.inf  # When it last wrote to an outsider, who may reply only once.
+        self.outsider_packet_s = -math.inf  # Also counts lookups, proofs and announces.
         self._registered_s = self._appearance_s = self._uplink_heard_s = self._paging_allowed_s = -math.inf
 
     @property
@@ -96,10 +106,11 @@ class HandheldRouter(Router):
             self._search_target = destination
         self.solicitor.start_soliciting(self._search_target, 1, due_s)
 
-    def select_relay(self, now_s: float, has_fragments: bool = False, is_for_outsider: bool = False) -> None:
+    def select_relay(self, now_s: float, has_fragments: bool = False) -> None:
         """Fragments are reassembled at the root, so the relay of the first is preferred for the others."""
         hysteresis = _FRAGMENT_HYSTERESIS if has_fragments else _HANDHELD_HYSTERESIS
-        self.parent = self._find_best_parent(self.neighbors, hysteresis, now_s, is_for_outsider)
+        self.parent = self._find_best_parent(self.neighbors, hysteresis, now_s)
+        self.secondary_route.select_next_hop(self.parent, (), now_s)
 
     def compute_path_cost(self, neighbor: Neighbor, now_s: float) -> float:
         """Without an uplink, packets rarely go to the root, so only the link counts."""
@@ -108,6 +119,8 @@ class HandheldRouter(Router):
     def get_next_hop(self, entry: QueueEntry) -> int:
         if entry.destination == NEARBY_ADDRESS:
             return NEARBY_ADDRESS
+        if secondary_hop := self.get_secondary_hop(entry):
+            return secondary_hop
         if (
             entry.kind == PacketKind.PROOF
         ):  # It gets no acknowledgement, so it returns the way its message came.
@@ -124,6 +137,10 @@ class HandheldRouter(Router):
             not self.parent and self._peers.get_record(entry.destination)
         )
         return entry.destination if is_direct else self.parent
+
+    def needs_second_copy(self, entry: QueueEntry) -> bool:
+        """A relay of the parent's tree sends that copy itself."""
+        return self.command_reach.is_avoided(entry.next_hop) > self.command_reach.is_avoided(self.parent)
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         sender = frame.sender
@@ -162,6 +179,9 @@ class HandheldRouter(Router):
         if sender == self.parent:
             self.solicitor.stop_soliciting()
         if beacon := frame.beacon:
+            lag_s = self._context.clock.get_mesh_time_s(now_s) - beacon.mesh_time_s
+            if self.secondary_route.next_hop and lag_s > _CLOCK_LAG_MAX_S * self._context.time_scale:
+                self._merge_timebases(sender, beacon, now_s)
             if self._context.own_address in beacon.paging_requests and now_s >= self._paging_allowed_s:
                 self._answer_paging_request(sender, now_s)
             has_restarted = beacon.uptime_s + UPTIME_STEP_S < min(now_s - self._registered_s, UPTIME_MAX_S)
@@ -173,6 +193,12 @@ class HandheldRouter(Router):
         """Without a relay, ask for the time of a handheld that seems to have a packet for this one."""
         if not self.parent and any(hop.packet.destination == self._context.own_address for hop in frame.hops):
             self.peer_time.request_beacon(frame.sender, now_s)
+
+    def _merge_timebases(self, relay: int, beacon: Beacon, now_s: float) -> None:
+        """Gateways whose hubs are not connected cannot agree on the time over the backbone."""
+        is_urgent = now_s < self.outsider_packet_s + _CONTACT_LIFETIME_S
+        if is_urgent or self._context.random.random() * len(self._context.roster) < _MERGE_MEMBER_COUNT:
+            self.peer_time.merge_timebases(relay, beacon, now_s)
 
     def _has_contact(self, now_s: float) -> bool:
         return now_s < self.outsider_contact_s + _CONTACT_LIFETIME_S
@@ -234,7 +260,7 @@ class HandheldRouter(Router):
 
     def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
         if solicitation.target == self._context.own_address:
-            self.peer_time.answer_solicitation(solicitation.nonce, now_s)
+            self.peer_time.answer_solicitation(solicitation.nonce, sender, now_s)
         elif not self._context.is_relay(solicitation.target) and self._search_target == ANY_RELAY:
             self.solicitor.defer_solicitation(now_s)
 
@@ -257,6 +283,8 @@ class HandheldRouter(Router):
         competitors = [other.address for other in working_relays if other.has_uplink >= has_uplink]
         is_better = reaches_command(frame) and all(map(self.command_reach.lacks_command, competitors))
         if has_uplink < self.has_uplink or (competitors and not is_better):
+            if NO_COMMAND_NONCE in beacon.nonces and not self.command_reach.lacks_command(self.parent):
+                self._merge_timebases(frame.sender, beacon, now_s)
             return False
         if not working_relays or self.solicitor.is_answer(beacon, now_s):
             if competitors:
@@ -311,6 +339,7 @@ class HandheldRouter(Router):
         parent = self.neighbors.get_neighbor(self.parent)
         if parent is None or not parent.has_uplink or self.neighbors.is_lost(parent, now_s):
             self.parent = best
+        self.secondary_route.select_next_hop(self.parent, (), now_s)
         if not self.registered_relay and self.is_start_deferred(now_s, is_for_update=True):
             self._update_due_s = math.inf
         elif self._needs_update(best, now_s):

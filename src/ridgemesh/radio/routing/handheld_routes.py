@@ -94,6 +94,13 @@ class RelayTree:
         link = self._links.get_record(relay)
         return link.parent if link else 0
 
+    def list_branch(self, relay: int) -> list[int]:
+        """Return `relay` and its known ancestors, even if they are not below this node."""
+        branch = [relay]
+        while len(branch) <= DEPTH_MAX and (parent := self.get_parent(branch[-1])):
+            branch.append(parent)
+        return branch
+
     def remove_relay(self, relay: int) -> None:
         self._links.remove_record(relay)
 

@@ -3,10 +3,15 @@
 A handheld names the recipient of a waiting packet in its solicitations, and that one answers with a beacon.
 As between relays, the older timebase wins, and only a beacon that echoes a recent nonce changes a clock.
 A handheld that has a relay must keep that relay's timebase, so its beacon always wins.
+
+Two trees whose hubs are not connected may have only handhelds in common. Such a handheld offers the winning
+timebase in a beacon, and the relays of the other timebase then solicit it.
 """
 
 import math
+from copy import copy
 
+from ridgemesh.radio.clock import MeshClock
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.routing.solicitor import Solicitor
 from ridgemesh.radio.wire.routing_items import INTERVAL_MAX_S, Beacon
@@ -14,6 +19,7 @@ from ridgemesh.radio.wire.routing_items import INTERVAL_MAX_S, Beacon
 _DELAY_S = 0.5, 3.0
 _SOLICITATION_COUNT = 3
 _NONCE_COUNT = 4
+_OFFER_DURATION_S = 120.0
 
 
 class PeerTime:
@@ -23,9 +29,28 @@ class PeerTime:
         self._context = context
         self._solicitor = solicitor
         self._nonces: tuple[bytes, ...] = ()
+        self._offered_clock: MeshClock = context.clock
+        self._offer_end_s = -math.inf
         self.due_s = math.inf
 
-    def answer_solicitation(self, nonce: bytes, now_s: float) -> None:
+    def merge_timebases(self, relay: int, beacon: Beacon, now_s: float) -> None:
+        """Offer this node's time, or that of `beacon` if it wins and is no recording. No clock changes."""
+        clock = self._context.clock
+        if not clock.is_superseded_by(beacon.timebase_id, beacon.mesh_time_s, now_s):
+            self._offer_end_s = -math.inf
+            self._schedule_beacon(now_s)
+        elif self._solicitor.is_answer(beacon, now_s):
+            self._solicitor.stop_soliciting()
+            self._offered_clock = copy(clock)
+            self._offered_clock.adopt_timebase(beacon.timebase_id, beacon.mesh_time_s, now_s)
+            self._offer_end_s = now_s + _OFFER_DURATION_S * self._context.time_scale
+            self._schedule_beacon(now_s)
+        else:
+            self.request_beacon(relay, now_s)
+
+    def answer_solicitation(self, nonce: bytes, sender: int, now_s: float) -> None:
+        if self._context.is_handheld(sender):  # It needs the time of this node's frames.
+            self._offer_end_s = -math.inf
         if nonce not in self._nonces:
             self._nonces = (*self._nonces, nonce)[-_NONCE_COUNT:]
         self._schedule_beacon(now_s)
@@ -53,6 +78,8 @@ class PeerTime:
 
     def take_beacon(self, relay: int, now_s: float) -> Beacon:
         clock, nonces = self._context.clock, self._nonces
+        if now_s < self._offer_end_s and self._offered_clock.timebase_id != clock.timebase_id:
+            clock = self._offered_clock
         self._nonces, self.due_s = (), math.inf
         return Beacon(
             clock.timebase_id, clock.get_mesh_time_s(now_s), 0, INTERVAL_MAX_S, 0, relay, b"", (), nonces

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable
 
-from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind, is_for_outsider
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import Neighbor
@@ -20,6 +20,7 @@ from ridgemesh.radio.wire.routing_items import (
     DEPTH_MAX,
     NO_COMMAND_NONCE,
     PATH_ID_COUNT,
+    SECONDARY_ROUTE_NONCE,
     Advertisement,
     Beacon,
     RelayReport,
@@ -97,12 +98,14 @@ class RelayRouter(Router):
         if (parent := self.neighbors.get_neighbor(self.parent)) and parent.address != parent.root:
             path = self._get_path_id(parent.address).to_bytes() + parent.path
         beacon = self.beacons.create_beacon(self.path_version, self.root, path, now_s)
-        lacks_command = (
-            self.command_reach.lacks_command(self.parent) if parent else not self.is_command_reachable
-        )
-        if self.has_uplink and lacks_command:
+        if self.has_uplink and self._lacks_command():
             return beacon._replace(nonces=(*beacon.nonces, NO_COMMAND_NONCE))
+        if self.secondary_route.is_advertised:
+            return beacon._replace(nonces=(*beacon.nonces, SECONDARY_ROUTE_NONCE))
         return beacon
+
+    def _lacks_command(self) -> bool:
+        return self.command_reach.lacks_command(self.parent) if self.parent else not self.is_command_reachable
 
     def _update_parent(self, now_s: float) -> None:
         own_address = self._context.own_address
@@ -139,6 +142,10 @@ class RelayRouter(Router):
             if self.has_uplink or self.parent != self._position[0]:  # A lost uplink invalidates no route.
                 self._handle_path_change(now_s)
             self._position = position
+        was_advertised = self.secondary_route.is_advertised
+        self.secondary_route.select_next_hop(self.parent, self.tree.list_children(own_address), now_s)
+        if self.secondary_route.is_advertised != was_advertised:
+            self.beacons.restart_beacons(now_s)
 
     def _select_parent(self, candidates: list[Neighbor], move_count: float, now_s: float) -> int:
         """A move has the whole subtree report, so the hysteresis grows with the recent `move_count`."""
@@ -197,7 +204,7 @@ class RelayRouter(Router):
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
         if beacon is None:
             if frame.hops and frame.hops[0].is_upward:
-                self._observe_child(sender, frame.hops[0].next_hop == own_address)
+                self._observe_upward_hop(sender, frame.hops[0])
             return
         self._observe_child(
             sender, beacon.path[0] == self._path_id if beacon.path else beacon.root == own_address
@@ -209,6 +216,13 @@ class RelayRouter(Router):
             self._observe_parent_beacon(beacon, previous, now_s)
         if self.solicitor.is_answer(beacon, now_s):
             self.solicitor.stop_soliciting()
+
+    def _observe_upward_hop(self, sender: int, hop: Hop) -> None:
+        """The next hop is the parent of `sender`, unless the packet may be on a secondary route."""
+        is_addressed = hop.next_hop == self._context.own_address
+        may_be_secondary = self.secondary_route.is_advertised or not is_addressed
+        if not (may_be_secondary and is_for_outsider(hop.packet.kind, hop.packet.destination)):
+            self._observe_child(sender, is_addressed)
 
     def _observe_child(self, relay: int, is_child: bool) -> None:
         own_address = self._context.own_address
@@ -352,11 +366,13 @@ class RelayRouter(Router):
         If it does not answer, an outsider's packet awaits the routes, because no outbox repeats it.
         """
         if entry.is_upward:
-            return self.parent
+            return self.get_secondary_hop(entry) or self.parent
         if entry.relay == self._context.own_address or entry.destination == NEARBY_ADDRESS:
             return entry.destination
         if path := self.tree.find_path(entry.relay):
             return path[1]
+        if return_hop := self._find_return_hop(entry.relay):
+            return return_hop
         awaits_route = (
             self.is_recovering_routes
             and entry.source == UPLINK_ADDRESS
@@ -364,6 +380,18 @@ class RelayRouter(Router):
             and entry.attempt_count > 0
         )
         return 0 if awaits_route else entry.destination
+
+    def _find_return_hop(self, relay: int) -> int:
+        """Return the neighbor whose secondary route has brought packets from `relay`, or 0."""
+        if not (self.secondary_route.is_advertised or self._lacks_command()):
+            return 0
+        for neighbor in filter(None, map(self.neighbors.get_neighbor, self.tree.list_branch(relay)[::-1])):
+            if neighbor.has_uplink and not self.command_reach.lacks_command(neighbor.address):
+                return neighbor.address
+        return 0
+
+    def needs_second_copy(self, entry: QueueEntry) -> bool:
+        return entry.next_hop == self.secondary_route.next_hop != 0 and bool(self.tree.find_path(entry.relay))
 
     def is_further_along(self, node: int, entry: QueueEntry) -> bool:
         if not entry.is_upward:

@@ -11,6 +11,7 @@ from ridgemesh.radio.link.estimator import LinkEstimator, Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.budget import ControlBudget
 from ridgemesh.radio.routing.command_reach import CommandReach
+from ridgemesh.radio.routing.secondary_route import SecondaryRoute
 from ridgemesh.radio.routing.solicitor import Solicitor
 from ridgemesh.radio.wire.addresses import ADDRESS_MASK
 from ridgemesh.radio.wire.frame import PACKET_OVERHEAD_BYTES_MAX, Frame
@@ -25,6 +26,7 @@ class Router(ABC):
         self.neighbors = LinkEstimator(context, now_s)
         self.budget = ControlBudget(context, self.neighbors, now_s)
         self.command_reach = CommandReach(context, self.neighbors)
+        self.secondary_route = SecondaryRoute(self.neighbors, self.command_reach, self.compute_path_cost)
         self.solicitor = Solicitor(context)
         self.parent = 0
         self.timer_s = math.inf
@@ -76,14 +78,12 @@ class Router(ABC):
         """Gateways come first, so that the loss of their uplinks reverses none of their branches."""
         return root + (self._context.roster.get_role(root) is not Role.GATEWAY) * (ADDRESS_MASK + 1)
 
-    def _find_best_parent(
-        self, candidates: Iterable[Neighbor], hysteresis: float, now_s: float, is_for_outsider: bool = False
-    ) -> int:
+    def _find_best_parent(self, candidates: Iterable[Neighbor], hysteresis: float, now_s: float) -> int:
         """Prefer an uplink, or else the best root; then a route to a coordinator; then the lowest cost."""
         ranks = [
             (
                 0 if neighbor.has_uplink else self._rank_root(neighbor.root),
-                self.command_reach.is_avoided(neighbor.address, is_for_outsider),
+                self.command_reach.is_avoided(neighbor.address),
                 self.compute_path_cost(neighbor, now_s) - hysteresis * (neighbor.address == self.parent),
                 neighbor.address,
             )
@@ -127,6 +127,12 @@ class Router(ABC):
 
     @abstractmethod
     def record_failure(self, next_hop: int, now_s: float) -> None: ...
+
+    def get_secondary_hop(self, entry: QueueEntry) -> int:
+        return self.secondary_route.get_next_hop(entry)
+
+    @abstractmethod
+    def needs_second_copy(self, entry: QueueEntry) -> bool: ...
 
     def is_silent_relay(self, next_hop: int) -> bool:
         return False

@@ -16,6 +16,7 @@ DEPTH_MAX = 15
 PATH_ID_COUNT = 256  # A path names relays by their index in the roster, modulo this.
 ANY_RELAY = 0
 NO_COMMAND_NONCE = bytes(NONCE_BYTES)  # In a beacon: the root's uplink reaches no coordinator.
+SECONDARY_ROUTE_NONCE = (1).to_bytes(NONCE_BYTES)  # The sender has a route to such a root of another tree.
 ADVERTISEMENT_BYTES = 2
 FULL_LEVEL = 7.5  # The highest congestion level, at which a relay refuses new messages.
 UPTIME_STEP_S = 8
