@@ -75,7 +75,6 @@ def test_handheld_needs_only_the_chunk_that_it_missed():
     assert handheld.host.membership.roster.number == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a relay must fetch every earlier update first")
 def test_relay_refuses_a_device_within_minutes_of_a_revocation_that_follows_many_additions():
     simulation = create_district()
     lost, roster = simulation.handhelds[1], simulation.relays[0].host.membership.roster
@@ -84,6 +83,46 @@ def test_relay_refuses_a_device_within_minutes_of_a_revocation_that_follows_many
     revoke_node(simulation, lost)
     simulation.advance_time(600)
     assert roster.is_revoked(lost.address)
+
+
+@pytest.mark.parametrize(("addition_count", "delay_s", "percent"), [(6, 0, 10), (120, 200, 100)])
+def test_revocation_overtakes_additions_at_every_relay(addition_count, delay_s, percent):
+    simulation = create_district(radio={"duty_cycle_percent": percent})
+    (member, lost, _), (base,) = simulation.handhelds, simulation.coordinators
+    additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(addition_count))
+    publish_changes(simulation.district, base.host, *additions)
+    simulation.advance_time(delay_s)
+    revoke_node(simulation, lost)
+    simulation.advance_time(180)
+    assert all(relay.host.membership.roster.is_revoked(lost.address) for relay in simulation.relays)
+    lost.send_text(member.address, "Abandon the search")
+    simulation.advance_time(180)
+    assert not member.list_inbox_contents()
+
+
+def test_forty_revocations_overtake_additions():
+    simulation = create_district(links=None, relay_count=1, handheld_count=40, startup_s=0)
+    for handheld in simulation.handhelds:
+        simulation.crash_node(handheld)
+    changes = [create_addition(Role.HANDHELD, f"new {index}") for index in range(40)]
+    changes += (encode_revocation(node.host.membership.short_address) for node in simulation.handhelds)
+    publish_changes(simulation.district, simulation.coordinators[0].host, *changes, KEY_REPLACEMENT)
+    simulation.advance_time(180)
+    assert all(
+        simulation.relays[0].host.membership.roster.is_revoked(n.address) for n in simulation.handhelds
+    )
+
+
+def test_signed_updates_end_a_suspension_that_a_captured_member_has_invented():
+    simulation = create_district()
+    gateway, relay, handheld = simulation.gateways[0], simulation.relays[1], simulation.handhelds[0]
+    forged_list = b"\1" + handheld.host.membership.short_address.to_bytes(2)
+    gateway.node.updater._encode_revocations = lambda first_number, free_bytes: forged_list
+    additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(9))
+    publish_changes(simulation.district, simulation.coordinators[0].host, *additions, KEY_REPLACEMENT)
+    simulation.wait_until(lambda: relay.host.membership.roster.is_revoked(handheld.address))
+    simulation.wait_until(lambda: relay.node.updater.version == gateway.node.updater.version, timeout_s=900)
+    assert_order_is_delivered(simulation, handheld, timeout_s=600)
 
 
 @pytest.mark.parametrize("name", ["gateway0", "relay0"])

@@ -1,19 +1,19 @@
-"""A revocation takes effect at a coordinator that cannot save the roster."""
+"""A revocation takes effect at a node that cannot save the roster."""
 
+from dataclasses import replace
 from unittest.mock import Mock
 
 import pytest
 from support.command import create_command_district, submit_message
-from support.membership import revoke_node
+from support.membership import assert_text_is_delivered, boot_as, create_district, revoke_node
 
 from ridgemesh.core.errors import StorageError
+from ridgemesh.node.config import ModemAddress, NodeConfig
+from ridgemesh.node.directory import load_node, provision_node
+from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 
-UPDATE_IS_UNSAVED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a revocation applies only once it is saved"
-)
 
-
-@pytest.mark.parametrize("is_disk_full", [False, pytest.param(True, marks=UPDATE_IS_UNSAVED)])
+@pytest.mark.parametrize("is_disk_full", [False, True])
 def test_coordinator_with_a_full_disk_does_not_send_a_revoked_author_s_order(is_disk_full):
     simulation = create_command_district(coordinator_count=3)
     (_, peer, author), handheld = simulation.coordinators, simulation.handhelds[0]
@@ -27,3 +27,73 @@ def test_coordinator_with_a_full_disk_does_not_send_a_revoked_author_s_order(is_
     simulation.advance_time(120)
     attempt_count = peer.node.messenger.get_status(peer.host.now_s)["attempts"]
     assert (peer.get_status(message_id), attempt_count) == ("failed", 0)
+
+
+class FullDisk:
+    """Wraps a `MembershipStore`, whose writes fail while `is_full`."""
+
+    def __init__(self, store):
+        self.store, self.is_full = store, True
+
+    def __getattr__(self, name):
+        return Mock(side_effect=StorageError("disk is full")) if self.is_full else getattr(self.store, name)
+
+
+def boot_on_full_disk(simulation, node, directory):
+    district, identity = simulation.district, node.node.updater.identity
+    update_file = parse_update_file(encode_update_file(district.authority, district.roster))
+    credentials = update_file.unwrap_credentials(identity, node.host.membership.short_address)
+    config = NodeConfig(node.host.role, ModemAddress("kiss+tcp", "127.0.0.1:1"))
+    provision_node(directory, config, identity, credentials)
+    membership = load_node(directory).membership
+    membership.store = FullDisk(membership.store)
+    boot_as(node, identity, membership)
+    return membership.store
+
+
+@pytest.mark.parametrize("name", ["relay1", "handheld0"])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_revocation_applies_on_a_full_disk_and_is_saved_later(tmp_path, name, is_restarted):
+    simulation = create_district()
+    node, lost, directory = simulation.nodes[name], simulation.handhelds[1], tmp_path / "node"
+    disk = boot_on_full_disk(simulation, node, directory)
+    revoke_node(simulation, lost)
+    simulation.wait_until(lambda: node.host.membership.key_epoch == 1, timeout_s=300)
+    if is_restarted:
+        boot_as(node, node.node.updater.identity, replace(load_node(directory).membership, store=disk))
+        simulation.wait_until(lambda: node.host.membership.key_epoch == 1, timeout_s=300)
+    status = node.node.updater.get_status()
+    assert node.host.membership.roster.is_revoked(lost.address)
+    assert (status["is_saved"], status["last_update_error"]) == (False, "disk is full")
+
+    disk.is_full = False
+    simulation.advance_time(400)
+    stored = load_node(directory).membership
+    assert (stored.roster.number, stored.key_epoch, stored.base_epoch) == (3, 1, 0)
+    assert node.node.updater.get_status()["is_saved"]
+
+
+def test_handheld_saves_its_own_revocation_once_it_has_space(tmp_path):
+    simulation = create_district()
+    lost = simulation.handhelds[1]
+    disk = boot_on_full_disk(simulation, lost, tmp_path / "node")
+    revoke_node(simulation, lost)
+    simulation.wait_until(lambda: lost.host.membership.is_revoked, timeout_s=300)
+    disk.is_full = False
+    simulation.advance_time(31)
+    assert load_node(tmp_path / "node").membership.is_revoked
+
+
+@pytest.mark.parametrize("name", ["gateway0", "relay0", "relay1", "coordinator0"])
+def test_full_disk_on_the_path_cuts_off_only_the_revoked_handheld(name):
+    simulation = create_district()
+    (handheld, lost, _), (base,) = simulation.handhelds, simulation.coordinators
+    simulation.nodes[name].host.membership.store = FullDisk(None)
+    revoke_node(simulation, lost)
+    simulation.advance_time(300)
+    for node in base, *simulation.gateways, *simulation.relays:
+        assert node.host.membership.roster.is_revoked(lost.address)
+    simulation.advance_time(3600)
+    assert_text_is_delivered(simulation, handheld, base)
+    assert_text_is_delivered(simulation, base, handheld)
+    assert lost.host.membership.key_epoch == 0

@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 from ridgemesh.cli.node_options import node_option
-from ridgemesh.core.errors import InputError
+from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster_changes import get_update, undo_changes
 from ridgemesh.daemon.client import NodeClient
 
@@ -51,4 +51,10 @@ def command(update_path: Path, directory: Path) -> None:
     for number in range(client.get_status()["membership"]["roster_number"] + 1, roster.number + 1):
         client.apply_membership_item("update", get_update(roster, number) or b"")
     client.apply_membership_item("key", update_file.get_wrapped_grant(member.short_address))
+    status = client.get_status()["membership"]
+    if not status.get("is_saved", True):
+        raise StorageError(
+            f"the node uses and passes on {describe_roster(roster)}, but a restart would discard them: "
+            f"{status['last_update_error']}; free some space, or also publish on another node"
+        )
     click.echo(f"The node has {describe_roster(roster)}, and passes them on.")

@@ -160,7 +160,7 @@ class BackboneDistributor:
                 self._probe.receive_probe(message.payload, now_s)
             case UpdateType.ALERTS:
                 updater.alerts.receive_entries(message.payload, _DELAY_MAX_S, now_s, is_from_radio=False)
-            case UpdateType.REQUEST:
+            case UpdateType.REQUEST | UpdateType.EARLY_KEY_REQUEST:
                 self._receive_request(peer, message, now_s)
             case UpdateType.BATCH_REQUEST:
                 self._send_batch(peer, message)
@@ -168,6 +168,8 @@ class BackboneDistributor:
                 may_request = not updater.is_forked(message)
             case UpdateType.CONFLICT:
                 may_request = updater.receive_conflict(message, now_s)
+            case UpdateType.UPDATE_CHUNK:
+                may_request = updater.receive_response(peer, message, now_s) or updater.is_roster_blocked
             case _:
                 may_request = updater.receive_response(peer, message, now_s)
         if message.message_type == UpdateType.KEY_GRANT:  # This node may know a greater age than the peer.
@@ -178,7 +180,8 @@ class BackboneDistributor:
     def _request_next(self, peer: int, message: UpdateMessage) -> None:
         """Only the peer whose chunk came first is asked for a batch."""
         request = self._updater.create_request()
-        if message.message_type == UpdateType.UPDATE_CHUNK and self._roster.number < message.version[0]:
+        needs_updates = self._roster.number < message.version[0] and not self._updater.is_roster_blocked
+        if message.message_type == UpdateType.UPDATE_CHUNK and needs_updates:
             if self._roster.number < self._batch_end_number:
                 return
             self._batch_end_number = min(self._roster.number + _BATCH_UPDATE_COUNT, message.version[0])
@@ -196,7 +199,7 @@ class BackboneDistributor:
             updater.handle_forked_peer(peer, request, now_s)
         if updater.is_behind(request) and not is_forked:
             self._send_message(peer, updater.create_request())
-        elif response := updater.create_response(peer, request, UPDATE_BYTES_MAX, now_s):
+        elif response := updater.create_response(peer, request, UPDATE_BYTES_MAX, now_s, UPDATE_BYTES_MAX):
             self._send_message(peer, response)
         if alerts := updater.alerts.encode_alerts(now_s):  # The peer may have been offline.
             self._send_message(peer, updater.create_message(UpdateType.ALERTS, alerts))
@@ -251,8 +254,8 @@ class BackboneDistributor:
         return [peer for peer in addresses if peer > own] + [peer for peer in addresses if peer < own]
 
     def _send_message(self, peer: int, message: UpdateMessage) -> None:
-        if member := self._roster.get_member(peer):
-            self._send_to_key(member.public_key, message)
+        if self._roster.get_signed_role(peer):  # Its updates end a false suspension.
+            self._send_to_key(self._roster.read_record(peer).public_key, message)
 
     def _send_to_key(self, public_key: bytes, message: UpdateMessage, is_introduction: bool = False) -> None:
         # A hub drops a packet that equals an earlier one, so the session id and the counter are random.

@@ -14,6 +14,7 @@ from ridgemesh.node.context import NodeContext
 from ridgemesh.node.updates.key_preview import KeyPreviewer
 from ridgemesh.node.updates.key_schedule import KEY_SWITCH_AGE_S
 from ridgemesh.node.updates.messages import (
+    CHUNK_HEADER,
     GRANT_TYPES,
     REQUEST_TYPES,
     KeyPhase,
@@ -24,10 +25,19 @@ from ridgemesh.node.updates.messages import (
 )
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.clock import compute_time_scale
-from ridgemesh.radio.wire.frame import TAG_BYTES, Frame, StandaloneType, encode_standalone_frame
+from ridgemesh.radio.wire.frame import (
+    ITEM_PAYLOAD_BYTES_MAX,
+    PACKET_OVERHEAD_BYTES_MAX,
+    TAG_BYTES,
+    Frame,
+    StandaloneType,
+    encode_standalone_frame,
+)
 
 _NO_ADDRESS = 0
 _ADDRESS_BYTES = 2
+_FRAME_BYTES_MAX = PACKET_OVERHEAD_BYTES_MAX + ITEM_PAYLOAD_BYTES_MAX  # Any duty cycle's credit covers it.
+_FRAME_OVERHEAD_BYTES = 16  # All but a message's payload.
 _CHUNK_BYTES = 74  # Fills the smallest MTU.
 _ADVERTISEMENT_INTERVAL_MIN_S = 8.0
 _ADVERTISEMENT_INTERVAL_MAX_S = 300.0  # An idle handheld with an obsolete key waits for an advertisement.
@@ -102,7 +112,7 @@ class RadioDistributor:
         self._pending_requests: dict[bool, tuple[int, UpdateMessage]] = {}  # By whether it needs a chunk.
         self._chunk_allowed_s = now_s  # The duty cycle starts without credit.
         self._credit_full_s = now_s + 2 * _CHUNK_BURST_S
-        self._long_update_end_number = self._early_request_count = 0
+        self._long_update_end_number = self._first_multipart_number = self._early_request_count = 0
         self._early_epoch = 0  # That of a neighbor's key which must not wait for the updates before it.
         if not self._is_handheld:
             self.handle_membership_change(now_s)
@@ -165,6 +175,7 @@ class RadioDistributor:
 
     def _stop_requests(self) -> None:
         self._server, self._request_due_s, self._is_request_urgent = _NO_ADDRESS, math.inf, False
+        self._first_multipart_number = 0
 
     def _has_common_keys(self, phase: KeyPhase) -> bool:
         """Return whether this node and a neighbor in `phase` surely accept each other's frames."""
@@ -235,7 +246,8 @@ class RadioDistributor:
         """A key goes before a chunk, which can also wait for the duty cycle."""
         is_for_chunk = min(self._pending_requests)
         target, request = self._pending_requests.pop(is_for_chunk)
-        if message := self._updater.create_response(target, request, _CHUNK_BYTES, now_s):
+        grant_bytes = min(self._parameters.mtu_bytes, _FRAME_BYTES_MAX) - _FRAME_OVERHEAD_BYTES
+        if message := self._updater.create_response(target, request, _CHUNK_BYTES, now_s, grant_bytes):
             airtime_s = self._parameters.get_airtime_s(len(self._encode_frame(target, message)))
             self._response_allowed_s = now_s + airtime_s / _RESPONSE_AIRTIME_SHARE
             if is_for_chunk:
@@ -307,6 +319,8 @@ class RadioDistributor:
         if message.version[0] > self._membership.roster.number + _UPDATE_COUNT_BEFORE_KEY_MAX:
             self._long_update_end_number = message.version[0]
             self._early_epoch = max(self._early_epoch, message.version[1])
+        if message.message_type == UpdateType.UPDATE_CHUNK and not self._is_handheld:
+            self._limit_updates_before_key(message)
         is_useful = is_usable and updater.receive_response(sender, message, now_s)
         # A long run of other nodes' chunks must not postpone a handheld's request for the key.
         is_key_awaited = self._is_handheld and message.version[1] > self._membership.key_epoch
@@ -334,6 +348,14 @@ class RadioDistributor:
         if self._request_due_s == math.inf:
             window_s = _ROUTER_WINDOW_S if is_addressed else self._compute_window_s(now_s)
             self._request_due_s = now_s + self._draw_delay_s(0, window_s) + self._draw_request_backoff_s()
+
+    def _limit_updates_before_key(self, chunk: UpdateMessage) -> None:
+        """A router needs revocations within minutes, so it waits for only one update of several chunks."""
+        if len(chunk.payload) == CHUNK_HEADER.size + _CHUNK_BYTES:
+            number, _, _ = CHUNK_HEADER.unpack_from(chunk.payload)
+            self._first_multipart_number = self._first_multipart_number or number
+            if number != self._first_multipart_number:
+                self._early_epoch = max(self._early_epoch, chunk.version[1])
 
     def _take_request(self, now_s: float) -> UpdateMessage:
         server = self._server

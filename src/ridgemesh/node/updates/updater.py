@@ -14,9 +14,11 @@ from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.key_chain import (
     KEY_EPOCH_MAX,
     UNKNOWN_EPOCH,
+    WRAPPED_GRANT_BYTES,
     KeyAges,
     KeyGrant,
     derive_earlier_key,
+    encode_key_ages,
     mask_key,
     unwrap_grant,
     wrap_grant,
@@ -34,6 +36,7 @@ from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.updates.alerts import AlertTable
 from ridgemesh.node.updates.key_schedule import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S, KeySchedule
+from ridgemesh.node.updates.membership_writer import MembershipWriter
 from ridgemesh.node.updates.messages import (
     CHUNK_HEADER,
     CONFLICT_HEADER,
@@ -48,7 +51,7 @@ from ridgemesh.node.updates.messages import (
 )
 
 _PREVIEW_EPOCH_COUNT_MAX = 3
-_GRANT_ADDRESS_COUNT_MAX = 16  # They fit the smallest MTU. An intermediate key's age takes the room of two.
+_GRANT_BYTES_MIN = 80  # Fills the smallest MTU, with 16 revoked short addresses.
 _UNLISTED_REVOCATIONS = 0xFF
 _LATER_CHUNK_COUNT_MAX = 1024
 _CHECKPOINT_INTERVAL_S = 300.0  # A restart discards at most this much of a key's age.
@@ -69,7 +72,7 @@ class MembershipObserver(Protocol):
 
 
 class MembershipUpdater:
-    """Changes `membership` in place, after storing the change, and then calls `observer`.
+    """Changes `membership` in place, stores the change, and then calls `observer`.
 
     A node passes a key on only if it knows every revocation that precedes it, either from its roster or from
     the early grant that brought the key ahead of that roster.
@@ -96,7 +99,8 @@ class MembershipUpdater:
         self._buffer = arena.allocate_buffer("roster_update", UPDATE_BYTES_MAX)
         self._undone_signature = b""  # That of the first roster of the history that this node has left.
         self._received_bytes = 0
-        self._is_handheld = context.role is Role.HANDHELD
+        self._is_handheld, self._is_router = context.role is Role.HANDHELD, context.role in ROUTER_ROLES
+        self._writer = MembershipWriter(membership, self._is_router)
         self._later_chunks: OrderedDict[tuple[int, int], bytes] = OrderedDict()  # By number and offset.
         self._last_error: str | None = None
         first_key = derive_earlier_key(membership.district_key, membership.key_epoch)
@@ -106,7 +110,7 @@ class MembershipUpdater:
         # The time before this start is unknown, so the keys before the stored one may be retired already.
         # Only a router goes on sending with them, because its handhelds may still lack the stored one.
         self._boot_epoch, self._boot_retirement_s = membership.key_epoch, now_s + KEY_SWITCH_AGE_S
-        self._send_epoch_min = 0 if context.role in ROUTER_ROLES else membership.key_epoch
+        self._send_epoch_min = 0 if self._is_router else membership.key_epoch
         self._checkpoint_due_s = now_s + _CHECKPOINT_INTERVAL_S
         self._update_phase(now_s)
 
@@ -121,6 +125,11 @@ class MembershipUpdater:
     def is_excluded(self) -> bool:
         """Whether the district's current roster lacks this node's short address, which ends its updates."""
         return self.membership.is_revoked or self.alerts.is_abandoned
+
+    @property
+    def is_roster_blocked(self) -> bool:
+        """Whether this router has just failed to store a roster, and requests an early grant instead."""
+        return self._writer.is_roster_blocked
 
     def list_district_keys(self) -> list[bytes]:
         """Return the accepted keys, starting with the one to send with."""
@@ -148,6 +157,8 @@ class MembershipUpdater:
         number, key_epoch = self.membership.roster.number, self.membership.key_epoch
         if self.is_excluded or message.version[0] < number:
             return False
+        if self.is_roster_blocked:
+            message = message._replace(version=(number, message.version[1]))
         if message.version > self.version and message.version >= (number, key_epoch):
             return True
         if message.message_type != UpdateType.ADVERTISEMENT:
@@ -176,10 +187,16 @@ class MembershipUpdater:
         """Ask for the rest of the next update or, if there is none, for the newest key."""
         self._nonce = self._nonce or self.random.randbytes(NONCE_BYTES)
         payload = REQUEST.pack(self._received_bytes, self._nonce)
-        return self.create_message(UpdateType.REQUEST, payload)
+        message_type = UpdateType.EARLY_KEY_REQUEST if self.is_roster_blocked else UpdateType.REQUEST
+        return self.create_message(message_type, payload)
 
     def create_response(
-        self, requester: int, request: UpdateMessage, chunk_bytes: int, now_s: float
+        self,
+        requester: int,
+        request: UpdateMessage,
+        chunk_bytes: int,
+        now_s: float,
+        grant_bytes: int = _GRANT_BYTES_MIN,
     ) -> UpdateMessage | None:
         """Return what `requester` lacks next, or None. Only a member that is not revoked gets a key."""
         membership, number = self.membership, request.version[0] + 1
@@ -199,10 +216,11 @@ class MembershipUpdater:
             or request.version > (membership.roster.number, membership.key_epoch)
         ):
             return None
-        message_type, prefix = UpdateType.KEY_GRANT, b""
+        message_type, prefix, grant = UpdateType.KEY_GRANT, b"", self._create_grant(now_s)
         if is_early or membership.key_epoch > membership.roster.key_epoch:
-            message_type, prefix = UpdateType.EARLY_KEY_GRANT, self._encode_revocations(number)
-        payload = wrap_grant(self.identity, member.public_key, self._create_grant(now_s), nonce + prefix)
+            free_bytes = grant_bytes - WRAPPED_GRANT_BYTES - len(encode_key_ages(grant.intermediate_ages))
+            message_type, prefix = UpdateType.EARLY_KEY_GRANT, self._encode_revocations(number, free_bytes)
+        payload = wrap_grant(self.identity, member.public_key, grant, nonce + prefix)
         return self.create_message(message_type, prefix + payload)
 
     def create_chunk(self, number: int, offset: int, chunk_bytes: int) -> UpdateMessage | None:
@@ -276,18 +294,18 @@ class MembershipUpdater:
         return False
 
     def apply_update(self, update: bytes, now_s: float) -> None:
-        """Apply the next signed update, or raise `MalformedPacketError` or `StorageError`."""
+        """Apply the next signed update, or raise `MalformedPacketError` or, at a router, `StorageError`."""
         membership = self.membership
         data = apply_update(membership.roster, update)
         # A revoked node keeps its last roster, so that it still starts and its user can read the inbox.
         if update.startswith(encode_revocation(membership.short_address)):
             membership.is_revoked = True
-            if membership.store:
-                membership.store.save_revocation(update)
+            self._writer.save_revocation(update, now_s)
+            self._update_timer()
             return
         if self._undone_signature and update.endswith(self._undone_signature):
             raise MalformedPacketError("update belongs to a history that the authority has abandoned")
-        self._replace_roster(data)
+        self._replace_roster(data, now_s)
         self._handle_change(now_s)
 
     def apply_abandonment(self, abandonment: bytes, now_s: float) -> bool:
@@ -298,7 +316,7 @@ class MembershipUpdater:
             self.alerts.record_abandonment(now_s)
             return False
         self._undone_signature = membership.roster.get_signature(common_roster.number + 1)
-        self._replace_roster(bytes(common_roster))
+        self._replace_roster(bytes(common_roster), now_s)
         membership.is_key_withheld = True
         self._handle_change(now_s)
         return True
@@ -314,6 +332,7 @@ class MembershipUpdater:
         if now_s < self.timer_s:
             return
         self.alerts.remove_obsolete_entries(now_s)
+        self._writer.handle_timer(now_s)
         self._advance_schedule(now_s)
 
     def get_status(self) -> dict[str, Any]:
@@ -325,7 +344,8 @@ class MembershipUpdater:
             "key_epoch": membership.key_epoch,
             "accepts_old_key": membership.base_epoch < max(membership.key_epoch, membership.roster.key_epoch),
             "is_revoked": membership.is_revoked,
-            "last_update_error": self._last_error,
+            "is_saved": self._writer.is_saved,
+            "last_update_error": self._writer.error or self._last_error,
             "alerts": self.alerts.list_alerts(),
         }
 
@@ -339,10 +359,26 @@ class MembershipUpdater:
         header = CONFLICT_HEADER.pack(number, roster.get_fingerprint(number))
         return self.create_message(UpdateType.CONFLICT, header + abandonment)
 
-    def _replace_roster(self, data: bytes) -> None:
-        membership = self.membership
-        membership.roster.replace_data(membership.store.save_roster(data) if membership.store else data)
+    def _replace_roster(self, data: bytes, now_s: float) -> None:
+        try:
+            self._writer.replace_roster(data, now_s)
+        finally:
+            self._update_timer()
         self._received_bytes = 0
+        self._update_pending_revocations()
+
+    def _update_pending_revocations(self, revocations: Iterable[int] = ()) -> None:
+        """Add `revocations`, or remove all once the roster has every change that precedes the key.
+
+        Only a member with the new key vouches for them, so they affect only grants and routing, which
+        such a member can disrupt anyway.
+        """
+        membership = self.membership
+        addresses = membership.pending_revocations.union(revocations) - {membership.short_address}
+        is_key_early = membership.key_epoch > membership.roster.key_epoch
+        membership.pending_revocations = addresses if is_key_early else frozenset()
+        if self._is_router:
+            membership.roster.suspended_addresses = membership.pending_revocations
 
     def _receive_chunk(self, payload: bytes, now_s: float) -> bool:
         """A handheld keeps the later chunks that it overhears, so that it requests only those it missed."""
@@ -374,14 +410,16 @@ class MembershipUpdater:
         is_revoked = short_address in self.membership.pending_revocations
         return None if is_revoked else self.membership.roster.get_member(short_address)
 
-    def _encode_revocations(self, first_number: int) -> bytes:
+    def _encode_revocations(self, first_number: int, free_bytes: int) -> bytes:
         """Return the count and the short addresses of those revoked from roster `first_number` on."""
         roster = self.membership.roster
         entries = filter(None, map(roster.read_log_entry, range(first_number, roster.number + 1)))
         addresses = {index for change_type, index, _ in entries if change_type == ChangeType.REVOCATION}
         pending = self.membership.pending_revocations
-        addresses.update(address for address in pending if address > len(roster) or roster.get_role(address))
-        if len(addresses) > _GRANT_ADDRESS_COUNT_MAX - 2 * len(self.membership.key_ages[2:]):
+        addresses.update(
+            address for address in pending if address > len(roster) or roster.get_signed_role(address)
+        )
+        if 1 + 2 * len(addresses) > free_bytes:
             return bytes([_UNLISTED_REVOCATIONS])
         return struct.pack(f">B{len(addresses)}H", len(addresses), *sorted(addresses))
 
@@ -424,13 +462,13 @@ class MembershipUpdater:
         if membership.is_key_age_known:
             base_epoch = max(base_epoch, membership.base_epoch)
         ages = _list_stored_ages(schedule, now_s)
-        self._save_key(grant.key, grant.epoch, base_epoch if is_age_known else UNKNOWN_EPOCH, ages)
         membership.district_key, membership.key_epoch = grant.key, grant.epoch
         membership.base_epoch, membership.key_ages = base_epoch, ages
         if not membership.is_key_age_known:
             self._boot_epoch = 0  # The provisioned key may have been published only just now.
         membership.is_key_age_known, membership.is_key_withheld = is_age_known, revocations is None
-        membership.pending_revocations = membership.pending_revocations.union(revocations or ())
+        self._writer.save_key(now_s)
+        self._update_pending_revocations(revocations or ())
         membership.previewed_key = b""
         self._schedule, self._send_epoch_min = schedule, 0
         self._checkpoint_due_s = now_s + _CHECKPOINT_INTERVAL_S
@@ -456,10 +494,7 @@ class MembershipUpdater:
         is_changed = self.phase != previous_phase or dict(ages).keys() != dict(membership.key_ages).keys()
         if is_changed or (ages and now_s >= self._checkpoint_due_s):
             membership.key_ages, self._checkpoint_due_s = ages, now_s + _CHECKPOINT_INTERVAL_S
-            try:
-                self._save_key(membership.district_key, membership.key_epoch, membership.base_epoch, ages)
-            except StorageError as error:  # The next start resumes from the earlier ages.
-                self._last_error = str(error)
+            self._writer.save_key(now_s)
         self._update_timer()
         if is_changed:
             self._handle_change(now_s)
@@ -479,13 +514,11 @@ class MembershipUpdater:
             self._key_timer_s = min(self._key_timer_s, self._boot_retirement_s)
         self._update_timer()
 
-    def _save_key(self, key: bytes, epoch: int, base_epoch: int, key_ages: KeyAges) -> None:
-        if self.membership.store:
-            self.membership.store.save_district_key(key, epoch, base_epoch, key_ages)
-
     def _update_timer(self) -> None:
         checkpoint_due_s = self._checkpoint_due_s if self.membership.key_ages else math.inf
-        self.timer_s = min(self._key_timer_s, checkpoint_due_s, self.alerts.expiry_s)
+        self.timer_s = min(
+            self._key_timer_s, checkpoint_due_s, self.alerts.expiry_s, self._writer.retry_due_s
+        )
 
     def _handle_alert_change(self, now_s: float) -> None:
         self._update_timer()
