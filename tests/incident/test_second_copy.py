@@ -3,14 +3,21 @@
 import asyncio
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
+from functools import partial
+from http.client import HTTPConnection
 from random import Random
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 from support.command import create_command_district, set_disk_failing, submit_message
 from support.coordinators import provision_coordinators, wait_for_equal_logs
 
 from ridgemesh.daemon.api import replication
+from ridgemesh.daemon.api.http_server import HttpServer
+from ridgemesh.daemon.client import NodeClient
+from ridgemesh.incident.commits import CommitTracker
+from ridgemesh.incident.messages import CommitFragment
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
 LONG_TEXT = Random(1).randbytes(500).hex()
@@ -76,11 +83,43 @@ def test_peer_that_stops_or_cannot_save_blocks_no_proof(fault):
     assert handheld.get_node_status()["messages"]["attempts"] == 1
 
 
-def test_response_does_not_wait_for_a_slow_peer_beyond_its_timeout(monkeypatch):
-    monkeypatch.setattr(replication, "REPLICA_TIMEOUT_S", 0.01)
-    commits, response = Mock(is_any_pending=lambda keys: True), Mock(status_code=200)
-    waiter = replication.wait_for_replica(commits, Mock(method="POST"), response)
-    assert asyncio.run(asyncio.wait_for(waiter, 10)) is response
+def post_order(commits, advance_time):
+    """Return the status of a POST request. `advance_time()` runs once for each interim response."""
+    server = HttpServer("token", "")
+
+    @server.post("/api/v1/outbox")
+    async def accept_order(request):
+        restart_timeout = server.restart_timeout
+        server.restart_timeout = lambda writer: (advance_time(), restart_timeout(writer))
+        return {}
+
+    def send_request(port):
+        with closing(HTTPConnection("127.0.0.1", port, timeout=30)) as connection:
+            connection.request("POST", "/api/v1/outbox", headers={"Authorization": "Bearer token"})
+            with connection.getresponse() as response:
+                return response.status
+
+    async def serve_request():
+        server.after_request(partial(replication.wait_for_replica, commits))
+        try:
+            return await asyncio.to_thread(send_request, await server.start_listening(0))
+        finally:
+            server.stop_listening()
+
+    with patch.object(replication, "INTERIM_RESPONSE_INTERVAL_S", 0.01):
+        return asyncio.run(serve_request())
+
+
+@pytest.mark.slow
+def test_order_on_a_slow_uplink_outlasts_the_timeouts_and_has_a_second_copy(tmp_path, resources):
+    (author, peer), _ = provision_coordinators(tmp_path, resources, 2, 1, latency_s=0)
+    author.proxy._latency_s = 2.5
+    peer.start_node()
+    author.start_node()
+    client = NodeClient(author.layout.directory, timeout_s=replication.INTERIM_RESPONSE_INTERVAL_S + 5)
+    message_id = client.send_message({"to": "handheld0", "text": "Return"})["message_id"]
+    author.kill_node()
+    assert [message["message_id"] for message in peer.client.list_outbox()] == [message_id]
 
 
 @pytest.mark.slow
@@ -125,12 +164,32 @@ def test_order_during_a_slow_join_waits_for_the_online_peer(delay_s):
     assert peer.store.has_outbox_message(order_id)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow join outlasts the response's wait")
-def test_order_during_a_slow_join_has_a_second_copy_when_the_request_returns():
+@pytest.mark.parametrize("is_peer_online", [True, False])
+def test_order_during_a_slow_join_has_a_second_copy_when_the_request_returns(is_peer_online):
     simulation = create_command_district(latency_s=2)
     (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    if not is_peer_online:
+        simulation.crash_node(peer)
     simulation.crash_node(base)
     simulation.restart_node(base)
-    order_id = submit_message(base, handheld.address, "Return")
-    simulation.advance_time(replication.REPLICA_TIMEOUT_S)
-    assert peer.store.has_outbox_message(order_id)
+    order_id, start_s = submit_message(base, handheld.address, "Return"), simulation.scheduler.now_s
+    assert post_order(base.node.replica.commits, partial(simulation.advance_time, 1)) == 200
+    assert peer.store.has_outbox_message(order_id) == is_peer_online
+    assert simulation.scheduler.now_s < start_s + 60
+
+
+def test_long_order_has_a_second_copy_at_a_peer_whose_fetch_makes_no_progress():
+    simulation = create_command_district()
+    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    peer.node.replica._fetcher.receive_fragment = Mock()
+    order_ids = [submit_message(base, handheld.address, LONG_TEXT * 4) for _ in range(40)]
+    simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
+    assert all(map(peer.store.has_outbox_message, order_ids))
+
+
+@pytest.mark.parametrize("received", ["a0 a2", "a1 a2", "a0 a1 b2", "a0 b1 a2"])
+def test_fragments_with_a_gap_form_no_entry(received):
+    commits = CommitTracker(Mock(), Mock(), Mock(), Mock())
+    names = [*received.encode().split(), b"a0", b"a1", b"a2"]
+    fragments = [CommitFragment(name[:1], int(name[1:]), name.endswith(b"2"), name) for name in names]
+    assert list(filter(None, (commits.assemble_entry(1, fragment) for fragment in fragments))) == [b"a0a1a2"]

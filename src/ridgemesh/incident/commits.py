@@ -11,14 +11,18 @@ from dataclasses import dataclass
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.incident.log import IncidentLog
-from ridgemesh.incident.messages import DATA_BYTES_MAX, CommitReply, CommitRequest
+from ridgemesh.incident.messages import DATA_BYTES_MAX, CommitFragment, CommitReply, CommitRequest
 from ridgemesh.incident.transfer import SendMessage, create_request_id, measure_round_trip_s
 
 _KEY_COUNT_MAX = 20  # In one request.
 _BODY_BYTES_MAX = DATA_BYTES_MAX - 20  # Beside its key. The peer fetches a longer entry as usual.
 _INTERVAL_MIN_S, _INTERVAL_MAX_S = 0.3, 2.0  # Between two requests, in addition to the round-trip time.
 _UNANSWERED_COUNT_MAX = 3
+_INITIAL_ROUND_TRIP_S = 3.0  # Until it is measured. The unanswered requests then outlast one of 10 s.
 _ATTEMPT_COUNT_MAX = 8  # Peers that answer, and still lack the entry, are evidently unable to save it.
+# After this many attempts, a peer's fetch of a long entry is behind a backlog, so it gets fragments.
+_FETCH_ATTEMPT_COUNT = 3
+_FRAGMENT_COUNT_MAX = 32  # Of one entry. An attempt starts no further entry after this many.
 # A request can queue behind the entries on a slow uplink, for this long for each, up to the limit.
 _TRANSFER_TIME_S, _TRANSFER_TIME_S_MAX = 0.3, 12.0
 
@@ -29,6 +33,14 @@ class _PendingEntry:
     added_at_s: float
     attempt_count: int = 0
     unanswered_count: int = 0
+
+
+def _split_entry(key: bytes, body: bytes) -> list[CommitFragment]:
+    offsets = range(0, len(body), _BODY_BYTES_MAX)
+    return [
+        CommitFragment(key, index, offset == offsets[-1], body[offset : offset + _BODY_BYTES_MAX])
+        for index, offset in enumerate(offsets)
+    ]
 
 
 class CommitTracker:
@@ -49,6 +61,7 @@ class CommitTracker:
         self._pending: dict[bytes, _PendingEntry] = {}  # By key.
         self.online_peers: list[int] = []  # The first one gets each first request.
         self._round_trips_s: dict[int, float] = {}
+        self._fragments: dict[int, list[CommitFragment]] = {}  # Of each peer's incomplete entry.
 
     def track_entries(self, now_s: float) -> list[bytes]:
         """Take and return the keys for which the log has requested a replica since the last call."""
@@ -69,7 +82,7 @@ class CommitTracker:
             self.online_peers.append(peer)
             self._reset_unanswered_counts()
         if peer not in self._round_trips_s:
-            self._round_trips_s[peer] = 0.0
+            self._round_trips_s[peer] = _INITIAL_ROUND_TRIP_S
             self._probe_peer(peer, now_s)
 
     def get_round_trip_s(self) -> float:
@@ -91,6 +104,17 @@ class CommitTracker:
         self._reset_unanswered_counts()
         if saved_keys:
             self.online_peers.sort(key=lambda other: other != peer)
+
+    def assemble_entry(self, peer: int, fragment: CommitFragment) -> bytes | None:
+        """Return the entry that `fragment` completes. The connections keep the order, so a gap is a loss."""
+        fragments = [*self._fragments.pop(peer, [])[: fragment.fragment_index], fragment]
+        if len(fragments) != fragment.fragment_index + 1 or fragments[0].key != fragment.key:
+            return None
+        if fragment.is_last:
+            return b"".join(part.data for part in fragments)
+        if len(fragments) < _FRAGMENT_COUNT_MAX:
+            self._fragments[peer] = fragments
+        return None
 
     def handle_timer(self, now_s: float) -> None:
         self.track_entries(now_s)
@@ -118,11 +142,17 @@ class CommitTracker:
 
     def _send_requests(self, peers: list[int], bodies: dict[bytes, bytes], now_s: float) -> None:
         request_id, requests, keys = create_request_id(now_s), [], []
+        fragments: list[CommitFragment] = []
         for key, body in bodies.items():
             entry = self._pending[key]
             interval_s = min(_INTERVAL_MIN_S * 2**entry.attempt_count, _INTERVAL_MAX_S)
             entry.due_s = now_s + interval_s + self.get_round_trip_s()
-            entry.attempt_count += bool(self.online_peers)
+            is_fetch_late = len(body) > _BODY_BYTES_MAX and entry.attempt_count >= _FETCH_ATTEMPT_COUNT
+            if not is_fetch_late:
+                entry.attempt_count += bool(self.online_peers)
+            elif not entry.unanswered_count and len(fragments) < _FRAGMENT_COUNT_MAX:
+                entry.attempt_count += 1
+                fragments += _split_entry(key, body)
             entry.unanswered_count += 1
             if 0 < len(body) <= _BODY_BYTES_MAX:
                 requests.append(CommitRequest(request_id, [key], [body]))
@@ -131,6 +161,8 @@ class CommitTracker:
         for start in range(0, len(keys), _KEY_COUNT_MAX):
             requests.append(CommitRequest(request_id, keys[start : start + _KEY_COUNT_MAX], []))
         for peer in peers:
+            for fragment in fragments:
+                self._send_message(peer, fragment, now_s)
             for request in requests:
                 self._send_message(peer, request, now_s)
 

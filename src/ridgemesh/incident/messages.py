@@ -79,6 +79,15 @@ class ForwardedFix(NamedTuple):
     fixed_at_s: int
 
 
+class CommitFragment(NamedTuple):
+    """Part of the entry with `key`, which is too long for a `CommitRequest`."""
+
+    key: bytes
+    fragment_index: int
+    is_last: bool
+    data: bytes
+
+
 IncidentMessage = (
     Announcement
     | BatchRequest
@@ -90,6 +99,7 @@ IncidentMessage = (
     | CommitReply
     | LeaseClock
     | ForwardedFix
+    | CommitFragment
 )
 _MESSAGE_TYPES: tuple[type[IncidentMessage], ...] = get_args(IncidentMessage)  # The index is the wire value.
 

@@ -23,6 +23,7 @@ from ridgemesh.incident.messages import (
     BatchFragment,
     BatchOffer,
     BatchRequest,
+    CommitFragment,
     CommitReply,
     CommitRequest,
     ForwardedFix,
@@ -52,7 +53,8 @@ _LEASE_HOLD_DOWN_S = 90.0
 _SAVE_HOLD_DOWN_S = 5.0
 _PAUSE_S_MIN = 10.0  # An announcement that is this late means that the process was stopped.
 # A first reply takes up to this many times as long as the registration at the hub, which is a round trip.
-_REPLY_ROUND_TRIP_COUNT = 5
+# The request, the reply and a challenge of each take six, and the seventh is a margin.
+_REPLY_ROUND_TRIP_COUNT = 7
 _SLOW_REPLY_TIMEOUT_S_MAX = 45.0
 
 
@@ -202,6 +204,9 @@ class Replica:
                     self.leases.receive_fix(message, now_s)
                 case CommitRequest():
                     self._answer_commit_request(peer, message, now_s)
+                case CommitFragment():
+                    if body := self.commits.assemble_entry(peer, message):
+                        self.merge_entries([body])
                 case CommitReply():
                     self.commits.receive_reply(peer, message, now_s)
         if not has_own_change and self._change_count != self._log.change_count:
@@ -259,6 +264,7 @@ class Replica:
             "entry_count": head.row_id,
             "digest": f"{head.digest:016x}",
             "rejected_entry_count": rejected_count,
+            "unreplicated_entry_count": len(self.commits.list_pending_keys()),
             "last_error": self._errors.last_error,
         }
 

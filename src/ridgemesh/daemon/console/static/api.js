@@ -33,10 +33,25 @@ export async function getJson(path) {
   return (await sendRequest(path)).json();
 }
 
+/** The timeout restarts while a coordinator reports that it waits for a peer to save a second copy. */
 export async function postJson(path, body = {}) {
-  const response = await sendRequest(path, { method: "POST", body: JSON.stringify(body) });
-  requestRefresh();
-  return response.json();
+  const controller = new AbortController();
+  const startTimer = () => setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
+  let abortTimer = startTimer();
+  const statusTimer = setInterval(async () => {
+    const status = await getJson("/status").catch(() => ({}));
+    if (!status.incident_log?.unreplicated_entry_count) return;
+    clearTimeout(abortTimer);
+    abortTimer = startTimer();
+  }, REQUEST_TIMEOUT_MS / 2);
+  try {
+    const response = await sendRequest(path, { method: "POST", body: JSON.stringify(body), signal: controller.signal });
+    requestRefresh();
+    return await response.json();
+  } finally {
+    clearInterval(statusTimer);
+    clearTimeout(abortTimer);
+  }
 }
 
 export function requestRefresh() {
