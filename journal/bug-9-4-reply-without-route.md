@@ -8,9 +8,13 @@
 
 **Fix:** For 240 s after a start, an outsider's packet without a route gets one direct attempt, which the allowance does not count. It then waits outside the
 backlog while the handheld is paged. In 200 simulated restarts with three replies that are each sent once, all three arrived in 11 runs before, in 32 with two
-counted attempts, and in 190 with this fix. The other 10 runs had the route and 8 to 11 retransmissions on it, and the gateway dropped a packet in 9 of them.
-The probable cause is the retransmission allowance for outsiders' packets, which stays.
+counted attempts, and in 190 with this fix.
+
+In the other runs, the six waiting fragments left back to back and collided with the second relay's frames. That used up the retransmission allowance for
+outsiders' packets before the first proof could reset it. The first four attempts to a relay that answers are now exempt from it. Seeds 0 to 199 then had 1
+failure instead of 8, and seeds 200 to 399 none.
 
 **Test:** `tests/radio/test_route_recovery.py`. The finder's script passes on real processes.
 
-**Cost:** Paging requests in beacons. A packet for an absent handheld stays queued for up to 300 s.
+**Cost:** Paging requests in beacons. A packet for an absent handheld stays queued for up to 300 s. A flood for a handheld behind a relay can take
+up to four transmissions of each admitted packet.

@@ -4,11 +4,16 @@
 
 **Symptom:** The gateway refused the SOS, kept the handheld from a healthy gateway, and showed as `up`.
 
-**Cause:** Every new entry required flash, and nothing reported the failure.
+**Cause:** Every packet required an entry for its sender, every new entry required flash, and nothing reported the failure.
 
-**Fix:** Only routine packets and path requests for outsiders require flash. The gateway advertises ten more hops, reports `storage_failed`, and rewrites its
-entries at each tick until that works. Withdrawing the uplink instead would have cut off every handheld of a lone gateway.
+**Fix:** Members' packets need no entry: they leave without one, and the radio's route to the handheld admits the authenticated replies. The gateway advertises
+ten more hops, reports `storage_failed`, and stores the refused entries at the first tick at which the flash works. Withdrawing the uplink instead would have cut
+off every handheld of a lone gateway.
 
-**Test:** `tests/gateway/test_flash_faults.py`. On real processes, the SOS arrived after 6 s.
+Release 0.3.0 kept such entries in memory only, also for emergencies to outsiders. That broke the promise that an entry is written ahead: after a restart, the
+outsider's reply was dropped. No entry is now created without flash.
 
-**Cost:** If such a gateway restarts and no peer has a replica, members' packets wait until their handhelds are heard again.
+**Test:** `tests/gateway/test_flash_faults.py`.
+
+**Cost:** A gateway with failed flash again refuses messages to outsiders at any priority, and tells their senders. Outsiders cannot write to a handheld without
+an entry. If the gateway restarts, members' packets for such a handheld wait until it is heard again.

@@ -40,7 +40,7 @@ def test_packets_for_an_absent_handheld_hold_no_other_message_back():
     assert mesh["g0"].radio.get_status(mesh["g0"].get_time_s())["packets_dropped"] == 12
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", [*range(3), 14, 29, 47])  # The last three have many collisions.
 def test_replies_that_are_sent_once_reach_a_handheld_behind_relays_after_a_restart(seed):
     simulation = create_simulation(seed, relay_count=2, gateway_count=2, handheld_count=1, outsider_count=1)
     (handheld,), (outsider,), gateway = simulation.handhelds, simulation.outsiders, simulation.gateways[0]

@@ -164,6 +164,10 @@ class Boundary:
         self._inbound.airtime.observe_outbound_packet(packet)
         return self._outbound.receive_radio_packet(packet, now_s)
 
+    def admits_member_packets(self, handheld: int) -> bool:
+        attachments = self._attachments
+        return attachments.get_entry(handheld) is not None or attachments.is_served_without_entry(handheld)
+
     def handle_uplink_connected(self, now_s: float) -> None:
         self._filter.reset_stream()
         self._session.handle_connected(now_s)
@@ -311,8 +315,11 @@ class Boundary:
             self._paths.stop_sweeps(now_s)
 
     def _advance_tick(self, now_s: float) -> None:
+        had_flash_failed = self.whitelist.has_flash_failed
         self.whitelist.advance_tick(now_s)
-        self._attachments.expire_outsider_contacts(now_s)
+        self._attachments.advance_tick(now_s)
+        if had_flash_failed and not self.whitelist.has_flash_failed:
+            self._outbound.record_unlisted_handhelds(now_s)
         if self._is_online():
             self._outbound.send_keepalives()
             self._paths.start_sweeps(now_s)

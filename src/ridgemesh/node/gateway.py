@@ -48,7 +48,7 @@ class GatewayNode(RouterNode):
             self.boundary.airtime_limits,
             context.radio_parameters,
             self.radio.stop_retries,
-            self.radio.awaits_route,
+            lambda packet: self.radio.awaits_route(packet) or self.radio.is_in_contention(packet),
         )
 
     def create_radio(self, channel: PeerChannel, queue_region: Region, now_s: float) -> RadioNetwork:
@@ -60,7 +60,7 @@ class GatewayNode(RouterNode):
         target, probe = TRACE_REQUEST.unpack(request)
         member, route = self._roster.get_member(target), self.radio.list_route(target)
         if not (member and route) or (
-            member.role is Role.HANDHELD and not self.boundary.whitelist.get_local(member.address)
+            member.role is Role.HANDHELD and not self.boundary.admits_member_packets(target)
         ):
             return
         self._send_trace_result(
@@ -145,8 +145,7 @@ class GatewayNode(RouterNode):
         return [
             (handheld, next_hop)
             for handheld, next_hop in self.radio.list_routes()
-            if (member := self._roster.get_member(handheld))
-            and self.boundary.whitelist.get_local(member.address)
+            if self.boundary.admits_member_packets(handheld)
         ]
 
     def _send_report(self, now_s: float) -> None:

@@ -38,6 +38,8 @@ from ridgemesh.radio.wire.routing_items import parse_relay_report
 
 MTU_BYTES_MIN = 96  # The longest roster update.
 
+_CONTENTION_ATTEMPT_COUNT = 4
+
 
 class RadioNetwork:
     """Delivery is repaired on each hop, unordered, and on rare occasions duplicated.
@@ -73,7 +75,7 @@ class RadioNetwork:
         self._is_handheld = role is Role.HANDHELD
         self._deliver_upper_packet = deliver_packet
         self._observe_frame = observe_sent_frame
-        clock = MeshClock(random, role, now_s)
+        clock = self.clock = MeshClock(random, role, now_s)
         context = RadioContext(
             role, short_address, roster, parameters, clock, arena, random, compute_time_scale(parameters)
         )
@@ -217,6 +219,15 @@ class RadioNetwork:
     def awaits_route(self, packet: Packet) -> bool:
         """Return whether the transmitted `packet` gets no further attempt until its route is known."""
         return any(map(self._link.awaits_route, self._find_entries(packet)))
+
+    def is_in_contention(self, packet: Packet) -> bool:
+        """Return whether `packet` has gone to a working relay no more often than collisions explain."""
+        return any(
+            self._context.is_relay(entry.next_hop)
+            and entry.attempt_count <= _CONTENTION_ATTEMPT_COUNT
+            and not self._link.is_stalled(entry)
+            for entry in self._find_entries(packet)
+        )
 
     def stop_retries(self, packet: Packet) -> None:
         self._link.stop_retries(self._find_entries(packet))

@@ -79,6 +79,15 @@ class OutboundForwarder:
             self._handle_packet(handheld, packet, now_s)
         return True
 
+    def record_unlisted_handhelds(self, now_s: float) -> None:
+        """Store the entries that failed flash has refused, as if a relay had listed their handhelds."""
+        listing = Packet(PacketKind.ATTACH, self._channel.own_short_address, UPLINK_ADDRESS, b"")
+        for address in self._channel.roster.list_short_addresses(Role.HANDHELD):
+            handheld = self._channel.roster.get_member(address)
+            if handheld and self._attachments.is_served_without_entry(address):
+                with suppress(MentionRefusedError):
+                    self._record_source(handheld, listing, now_s)
+
     def receive_hand_off(self, packet: Packet, now_s: float) -> bool:
         """Forward a `packet` from another gateway's radio. Return False if this one lacks its state too."""
         handheld = self._channel.roster.get_member(packet.source)
@@ -141,9 +150,25 @@ class OutboundForwarder:
         except MalformedPacketError:
             self.malformed_count += 1
         except MentionRefusedError as error:
+            if is_queued is None and self._needs_no_entry(packet, error):
+                return self._send_packet(packet, now_s) and self._is_online()
             if is_queued is None:  # A packet that stays on the radio needs no entry.
                 self._send_refusal(packet._replace(source=short_address), error, now_s)
         return is_queued is not False
+
+    def _needs_no_entry(self, packet: Packet, error: MentionRefusedError) -> bool:
+        """A member's reply is authenticated and repeated. A full table still refuses routine messages."""
+        return self._is_for_member(packet) and (
+            packet.is_emergency
+            or packet.kind is PacketKind.PROOF
+            or error.reason is payloads.RefusalReason.STORAGE_FAILED
+        )
+
+    def _is_for_member(self, packet: Packet) -> bool:
+        return packet.kind in MEMBER_KINDS and (
+            packet.destination == payloads.COMMAND_ADDRESS
+            or self._channel.roster.get_role(packet.destination) in MEMBER_ENDPOINT_ROLES
+        )
 
     def _route_packet(self, packet: Packet, handheld: Member, entry: LocalEntry, now_s: float) -> bool:
         if not self._has_state(packet, entry):
@@ -201,9 +226,7 @@ class OutboundForwarder:
         # The roster bounds members' addresses. Strangers cause accepted links, which have their own limit.
         has_quota = is_contact or packet.kind == PacketKind.GATEWAY_CONTROL
         quota_address = handheld.address if has_quota else None
-        has_new_entry = self._whitelist.record_mentions(
-            mentions, quota_address, packet.is_emergency, now_s, packet.kind not in MEMBER_KINDS
-        )
+        has_new_entry = self._whitelist.record_mentions(mentions, quota_address, packet.is_emergency, now_s)
         if (
             has_new_entry
             and self._is_online()
@@ -216,10 +239,7 @@ class OutboundForwarder:
         """Return the payload, or None for a member's message or proof."""
         if packet.kind not in MEMBER_KINDS and packet.destination == UPLINK_ADDRESS:
             return self._expand_payload(payloads.parse_payload(packet))
-        if packet.kind in MEMBER_KINDS and (
-            packet.destination == payloads.COMMAND_ADDRESS
-            or self._channel.roster.get_role(packet.destination) in MEMBER_ENDPOINT_ROLES
-        ):
+        if self._is_for_member(packet):
             return None
         raise MalformedPacketError(f"packet kind {packet.kind} has invalid destination {packet.destination}")
 

@@ -30,25 +30,28 @@ def _is_unauthenticated(packet: Packet) -> bool:
 
 
 class RetransmissionLimiter:
-    """Admission pays for one transmission, but a handheld that does not acknowledge would cause ten."""
+    """Admission pays for one transmission, but a handheld that does not acknowledge would cause ten.
+
+    An attempt `is_exempt` if it precedes the route, or is one of the first few to a working relay.
+    """
 
     def __init__(
         self,
         limiter: RateLimiter,
         parameters: RadioParameters,
         stop_retries: Callable[[Packet], None],
-        awaits_route: Callable[[Packet], bool],
+        is_exempt: Callable[[Packet], bool],
     ) -> None:
         self._limiter = limiter
         self._parameters = parameters
         self._stop_retries = stop_retries
-        self._awaits_route = awaits_route
+        self._is_exempt = is_exempt
 
     def observe_frame(self, frame: bytes, now_s: float) -> None:
         """Charge the packets of the outgoing `frame`, and stop the retries that would not fit."""
         for packet in filter(_is_unauthenticated, extract_packets(frame)):
-            if self._awaits_route(packet):
-                continue  # Admission has paid for this attempt, and the route will need the allowance.
+            if self._is_exempt(packet):
+                continue
             key = packet.destination.to_bytes(2)
             cost_s = self._parameters.get_airtime_s(len(packet.payload) + FRAME_OVERHEAD_BYTES)
             self._limiter.charge_cost(_TRANSMISSION_LIMIT, key, cost_s, now_s)

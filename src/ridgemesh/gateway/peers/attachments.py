@@ -25,7 +25,7 @@ from ridgemesh.gateway.whitelist.entries import (
     LocalEntry,
 )
 from ridgemesh.gateway.whitelist.handheld_cache import HandheldAttribute, HandheldCache
-from ridgemesh.gateway.whitelist.tables import LOCAL_REFRESH_TICKS, Mention, Whitelist
+from ridgemesh.gateway.whitelist.tables import LOCAL_REFRESH_TICKS, Mention, MentionRefusedError, Whitelist
 
 CONGESTED_BACKLOG_BYTES = 1500  # With the next two hops, this occupies the channel for over 36 s.
 
@@ -48,10 +48,24 @@ class Attachments:
         self._channel = channel
         self._cache = cache
         self._batch_allowed_s = -math.inf
+        self._unlisted_ticks = 0  # The remaining lease of the last entry that the whitelist refused.
 
     def get_entry(self, short_address: int) -> LocalEntry | None:
         member = self._channel.roster.get_member(short_address)
         return self._whitelist.get_local(member.address) if member else None
+
+    def is_served_without_entry(self, handheld: int) -> bool:
+        """Return whether the radio's route admits members' packets, since the whitelist refuses entries."""
+        return (
+            self._unlisted_ticks > 0
+            and self._channel.roster.get_role(handheld) is Role.HANDHELD
+            and self.radio.has_route(handheld)
+            and not self.get_entry(handheld)
+        )
+
+    def advance_tick(self, now_s: float) -> None:
+        self._unlisted_ticks = max(self._unlisted_ticks - 1, 0)
+        self.expire_outsider_contacts(now_s)
 
     def is_radio_congested(self) -> bool:
         return self.radio.queued_bytes > CONGESTED_BACKLOG_BYTES
@@ -83,13 +97,20 @@ class Attachments:
             self._schedule_observation(entry, now_s)
         entry.is_attached = entry.is_heard = True
         mention = Mention(EntryKind.LOCAL, handheld.address, entry)
-        self._whitelist.record_mentions([mention], None, packet.is_emergency, now_s)
-        cache.remove_attribute(HandheldAttribute.UNANSWERED_MESSAGE, short_address)
         age_s = _LISTED_AGE_S if listing_relay else 0
+        claim = AttachmentBatch([Observation(short_address, age_s)], listing_relay=listing_relay)
+        try:
+            self._whitelist.record_mentions([mention], None, packet.is_emergency, now_s)
+        except MentionRefusedError:
+            self._unlisted_ticks = LOCAL_LIFETIME_TICKS
+            is_update = packet.kind == PacketKind.ATTACH
+            recipients = self._list_all_members() if is_update else self._channel.list_adjacent_gateways()
+            self._send_batch(recipients, claim, now_s)
+            raise
+        cache.remove_attribute(HandheldAttribute.UNANSWERED_MESSAGE, short_address)
         cache.set_time(HandheldAttribute.OBSERVATION, short_address, now_s - age_s)
         if is_claim or packet.kind == PacketKind.ATTACH:
             cache.remove_attribute(HandheldAttribute.SERVING_GATEWAY, short_address)
-            claim = AttachmentBatch([Observation(short_address, age_s)], listing_relay=listing_relay)
             self._send_batch(self._channel.list_adjacent_gateways(), claim, now_s)
         reports_contact = (packet.kind, packet.payload) == (PacketKind.ATTACH, 2 * short_address.to_bytes(2))
         if reports_contact and not entry.has_outsider_contact:

@@ -105,7 +105,7 @@ class DeliveryRouter:
         if entry is not None and not entry.is_attached and delivery.hop_count >= _HOP_COUNT_MAX:
             # The pointers form a cycle: each gateway in it has conceded the handheld to the next.
             self._attachments.record_server(packet.destination, entry, self._channel.own_short_address, now_s)
-        if entry is not None and entry.is_attached:
+        if entry.is_attached if entry else self._attachments.is_served_without_entry(packet.destination):
             return self._accept_delivery(delivery, entry, now_s)
         if entry is not None and not delivery.flags & DeliveryFlag.NO_FORWARDING:
             content = delivery._replace(hop_count=delivery.hop_count + 1).encode()
@@ -125,7 +125,7 @@ class DeliveryRouter:
         else:
             self._channel.send_message(delivery.origin, MessageType.DELIVERY_RESULT, content, now_s)
 
-    def _accept_delivery(self, delivery: Delivery, entry: LocalEntry, now_s: float) -> Verdict:
+    def _accept_delivery(self, delivery: Delivery, entry: LocalEntry | None, now_s: float) -> Verdict:
         packet, accepted_ids = delivery.packet, self._accepted_ids
         self.dispatcher.record_serving_gateway(packet.source, delivery.origin)
         # A bare BLS signature names no message, and the sender of a broadcast has hundreds of candidates.
@@ -145,14 +145,16 @@ class DeliveryRouter:
                 return Verdict.RADIO_UNAVAILABLE
             accepted_ids[1:] = accepted_ids[:-1]
             accepted_ids[0] = delivery.delivery_id
-        self.send_result(delivery, Result.ACCEPTED, now_s)
+        # Without an entry, only the sender's search shows whether a silent handheld has another gateway.
+        if entry or self._attachments.radio.get_working_relay(packet.destination):
+            self.send_result(delivery, Result.ACCEPTED, now_s)
         return Verdict.ADMITTED
 
     def _transmit_if_attached(self, packet: Packet, now_s: float) -> bool:
         entry = self._attachments.get_entry(packet.destination)
         return bool(entry and entry.is_attached and self._transmit_packet(packet, entry, now_s))
 
-    def _transmit_packet(self, packet: Packet, entry: LocalEntry, now_s: float) -> bool:
-        if packet.kind == PacketKind.MESSAGE:
+    def _transmit_packet(self, packet: Packet, entry: LocalEntry | None, now_s: float) -> bool:
+        if entry and packet.kind == PacketKind.MESSAGE:
             self._attachments.record_transmitted_message(packet.destination, entry, now_s)
         return self._attachments.radio.send_packet(packet, now_s)

@@ -167,24 +167,18 @@ class Whitelist:
         ]
 
     def record_mentions(
-        self,
-        mentions: Sequence[Mention],
-        quota_address: bytes | None,
-        is_emergency: bool,
-        now_s: float,
-        is_for_outsider: bool = False,
+        self, mentions: Sequence[Mention], quota_address: bytes | None, is_emergency: bool, now_s: float
     ) -> bool:
         """Store all of `mentions`, or none and raise `MentionRefusedError`. Return whether any is new.
 
-        New entries count against the quota of the handheld at `quota_address`. Failed flash refuses only
-        routine packets for outsiders: members repeat their replies if a restart loses an entry.
+        New entries count against the quota of the handheld at `quota_address`.
         """
         new_kinds = [kind for kind, key, _ in mentions if self.tables[kind].get_value(key) is None]
         for kind in new_kinds:
             self._check_capacity(kind, mentions[0].key, is_emergency, now_s)
         if new_kinds and quota_address is not None:
             self._charge_quota(quota_address, new_kinds, mentions[0].key, is_emergency, now_s)
-        self._store_mentions(mentions, bool(new_kinds) and is_for_outsider and not is_emergency, now_s)
+        self._store_mentions(mentions, bool(new_kinds), now_s)
         return bool(new_kinds)
 
     def update_entry(self, kind: EntryKind, key: bytes, entry: LocalEntry | ReplyEntry, now_s: float) -> None:
@@ -214,6 +208,7 @@ class Whitelist:
             self._journal.advance_tick()
         except StorageError:
             self._record_write_error()
+            return
         if self.has_flash_failed:
             self.has_flash_failed = not all(
                 map(self._write_records, map(self.list_records, range(BUCKET_COUNT)))
