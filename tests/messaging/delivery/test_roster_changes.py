@@ -87,3 +87,29 @@ def test_message_under_the_command_key_of_an_abandoned_fork_is_delivered(network
     sender.restart_messenger()
     network.advance_time(60)
     assert sender.get_message_status(message) == "delivered"
+
+
+@pytest.mark.parametrize("text", ["Glove found", bytes(range(150)).hex()], ids=["short", "long"])
+@pytest.mark.parametrize("history", ["upgraded before the merge", "unsent", "saved without a proof"])
+def test_message_without_a_stored_salt_survives_an_abandoned_fork(network, sender, text, history):
+    (coordinator, *_) = (
+        network.endpoints[a - 1] for a in network.roster.list_short_addresses(Role.COORDINATOR)
+    )
+    if history != "upgraded before the merge":  # A BLS proof under a replacement salt matches no message.
+        network.add_proof_key(coordinator)
+    common_roster = bytes(network.roster)
+    network.revoke_member(add_member(network, "guest", Role.COORDINATOR))
+    message = sender.messenger.send_message(COMMAND_RECIPIENT, text, network.now_s)
+    sender.store.update_outbox_message(message.row_id, command_salt=None)  # As release 0.2.0 left it.
+    if history == "upgraded before the merge":
+        sender.restart_messenger()
+    elif history == "saved without a proof":
+        sender.is_online = False
+        network.advance_time(10)
+        sender.is_online = True
+    network.roster.replace_data(common_roster)
+    for _ in range(2):
+        sender.restart_messenger()
+    network.advance_time(60)
+    assert sender.get_message_status(message) == "delivered"
+    assert coordinator.list_event_contents("shown") == [text]

@@ -1,8 +1,9 @@
 """The sending end of members' envelopes: message ids, encryption of attempts, and the answers to them."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 
-from ridgemesh.core.errors import InputError
+from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.bls import BLS_SIGNATURE_BYTES
@@ -67,7 +68,7 @@ class MemberTransfer:
         return None if self._sender.can_address(self.message) else PendingReason.NO_ROUTE
 
     def create_attempt(self, now_s: float) -> list[Packet]:
-        requests_ed25519 = self.unanswered_count > 0 and self._sender.aggregates.is_key_missing
+        requests_ed25519 = self.unanswered_count > 0 and self._sender.needs_ed25519_proof(self.message)
         if self._sender.needs_recipient_time(self.message):
             records = [encode_record(QueryRecord(CLOCK_QUERY_PREFIX, self.unanswered_count % ROUND_COUNT))]
         else:
@@ -91,10 +92,14 @@ class MemberSender:
         self._proofs = ProofMatcher(context, outbox)
         self.aggregates = AggregateMatcher(context, outbox)
         self.command_keys = CommandKeys(context)
+        self._stored_ids: dict[bytes, bytes] = {}  # By the id prefix under a replacement salt.
         self._time_sources: set[bytes] = set()  # The recipients that have answered a query for their time.
 
     def needs_recipient_time(self, message: OutboxMessage) -> bool:
         return message.recipient not in self._time_sources and self._outbox.may_have_expired(message)
+
+    def needs_ed25519_proof(self, message: OutboxMessage) -> bool:
+        return self.aggregates.is_key_missing or message.message_id in self._stored_ids.values()
 
     def assign_message_ids(
         self, recipients: Sequence[bytes], record: MessageRecord
@@ -137,14 +142,33 @@ class MemberSender:
                 self._list_send_keys(message.recipient)[0], message_id, Label.UNSALTED
             )
             self._proofs.add_unsalted_message(message_id, subject)
-        round_number = self._context.random.randrange(ROUND_COUNT)
-        planner = AttemptPlanner(message_id[:ID_PREFIX_BYTES], plaintext, message.is_emergency, round_number)
         salt = None
         if message.recipient == COMMAND_RECIPIENT and plaintext:
-            salt = message.command_salt or self.command_keys.find_salt(
-                message, encode_canonical_message(parse_message_record(plaintext))
-            )
+            salt, message_id = self._select_command_salt(message, plaintext)
+        round_number = self._context.random.randrange(ROUND_COUNT)
+        planner = AttemptPlanner(message_id[:ID_PREFIX_BYTES], plaintext, message.is_emergency, round_number)
         return MemberTransfer(self, message, planner, salt)
+
+    def _select_command_salt(self, message: OutboxMessage, plaintext: bytes) -> tuple[bytes | None, bytes]:
+        """Return the salt for the attempts of `message`, and the id that its recipient computes with it.
+
+        Release 0.2.0 stored no salt. If the roster no longer has its key, the current key's replaces it.
+        """
+        canonical_message = encode_canonical_message(parse_message_record(plaintext))
+        salt = message.command_salt or self.command_keys.find_salt(message, canonical_message)
+        is_id_logged = salt is None and self._context.incident_log  # Peers accept no proof of another id.
+        if message.author or message.key_generation is None or is_id_logged:
+            return salt, message.message_id
+        key = self.command_keys.list_send_keys()[0]
+        key = key.replace_salt(salt or key.salt)
+        if message.command_salt is None:
+            with suppress(StorageError):
+                self._context.store.update_outbox_message(message.row_id, command_salt=key.salt)
+        sent_id = compute_message_id(key, canonical_message)
+        if sent_id != message.message_id:
+            self._proofs.add_unsalted_message(message.message_id, sent_id)
+            self._stored_ids[sent_id[:ID_PREFIX_BYTES]] = message.message_id
+        return key.salt, sent_id
 
     def find_destination(self, recipient: bytes) -> int | None:
         """Return the short address of `recipient`, or None while it is unknown or revoked."""
@@ -270,7 +294,9 @@ class MemberSender:
     def _find_transfers(self, recipient: Member, id_prefix: bytes) -> list[MemberTransfer]:
         return [
             transfer
-            for message, transfer in self._outbox.find_transfers((id_prefix,))
+            for message, transfer in self._outbox.find_transfers(
+                (self._stored_ids.get(id_prefix, id_prefix),)
+            )
             if isinstance(transfer, MemberTransfer)
             and message.recipient in list_recipient_addresses(recipient)
         ]
