@@ -16,8 +16,6 @@ from ridgemesh.testbed.scenario.model import parse_event, parse_scenario
 pytestmark = pytest.mark.interop
 
 LINK_SETUP_S = 30  # The handshake shares the channel with the start of the flood.
-# The first attempt uses AES-256, which the client cannot decrypt. The second one has `TIMEOUT_S`.
-FIRST_TEXT_TIMEOUT_S = 80 + TIMEOUT_S
 
 
 def send_text(node, recipient, text, timeout_s=TIMEOUT_S, **fields):
@@ -120,7 +118,6 @@ def test_stamps_parts_and_rejections(stock):
         client.send_message(conversation.address, "x" * 1000, is_direct=True)
         client.wait_for_event("failed", TIMEOUT_S, content="x" * 1000, is_rejected=True)
         text = " ".join(f"Höhe{index}" for index in range(60))
-        # The first attempt uses AES-256, which the client cannot read. Its timeout alone is up to 80 s.
         parts = conversation.send_to_client(text, timeout_s=2 * TIMEOUT_S)
         assert [part[:6] for part in parts] == ["(1/3) ", "(2/3) ", "(3/3) "]
         assert "".join(part[6:] for part in parts) == text
@@ -140,7 +137,7 @@ def test_replies_arrive_after_a_gateway_restart_and_a_move(stock):
     def run_steps(directories, apply_event):
         gateways = [NodeClient(directories[f"gateway{index}"]) for index in range(2)]
         conversation = Conversation(directories["handheld0"], client)
-        conversation.send_to_client("Is the road open?", timeout_s=FIRST_TEXT_TIMEOUT_S)
+        conversation.send_to_client("Is the road open?")
         apply_event(type="crash", node="gateway0", duration_s=5)
         wait_until(lambda: not gateways[0].is_running())
         wait_until(
@@ -165,7 +162,7 @@ def test_stock_client_replies_to_a_flooded_handheld(stock):
     def run_steps(directories, apply_event):
         gateway = NodeClient(directories["gateway0"])
         conversation = Conversation(directories["handheld0"], client)
-        conversation.send_to_client("Is the road open?", timeout_s=FIRST_TEXT_TIMEOUT_S)
+        conversation.send_to_client("Is the road open?")
         apply_event(type="backbone_flood", kind="data", rate_per_s=50, duration_s=900, target="handheld0")
         wait_until(lambda: gateway.get_status()["whitelist"]["links"]["count"] == 1)
         address = bytes.fromhex(NodeClient(directories["handheld0"]).get_status()["address"])

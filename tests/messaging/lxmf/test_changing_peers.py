@@ -76,6 +76,10 @@ def test_text_without_a_current_announce_has_the_highest_stamp(sender, client, i
     assert client.messages[-1].stamp and generate_stamp.call_args.args[1] == 16
 
 
+def test_first_text_needs_no_timeout_to_find_the_cipher(sender, client):
+    assert send_message(sender, client, "first", 10) == "received"
+
+
 def test_frequent_reports_try_both_ciphers(sender, client):
     for index in range(40):
         client.is_online = index >= 20

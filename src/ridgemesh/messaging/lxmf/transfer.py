@@ -160,7 +160,7 @@ class OutsiderTransfer:
         if self._reply_link:
             return self._create_link_packets(self._reply_link, peer)
         if not self._is_direct:
-            return [self._create_packet(peer)]
+            return self._create_single_packets(peer)
         link = self._links.find_outgoing_link(peer.public_key)
         if link is None or link is self._link:
             link = self._links.replace_outgoing_link(peer.public_key, now_s)
@@ -174,6 +174,13 @@ class OutsiderTransfer:
         packets = self._links.pop_packets(self._message.is_emergency)
         if packet_hash:
             self._record_attempt(packet_hash, None)
+        return packets
+
+    def _create_single_packets(self, peer: Peer) -> list[Packet]:
+        """Use both token modes at first for a peer with a ratchet: it is no ridgemesh node, and reads one."""
+        is_first = peer.token_mode is None and not self._keys.count_unanswered_packets(peer.address, 0)
+        packets = [self._create_packet(peer) for _ in range(2 if is_first and peer.ratchet else 1)]
+        self._keys.count_unanswered_packets(peer.address, 1 - len(packets))  # They count as one attempt.
         return packets
 
     def _create_packet(self, peer: Peer) -> Packet:
