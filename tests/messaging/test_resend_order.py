@@ -55,10 +55,7 @@ def test_overtaken_order_stays_older_after_a_reboot_corrects_the_recipient_s_clo
     assert texts == [("Enter", True), ("Do NOT enter", False)]
 
 
-AGE_IS_TOO_LOW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it omits time without power")
-
-
-@pytest.mark.parametrize("skew_s", [3600, pytest.param(900, marks=AGE_IS_TOO_LOW)])
+@pytest.mark.parametrize("skew_s", [3600, 900])
 def test_countermand_from_a_slower_clock_is_newest_at_a_recipient_that_was_off(skew_s):
     network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
     handheld, base, post = network.endpoints

@@ -1,8 +1,9 @@
 """The steady clock, which measures lifetimes and silences across restarts without the wall clock.
 
 It starts at the UTC of the database's first use and then follows the host's uptime. The time between a
-shutdown and the next boot cannot be measured, so it does not count. A stored Unix time is converted to steady
-time by subtracting the `clock_offset_s` that is stored beside it. See journal/order-and-clocks.md.
+shutdown and the next boot does not count. Only the mesh clock, which other hosts keep, can measure that time.
+A stored Unix time is converted to steady time by subtracting the `clock_offset_s` that is stored beside it.
+See journal/order-and-clocks.md.
 """
 
 import math
@@ -17,6 +18,7 @@ from ridgemesh.messaging.store.checkpoints import (
     read_last_steady_time_s,
     write_checkpoint,
 )
+from ridgemesh.messaging.store.mesh_offsets import MeshOffsets, read_mesh_offsets, write_mesh_offsets
 from ridgemesh.messaging.store.messages import MessageStore
 
 CHECKPOINT_INTERVAL_S = 60.0  # A power loss discards at most this much steady time.
@@ -24,6 +26,8 @@ CHECKPOINT_INTERVAL_S = 60.0  # A power loss discards at most this much steady t
 CLOCK_STEP_MIN_S = 2.0
 # A host with no battery-backed clock resumes at the time of its shutdown, up to this long after a checkpoint.
 _SHUTDOWN_DURATION_S_MAX = 2 * CHECKPOINT_INTERVAL_S
+_TIMEBASE_COUNT_MAX = 16  # For each boot.
+_MESH_TOLERANCE_S = 5.0
 
 
 class HostPort(Protocol):
@@ -46,6 +50,8 @@ class SteadyClock:
         self._get_utc_s = get_utc_s
         self._boot_origin_s = 0.0  # The steady time at uptime 0.
         self._boot_start_s = -math.inf  # The steady time of the node's first start after the boot.
+        self._mesh_offsets_s: MeshOffsets = {}
+        self._are_offsets_saved = False
         if host is None:
             return
         checkpoint = read_checkpoint(store)
@@ -54,7 +60,48 @@ class SteadyClock:
         else:
             self._boot_start_s = read_last_steady_time_s(store) if checkpoint else get_utc_s()
             self._boot_origin_s = self._boot_start_s - host.get_uptime_s()
+        self._mesh_offsets_s = {
+            start_s: offsets_s
+            for start_s, offsets_s in read_mesh_offsets(store).items()
+            if checkpoint and (start_s < self._boot_start_s or checkpoint.boot_id == host.get_boot_id())
+        }
+        self._mesh_offsets_s.setdefault(self._boot_start_s, {})
         self.save_checkpoint()
+
+    def record_mesh_time(self, timebase_id: bytes, mesh_time_s: float) -> bool:
+        """Store a current reading of the mesh clock, and return whether it differs from the known ones."""
+        if self._host is None:
+            return False
+        offsets_s, offset_s = self._mesh_offsets_s[self._boot_start_s], mesh_time_s - self.get_steady_s()
+        if abs(offset_s - offsets_s.get(timebase_id, math.inf)) <= _MESH_TOLERANCE_S:
+            return False
+        offsets_s[timebase_id], self._are_offsets_saved = round(offset_s), False
+        if len(offsets_s) > _TIMEBASE_COUNT_MAX:  # The youngest timebase is the least likely to last.
+            del offsets_s[min(offsets_s, key=offsets_s.__getitem__)]
+        self.save_checkpoint()
+        return True
+
+    def measure_downtime_s(self, utc_s: float, clock_offset_s: float) -> float | None:
+        """Return the time that `measure_age_s` omits, if an earlier boot shares a timebase with this one."""
+        earlier_offsets_s = self._find_mesh_offsets_s(utc_s, clock_offset_s)
+        downtimes_s = [
+            max(0, offset_s - earlier_offsets_s[timebase_id])
+            for timebase_id, offset_s in self._mesh_offsets_s.get(self._boot_start_s, {}).items()
+            if timebase_id in earlier_offsets_s
+        ]
+        return min(downtimes_s, default=None)
+
+    def awaits_mesh_time(self, utc_s: float, clock_offset_s: float) -> bool:
+        """Return whether a later `record_mesh_time` could give `measure_downtime_s` its first result."""
+        is_measurable = bool(self._find_mesh_offsets_s(utc_s, clock_offset_s))
+        return is_measurable and self.measure_downtime_s(utc_s, clock_offset_s) is None
+
+    def _find_mesh_offsets_s(self, utc_s: float, clock_offset_s: float) -> dict[bytes, int]:
+        """Return the offsets of the boot that stored `utc_s`, or nothing if that is the present one."""
+        if not self.is_before_boot(utc_s, clock_offset_s):
+            return {}
+        starts_s = [start_s for start_s in self._mesh_offsets_s if start_s < utc_s - clock_offset_s]
+        return self._mesh_offsets_s[max(starts_s)] if starts_s else {}
 
     def get_offset_s(self) -> float:
         """Return the wall time minus the steady time."""
@@ -92,4 +139,8 @@ class SteadyClock:
         assert self._host is not None
         values = self._host.get_boot_id(), self._boot_origin_s, self._boot_start_s, self.get_steady_s()
         with suppress(StorageError):  # After a restart, lifetimes then err on the long side.
-            write_checkpoint(self._store, ClockCheckpoint(*values))
+            with self._store.open_transaction():
+                write_checkpoint(self._store, ClockCheckpoint(*values))
+                if not self._are_offsets_saved:
+                    write_mesh_offsets(self._store, self._mesh_offsets_s)
+            self._are_offsets_saved = True

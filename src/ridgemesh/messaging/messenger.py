@@ -19,6 +19,7 @@ from ridgemesh.messaging.delivery.flows import Transfer
 from ridgemesh.messaging.delivery.member_receiver import MemberReceiver
 from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.delivery.outbox import Outbox
+from ridgemesh.messaging.delivery.presence import PRESENCE_PREFIX, PresenceQuerier
 from ridgemesh.messaging.delivery.records import (
     CREATED_AT_S_MAX,
     FragmentStatusRecord,
@@ -66,6 +67,7 @@ class Messenger:
         self._outsiders = LxmfEndpoint(context, self._outbox, self._replies, now_s)
         self.broadcasts = Broadcaster(context, self._outbox, self._handle_received_notice)
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
+        self._presence = PresenceQuerier(context, self._outbox, self.broadcasts.send_presence_query)
         self._clock = context.clock
         self._clock_offset_s = math.inf  # The clock may have been set while the node was stopped.
         self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S if context.host else math.inf
@@ -243,6 +245,10 @@ class Messenger:
     def confirm_clock(self, gps_time_s: float, now_s: float) -> None:
         self._outbox.confirm_clock(gps_time_s, now_s)
 
+    def record_mesh_time(self, timebase_id: bytes, mesh_time_s: float, now_s: float) -> None:
+        if self._clock.record_mesh_time(timebase_id, mesh_time_s):
+            self._outbox.count_downtime(now_s)
+
     def record_hop_count(self, address: bytes, hop_count: int) -> None:
         self._outsiders.keys.record_hop_count(address, hop_count)
 
@@ -261,6 +267,7 @@ class Messenger:
             self._outsiders.get_timer(),
             self.broadcasts.timer_s,
             self.fanout.timer_s,
+            self._presence.timer_s,
             self._checkpoint_timer_s,
             self._replies.timer_s,
         )
@@ -295,6 +302,8 @@ class Messenger:
         if record is None:
             self._rejected_count += 1
         elif isinstance(record, FragmentStatusRecord):
+            if record.id_prefix.startswith(PRESENCE_PREFIX):
+                self._outbox.end_backoff(sender.address, now_s)
             self._members.receive_fragment_status(sender, record, now_s)
         elif isinstance(record, OrderStatusRecord):
             self._members.receive_order_status(sender, record, now_s)
@@ -305,6 +314,7 @@ class Messenger:
         self.fanout.handle_timer(now_s)
         self._outsiders.handle_timer(now_s)
         self._outbox.handle_timer(now_s)
+        self._presence.handle_timer(now_s)
 
     def _handle_sent_notice(self, notice: Notice, now_s: float) -> None:
         """Called after the commit of `send_notice`. A subclass may override it."""

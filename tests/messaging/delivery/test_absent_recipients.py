@@ -152,12 +152,19 @@ def test_long_callout_goes_first_to_members_that_attached_before_the_coordinator
     simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=120)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handheld does not know who is attached")
-def test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it_never_heard():
-    network = create_network(1, absent_count=130)
-    members = network.endpoints[2::30]
-    for member in members:
-        member.is_online = True
-    submit_backlog(network.endpoints[1], "group")
-    network.advance_time(300)
-    assert all(member.list_event_contents("shown") for member in members)
+@pytest.mark.parametrize(("seed", "trigger"), [(1, "long text"), (2, "restart")])
+def test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it_never_heard(seed, trigger):
+    simulation = create_simulation(seed, handheld_count=132, startup_s=0, backbone={"announces_per_s": 0.1})
+    sender, members = simulation.handhelds[0], simulation.handhelds[1::30]
+    for handheld in simulation.handhelds[1:]:
+        if handheld not in members:
+            simulation.crash_node(handheld)
+    simulation.advance_time(120)
+    service = GroupService(sender.node.messenger)
+    call_node(
+        sender, service.send_group_message, None, LONG_TEXT if trigger == "long text" else "Meet at the hut"
+    )
+    if trigger == "restart":
+        simulation.crash_node(sender)
+        simulation.restart_node(sender)
+    simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=300)

@@ -117,3 +117,16 @@ def test_clock_correction_during_a_reboot_is_no_downtime(network, sender, recipi
     cycle_power(sender, 10, 0)
     network.advance_time(300)
     assert sender.get_message_status(order) == "delivered"
+
+
+def test_delayed_confirmation_postpones_no_expiry(network, sender, recipient):
+    sender.reboot_host()
+    order, _ = submit_messages(sender, recipient, expiry_s=600)
+    recipient.is_online = False
+    cycle_power(sender, 300, 0)
+    network.get_delays_s = lambda packet: [41]
+    recipient.send_message(sender, "Radio check")
+    network.advance_time(269)
+    assert sender.get_message_status(order) == "pending"
+    network.advance_time(2)
+    assert sender.get_message_status(order) == "failed"

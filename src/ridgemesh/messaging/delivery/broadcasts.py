@@ -24,13 +24,17 @@ from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.aggregate_proofs import ProofSigner
 from ridgemesh.messaging.delivery.inbox import accept_record
+from ridgemesh.messaging.delivery.key_ages import KeyAges
 from ridgemesh.messaging.delivery.order_recovery import create_order_status
 from ridgemesh.messaging.delivery.outbox import Outbox
+from ridgemesh.messaging.delivery.presence import is_member_queried
 from ridgemesh.messaging.delivery.records import (
+    FragmentStatusRecord,
     MessageRecord,
+    Record,
     encode_canonical_message,
     encode_record,
-    parse_message_record,
+    parse_record,
 )
 from ridgemesh.messaging.delivery.repairs import REPAIR_INTERVAL_S
 from ridgemesh.messaging.delivery.replies import create_record_packet
@@ -147,15 +151,24 @@ class Broadcaster:
 
         It uses the key epoch of this node's frames, even if a revoked member has it too.
         """
+        return self._send_to_everyone(record, 0, NEARBY_ADDRESS, now_s)
+
+    def send_presence_query(self, query: FragmentStatusRecord, window_s: int, now_s: float) -> bool:
+        """Broadcast `query`. It has only short addresses, so it needs no key that a revoked member lacks."""
+        return self._send_to_everyone(query, window_s, UPLINK_ADDRESS, now_s)
+
+    def _send_to_everyone(self, record: Record, window_s: int, destination: int, now_s: float) -> bool:
         context = self._context
         if context.group_keys is None:
             return False
-        envelope = self._create_envelope(record, 0, context.group_keys.get_nearby_group_key())
+        envelope = self._create_envelope(record, window_s, context.group_keys.get_nearby_group_key())
         payload = encode_broadcast_header(GROUP_EVERYONE) + envelope
-        packet = Packet(PacketKind.GROUP, context.short_address, NEARBY_ADDRESS, payload, True)
+        packet = Packet(
+            PacketKind.GROUP, context.short_address, destination, payload, destination == NEARBY_ADDRESS
+        )
         return context.offer_packet(packet, now_s)
 
-    def _create_envelope(self, record: MessageRecord, window_s: int, group_key: bytes) -> bytes:
+    def _create_envelope(self, record: Record, window_s: int, group_key: bytes) -> bytes:
         body = _HEADER.pack(self._context.short_address, window_s) + encode_record(record)
         return encrypt_group_envelope(group_key, body + self._context.identity.sign(_SIGNATURE_DOMAIN + body))
 
@@ -175,7 +188,11 @@ class Broadcaster:
         insert_bounded(self.unverified_payloads, payload, None, _UNVERIFIED_COUNT_MAX)
         sender, window_s, plaintext = self._verify_payload(payload)
         del self.unverified_payloads[payload]
-        record = parse_message_record(plaintext)
+        record = parse_record(plaintext)
+        if not isinstance(record, MessageRecord):
+            self._accepted_payload = payload
+            self._answer_presence_query(sender, record, window_s, now_s)
+            return
         notice, own_member = record.content, context.roster.get_member(context.short_address)
         if not isinstance(notice, Notice) or notice.kind not in (*GROUP_NOTICE_KINDS, *_NEARBY_KINDS):
             raise MalformedPacketError(f"broadcast from {sender.call_sign!r} is not a group message")
@@ -191,12 +208,24 @@ class Broadcaster:
             # The proof is held for minutes, in which the author's shift may end.
             destination = COMMAND_ADDRESS if is_from_command else sender.short_address
             packet = Packet(PacketKind.PROOF, context.short_address, destination, proof)
-            if status := create_order_status(context, message_id):
+            key_ages = KeyAges(context)
+            if status := create_order_status(context, message_id, key_ages):
                 packet = create_record_packet(context, sender, status, False)
-            self._held_proofs.append(_HeldProof(now_s + _compute_delay_s(message_id, window_s), packet))
-            self._update_timer()
+            if not (status and key_ages.find_author_to_query(message_id)):  # The repair starts that query.
+                self._held_proofs.append(_HeldProof(now_s + _compute_delay_s(message_id, window_s), packet))
+                self._update_timer()
         self._accepted_payload = payload
         self._handle_notice(notice, now_s)
+
+    def _answer_presence_query(self, sender: Member, query: Record, window_s: int, now_s: float) -> None:
+        context = self._context
+        if isinstance(query, FragmentStatusRecord) and is_member_queried(query, context.short_address):
+            packet = create_record_packet(context, sender, query._replace(received_mask=0), False)
+            if all(packet != proof.packet for proof in self._held_proofs):
+                self._held_proofs.append(
+                    _HeldProof(now_s + _compute_delay_s(packet.payload, window_s), packet)
+                )
+                self._update_timer()
 
     def _verify_payload(self, payload: bytes) -> tuple[Member, int, bytes]:
         """Return the sender, the proof window in seconds and the record, or raise `MalformedPacketError`."""

@@ -1,7 +1,8 @@
 """The time for which the host was off, which counts toward an expiry once a second clock confirms it.
 
 By its own wall clock, a node cannot tell a day without power from a clock that is now a day ahead.
-If no second clock is heard, the recipient is asked for its time before the message is sent.
+The mesh clock measures that time, if the node had the same timebase before its shutdown. Otherwise,
+if no second clock is heard, the recipient is asked for its time before the message is sent.
 """
 
 import math
@@ -20,16 +21,37 @@ _ALERT_KINDS = (NoticeKind.SOS, NoticeKind.SOS_ACK, NoticeKind.SOS_CANCEL, Notic
 
 def compute_wall_lifetime_s(context: MessagingContext, message: OutboxMessage, utc_s: float) -> float:
     """Return the time from `utc_s` to the expiry of `message`, or infinity if no downtime counts for it."""
-    is_alert = isinstance(message.content, Notice) and message.content.kind in _ALERT_KINDS
-    if is_alert or not context.clock.is_before_boot(message.created_at_s, message.clock_offset_s):
+    if _is_alert(message) or not context.clock.is_before_boot(message.created_at_s, message.clock_offset_s):
         return math.inf
+    lifetime_s = _measure_mesh_lifetime_s(context, message)
+    if is_downtime_measured(context, message):
+        return lifetime_s
     with suppress(StorageError):  # A clock that was behind before the shutdown must not shorten the lifetime.
         lag_s: float = context.store.get_counter(_get_counter_name(message))
         offset_s = message.clock_offset_s + lag_s
         step_s = context.clock.get_offset_s() - offset_s  # The lag and the downtime together.
         lag_s += find_clock_lag_s(context.store, offset_s, step_s + CLOCK_TOLERANCE_S)
-        return message.expires_at_s + lag_s - utc_s
+        return max(lifetime_s, message.expires_at_s + lag_s - utc_s)
     return math.inf
+
+
+def is_downtime_measured(context: MessagingContext, message: OutboxMessage) -> bool:
+    """Return whether `compute_wall_lifetime_s` needs no wall clock.
+
+    A message from a peer's log may only seem to predate the boot, so the mesh clock just limits its age.
+    """
+    may_be_replicated = message.is_shared and context.incident_log is not None
+    return not may_be_replicated and _measure_mesh_lifetime_s(context, message) > -math.inf
+
+
+def _measure_mesh_lifetime_s(context: MessagingContext, message: OutboxMessage) -> float:
+    """Return negative infinity if the mesh clock has not measured the downtime."""
+    downtime_s = context.clock.measure_downtime_s(message.created_at_s, message.clock_offset_s)
+    return -math.inf if downtime_s is None else context.measure_lifetime_s(message) - downtime_s
+
+
+def _is_alert(message: OutboxMessage) -> bool:
+    return isinstance(message.content, Notice) and message.content.kind in _ALERT_KINDS
 
 
 def save_clock_lag(context: MessagingContext, message: OutboxMessage) -> None:

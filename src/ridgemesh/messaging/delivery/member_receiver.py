@@ -16,10 +16,13 @@ from ridgemesh.messaging.delivery.aggregate_proofs import ProofSigner
 from ridgemesh.messaging.delivery.command_keys import CommandKeys
 from ridgemesh.messaging.delivery.fragments import ReassemblyTable
 from ridgemesh.messaging.delivery.inbox import accept_record
+from ridgemesh.messaging.delivery.key_ages import KeyAges
 from ridgemesh.messaging.delivery.order_recovery import create_order_status, save_order_keys
 from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.delivery.records import (
     CLOCK_QUERY_PREFIX,
+    CREATED_AT_S_MAX,
+    ROUND_COUNT,
     FragmentRecord,
     FragmentStatusRecord,
     MessageRecord,
@@ -73,6 +76,9 @@ class MemberReceiver:
         self._abbreviator = Abbreviator(context)
         self._reassemblies = ReassemblyTable(context.profile.reassembly_count_max)
         self._proof_signer = ProofSigner(context)
+        self._key_ages = KeyAges(context)
+        # By coordinator: the reception and message id whose order status awaits that coordinator's time.
+        self._deferred_receptions: dict[bytes, tuple[_Reception, bytes]] = {}
 
     def receive_envelope(self, packet: Packet, now_s: float) -> ReceiveResult:
         """Handle a MESSAGE packet. May raise `MalformedPacketError` or `StorageError`."""
@@ -158,6 +164,11 @@ class MemberReceiver:
                 return create_record_packet(context, reception.sender, status, reception.packet.is_emergency)
             case FragmentRecord() | QueryRecord():
                 return self._receive_fragment_or_query(reception, record, now_s)
+            case FragmentStatusRecord() if record.id_prefix == CLOCK_QUERY_PREFIX:
+                author = reception.sender.address
+                if deferred := self._deferred_receptions.pop(author, None):
+                    self._key_ages.record_author_time(author, min(record.received_mask, CREATED_AT_S_MAX))
+                    return self._confirm_order(*deferred)
             case FragmentStatusRecord():  # Release 0.2.0 answers an order status in this way.
                 is_coordinator = reception.sender.role is Role.COORDINATOR
                 if saved_id := self._find_saved_id(reception, record.id_prefix, is_coordinator):
@@ -238,7 +249,12 @@ class MemberReceiver:
         is_backlog = is_report and reception.label is Label.DELAYED and reception.order_keys is None
         if is_backlog or reception.label is Label.UNSALTED:
             return None
-        status = create_order_status(context, message_id)
+        status = create_order_status(context, message_id, self._key_ages)
+        if status and (author := self._key_ages.find_author_to_query(message_id)):
+            self._key_ages.record_query(author.address)
+            self._deferred_receptions[author.address] = reception, message_id
+            query = QueryRecord(CLOCK_QUERY_PREFIX, context.random.randrange(ROUND_COUNT))
+            return create_record_packet(context, author, query, packet.is_emergency)
         return status and create_record_packet(context, reception.sender, status, packet.is_emergency)
 
     def _create_proof_packet(

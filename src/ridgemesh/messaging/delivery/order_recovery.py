@@ -7,6 +7,7 @@ attempt states the final keys, and gets the proof.
 """
 
 from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.delivery.key_ages import KeyAges
 from ridgemesh.messaging.delivery.records import (
     ID_PREFIX_BYTES,
     ORDER_KEY_COUNT,
@@ -19,7 +20,6 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, OutboxMessage
 from ridgemesh.messaging.store.inbox_order import (
     PROMPT_AGE_S_MAX,
     RESTART_GAP_KEYS,
-    NewestKey,
     list_conflicting_keys,
     raise_order_keys,
 )
@@ -33,13 +33,15 @@ from ridgemesh.messaging.store.outbox_order import (
 _ADOPTED_KEY_MAX = ORDER_KEY_COUNT // 2 - 2**32  # A recipient must not be able to exhaust a sender's keys.
 
 
-def create_order_status(context: MessagingContext, message_id: bytes) -> OrderStatusRecord | None:
+def create_order_status(
+    context: MessagingContext, message_id: bytes, key_ages: KeyAges
+) -> OrderStatusRecord | None:
     """Return the reply to the saved `message_id` if its sender has to confirm its order."""
     conflicts = list_conflicting_keys(context.store, message_id)
     if not any(conflicts):
         return None
     newest_keys = tuple(
-        KeyAge(newest.key, round(_get_key_age_s(context, newest))) if newest else KeyAge()
+        KeyAge(newest.key, round(key_ages.estimate_age_s(newest))) if newest else KeyAge()
         for newest in conflicts
     )
     return OrderStatusRecord(message_id[:ID_PREFIX_BYTES], context.random.randrange(ROUND_COUNT), newest_keys)
@@ -67,12 +69,6 @@ def raise_pending_keys(context: MessagingContext, recipient: bytes, status: Orde
                     save_order_keys(context, message.message_id, message.is_shared, *keys)
 
 
-def _get_key_age_s(context: MessagingContext, newest: NewestKey) -> float:
-    """Time without power may be a clock correction, so it counts only against a key from the future."""
-    clock, is_future = context.clock, newest.key // SEQUENCE_COUNT > context.get_utc_s()
-    return clock.estimate_age_s(*newest[1:]) if is_future else clock.measure_age_s(*newest[1:])
-
-
 def _is_newer(context: MessagingContext, message: OutboxMessage, stream: str, newest: KeyAge) -> bool:
     """Return False for a resend, an old fix, or a message from a backup, if `newest` arrived after it."""
     if has_sent_key(context.store, stream, newest.key, message.author):
@@ -80,9 +76,13 @@ def _is_newer(context: MessagingContext, message: OutboxMessage, stream: str, ne
     if is_resend_of_other_author(context.store, message):
         return False  # Its `written_at_s` is by another clock, so its age is unknown.
     is_from_command = message.is_shared and message.recipient != COMMAND_RECIPIENT
-    if is_from_command and context.clock.is_age_unknown(message.created_at_s, message.clock_offset_s):
+    clock, times_s = context.clock, (message.created_at_s, message.clock_offset_s)
+    if message.author is None and (downtime_s := clock.measure_downtime_s(*times_s)) is not None:
+        age_s = clock.measure_age_s(*times_s) + downtime_s
+    elif is_from_command and clock.is_age_unknown(*times_s):
         return False  # Another coordinator may have written while this host was off.
-    age_s = context.clock.estimate_age_s(message.created_at_s, message.clock_offset_s)
+    else:
+        age_s = clock.estimate_age_s(*times_s)
     age_s += max(0, message.created_at_s - message.written_at_s)
     if stream == "fix_order_key" and isinstance(message.content, Notice):
         age_s += message.content.fix_age_s

@@ -22,6 +22,7 @@ from ridgemesh.messaging.delivery.downtime import (
     CLOCK_TOLERANCE_S,
     CONFIRMATION_TIMEOUT_S,
     compute_wall_lifetime_s,
+    is_downtime_measured,
     save_clock_lag,
 )
 from ridgemesh.messaging.delivery.flows import (
@@ -74,7 +75,9 @@ class Outbox:
         self._hold_ends_s: dict[Flow, float] = {}
         self._started_at_s = now_s
         self.needs_attachments = False  # A group's copies wait for members of unknown presence.
+        self.has_waiting_copies = False  # At the last dispatch.
         self._is_clock_confirmed = False
+        self._confirmed_offset_s = 0.0
         self._timer_s = self._dispatch_at_s = math.inf
         self._attempt_count = self._timeout_count = 0
 
@@ -139,13 +142,36 @@ class Outbox:
         utc_s = self._context.get_utc_s()
         if self._is_clock_confirmed or abs(other_utc_s - utc_s) > CLOCK_TOLERANCE_S:
             return
-        self._is_clock_confirmed, self._hold_ends_s = True, dict.fromkeys(self._hold_ends_s, now_s)
+        self._is_clock_confirmed = True
+        self._confirmed_offset_s = self._context.clock.get_offset_s()
+        self.count_downtime(now_s)
+
+    def count_downtime(self, now_s: float) -> None:
+        """Set the expiry of each message whose time without power is measured or confirmed."""
+        context = self._context
+        utc_s = context.clock.get_steady_s() + self._confirmed_offset_s  # A later step is not confirmed.
         for message_id, entry in self._entries.items():
-            expiry_s = now_s + compute_wall_lifetime_s(self._context, entry.message, min(utc_s, other_utc_s))
-            if expiry_s < entry.expiry_s:
-                entry.expiry_s = expiry_s
-                heapq.heappush(self._expiry_heap, (expiry_s, message_id))
+            message = entry.message
+            if not (self._is_clock_confirmed or is_downtime_measured(context, message)):
+                continue
+            lifetime_s = compute_wall_lifetime_s(context, message, utc_s)
+            if entry.flow in self._hold_ends_s:
+                if lifetime_s <= 0 and context.clock.awaits_mesh_time(
+                    message.created_at_s, message.clock_offset_s
+                ):
+                    entry.expiry_s = min(entry.expiry_s, self._hold_ends_s[entry.flow])
+                    heapq.heappush(self._expiry_heap, (entry.expiry_s, message_id))
+                    continue
+                self._hold_ends_s[entry.flow] = now_s
+            if lifetime_s < math.inf:
+                entry.expiry_s = now_s + min(lifetime_s, context.measure_lifetime_s(message))
+                heapq.heappush(self._expiry_heap, (entry.expiry_s, message_id))
         self._timer_s = min(self._timer_s, now_s)
+
+    def list_waiting_copies(self) -> dict[bytes, bytes]:
+        """Return the recipient of each group's copy that waits for a slot of its window, by message id."""
+        flows = (flow for flow in self._flows.values() if flow.window is WindowKind.GROUP)
+        return {entry.message.message_id: flow.recipient for flow in flows for entry in flow.waiting}
 
     def list_shared_messages(self) -> list[OutboxMessage]:
         return [entry.message for entry in self._entries.values() if entry.message.is_shared]
@@ -389,7 +415,9 @@ class Outbox:
         ready_flows = flows
         while ready_flows:  # Round robin: one attempt per flow in each pass.
             ready_flows = [f for f in ready_flows if self._has_slot(f) and self._start_attempt(f, now_s)]
-        self.needs_attachments = any(f.window is WindowKind.GROUP and f.is_absent(now_s) for f in flows)
+        group_flows = [flow for flow in flows if flow.window is WindowKind.GROUP]
+        self.has_waiting_copies = bool(group_flows)
+        self.needs_attachments = any(flow.is_absent(now_s) for flow in group_flows)
         overflow_at_s = self._start_overflow_attempts(flows, now_s)
         resume_times_s = (flow.resume_at_s for flow in self._flows.values() if flow.resume_at_s > now_s)
         self._dispatch_at_s = min((overflow_at_s, *resume_times_s))

@@ -180,6 +180,8 @@ class NewestKey(NamedTuple):
     key: int
     received_at_s: float
     clock_offset_s: float
+    created_at_s: float
+    author: bytes | None  # Only a message from `command` has one.
 
 
 def list_conflicting_keys(store: MessageStore, message_id: bytes) -> list[NewestKey | None]:
@@ -189,7 +191,8 @@ def list_conflicting_keys(store: MessageStore, message_id: bytes) -> list[Newest
     It also counts between two authors, each of which has its own clock.
     """
     query = (
-        "SELECT newest.{stream} % ?1, newest.received_at_s, newest.clock_offset_s FROM inbox AS saved"
+        "SELECT newest.{stream} % ?1, newest.received_at_s, newest.clock_offset_s, newest.created_at_s,"
+        " newest.author FROM inbox AS saved"
         " CROSS JOIN inbox AS newest ON newest.row_id = (SELECT row_id FROM inbox WHERE sender = saved.sender"
         " AND {condition} ORDER BY {stream} DESC, row_id DESC LIMIT 1) WHERE saved.message_id = ?2"
         " AND newest.row_id < saved.row_id AND newest.{stream} - saved.{stream}"
