@@ -20,6 +20,10 @@ POINT = {"lat": 46.55832, "lon": 7.83521}
         ("46.55832° 7.83521°", POINT),
         ("39 44.352, -105 59.418", {"lat": 39.7392, "lon": -105.9903}),
         ("46 30, 7 15", {"lat": 46.5, "lon": 7.25}),
+        ("46.55832,7.83521,2.0,450", POINT | {"altitude_m": 2, "accuracy_m": 450}),
+        ("46.55832, 7.83521, 2, 450", POINT | {"altitude_m": 2, "accuracy_m": 450}),
+        ("46.55832,7.83521,0,450", POINT | {"altitude_m": 0, "accuracy_m": 450}),
+        ("46.558,7.835,2450,100", {"lat": 46.558, "lon": 7.835, "altitude_m": 2450, "accuracy_m": 100}),
         ("46,7", {"lat": 46, "lon": 7}),
         ("46° 7°", {"lat": 46, "lon": 7}),
         ("39 -105", {"lat": 39, "lon": -105}),
@@ -57,3 +61,12 @@ def test_incomplete_or_ambiguous_angles_are_refused(parse_text, text):
 def test_location_option_refuses_a_number_that_could_be_minutes_or_an_altitude(text):
     with pytest.raises(InputError, match="ambiguous"):
         parse_location(text)
+
+
+@pytest.mark.parametrize("angles", ["46.55832,7.83521,", " 46.55832, 7.83521, ", "46.55832 -7.83521 "])
+@pytest.mark.parametrize(
+    "altitude", ["2,450", "2,450.5", "2 450", "2\u202f450", "2.450", "2.450,5", "12,450"]
+)
+def test_altitude_with_a_thousands_separator_is_refused(angles, altitude):
+    with pytest.raises(InputError, match=r"thousands separator; write the altitude as 1?2450"):
+        parse_location(angles + altitude)
