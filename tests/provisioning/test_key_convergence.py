@@ -180,6 +180,18 @@ def test_handheld_of_a_large_district_fetches_the_roster_for_a_new_coordinator(i
             assert sender.get_status(message.message_id) is MessageStatus.DELIVERED
 
 
+@pytest.mark.parametrize("is_key_age_known", [True, False])
+def test_coordinator_that_was_added_with_a_revocation_reaches_a_handheld(is_key_age_known):
+    """8c54041 provisioned a key with a known age, as if all earlier keys were retired."""
+    simulation = create_district(links=CELL, coordinator_count=2)
+    night, (handheld, _, lost) = simulation.coordinators[1], simulation.handhelds
+    revoke_node(simulation, lost)
+    identity, membership = add_device(simulation, night)
+    boot_as(night, identity, replace(membership, is_key_age_known=is_key_age_known))
+    message_id = night.send_text(handheld.address, "Radio check")
+    simulation.wait_until(lambda: night.get_status(message_id) is MessageStatus.DELIVERED, timeout_s=240)
+
+
 def test_long_update_does_not_take_a_round_trip_for_each_change():
     simulation = create_simulation(backbone={"latency_s": 0.3})
     additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(120))
