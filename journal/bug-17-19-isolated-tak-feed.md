@@ -3,6 +3,12 @@
 - **Found by** the tester of clients and connectors, a model.
 - **Symptom.** TAK got the alert and an old position every minute, after a peer's cancellation.
 - **Cause.** The isolated coordinator took the lease and repeated its last state.
-- **Fix.** Without a hub it repeats an event only after 29 minutes, just before that is stale. Never repeating was rejected, because a live SOS would then leave the map when the hub itself is down. A longer outage therefore still raises the alert.
-- **Test.** `test_coordinator_without_a_hub_does_not_repeat_an_sos_that_a_peer_may_have_cancelled` in `tests/daemon/test_feed_failures.py`.
-- **Cost.** Without a hub, a new TAK client may wait 29 minutes for an event.
+- **First fix.** In 0.3.0 it repeated an event only every 29 minutes. That broke the promise of a repetition every minute, and a longer outage still raised the alert.
+- **Fix.** It repeats every minute again, and reads what the TAK server relays, which it used to discard. Without a hub, it omits an alert or marker that a peer has ended, and a position that a peer has replaced.
+  It leaves a live alert to a peer with a newer position only while that peer repeats it. With a hub it trusts only its log, so that a TAK client cannot silence an SOS.
+  On real processes with a silent hub, it still sent the alert once, because it took the lease before it noticed the outage. Any coordinator therefore honors an end for the first 45 s.
+  The server was a mock that relays each event to its other clients.
+- **Open.** A feed without input, such as UDP, repeats an SOS that ended during the outage. Its inputs are the same whether or not the SOS has ended, so no rule can both repeat every live alert and omit every ended one.
+  Freezing the events' `time` was rejected: a receiver that orders by it could let a live alert become stale.
+- **Test.** The tests with `without_a_hub` or `isolation` in `tests/daemon/test_feed_failures.py`, and an expected failure for the open part.
+- **Cost.** The feed parses the server's stream, and keeps up to 16,384 events and as many ends.

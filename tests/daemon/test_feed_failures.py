@@ -3,19 +3,23 @@
 import asyncio
 import time
 from contextlib import suppress
+from email.utils import formatdate
+from itertools import product
 from pathlib import Path
-from unittest.mock import Mock, patch
+from unittest.mock import AsyncMock, Mock, patch
 from xml.etree.ElementTree import fromstring
 
 import pytest
 from support.command import create_command_district, raise_alert, submit_message
 from support.messaging import MemberNetwork
+from support.simulation import call_node
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.feeds.caltopo_feed import CalTopoFeed
 from ridgemesh.daemon.feeds.cot_feed import CotFeed
 from ridgemesh.daemon.feeds.sources import FeedArbiter
 from ridgemesh.incident.markers import list_markers, remove_marker
+from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind
 from ridgemesh.node.config import NodeConfig
 
@@ -111,59 +115,153 @@ def test_caltopo_feed_with_a_fast_clock_reports_it_and_stops_claiming_its_lease(
     assert claims == [True, True, False] and "clock" in feed.get_status()["error"]
 
 
-@pytest.mark.parametrize(
-    "outage_s",
-    [
-        1500,
-        pytest.param(
-            1800,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it renews the alert before that is stale"
-            ),
-        ),
-    ],
-)
-def test_coordinator_without_a_hub_does_not_repeat_an_sos_that_a_peer_may_have_cancelled(outage_s):
-    simulation, events, polls = create_command_district(), [], iter([outage_s, 0])
-    spare = simulation.coordinators[1]
-    raise_alert(simulation, simulation.handhelds[0])
-    spare.node.handle_uplink_closed(spare.host.now_s)
-    clock = Mock(time=spare.host.get_utc_s, monotonic=Mock(return_value=0))
+def encode_current_events(node):
+    feed = CotFeed(
+        NodeConfig(Role.COORDINATOR, cot="udp://127.0.0.1:1"), Path(), node.node.messenger, FeedArbiter()
+    )
+    feed._is_log_forwarded = True
+    return [encode_event() for encode_event in feed._list_events().values()]
 
-    async def record_event(event):
-        events.append(event)
 
-    async def skip_poll_interval(duration_s):
-        if duration_s >= 1:
-            clock.monotonic.return_value = next(polls)
-            if not clock.monotonic():
-                raise ConnectionResetError
+def list_repeated_events(node, relayed_events=(), duration_s=1800, lease_start_s=0):
+    """Return the time and type of each event that `node` sends after its server relays `relayed_events`."""
+    events, clock = [], Mock(time=node.host.get_utc_s, monotonic=Mock(return_value=0))
+    stream = b"<event uid=</event>" + b"".join(b'<?xml version="1.0"?>\n' + event for event in relayed_events)
+    parts = [stream[offset : offset + 7] for offset in range(0, len(stream), 7)]
 
-    config = NodeConfig(Role.COORDINATOR, cot="udp://127.0.0.1:1")
-    feed = CotFeed(config, Path(), spare.node.messenger, FeedArbiter(spare.node.replica))
+    async def read_part(size_bytes):
+        return parts.pop(0) if parts else await asyncio.Future()
+
+    async def skip_poll_interval(interval_s):
+        while parts and interval_s:
+            await asyncio.sleep(0)
+        if interval_s >= 1:
+            clock.monotonic.return_value += lease_start_s or 60
+        if clock.monotonic() > duration_s:
+            raise ConnectionResetError
+
+    def record_event(event):
+        if clock.monotonic():
+            events.append((clock.monotonic(), fromstring(event).get("type")))
+
+    writer = Mock(write=record_event, drain=AsyncMock())
+    writer.get_extra_info().getpeername.return_value = "127.0.0.1", 1
+    arbiter = FeedArbiter(node.node.replica)
+    arbiter.acquire_feed = lambda *_: clock.monotonic() >= lease_start_s
+    feed = CotFeed(
+        NodeConfig(Role.COORDINATOR, cot="tcp://127.0.0.1:1"), Path(), node.node.messenger, arbiter
+    )
     with (
         suppress(ConnectionResetError),
-        patch.multiple("ridgemesh.daemon.feeds.cot_feed", time=clock, asyncio=Mock(sleep=skip_poll_interval)),
+        patch.multiple(
+            "ridgemesh.daemon.feeds.cot_feed",
+            time=clock,
+            asyncio=Mock(sleep=skip_poll_interval),
+            open_tcp_streams=AsyncMock(return_value=(Mock(read=read_part), writer)),
+        ),
     ):
-        asyncio.run(feed._send_changes(record_event, None))
-    assert len(events) == 1
+        asyncio.run(feed._serve_tcp())
+    return events
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fast clock looks like a delayed report")
-def test_lone_coordinator_with_a_fast_clock_reports_a_fresh_fix_to_caltopo(monkeypatch):
+def create_district_with_alert(monkeypatch, has_position=True):
+    """The second coordinator has the alert, and then loses its hub."""
+    simulation = create_command_district()
+    (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
+    monkeypatch.setattr(time, "time", base.host.get_utc_s)
+    if has_position:
+        submit_message(handheld, COMMAND_RECIPIENT, Location(46.5, 7.8))
+    notice_id = raise_alert(simulation, handheld)
+    submit_message(handheld, COMMAND_RECIPIENT, Marker(MarkerKind.CLUE, Location(46.5, 7.5)))
+    simulation.advance_time(30)
+    spare.host.close_connection()
+    spare.host.open_connection = Mock()
+    spare.node.handle_uplink_closed(spare.host.now_s)
+    return simulation, notice_id
+
+
+def cancel_alert(simulation, notice_id):
+    """Return the events of the coordinator that has a hub."""
+    handheld = simulation.handhelds[0]
+    call_node(handheld, SosService(handheld.node.messenger).cancel_alert, notice_id)
+    simulation.advance_time(90)
+    return encode_current_events(simulation.coordinators[0])
+
+
+def test_coordinator_without_a_hub_repeats_each_event_every_minute(monkeypatch):
+    simulation, _ = create_district_with_alert(monkeypatch)
+    base, spare = simulation.coordinators
+    events = list_repeated_events(spare, encode_current_events(base))
+    assert events == list(product(range(60, 1801, 60), ["b-a-o-tbl", "a-f-G-U-C", "b-m-p-s-m"]))
+
+
+@pytest.mark.parametrize("has_position", [True, False])
+def test_coordinator_without_a_hub_does_not_repeat_an_sos_that_a_peer_has_cancelled(
+    monkeypatch, has_position
+):
+    simulation, notice_id = create_district_with_alert(monkeypatch, has_position)
+    events = list_repeated_events(simulation.coordinators[1], cancel_alert(simulation, notice_id))
+    assert {event_type for _, event_type in events} - {"a-f-G-U-C"} == {"b-m-p-s-m"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it of the cancellation")
+def test_feed_without_any_input_does_not_repeat_an_sos_that_a_peer_may_have_cancelled(monkeypatch):
+    simulation, notice_id = create_district_with_alert(monkeypatch)
+    cancel_alert(simulation, notice_id)
+    assert "b-a-o-tbl" not in {
+        event_type for _, event_type in list_repeated_events(simulation.coordinators[1])
+    }
+
+
+def test_tak_client_cannot_end_an_sos_at_a_coordinator_with_a_hub(monkeypatch):
+    simulation, notice_id = create_district_with_alert(monkeypatch)
+    monkeypatch.setattr(FeedArbiter, "is_isolated", False)
+    events = list_repeated_events(simulation.coordinators[1], cancel_alert(simulation, notice_id))
+    assert (60, "b-a-o-tbl") in events
+
+
+def test_coordinator_that_has_not_yet_noticed_its_isolation_does_not_raise_a_cancelled_sos(monkeypatch):
+    simulation, notice_id = create_district_with_alert(monkeypatch)
+    monkeypatch.setattr(FeedArbiter, "is_isolated", False)
+    relayed_events = cancel_alert(simulation, notice_id)
+    events = list_repeated_events(simulation.coordinators[1], relayed_events, duration_s=12, lease_start_s=12)
+    assert events == [(12, "a-f-G-U-C"), (12, "b-m-p-s-m")]
+
+
+def test_coordinator_without_a_hub_undoes_no_newer_position_or_removal(monkeypatch):
+    simulation, _ = create_district_with_alert(monkeypatch)
+    (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
+    submit_message(handheld, COMMAND_RECIPIENT, Location(46.6, 7.8))
+    (marker,) = list_markers(base.node.messenger.store, base.address, 0)
+    call_node(base, remove_marker, base.node.messenger, marker.marker_id)
+    simulation.advance_time(90)
+    events = list_repeated_events(spare, encode_current_events(base), duration_s=180)
+    assert events == [(120, "b-a-o-tbl"), (180, "b-a-o-tbl")]  # The peer has stopped repeating the live SOS.
+
+
+@pytest.mark.parametrize(
+    ("clock_error_s", "delay_s", "expected_count"), [(240, 10, 1), (1100, 10, 1), (240, 200, 0), (0, 200, 0)]
+)
+def test_lone_coordinator_with_a_fast_clock_reports_only_a_fresh_fix_to_caltopo(
+    monkeypatch, clock_error_s, delay_s, expected_count
+):
     network = MemberNetwork()
     base, member = network.endpoints
-    base.clock_error_s = 240
+    base.clock_error_s = clock_error_s
+    member.clock_error_s = 10 - delay_s  # Its fix is dated `delay_s` before the feed reads it.
     monkeypatch.setattr(time, "time", base.get_utc_s)
     monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
+    connection = Mock()
+    connection.getresponse().status = 200
+    connection.getresponse().getheader = lambda *_: formatdate(network.get_utc_s(), usegmt=True)
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.HTTPConnection", Mock(return_value=connection))
     member.send_message(base, Location(46.5, 7.8))
     network.advance_time(10)
     arbiter = Mock(acquire_feed=Mock(side_effect=[True, ConnectionResetError]))
     feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, arbiter)
-    feed._send_request = lambda query: 200
     with suppress(ConnectionResetError):
         asyncio.run(feed._report_positions())
-    assert feed.get_status()["sent_count"] == 1
+    assert feed.get_status()["sent_count"] == expected_count
 
 
 def test_caltopo_feed_claims_its_lease_before_it_reports_a_fresh_fix_after_an_old_one(monkeypatch):

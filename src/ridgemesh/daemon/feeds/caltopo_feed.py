@@ -1,9 +1,11 @@
 """The live feed of positions to CalTopo."""
 
 import asyncio
+import math
 import time
 from collections import Counter
-from contextlib import closing
+from contextlib import closing, suppress
+from email.utils import mktime_tz, parsedate_tz
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import quote, urlencode, urlsplit
@@ -12,10 +14,12 @@ from ridgemesh.crypto.roster import Member
 from ridgemesh.daemon.feeds.sources import POLL_INTERVAL_S, FeedArbiter, MemberPositions
 from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.store.positions import Position
+from ridgemesh.messaging.store.positions import Position, find_newest_fix_times_s
 
 CALTOPO_FIX_AGE_MAX_S = 180
 
+_CLOCK_REQUEST_INTERVAL_S = 60.0
+_CLOCK_TOLERANCE_S = 30.0  # By which a sender's clock may be ahead of the server's.
 _OLD_FIX_ERROR = (
     f"the last fix was over {CALTOPO_FIX_AGE_MAX_S} s old on arrival; it was delayed, or this clock is fast"
 )
@@ -36,6 +40,9 @@ class CalTopoFeed:
         self._known_positions: set[Position] | None = None
         self._is_last_fix_old = False
         self._sent_count = 0
+        self._context = messenger.context
+        self._server_offset_s = math.inf  # The server's Unix time minus this node's steady time.
+        self._clock_request_due_s = -math.inf
 
     async def maintain_connection(self) -> None:
         await self._connection.run_forever(self._report_positions)
@@ -51,6 +58,7 @@ class CalTopoFeed:
         while True:
             server_name = self._base_url.netloc + self._path
             # A request can take seconds, so the store is read again after each.
+            await self._synchronize_clock()
             self._read_positions()
             may_forward = self._arbiter.acquire_feed(server_name, not self.get_status()["error"])
             # A delayed fix makes every feed withdraw, which is no reason for a standby feed to start.
@@ -58,8 +66,7 @@ class CalTopoFeed:
             due_entries = [
                 (member, position)
                 for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded)
-                if time.time() - position.fixed_at_s <= CALTOPO_FIX_AGE_MAX_S
-                and position != self._reported_positions.get(member.address)
+                if position != self._reported_positions.get(member.address) and self._is_fresh(position)
             ]
             if due_entries:
                 await self._report_position(*min(due_entries, key=self._rank_entry))
@@ -67,12 +74,37 @@ class CalTopoFeed:
                 await asyncio.sleep(POLL_INTERVAL_S)
 
     def _read_positions(self) -> None:
-        """Every fix looks old to a fast clock, so a peer must then take over."""
+        """Every fix looks old to a fast clock that the server does not correct, so a peer must take over."""
         positions = {position for _, position in self._positions.read_positions().values()}
         if self._known_positions is not None and (new_positions := positions - self._known_positions):
-            age_s = time.time() - max(position.fixed_at_s for position in new_positions)
-            self._is_last_fix_old = age_s > CALTOPO_FIX_AGE_MAX_S
+            self._is_last_fix_old = not any(map(self._is_fresh, new_positions))
         self._known_positions = positions
+
+    async def _synchronize_clock(self) -> None:
+        """Ask for the server's time if a fix looks old on arrival, because this node's clock may be fast."""
+        now_s = self._context.clock.get_steady_s()
+        positions = {position for _, position in self._positions.read_positions().values()}
+        if now_s >= self._clock_request_due_s and any(
+            self._find_sender_time_s(position) is not None and not self._is_fresh(position)
+            for position in positions - (self._known_positions or set())
+        ):
+            with suppress(OSError):
+                await asyncio.to_thread(self._exchange_request, "HEAD", f"{self._base_url.path}/")
+                self._clock_request_due_s = now_s + _CLOCK_REQUEST_INTERVAL_S
+
+    def _find_sender_time_s(self, position: Position) -> float | None:
+        """Return the time of `position` by its sender's clock, or None if it is too old by any clock."""
+        times_s = find_newest_fix_times_s(self._context.store, position.address)
+        oldest_s = self._context.clock.get_steady_s() - CALTOPO_FIX_AGE_MAX_S
+        return times_s[0] if times_s and times_s[1] >= oldest_s else None
+
+    def _is_fresh(self, position: Position) -> bool:
+        if time.time() - position.fixed_at_s <= CALTOPO_FIX_AGE_MAX_S:
+            return True
+        if self._server_offset_s == math.inf or (time_s := self._find_sender_time_s(position)) is None:
+            return False
+        age_s = self._context.clock.get_steady_s() + self._server_offset_s - time_s
+        return -_CLOCK_TOLERANCE_S <= age_s <= CALTOPO_FIX_AGE_MAX_S
 
     def _rank_entry(self, entry: tuple[Member, Position]) -> tuple[int, float]:
         member, position = entry
@@ -94,10 +126,18 @@ class CalTopoFeed:
         self._sent_count += 1
 
     def _send_request(self, query: str) -> int:
+        return self._exchange_request("GET", f"{self._path}?{query}")
+
+    def _exchange_request(self, method: str, target: str) -> int:
+        """Return the status of the response, and record its time."""
         connection_class = HTTPSConnection if self._base_url.scheme == "https" else HTTPConnection
         try:
             with closing(connection_class(self._base_url.netloc, timeout=CONNECT_TIMEOUT_S)) as connection:
-                connection.request("GET", f"{self._path}?{query}")
-                return connection.getresponse().status
+                connection.request(method, target)
+                response = connection.getresponse()
         except HTTPException as error:  # Its message can quote the request, which holds the key.
             raise OSError(f"invalid HTTP response ({type(error).__name__})") from None
+        with suppress(ValueError, OverflowError):
+            if date := parsedate_tz(response.getheader("Date", "")):
+                self._server_offset_s = mktime_tz(date) - self._context.clock.get_steady_s()
+        return response.status

@@ -1,5 +1,6 @@
 """Cursor on Target events, as TAK reads them."""
 
+import re
 from xml.etree.ElementTree import Element, SubElement, tostring
 
 from ridgemesh.crypto.roster import Member
@@ -8,6 +9,7 @@ from ridgemesh.messaging.model import Location, Marker, MarkerKind
 from ridgemesh.messaging.store.positions import Position
 
 STALE_AFTER_S = 1800
+UID_PREFIX = "ridgemesh-"
 
 _POSITION_TYPE = "a-f-G-U-C"
 _ALERT_TYPE = "b-a-o-tbl"
@@ -21,12 +23,23 @@ _UNKNOWN_VALUE = "9999999.0"
 _UNKNOWN_LOCATION = Location(0, 0)  # A chat message requires a point too, but is not drawn.
 
 
-def _get_uid(member: Member) -> str:
-    return f"ridgemesh-{member.address.hex()}"
+def get_uid(member: Member) -> str:
+    return f"{UID_PREFIX}{member.address.hex()}"
 
 
-def _get_marker_uid(marker_id: bytes) -> str:
-    return f"ridgemesh-marker-{marker_id.hex()}"
+def get_marker_uid(marker_id: bytes) -> str:
+    return f"{UID_PREFIX}marker-{marker_id.hex()}"
+
+
+def get_alert_uid(member: Member, notice_id: bytes) -> str:
+    return f"{get_uid(member)}-{notice_id.hex()}-9-1-1"
+
+
+def find_ended_uid(uid: str, event_type: str) -> str | None:
+    """Return the uid of the alert or marker that the event `uid` cancels or removes."""
+    if match := re.fullmatch(rf"GeoChat\.(.+)\.{_CHAT_ROOM}\.(\w+)-cancel", uid):
+        return f"{match[1]}-{match[2]}-9-1-1"
+    return uid.removesuffix("-removal") if event_type in (_CANCELLATION_TYPE, _DELETION_TYPE) else None
 
 
 def _describe_fix(position: Position | None) -> str:
@@ -63,22 +76,22 @@ def _encode_event(
 def encode_position(member: Member, position: Position) -> bytes:
     detail = Element("detail")
     SubElement(detail, "contact", callsign=member.call_sign)
-    return _encode_event(_get_uid(member), _POSITION_TYPE, position, position.fixed_at_s, detail)
+    return _encode_event(get_uid(member), _POSITION_TYPE, position, position.fixed_at_s, detail)
 
 
 def encode_marker(
     author: Member, marker_id: bytes, marker: Marker, created_at_s: float, utc_s: float
 ) -> bytes:
     detail = Element("detail")
-    SubElement(detail, "link", uid=_get_uid(author), type=_POSITION_TYPE, relation="p-p")
+    SubElement(detail, "link", uid=get_uid(author), type=_POSITION_TYPE, relation="p-p")
     SubElement(detail, "contact", callsign=f"{marker.kind.capitalize()} ({author.call_sign})")
     event_type = _WAYPOINT_TYPE if marker.kind is MarkerKind.WAYPOINT else _MARKER_TYPE
     position = Position(author.address, marker.location, created_at_s)
-    return _encode_event(_get_marker_uid(marker_id), event_type, position, utc_s, detail, marker.text)
+    return _encode_event(get_marker_uid(marker_id), event_type, position, utc_s, detail, marker.text)
 
 
 def encode_marker_removal(marker_id: bytes, utc_s: float) -> bytes:
-    detail, uid = Element("detail"), _get_marker_uid(marker_id)
+    detail, uid = Element("detail"), get_marker_uid(marker_id)
     SubElement(detail, "link", uid=uid, type=_MARKER_TYPE, relation="none")
     SubElement(detail, "__forcedelete")
     return _encode_event(f"{uid}-removal", _DELETION_TYPE, None, utc_s, detail)
@@ -89,7 +102,7 @@ def encode_alert(
 ) -> bytes:
     """Encode an SOS or its cancellation, which have the same uid. Without a position it is a chat message."""
     detail = Element("detail")
-    SubElement(detail, "link", uid=_get_uid(member), type=_POSITION_TYPE, relation="p-p")
+    SubElement(detail, "link", uid=get_uid(member), type=_POSITION_TYPE, relation="p-p")
     if position is None:  # An alert needs a point on the map, and any would mislead.
         message_id = f"{notice_id.hex()}-{'cancel' if is_cancelled else 'sos'}"
         chat = SubElement(
@@ -100,14 +113,14 @@ def encode_alert(
             senderCallsign=member.call_sign,
             messageId=message_id,
         )
-        SubElement(chat, "chatgrp", uid0=_get_uid(member), uid1=_CHAT_ROOM, id=_CHAT_ROOM)
+        SubElement(chat, "chatgrp", uid0=get_uid(member), uid1=_CHAT_ROOM, id=_CHAT_ROOM)
         text = f"{'SOS CANCELLED' if is_cancelled else 'SOS'} by {member.call_sign}. {text}".strip()
-        uid = f"GeoChat.{_get_uid(member)}.{_CHAT_ROOM}.{message_id}"
+        uid = f"GeoChat.{get_uid(member)}.{_CHAT_ROOM}.{message_id}"
         return _encode_event(uid, _CHAT_TYPE, None, utc_s, detail, text)
     SubElement(detail, "contact", callsign=f"{member.call_sign}-Alert")
     attributes = {"cancel": "true"} if is_cancelled else {"type": "911 Alert"}
     SubElement(detail, "emergency", attributes).text = member.call_sign
-    uid = f"{_get_uid(member)}-{notice_id.hex()}-9-1-1"
+    uid = get_alert_uid(member, notice_id)
     return _encode_event(
         uid, _CANCELLATION_TYPE if is_cancelled else _ALERT_TYPE, position, utc_s, detail, text
     )

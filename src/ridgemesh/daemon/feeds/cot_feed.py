@@ -18,7 +18,11 @@ from ridgemesh.daemon.feeds.cot import (
     encode_marker,
     encode_marker_removal,
     encode_position,
+    get_alert_uid,
+    get_marker_uid,
+    get_uid,
 )
+from ridgemesh.daemon.feeds.peer_events import PeerEvents
 from ridgemesh.daemon.feeds.sources import POLL_INTERVAL_S, FeedArbiter, MemberPositions
 from ridgemesh.daemon.feeds.tls import create_cot_context
 from ridgemesh.daemon.reconnect import Reconnector, Streams, open_tcp_streams
@@ -33,8 +37,8 @@ from ridgemesh.messaging.store.positions import Position, list_shared_position_s
 from ridgemesh.node.config import NodeConfig, parse_tcp_address
 
 COT_REFRESH_INTERVAL_S = 60
-# An isolated coordinator would undo a peer's cancellation, so it repeats only what is about to become stale.
-ISOLATED_REFRESH_DELAY_S = STALE_AFTER_S - 2 * COT_REFRESH_INTERVAL_S
+ISOLATION_DETECTION_S = 45.0  # A node takes the lease before it notices that its hub is silent.
+PEER_REFRESH_TIMEOUT_S = 1.5 * COT_REFRESH_INTERVAL_S
 COT_EVENT_GAP_S = 0.001  # Keeps a refresh from overflowing a UDP receiver or stalling the event loop.
 ACKNOWLEDGED_ALERT_LIFETIME_S = 86_400
 READ_SIZE_BYTES = 65_536
@@ -60,6 +64,7 @@ class CotFeed:
         self._context = messenger.context
         self._sos = SosService(messenger)
         self._connection = Reconnector(f"Cursor on Target feed {config.cot}")
+        self._peer_events = PeerEvents()
         self._sent_count = 0
         self._alerts_without_position = 0
 
@@ -91,8 +96,9 @@ class CotFeed:
             writer.write(event)
             await writer.drain()
 
-        async def discard_input() -> None:  # A TAK server sends every client's events to every other.
-            while await reader.read(READ_SIZE_BYTES):
+        async def read_input() -> None:  # A TAK server sends every client's events to every other.
+            while data := await reader.read(READ_SIZE_BYTES):
+                self._peer_events.receive_bytes(data, time.monotonic())
                 await asyncio.sleep(0)
 
         try:
@@ -100,7 +106,7 @@ class CotFeed:
                 # TLS 1.3 rejects a client certificate after the handshake. A rejected feed must not take
                 # the lease from a coordinator whose feed works.
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(discard_input(), TLS_REJECTION_TIMEOUT_S)
+                    await asyncio.wait_for(read_input(), TLS_REJECTION_TIMEOUT_S)
                     raise ConnectionError(
                         "the server closed the connection; check feeds.cot_certificate_file"
                     )
@@ -108,9 +114,7 @@ class CotFeed:
             # A private or loopback address means the same server only on the same computer.
             system = self._context.host
             scope = system.get_boot_id() if system and not ip_address(host).is_global else ""
-            await wait_for_first(
-                [self._send_changes(send_event, f"cot {scope} {host} {port}"), discard_input()]
-            )
+            await wait_for_first([self._send_changes(send_event, f"cot {scope} {host} {port}"), read_input()])
         finally:
             self._is_log_forwarded, self._has_lost_connection = False, True
             writer.transport.abort()
@@ -134,10 +138,9 @@ class CotFeed:
             )
             now_s, events = time.monotonic(), self._list_events(server_name)
             due_times_s = {state: due_times_s.get(state, -math.inf) for state in events}
-            delay_s = ISOLATED_REFRESH_DELAY_S if self._arbiter.is_isolated else 0
             # Changes precede repetitions, of which thousands can be due. The rest waits for the next poll.
             for state, due_s in sorted(due_times_s.items(), key=itemgetter(1)):
-                if due_s + delay_s > now_s:
+                if due_s > now_s:
                     break
                 await send_event(events[state]())
                 due_times_s[state] = now_s + COT_REFRESH_INTERVAL_S
@@ -161,13 +164,18 @@ class CotFeed:
                 fix = positions[author.address][1] if author.address in positions else self._get_fix(alert)
                 notice = get_notice(alert.message)
                 state = author, fix, notice.notice_id, notice.text, alert.end is not None
-                if self._is_log_forwarded or not (alert.message.is_shared and author.role is Role.HANDHELD):
+                is_shared = alert.message.is_shared and author.role is Role.HANDHELD
+                if alert.end:  # From now on, this node's own log says whether the end is valid.
+                    self._peer_events.forget_end(get_alert_uid(author, notice.notice_id))
+                is_obsolete = not alert.end and self._is_alert_obsolete(author, notice.notice_id, fix)
+                if (self._is_log_forwarded or not is_shared) and not is_obsolete:
                     events[state] = partial(encode_alert, *state, utc_s)
                 self._alerts_without_position += fix is None
         shared_senders = set(list_shared_position_senders(self._context.store))
         for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded):
             is_fresh = utc_s < position.fixed_at_s + STALE_AFTER_S
-            if is_fresh and not self._arbiter.is_fix_obsolete(server_name, position):
+            is_obsolete = self._arbiter.is_fix_obsolete(server_name, position)
+            if is_fresh and not (is_obsolete or self._has_server_newer_fix(member, position)):
                 is_shared = member.address in shared_senders
                 events[position] = partial(
                     self._encode_position, member, position, None if is_shared else server_name
@@ -178,6 +186,26 @@ class CotFeed:
         for marker_id in removed_ids:
             events["removal", marker_id] = partial(encode_marker_removal, marker_id, utc_s)
         return events | self._list_marker_events(utc_s)
+
+    def _has_server_end(self, uid: str) -> bool:
+        """A node with a hub relies on the incident log, which no TAK client can forge."""
+        end_s = self._peer_events.get_end_time_s(uid)
+        return end_s is not None and (
+            self._arbiter.is_isolated or time.monotonic() < end_s + ISOLATION_DETECTION_S
+        )
+
+    def _has_server_newer_fix(self, member: Member, fix: Position) -> bool:
+        point = fix.location.lat, fix.location.lon
+        is_newer = self._peer_events.has_newer_point(get_uid(member), fix.fixed_at_s, point)
+        return is_newer and self._arbiter.is_isolated
+
+    def _is_alert_obsolete(self, author: Member, notice_id: bytes, fix: Position | None) -> bool:
+        """Return whether a peer has ended the alert, or is repeating it at a newer position."""
+        uid = get_alert_uid(author, notice_id)
+        is_repeated = time.monotonic() < self._peer_events.get_reception_time_s(uid) + PEER_REFRESH_TIMEOUT_S
+        return self._has_server_end(uid) or bool(
+            is_repeated and fix and self._has_server_newer_fix(author, fix)
+        )
 
     def _encode_position(self, member: Member, position: Position, server_name: str | None) -> bytes:
         """With a `server_name`, also keep the other coordinators from repeating an older fix there."""
@@ -204,6 +232,7 @@ class CotFeed:
             marker_id: partial(encode_marker, author, marker_id, marker, created_at_s, utc_s)
             for marker_id, address, marker, created_at_s, message in markers
             if (author := context.find_member(address))
+            and not self._has_server_end(get_marker_uid(marker_id))
             and (
                 self._is_log_forwarded
                 or not (message.is_to_command if isinstance(message, InboxMessage) else message.is_shared)

@@ -71,6 +71,16 @@ def find_newest_location(store: MessageStore, sender: bytes) -> Location | None:
     return replace(_parse_location(rows[0]), accuracy_m=0) if rows else None
 
 
+def find_newest_fix_times_s(store: MessageStore, sender: bytes) -> tuple[float, float] | None:
+    """Return the time of the newest fix of `sender` by its own clock, and the steady time of arrival."""
+    query = (
+        "SELECT created_at_s - fix_age_s, received_at_s - inbox.clock_offset_s"
+        " FROM contacts CROSS JOIN inbox ON row_id = position_row_id WHERE address = ?"
+    )
+    rows = store.execute_statement(query, sender)
+    return (rows[0][0], rows[0][1]) if rows else None
+
+
 def find_last_sent_fix(store: MessageStore) -> SentFix | None:
     """Return the newest fix of itself that this device has sent. Its first outbox row has the fix's time."""
     rows = store.execute_statement(
